@@ -23,9 +23,9 @@ from benchmarks.aggregation.consortium import (
     STUDY_COUNT,
     create_roster,
 )
-from blindtune.coordinator.announcements import build_update
 from blindtune.coordinator.effects import Outbox
-from blindtune.coordinator.state import CampaignState
+from blindtune.coordinator.leader.announcements import build_update
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.crypto.keys import KEY_SIZE, TAG_SIZE
 from blindtune.crypto.shamir import COMMITMENT_SIZE
@@ -36,12 +36,12 @@ from blindtune.protocol.plan import add_plan_digests, compute_submission_stateme
 from blindtune.protocol.sessions import SiteSession, compute_table_digest
 from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema.study import Outcome, StudySpec
-from blindtune.site import ledger_entries
-from blindtune.site.assignments import Assignments
-from blindtune.site.effects import SiteEffects, SiteRules
-from blindtune.site.ledger import create_ledger_owner
-from blindtune.site.ledger_file import LEDGER_FILE_NAME, LedgerFile
-from blindtune.site.ledger_state import LedgerState
+from blindtune.site.core.assignments import Assignments
+from blindtune.site.core.effects import SiteEffects, SiteRules
+from blindtune.site.ledger import entries as ledger_entries
+from blindtune.site.ledger.file import LEDGER_FILE_NAME, LedgerFile
+from blindtune.site.ledger.state import LedgerState
+from blindtune.site.ledger.store import create_ledger_owner
 from blindtune.store.config import LOG_FILE_NAME
 from blindtune.store.log_file import LogFile, chain_payloads
 

@@ -22,13 +22,13 @@ import numpy as np
 from blindtune.deployment.addresses import ReplicaAddress
 from blindtune.deployment.provisioning import provision_consortium
 from blindtune.protocol.messages import NO_IDS, LogPosition, StudyTerms, Update
-from blindtune.site import ledger_entries as entries
-from blindtune.site.checkpoints import CheckpointStore
-from blindtune.site.ledger import open_ledger, restore_ledger_state
-from blindtune.site.ledger_file import LEDGER_FILE_NAME, LedgerFile, LedgerOwner
+from blindtune.site.ledger import entries
+from blindtune.site.ledger.file import LEDGER_FILE_NAME, LedgerFile, LedgerOwner
+from blindtune.site.ledger.store import open_ledger, restore_ledger_state
 from blindtune.site.policy import load_policy
-from blindtune.site.status import read_status
-from blindtune.site.training_slot import Training, TrainingSlot
+from blindtune.site.runtime.status import read_status
+from blindtune.site.training.checkpoints import CheckpointStore
+from blindtune.site.training.training_slot import Training, TrainingSlot
 
 EXAMPLE_DIRECTORY = Path(__file__).absolute().parents[1] / "examples/digits"
 IDLE_SECONDS = 60

@@ -21,13 +21,13 @@ from benchmarks.leakage.remedies import compute_production_offsets
 from benchmarks.search import study
 from benchmarks.search.problems import load_problem
 from benchmarks.search.settings import RunSettings
-from blindtune.coordinator.cohort_units import compute_dropout_slack
+from blindtune.coordinator.scheduling.cohort_units import compute_dropout_slack
 from blindtune.privacy import fallback
 from blindtune.protocol.roster import compute_default_colluder_count
 from blindtune.search.closing import QUARTILE_COUNT, select_closable
 from blindtune.simulation.objectives import compute_site_scores
 
-# As in `blindtune.coordinator.cohort_selection`.
+# As in `blindtune.coordinator.scheduling.cohort_selection`.
 STALL_AGE_FRACTION = 0.15
 SLOW_GROUP_AGE_FRACTION = 0.4
 OVERDUE_MARGIN_FRACTION = 0.4

@@ -9,8 +9,8 @@ import time
 from aiohttp import web
 
 from blindtune.coordinator.api.app import create_api_application
-from blindtune.coordinator.commands import NotLeaderError, convert_command
-from blindtune.coordinator.state import CampaignState
+from blindtune.coordinator.leader.commands import NotLeaderError, convert_command
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.deployment.kits import ReplicaAddress, User, load_replica_kit, load_user_kit
 from blindtune.deployment.provisioning import provision_consortium

@@ -10,7 +10,7 @@ import pytest
 from optuna.storages.journal import JournalFileBackend, JournalStorage
 
 from blindtune.cli import study as study_commands
-from blindtune.coordinator.study_driver import OVERDUE_REASON
+from blindtune.coordinator.leader.study_driver import OVERDUE_REASON
 from blindtune.protocol.records import StudyStateChanged
 from blindtune.schema.study import StudyState
 from tests.api.campaign import build_spec

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from blindtune.client import AsyncClient, Client
-from blindtune.coordinator.state import CampaignState
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.schema.api import UnavailableError
 from blindtune.schema.errors import InputError
 from blindtune.store.log_file import LogFile

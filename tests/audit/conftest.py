@@ -14,8 +14,8 @@ from blindtune.deployment.provisioning import provision_consortium
 from blindtune.privacy.planner import SiteBudget
 from blindtune.schema.study import StudySpec, StudyState
 from blindtune.simulation.cluster.replicas import reserve_addresses
-from blindtune.site.agent import SiteAgent
-from blindtune.site.effects import SiteRules
+from blindtune.site.core.effects import SiteRules
+from blindtune.site.runtime.agent import SiteAgent
 from tests.support.waiting import wait_until
 
 STUDY = StudySpec(

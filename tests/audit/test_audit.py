@@ -13,9 +13,9 @@ from blindtune.audit.verification import audit_log
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.protocol import records
 from blindtune.schema.study import Outcome
-from blindtune.site import ledger_entries as entries
-from blindtune.site.ledger import read_ledger_entries
-from blindtune.site.ledger_file import LedgerFile
+from blindtune.site.ledger import entries
+from blindtune.site.ledger.file import LedgerFile
+from blindtune.site.ledger.store import read_ledger_entries
 from blindtune.store.archive import iterate_log_entries
 from blindtune.store.log_file import LogFile, chain_payloads
 

@@ -6,8 +6,8 @@ import pytest
 
 from blindtune.audit.evidence import collect_evidence
 from blindtune.protocol.messages import NO_IDS, LogPosition, Update
-from blindtune.site.ledger_entries import UpdateReceived, encode_entry
-from blindtune.site.ledger_file import LedgerFile, LedgerOwner
+from blindtune.site.ledger.entries import UpdateReceived, encode_entry
+from blindtune.site.ledger.file import LedgerFile, LedgerOwner
 
 HASHES = [bytes([index]) * 32 for index in range(5)]
 

@@ -5,9 +5,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from blindtune.coordinator.cohort_selection import CohortSelector
-from blindtune.coordinator.committed_round import CommittedRound
-from blindtune.coordinator.round_engine import RoundEngine
+from blindtune.coordinator.rounds.committed_round import CommittedRound
+from blindtune.coordinator.rounds.round_engine import RoundEngine
+from blindtune.coordinator.scheduling.cohort_selection import CohortSelector
 from blindtune.protocol import messages
 from blindtune.simulation import scenario_faults
 from blindtune.simulation.report.outages import list_coordinator_outages, list_site_outages

@@ -4,11 +4,11 @@ import dataclasses
 
 import pytest
 
-from blindtune.coordinator import leader
-from blindtune.coordinator.cohort_selection import CohortSelector
-from blindtune.coordinator.round_engine import RoundEngine
-from blindtune.coordinator.round_planner import RoundPlanner
-from blindtune.coordinator.state import CampaignState
+from blindtune.coordinator.leader import core as leader
+from blindtune.coordinator.rounds.round_engine import RoundEngine
+from blindtune.coordinator.scheduling.cohort_selection import CohortSelector
+from blindtune.coordinator.scheduling.round_planner import RoundPlanner
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, records
 from blindtune.protocol.plan import PlanCohorts
@@ -19,8 +19,9 @@ from blindtune.simulation.virtual.event_loop import START_TIME
 from blindtune.simulation.virtual.scenario import Fault, FaultKind
 from blindtune.simulation.virtual.site import VirtualSite
 from blindtune.simulation.virtual.verdict import build_evidence, publish_results
-from blindtune.site import assignments, core
-from blindtune.site.ledger_state import LOCKED, LedgerState
+from blindtune.site.core import assignments
+from blindtune.site.core import state_machine as core
+from blindtune.site.ledger.state import LOCKED, LedgerState
 from tests.virtual.support import build_cluster, silence_sites
 
 SMALL_BUDGETS = (SiteBudget(0.006, 2000, 0.0),) * 4

@@ -13,9 +13,9 @@ import numpy as np
 import pytest
 
 from blindtune.concurrency import run_until_first_exit
-from blindtune.coordinator.gateway.worker import CONNECTION_LIMIT
-from blindtune.coordinator.proposal_pool import ProposalPool
-from blindtune.coordinator.replica import Replica
+from blindtune.coordinator.runtime.gateway.worker import CONNECTION_LIMIT
+from blindtune.coordinator.runtime.proposal_pool import ProposalPool
+from blindtune.coordinator.runtime.replica import Replica
 from blindtune.deployment.addresses import ReplicaAddress
 from blindtune.deployment.kits import load_replica_kit, load_site_kit, load_user_kit
 from blindtune.deployment.provisioning import provision_consortium

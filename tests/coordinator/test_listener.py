@@ -2,7 +2,7 @@ import socket
 
 import pytest
 
-from blindtune.coordinator.process import create_listener
+from blindtune.coordinator.runtime.process import create_listener
 
 
 @pytest.mark.skipif(not socket.has_dualstack_ipv6(), reason="the kernel has no IPv6")

@@ -2,9 +2,9 @@ import numpy as np
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from blindtune.coordinator.admission import share_fairly
-from blindtune.coordinator.link_timing import LinkTiming
-from blindtune.coordinator.resignation import ResignationPolicy
+from blindtune.coordinator.leader.resignation import ResignationPolicy
+from blindtune.coordinator.rounds.link_timing import LinkTiming
+from blindtune.coordinator.scheduling.admission import share_fairly
 
 SITES = np.ones(10, np.bool_)
 

@@ -2,8 +2,8 @@ import weakref
 
 import numpy as np
 
-from blindtune.coordinator import proposal_worker
 from blindtune.coordinator.effects import ProposalRequest
+from blindtune.coordinator.runtime import proposal_worker
 from blindtune.schema.study import StudySpec
 from blindtune.search.proposer import create_proposer
 from blindtune.search.results import StudyResults

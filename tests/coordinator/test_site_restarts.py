@@ -4,16 +4,16 @@ import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from blindtune.coordinator.commands import CreateStudy
-from blindtune.coordinator.leader import LeaderCore
-from blindtune.coordinator.state import CampaignState
+from blindtune.coordinator.leader.commands import CreateStudy
+from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, records
 from blindtune.protocol.roster import build_roster
 from blindtune.schema.study import Outcome, StudySpec
-from blindtune.site.core import SiteCore
-from blindtune.site.effects import SiteRules
-from blindtune.site.ledger_state import LedgerState
+from blindtune.site.core.effects import SiteRules
+from blindtune.site.core.state_machine import SiteCore
+from blindtune.site.ledger.state import LedgerState
 
 RULES = SiteRules(SiteBudget(1.0, 1000, 0.2), 1, lambda terms: None)
 STUDY = StudySpec(

@@ -8,8 +8,8 @@ import os
 import numpy as np
 import pytest
 
-from blindtune.coordinator import round_engine
-from blindtune.coordinator.unmasking_pool import UnmaskingPool
+from blindtune.coordinator.rounds import round_engine
+from blindtune.coordinator.runtime.unmasking_pool import UnmaskingPool
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.crypto.masks import sum_masks
 from blindtune.protocol import messages, records
@@ -58,7 +58,8 @@ def test_deferred_removals_release_exact_totals(monkeypatch):
 
 def test_a_replica_completes_a_study_with_its_worker_processes(tmp_path):
     script = (
-        "from blindtune.cli.main import main; from blindtune.coordinator import round_engine; "
+        "from blindtune.cli.main import main; "
+        "from blindtune.coordinator.rounds import round_engine; "
         "round_engine._MAX_INLINE_REMOVAL_COST = 0; main()"
     )
     with reserve_addresses(1) as addresses:

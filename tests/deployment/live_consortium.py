@@ -12,7 +12,7 @@ from blindtune.client import Client
 from blindtune.deployment.addresses import PORT_COUNT
 from blindtune.schema.study import StudySpec
 from blindtune.simulation.cluster.ports import reserve_port
-from blindtune.site.status import read_status
+from blindtune.site.runtime.status import read_status
 
 TIMEOUT_SECONDS = 120
 

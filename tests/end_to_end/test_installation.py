@@ -14,7 +14,7 @@ COORDINATOR_PACKAGES = {"grpcio", "prometheus-client", "protobuf", "scipy", "thr
 IMPORT_SCRIPT = """
 import importlib, pkgutil
 for name in ("blindtune.site", "blindtune.audit"):
-    for module in pkgutil.iter_modules(importlib.import_module(name).__path__, name + "."):
+    for module in pkgutil.walk_packages(importlib.import_module(name).__path__, name + "."):
         importlib.import_module(module.name)
 """
 

@@ -2,10 +2,10 @@
 
 import numpy as np
 
-from blindtune.coordinator.commands import CreateStudy
 from blindtune.coordinator.effects import ProposalResult
-from blindtune.coordinator.leader import LeaderCore
-from blindtune.coordinator.state import CampaignState
+from blindtune.coordinator.leader.commands import CreateStudy
+from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.protocol import messages, records
 from blindtune.protocol.bitmaps import decode_bitmap

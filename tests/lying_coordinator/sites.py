@@ -13,10 +13,10 @@ from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, site_round
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.roster import build_roster
-from blindtune.site.core import SiteCore
-from blindtune.site.effects import SiteRules
-from blindtune.site.ledger_entries import decode_entry, encode_entry
-from blindtune.site.ledger_state import LedgerState
+from blindtune.site.core.effects import SiteRules
+from blindtune.site.core.state_machine import SiteCore
+from blindtune.site.ledger.entries import decode_entry, encode_entry
+from blindtune.site.ledger.state import LedgerState
 
 RECORD_COUNT = 1000
 MINIMUM_TOTAL_NOISE = 0.2

@@ -5,11 +5,11 @@ from unittest import mock
 
 import pytest
 
-from blindtune.coordinator.committed_round import CommittedRound
-from blindtune.coordinator.leader import LeaderCore
-from blindtune.coordinator.replica import Replica
-from blindtune.coordinator.round_engine import RoundEngine
-from blindtune.coordinator.round_pool import RoundPool
+from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.rounds.committed_round import CommittedRound
+from blindtune.coordinator.rounds.round_engine import RoundEngine
+from blindtune.coordinator.rounds.round_pool import RoundPool
+from blindtune.coordinator.runtime.replica import Replica
 from blindtune.protocol import messages, records
 from blindtune.store.interface import LeadershipLostError
 from tests.lying_coordinator.campaign import DEADLINE_SECONDS, Campaign

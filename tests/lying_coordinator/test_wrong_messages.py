@@ -10,13 +10,13 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
-from blindtune.coordinator.commands import CreateStudy
+from blindtune.coordinator.leader.commands import CreateStudy
 from blindtune.protocol import messages, records
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.plan import add_plan_digests, compute_plan_digest
 from blindtune.protocol.round_submissions import RoundSubmissions
-from blindtune.site import update_rules
-from blindtune.site.ledger_entries import encode_entry
+from blindtune.site.core import update_rules
+from blindtune.site.ledger.entries import encode_entry
 from tests.lying_coordinator.campaign import DEADLINE_SECONDS, STUDY, Campaign
 from tests.lying_coordinator.corruption import corrupt_value
 from tests.lying_coordinator.mutation import Mutation

@@ -11,7 +11,7 @@ from hypothesis.extra.numpy import arrays
 
 from blindtune.protocol import messages, records
 from blindtune.protocol.codec import RemoteProtocolError, encode_struct
-from blindtune.site import ledger_entries
+from blindtune.site.ledger import entries as ledger_entries
 
 IDS = np.array([2**35, 2**35 + 8, 2**35 + 70_000])
 POSITION = messages.LogPosition(7, bytes(32), 1)

@@ -14,7 +14,7 @@ from blindtune.simulation.sites.traced_core import SiteEnvironment
 from blindtune.simulation.sites.trainer import SyntheticTrainer
 from blindtune.simulation.trace.packing import unpack_integers
 from blindtune.simulation.trace.recorder import TraceRecorder
-from blindtune.site.effects import TrainingBatch
+from blindtune.site.core.effects import TrainingBatch
 from tests.simulation.simulation_support import create_study_table, write_scenario
 
 

@@ -11,13 +11,14 @@ import pytest
 from blindtune.deployment.addresses import ReplicaAddress
 from blindtune.deployment.kits import load_site_kit
 from blindtune.protocol.messages import Decline
-from blindtune.site import ledger, service
-from blindtune.site.agent import QUIET_PING_COUNT
-from blindtune.site.connection import ConnectionSettings
-from blindtune.site.ledger_entries import EvaluationsCharged
-from blindtune.site.ledger_file import LedgerError, LedgerFile
-from blindtune.site.service import create_agent
-from blindtune.site.status import read_status
+from blindtune.site.ledger import store as ledger
+from blindtune.site.ledger.entries import EvaluationsCharged
+from blindtune.site.ledger.file import LedgerError, LedgerFile
+from blindtune.site.runtime import service
+from blindtune.site.runtime.agent import QUIET_PING_COUNT
+from blindtune.site.runtime.connection import ConnectionSettings
+from blindtune.site.runtime.service import create_agent
+from blindtune.site.runtime.status import read_status
 from tests.site.builders import REPLICA_HOST, create_policy, read_trainer_events
 from tests.site.mock_leader import MockLeader
 from tests.site.network_mocks import LOOPBACK, MockLink, MockReplica

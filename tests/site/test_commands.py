@@ -12,11 +12,11 @@ import msgspec
 import pytest
 
 from blindtune.deployment.kits import load_replica_kit
-from blindtune.site import preflight
-from blindtune.site.connection import ConnectionSettings, Endpoint
-from blindtune.site.ledger_file import LedgerFile
+from blindtune.site.ledger.file import LedgerFile
 from blindtune.site.policy import SitePolicy
-from blindtune.site.status import read_status
+from blindtune.site.runtime import preflight
+from blindtune.site.runtime.connection import ConnectionSettings, Endpoint
+from blindtune.site.runtime.status import read_status
 from tests.site.builders import (
     BEHAVIORS,
     REPLICA_HOST,

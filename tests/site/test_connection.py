@@ -13,8 +13,8 @@ import pytest
 
 from blindtune.deployment import certificates
 from blindtune.deployment.kits import load_replica_kit, load_site_kit
-from blindtune.site import connection
-from blindtune.site.connection import ConnectionSettings, Endpoint, ReplicaConnection
+from blindtune.site.runtime import connection
+from blindtune.site.runtime.connection import ConnectionSettings, Endpoint, ReplicaConnection
 from tests.site.builders import REPLICA_HOST, create_consortium
 from tests.site.network_mocks import LOOPBACK, MockConnectProxy, MockLink, MockReplica, MockSniProxy
 from tests.support.waiting import wait_until

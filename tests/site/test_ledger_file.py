@@ -7,12 +7,12 @@ from functools import partial
 
 import pytest
 
-from blindtune.site.ledger_file import MAX_ALARM_COUNT, LedgerError, LedgerFile, LedgerOwner
+from blindtune.site.ledger.file import MAX_ALARM_COUNT, LedgerError, LedgerFile, LedgerOwner
 
 OWNER = LedgerOwner("consortium", "alder", 0, bytes(32))
 WRITER_SCRIPT = """
 import pathlib, sys
-from blindtune.site.ledger_file import LedgerFile, LedgerOwner
+from blindtune.site.ledger.file import LedgerFile, LedgerOwner
 file = LedgerFile(pathlib.Path(sys.argv[1]), LedgerOwner("consortium", "alder", 0, bytes(32)))
 count = len(list(file.read_entries()))
 while True:

@@ -4,11 +4,11 @@ import sys
 import numpy as np
 import pytest
 
-from blindtune.site import subprocess_backend
-from blindtune.site.effects import TrainingBatch
-from blindtune.site.subprocess_backend import SubprocessBackend
-from blindtune.site.trainer_process import TrainerProcess
-from blindtune.site.training_queue import TrainingQueue
+from blindtune.site.core.effects import TrainingBatch
+from blindtune.site.training import subprocess_backend
+from blindtune.site.training.subprocess_backend import SubprocessBackend
+from blindtune.site.training.trainer_process import TrainerProcess
+from blindtune.site.training.training_queue import TrainingQueue
 from tests.site.builders import (
     BEHAVIOR_SPACE,
     BEHAVIORS,

@@ -12,13 +12,13 @@ import tempfile
 from contextlib import closing
 from pathlib import Path
 
-from blindtune.coordinator.snapshot import capture_snapshot, write_snapshot
-from blindtune.coordinator.state import CampaignState
+from blindtune.coordinator.runtime.snapshot import capture_snapshot, write_snapshot
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.deployment.kit_files import load_manifest
 from blindtune.deployment.kits import load_site_kit
-from blindtune.site.ledger import create_ledger_owner, restore_ledger_state
-from blindtune.site.ledger_entries import encode_entry
-from blindtune.site.ledger_file import LedgerFile
+from blindtune.site.ledger.entries import encode_entry
+from blindtune.site.ledger.file import LedgerFile
+from blindtune.site.ledger.store import create_ledger_owner, restore_ledger_state
 from blindtune.store.archive import back_up_log, iterate_log_entries
 from tests.simulation.simulation_support import create_study_table, run_command, write_scenario
 from tests.stored_formats.summaries import summarize_ledger, summarize_state

@@ -7,11 +7,11 @@ from pathlib import Path
 import pytest
 
 from blindtune.audit.verification import audit_log
-from blindtune.coordinator.snapshot import read_snapshot
-from blindtune.coordinator.state import CampaignState
+from blindtune.coordinator.runtime.snapshot import read_snapshot
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.deployment.kit_files import load_roster
-from blindtune.site.ledger import create_ledger_owner, open_ledger, read_ledger_entries
-from blindtune.site.ledger_state import LedgerState
+from blindtune.site.ledger.state import LedgerState
+from blindtune.site.ledger.store import create_ledger_owner, open_ledger, read_ledger_entries
 from blindtune.store.archive import iterate_log_entries, restore_log
 from tests.stored_formats.summaries import summarize_ledger, summarize_state
 

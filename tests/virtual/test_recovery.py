@@ -5,9 +5,9 @@ import contextlib
 import numpy as np
 import pytest
 
-from blindtune.coordinator.snapshot import capture_snapshot, write_snapshot
-from blindtune.coordinator.state import CampaignState
-from blindtune.coordinator.state_loader import SNAPSHOT_FILE_NAME, StateLoader
+from blindtune.coordinator.runtime.snapshot import capture_snapshot, write_snapshot
+from blindtune.coordinator.runtime.state_loader import SNAPSHOT_FILE_NAME, StateLoader
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, records

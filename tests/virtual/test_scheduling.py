@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 import pytest
 
-from blindtune.coordinator import admission, round_planner
+from blindtune.coordinator.scheduling import admission, round_planner
 from blindtune.protocol import messages, records
 from blindtune.protocol.plan import PlanCohorts
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, get_trial_ids

@@ -5,7 +5,7 @@ import struct
 import numpy as np
 import pytest
 
-from blindtune.coordinator.snapshot import capture_snapshot
+from blindtune.coordinator.runtime.snapshot import capture_snapshot
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.protocol import mask_removal, messages, site_round
 from blindtune.simulation.virtual.scenario import Fault, FaultKind

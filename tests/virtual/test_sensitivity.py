@@ -2,11 +2,11 @@
 
 import pytest
 
-from blindtune.coordinator import snapshot
+from blindtune.coordinator.runtime import snapshot
 from blindtune.simulation.virtual import replica
 from blindtune.simulation.virtual.disks import VirtualLog
 from blindtune.simulation.virtual.seeds import run_seed
-from blindtune.site.ledger_state import LedgerState
+from blindtune.site.ledger.state import LedgerState
 
 SEED_LIMIT = 400
 

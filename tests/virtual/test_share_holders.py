@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from blindtune.coordinator.commands import SetStudyState
+from blindtune.coordinator.leader.commands import SetStudyState
 from blindtune.protocol import messages, records
 from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.schema.study import Outcome, StudyState

@@ -4,7 +4,7 @@ import dataclasses
 
 import pytest
 
-from blindtune.coordinator.study_driver import OVERDUE_REASON
+from blindtune.coordinator.leader.study_driver import OVERDUE_REASON
 from blindtune.protocol import messages
 from blindtune.schema.study import StudyState
 from blindtune.simulation.virtual import site as virtual_site

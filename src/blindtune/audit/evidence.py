@@ -6,9 +6,9 @@ from dataclasses import dataclass, field
 from blindtune.audit.chain import is_in_log, list_witnessed_prefixes
 from blindtune.protocol.messages import LogPosition, Update
 from blindtune.schema.study import Outcome
-from blindtune.site import ledger_entries as entries
-from blindtune.site.ledger_file import LedgerFile
-from blindtune.site.ledger_state import LedgerState
+from blindtune.site.ledger import entries
+from blindtune.site.ledger.file import LedgerFile
+from blindtune.site.ledger.state import LedgerState
 
 
 @dataclass

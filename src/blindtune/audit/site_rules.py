@@ -21,7 +21,7 @@ from blindtune.protocol.messages import Plan
 from blindtune.protocol.plan import PlanCohorts
 from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema.arrays import IntArray
-from blindtune.site.ledger_file import LedgerOwner
+from blindtune.site.ledger.file import LedgerOwner
 
 
 class SiteLogRules:

@@ -10,8 +10,8 @@ from blindtune.audit.site_rules import SiteLogRules
 from blindtune.privacy.accounting import convert_budget_to_units
 from blindtune.protocol.records import decode_record
 from blindtune.schema.errors import BlindtuneError
-from blindtune.site.ledger import restore_ledger_state
-from blindtune.site.ledger_file import LedgerFile
+from blindtune.site.ledger.file import LedgerFile
+from blindtune.site.ledger.store import restore_ledger_state
 from blindtune.store.archive import iterate_log_entries
 
 

@@ -32,7 +32,7 @@ def run_audit(
 
     from blindtune.audit.verification import audit_log
     from blindtune.site.policy import load_policy
-    from blindtune.site.status import get_ledger_path
+    from blindtune.site.runtime.status import get_ledger_path
 
     report = audit_log(
         log_path,

@@ -39,8 +39,8 @@ def run_coordinator(
     """Run a coordinator replica until SIGINT or SIGTERM."""
     import uvloop
 
-    from blindtune.coordinator.process import serve_replica
-    from blindtune.coordinator.proposal_pool import count_default_workers
+    from blindtune.coordinator.runtime.process import serve_replica
+    from blindtune.coordinator.runtime.proposal_pool import count_default_workers
     from blindtune.deployment.kits import load_replica_kit
     from blindtune.store.config import StoreConfig, StoreReplica
 

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from blindtune.coordinator.cohort_units import compute_dropout_slack
+from blindtune.coordinator.scheduling.cohort_units import compute_dropout_slack
 from blindtune.privacy.forecast import CohortForecast, CohortSize
 
 # The parts of the sites in a usual cohort, after dropouts, slow sites and, if any, their groups.

@@ -10,7 +10,7 @@ from blindtune.cli.logs import configure_logging
 from blindtune.cli.numpy_import import load_numpy_with_one_thread
 
 if TYPE_CHECKING:
-    from blindtune.site.status import SiteStatus
+    from blindtune.site.runtime.status import SiteStatus
 
 app = typer.Typer(no_args_is_help=True, help="Run and inspect a site's agent.")
 
@@ -30,7 +30,7 @@ def run_site(
 
     from blindtune.deployment.kits import load_site_kit
     from blindtune.site.policy import load_policy
-    from blindtune.site.service import create_agent, serve_until_signal
+    from blindtune.site.runtime.service import create_agent, serve_until_signal
 
     configure_logging()
     kit, policy = load_site_kit(kit_directory), load_policy(policy_path)
@@ -46,7 +46,7 @@ def run_preflight(
 
     from blindtune.deployment.kits import load_site_kit
     from blindtune.site.policy import load_policy
-    from blindtune.site.preflight import run_checks
+    from blindtune.site.runtime.preflight import run_checks
 
     kit, policy = load_site_kit(kit_directory), load_policy(policy_path)
 
@@ -68,7 +68,7 @@ def print_status(
     """Show the budget, the queue and alarms. Exits 1 on an alarm or without a connection."""
     import msgspec
 
-    from blindtune.site.status import read_status
+    from blindtune.site.runtime.status import read_status
 
     status = read_status(data_directory)
     typer.echo(msgspec.json.encode(status) if as_json else format_status(status))
@@ -79,8 +79,8 @@ def print_status(
 @app.command("clear-alarms")
 def clear_alarms(data_directory: DataOption) -> None:
     """Remove the alarms from the status. The ledger's entries and the budget do not change."""
-    from blindtune.site.ledger_file import LedgerFile
-    from blindtune.site.status import get_ledger_path
+    from blindtune.site.ledger.file import LedgerFile
+    from blindtune.site.runtime.status import get_ledger_path
 
     path = get_ledger_path(data_directory)
     with LedgerFile(path) as reader, LedgerFile(path, reader.owner) as writer:

@@ -5,7 +5,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from blindtune.coordinator.state import CampaignState
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.messages import CoordinatorMessage
 from blindtune.protocol.records import LogEvent, encode_record

@@ -3,7 +3,7 @@
 The protocol is that of Bonawitz et al., "Practical Secure Aggregation for Privacy-Preserving
 Machine Learning" (2017), on the complete graph. Pair seeds come from long-lived pair keys, so the
 secret that replaces the paper's Diffie-Hellman key is an escrow key that encrypts those seeds.
-The rules that span rounds are in `blindtune.site.rounds`.
+The rules that span rounds are in `blindtune.site.core.rounds`.
 """
 
 import functools

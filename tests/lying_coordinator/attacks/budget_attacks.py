@@ -2,9 +2,9 @@
 
 from blindtune.schema.space import MAX_SETTING_COUNT
 from blindtune.schema.study import Outcome
-from blindtune.site import update_rules
-from blindtune.site.assignments import Assignments
-from blindtune.site.ledger_state import LedgerState
+from blindtune.site.core import update_rules
+from blindtune.site.core.assignments import Assignments
+from blindtune.site.ledger.state import LedgerState
 from tests.lying_coordinator.attacks.registry import (
     COLLUDERS,
     SMALL_BUDGET,

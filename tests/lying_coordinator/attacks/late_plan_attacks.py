@@ -9,10 +9,10 @@ from msgspec.structs import replace
 from blindtune.protocol import messages
 from blindtune.protocol.site_round import SiteRound
 from blindtune.schema.study import Outcome
-from blindtune.site import round_history
-from blindtune.site.ledger_state import LedgerState
-from blindtune.site.round_history import RoundHistory
-from blindtune.site.rounds import SiteRounds
+from blindtune.site.core import round_history
+from blindtune.site.core.round_history import RoundHistory
+from blindtune.site.core.rounds import SiteRounds
+from blindtune.site.ledger.state import LedgerState
 from tests.lying_coordinator.attacks.registry import (
     COLLUDERS,
     register_attack,

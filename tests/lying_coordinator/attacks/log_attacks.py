@@ -4,8 +4,8 @@ from msgspec.structs import replace
 
 from blindtune.protocol import messages
 from blindtune.schema.study import Outcome
-from blindtune.site import update_rules
-from blindtune.site.core import SiteCore
+from blindtune.site.core import update_rules
+from blindtune.site.core.state_machine import SiteCore
 from tests.lying_coordinator.attacks.registry import register_attack, register_checked_attack
 from tests.lying_coordinator.coordinator import (
     FIRST_EVALUATION,

@@ -5,9 +5,9 @@ from msgspec.structs import replace
 
 from blindtune.protocol import plan
 from blindtune.protocol.site_round import SiteRound
-from blindtune.site import rounds, update_rules
-from blindtune.site.assignments import Assignments
-from blindtune.site.rounds import SiteRounds
+from blindtune.site.core import rounds, update_rules
+from blindtune.site.core.assignments import Assignments
+from blindtune.site.core.rounds import SiteRounds
 from tests.lying_coordinator.attacks.registry import (
     COLLUDERS,
     register_attack,

@@ -4,8 +4,8 @@ from blindtune.crypto.keys import TAG_SIZE
 from blindtune.crypto.pair_keys import PairKeys
 from blindtune.protocol import messages, sessions
 from blindtune.protocol.site_round import SiteRound
-from blindtune.site.ledger_state import LedgerState
-from blindtune.site.rounds import SiteRounds
+from blindtune.site.core.rounds import SiteRounds
+from blindtune.site.ledger.state import LedgerState
 from tests.lying_coordinator.attacks.registry import (
     COLLUDERS,
     register_attack,

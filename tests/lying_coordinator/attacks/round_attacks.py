@@ -5,10 +5,10 @@ from msgspec.structs import replace
 from blindtune.crypto import masks
 from blindtune.protocol import plan, sealed_shares, site_round
 from blindtune.protocol.site_round import SiteRound
-from blindtune.site.assignments import Assignments
-from blindtune.site.core import SiteCore
-from blindtune.site.ledger_state import LedgerState
-from blindtune.site.rounds import SiteRounds
+from blindtune.site.core.assignments import Assignments
+from blindtune.site.core.rounds import SiteRounds
+from blindtune.site.core.state_machine import SiteCore
+from blindtune.site.ledger.state import LedgerState
 from tests.lying_coordinator.attacks.registry import (
     COLLUDERS,
     register_attack,

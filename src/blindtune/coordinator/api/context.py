@@ -5,8 +5,8 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from blindtune.coordinator.api.peers import PeerClient
-from blindtune.coordinator.commands import Command
-from blindtune.coordinator.state import CampaignState
+from blindtune.coordinator.leader.commands import Command
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.deployment.kits import ReplicaKit
 from blindtune.schema.arrays import BoolArray
 from blindtune.store.interface import LogStore

@@ -1,8 +1,8 @@
 """Tells a researcher why a study makes no progress, or ended before its `trial_count`."""
 
 from blindtune.coordinator.api.context import ReplicaInterface
-from blindtune.coordinator.study import Study
-from blindtune.coordinator.study_driver import OVERDUE_REASON
+from blindtune.coordinator.leader.study_driver import OVERDUE_REASON
+from blindtune.coordinator.state.study import Study
 from blindtune.schema.study import StudyState
 
 

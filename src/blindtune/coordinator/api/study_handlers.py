@@ -11,7 +11,12 @@ from msgspec import Meta
 from blindtune.coordinator.api import views
 from blindtune.coordinator.api.analysis import build_analysis, sample_indices
 from blindtune.coordinator.api.context import ApiContext
-from blindtune.coordinator.commands import CreateStudy, EnqueueTrials, SetStudyState, find_study
+from blindtune.coordinator.leader.commands import (
+    CreateStudy,
+    EnqueueTrials,
+    SetStudyState,
+    find_study,
+)
 from blindtune.schema.api import EnqueueRequest, RecommendedTrial, Study, StudyAnalysis
 from blindtune.schema.errors import InputError
 from blindtune.schema.evaluations import Evaluation, EvaluationColumns

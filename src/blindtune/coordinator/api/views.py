@@ -12,8 +12,8 @@ import numpy as np
 
 from blindtune.coordinator.api.context import ReplicaInterface
 from blindtune.coordinator.api.notices import build_notice
-from blindtune.coordinator.state import CampaignState
-from blindtune.coordinator.study import Study
+from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.study import Study
 from blindtune.protocol.trial_table import get_rungs, get_trial_ids
 from blindtune.schema import api
 from blindtune.schema.arrays import AnyArray, FloatArray

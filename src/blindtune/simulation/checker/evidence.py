@@ -12,7 +12,7 @@ from blindtune.protocol.roster import Roster
 from blindtune.schema.arrays import AnyArray, BoolArray, IntArray
 from blindtune.schema.study import StudySpec
 from blindtune.simulation.trace.recorder import TraceSource
-from blindtune.site.ledger_entries import LedgerEntry
+from blindtune.site.ledger.entries import LedgerEntry
 
 Interval: TypeAlias = tuple[float, float]
 

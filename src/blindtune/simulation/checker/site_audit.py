@@ -19,7 +19,7 @@ from blindtune.simulation.checker.releases import ReleaseTable, select_site
 from blindtune.simulation.checker.site_history import SiteHistory
 from blindtune.simulation.trace import events
 from blindtune.simulation.trace.packing import unpack_batches
-from blindtune.site import ledger_entries
+from blindtune.site.ledger import entries as ledger_entries
 
 _SUMMATION_TOLERANCE = 1e-12
 

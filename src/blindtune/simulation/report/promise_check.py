@@ -24,8 +24,8 @@ from blindtune.simulation.layout import RunLayout, get_site_name
 from blindtune.simulation.report.outages import list_coordinator_outages, list_site_outages
 from blindtune.simulation.scenario import Scenario
 from blindtune.simulation.trace.files import TraceReader
-from blindtune.site.ledger_entries import LedgerEntry, decode_entry
-from blindtune.site.ledger_file import LEDGER_FILE_NAME, LedgerError, LedgerFile
+from blindtune.site.ledger.entries import LedgerEntry, decode_entry
+from blindtune.site.ledger.file import LEDGER_FILE_NAME, LedgerError, LedgerFile
 
 # On machines whose faults are injected by hand, silence is the only sign of a cut link.
 MAX_SILENCE_SECONDS = 2.0

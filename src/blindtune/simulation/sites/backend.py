@@ -8,8 +8,8 @@ from collections.abc import Mapping
 
 from blindtune.schema.arrays import IntArray
 from blindtune.simulation.sites.trainer import SyntheticTrainer
-from blindtune.site.backend import ResultSink
-from blindtune.site.effects import TrainingBatch
+from blindtune.site.core.effects import TrainingBatch
+from blindtune.site.training.backend import ResultSink
 
 
 class SyntheticBackend:

@@ -21,10 +21,10 @@ from blindtune.simulation.sites.trainer import SyntheticTrainer
 from blindtune.simulation.trace.events import Stalled, Traffic
 from blindtune.simulation.trace.files import TraceWriter
 from blindtune.simulation.trace.recorder import TraceRecorder
-from blindtune.site.agent import SiteAgent
-from blindtune.site.connection import Endpoint
-from blindtune.site.effects import SiteRules
-from blindtune.site.result_batcher import compute_report_interval
+from blindtune.site.core.effects import SiteRules
+from blindtune.site.runtime.agent import SiteAgent
+from blindtune.site.runtime.connection import Endpoint
+from blindtune.site.runtime.result_batcher import compute_report_interval
 
 STATUS_INTERVAL_SECONDS = 0.5
 MIN_STALL_SECONDS = 2.0

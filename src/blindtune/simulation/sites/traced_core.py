@@ -12,9 +12,9 @@ from blindtune.simulation.conditions import TrainingConditions
 from blindtune.simulation.sites.dropouts import DropoutFilter
 from blindtune.simulation.trace import events
 from blindtune.simulation.trace.recorder import TraceRecorder
-from blindtune.site.core import SiteCore
-from blindtune.site.effects import SiteEffects, SiteRules
-from blindtune.site.ledger_state import LedgerState
+from blindtune.site.core.effects import SiteEffects, SiteRules
+from blindtune.site.core.state_machine import SiteCore
+from blindtune.site.ledger.state import LedgerState
 
 
 @dataclass(frozen=True)

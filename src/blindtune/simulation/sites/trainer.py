@@ -17,8 +17,8 @@ from blindtune.simulation.campaign import SimulatedStudy
 from blindtune.simulation.scenario import Scenario
 from blindtune.simulation.sites.checkpoints import CheckpointTable
 from blindtune.simulation.sites.traced_core import SiteEnvironment
-from blindtune.site.effects import TrainingBatch
-from blindtune.site.training_queue import TrainingQueue
+from blindtune.site.core.effects import TrainingBatch
+from blindtune.site.training.training_queue import TrainingQueue
 
 _COLUMN_TYPES = {
     "evaluation_id": np.int64,

@@ -6,7 +6,7 @@ import random
 from collections import Counter
 from collections.abc import Callable
 
-from blindtune.coordinator.commands import Command, CreateStudy, SetStudyState
+from blindtune.coordinator.leader.commands import Command, CreateStudy, SetStudyState
 from blindtune.crypto.keys import IdentityKey
 from blindtune.protocol.roster import Roster, build_roster
 from blindtune.protocol.roster_changes import change_roster

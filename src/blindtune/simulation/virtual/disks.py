@@ -6,8 +6,8 @@ from collections.abc import Iterator, Sequence
 
 from blindtune.protocol.messages import CoordinatorMessage, decode_coordinator_message
 from blindtune.simulation.trace.events import TraceEvent
-from blindtune.site.ledger_entries import LedgerEntry, decode_entry, encode_entry
-from blindtune.site.ledger_state import LedgerState
+from blindtune.site.ledger.entries import LedgerEntry, decode_entry, encode_entry
+from blindtune.site.ledger.state import LedgerState
 
 
 class LedgerDisk:

@@ -4,12 +4,12 @@ import contextlib
 from collections.abc import Callable, Iterator
 from typing import Any
 
-from blindtune.coordinator.commands import Command
 from blindtune.coordinator.effects import LeaderEffects
-from blindtune.coordinator.leader import LeaderCore
-from blindtune.coordinator.proposal_worker import ProposalWorker
-from blindtune.coordinator.snapshot import capture_snapshot, restore_snapshot
-from blindtune.coordinator.state import CampaignState
+from blindtune.coordinator.leader.commands import Command
+from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
+from blindtune.coordinator.runtime.snapshot import capture_snapshot, restore_snapshot
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.messages import decode_site_message, encode_message
 from blindtune.protocol.roster import Roster

@@ -22,8 +22,8 @@ from blindtune.simulation.virtual.event_loop import CrashPoint
 from blindtune.simulation.virtual.network import Connection, VirtualNetwork
 from blindtune.simulation.virtual.replica import VirtualReplica
 from blindtune.simulation.virtual.scenario import VirtualScenario
-from blindtune.site.effects import SiteRules, TrainingBatch
-from blindtune.site.ledger_entries import LedgerEntry, PlanAccepted
+from blindtune.site.core.effects import SiteRules, TrainingBatch
+from blindtune.site.ledger.entries import LedgerEntry, PlanAccepted
 
 _BATCH_SECONDS = 0.005
 _RECONNECT_SECONDS = 0.3

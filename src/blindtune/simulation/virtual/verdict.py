@@ -9,8 +9,8 @@ import msgspec
 import numpy as np
 
 from blindtune.coordinator.api.views import capture_evaluations
-from blindtune.coordinator.snapshot import capture_snapshot
-from blindtune.coordinator.state import CampaignState
+from blindtune.coordinator.runtime.snapshot import capture_snapshot
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.privacy.fallback import compute_fallback_offsets
 from blindtune.protocol import records

@@ -1,0 +1,1 @@
+"""The replica process: sockets, worker processes and snapshot files."""

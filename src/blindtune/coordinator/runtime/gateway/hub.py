@@ -1,0 +1,163 @@
+"""The replica's end of the gateway: it maps sites to connections, and decodes their messages.
+
+TLS and WebSocket framing cost more than the round engine, and a broadcast to every site would
+stall it. So a large roster's connections are in worker processes.
+"""
+
+import asyncio
+import contextlib
+import logging
+import multiprocessing
+import os
+import socket
+from collections.abc import Callable
+from typing import NamedTuple, Protocol, TypeAlias
+
+import numpy as np
+
+from blindtune.concurrency import run_until_first_exit
+from blindtune.coordinator.runtime.gateway import channel
+from blindtune.coordinator.runtime.gateway.rate_limit import TokenBucket
+from blindtune.coordinator.runtime.gateway.worker import run_worker_process, serve_worker
+from blindtune.deployment.kits import ReplicaKit
+from blindtune.protocol import messages
+from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.schema.arrays import BoolArray
+from blindtune.schema.errors import BlindtuneError
+
+logger = logging.getLogger(__name__)
+
+# Per site: (rate per second, burst). Compressed ids cost far more to process than to receive.
+REPORTED_ID_LIMIT = (100_000.0, 8.0 * messages.MAX_OPEN_EVALUATIONS)
+_SITES_PER_WORKER = 100
+_MAX_WORKER_COUNT = 4
+
+_Channel: TypeAlias = channel.Channel[channel.WorkerEvent, channel.HubRequest]
+
+
+class SiteListener(Protocol):
+    """Receives the events of authenticated connections."""
+
+    def handle_connect(self, site_index: int) -> None: ...
+    def handle_disconnect(self, site_index: int) -> None: ...
+    def handle_message(self, site_index: int, message: messages.SiteMessage) -> None: ...
+
+
+class _Connection(NamedTuple):
+    worker: _Channel
+    connection_id: int
+
+
+BoundMessages: TypeAlias = list[tuple[list[_Connection], messages.CoordinatorMessage]]
+
+
+def count_gateway_processes(site_count: int) -> int:
+    """Return 0, for a worker in the replica's own process, with few sites or few cores."""
+    core_count = len(os.sched_getaffinity(0))
+    return min(site_count // _SITES_PER_WORKER, (core_count - 1) // 2, _MAX_WORKER_COUNT)
+
+
+class SiteGateway:
+    """Holds at most one connection per site. A new one replaces the old one."""
+
+    def __init__(self, kit: ReplicaKit, listener: SiteListener) -> None:
+        self._kit = kit
+        self._listener = listener
+        self._connections: dict[int, _Connection] = {}
+        self._id_buckets = [TokenBucket("reports", *REPORTED_ID_LIMIT) for _ in kit.roster.sites]
+
+    def get_connected_mask(self) -> BoolArray:
+        """Return which sites have a connection to this replica."""
+        is_connected = np.zeros(self._kit.roster.site_count, np.bool_)
+        is_connected[list(self._connections)] = True
+        return is_connected
+
+    def bind_messages(
+        self, addressed: list[tuple[list[int], messages.CoordinatorMessage]]
+    ) -> BoundMessages:
+        """Address messages to the current connections. One that opens later must not get them."""
+        connections = self._connections
+        return [
+            ([connections[index] for index in site_indices if index in connections], message)
+            for site_indices, message in addressed
+        ]
+
+    @staticmethod
+    def send_messages(bound: BoundMessages) -> None:
+        """Encode each message once, and pass it once to each worker that needs it."""
+        for connections, message in bound:
+            frame = messages.encode_message(message)
+            ids_by_worker: dict[_Channel, list[int]] = {}
+            for worker, connection_id in connections:
+                ids_by_worker.setdefault(worker, []).append(connection_id)
+            for worker, connection_ids in ids_by_worker.items():
+                worker.send_item(channel.Send(connection_ids, frame))
+
+    async def serve_sites(
+        self, listener: socket.socket, process_count: int, configure_logging: Callable[[], None]
+    ) -> None:
+        """Serve until cancelled. `configure_logging` runs in each worker process."""
+        if not process_count:
+            hub_socket, worker_socket = socket.socketpair()
+            await run_until_first_exit(
+                self._read_events(hub_socket), serve_worker(self._kit, listener, worker_socket)
+            )
+            return
+        with contextlib.ExitStack() as stack:
+            hub_sockets = []
+            for _ in range(process_count):
+                hub_socket, worker_socket = socket.socketpair()
+                hub_sockets.append(hub_socket)
+                with worker_socket:
+                    process = multiprocessing.get_context("spawn").Process(
+                        target=run_worker_process,
+                        args=(self._kit.directory, listener, worker_socket, configure_logging),
+                    )
+                    process.start()
+                stack.callback(process.join)
+                stack.callback(process.kill)
+            await run_until_first_exit(*map(self._read_events, hub_sockets))
+
+    async def _read_events(self, hub_socket: socket.socket) -> None:
+        worker: _Channel = await channel.Channel.open(hub_socket, channel.WorkerEvent)
+        site_indices: dict[int, int] = {}
+        with contextlib.closing(worker):
+            while batch := await worker.receive_batch():
+                for event in batch:
+                    connection = _Connection(worker, event.connection_id)
+                    if isinstance(event, channel.Connected):
+                        site_indices[event.connection_id] = event.site_index
+                        self._open_connection(event.site_index, connection)
+                        continue
+                    site_index = site_indices[event.connection_id]
+                    is_current = self._connections.get(site_index) == connection
+                    if isinstance(event, channel.Disconnected):
+                        del site_indices[event.connection_id]
+                        if is_current:
+                            self._close_connection(site_index)
+                    elif is_current:
+                        self._deliver_frame(site_index, event.frame)
+                await asyncio.sleep(0)
+        raise BlindtuneError("a worker of the site gateway has ended")
+
+    def _open_connection(self, site_index: int, connection: _Connection) -> None:
+        if site_index in self._connections:
+            self._close_connection(site_index)
+        self._connections[site_index] = connection
+        self._listener.handle_connect(site_index)
+
+    def _close_connection(self, site_index: int) -> None:
+        worker, connection_id = self._connections.pop(site_index)
+        worker.send_item(channel.Abort(connection_id))
+        self._listener.handle_disconnect(site_index)
+
+    def _deliver_frame(self, site_index: int, frame: bytes) -> None:
+        try:
+            message = messages.decode_site_message(frame)
+            if isinstance(message, messages.Ready | messages.Decline | messages.Abstain):
+                self._id_buckets[site_index].take_tokens(len(message.evaluation_ids))
+            self._listener.handle_message(site_index, message)
+        except RemoteProtocolError as error:
+            name = self._kit.roster.sites[site_index].name
+            logger.warning("closed the connection of site %r: %s", name, error)
+            self._close_connection(site_index)

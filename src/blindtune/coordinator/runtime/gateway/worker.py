@@ -1,0 +1,186 @@
+"""Terminates TLS and WebSocket for a share of the sites, and exchanges frames with the hub."""
+
+import asyncio
+import itertools
+import logging
+import signal
+import socket
+import time
+from collections import deque
+from collections.abc import Callable
+from pathlib import Path
+
+import uvloop
+from aiohttp import WSMsgType, web
+
+from blindtune.coordinator.runtime.gateway import channel
+from blindtune.coordinator.runtime.gateway.rate_limit import TokenBucket
+from blindtune.deployment.kits import ReplicaKit, load_replica_kit
+from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES, MAX_SITE_MESSAGE_BYTES
+
+logger = logging.getLogger(__name__)
+
+HEARTBEAT_SECONDS = 30.0
+LISTEN_BACKLOG = 4096
+# A site that falls this far behind on its link is disconnected. Its `Sync` is much smaller.
+MAX_QUEUE_SECONDS = 30.0
+# Per site and worker, across its connections: (rate per second, burst).
+CONNECTION_LIMIT = (1.0, 20.0)
+MESSAGE_LIMIT = (1000.0, 4000.0)
+BYTE_LIMIT = (4.0 * 2**20, 32.0 * 2**20)
+
+
+class _Connection:
+    """Queues outgoing frames, so that a slow site never blocks the others."""
+
+    def __init__(self, websocket: web.WebSocketResponse, transport: asyncio.Transport) -> None:
+        self._websocket = websocket
+        self.transport = transport
+        self._frames: deque[tuple[float, bytes]] = deque()
+        self._queued_bytes = 0
+        self._has_frames = asyncio.Event()
+
+    def enqueue_frame(self, frame: bytes, now: float) -> None:
+        is_behind = self._frames and now - self._frames[0][0] > MAX_QUEUE_SECONDS
+        if is_behind or self._queued_bytes > MAX_COORDINATOR_MESSAGE_BYTES:
+            self.transport.abort()
+            return
+        self._frames.append((now, frame))
+        self._queued_bytes += len(frame)
+        self._has_frames.set()
+
+    async def write_frames(self) -> None:
+        try:
+            while await self._has_frames.wait():
+                while self._frames:
+                    frame = self._frames.popleft()[1]
+                    self._queued_bytes -= len(frame)
+                    await self._websocket.send_bytes(frame)
+                self._has_frames.clear()
+        except ConnectionError:
+            self.transport.abort()
+
+
+class _Worker:
+    """A site's index comes from its TLS certificate alone, so it cannot speak for another."""
+
+    def __init__(
+        self, kit: ReplicaKit, hub: channel.Channel[channel.HubRequest, channel.WorkerEvent]
+    ) -> None:
+        self._kit = kit
+        self._hub = hub
+        self._connections: dict[int, _Connection] = {}
+        self._connection_ids = itertools.count()
+        self._buckets = [
+            (
+                TokenBucket("connections", *CONNECTION_LIMIT),
+                TokenBucket("messages", *MESSAGE_LIMIT),
+                TokenBucket("bytes", *BYTE_LIMIT),
+            )
+            for _ in kit.roster.sites
+        ]
+
+    async def execute_requests(self) -> None:
+        """Serve the hub until it closes the channel, and then drop every connection."""
+        try:
+            while batch := await self._hub.receive_batch():
+                now = time.monotonic()
+                for request in batch:
+                    if isinstance(request, channel.Send):
+                        for connection_id in request.connection_ids:
+                            if connection := self._connections.get(connection_id):
+                                connection.enqueue_frame(request.frame, now)
+                    elif connection := self._connections.get(request.connection_id):
+                        connection.transport.abort()
+        finally:
+            for connection in self._connections.values():
+                connection.transport.abort()
+
+    def _authenticate_site(self, transport: asyncio.Transport) -> int:
+        certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
+        site_index = self._kit.authenticate_site(certificate)
+        if site_index is None:
+            raise web.HTTPForbidden(
+                text=f"the certificate is not of an active site of roster version "
+                f"{self._kit.roster.version}"
+            )
+        try:
+            self._buckets[site_index][0].take_tokens(1)
+        except RemoteProtocolError as error:
+            raise web.HTTPTooManyRequests(text=str(error)) from error
+        return site_index
+
+    async def serve_site(self, request: web.Request) -> web.StreamResponse:
+        """Handle one connection."""
+        transport = request.transport
+        if transport is None:
+            raise web.HTTPBadRequest
+        site_index = self._authenticate_site(transport)
+        websocket = web.WebSocketResponse(
+            heartbeat=HEARTBEAT_SECONDS,
+            compress=False,
+            max_msg_size=MAX_SITE_MESSAGE_BYTES + 1,  # The bound is exclusive.
+        )
+        await websocket.prepare(request)
+        connection_id = next(self._connection_ids)
+        connection = self._connections[connection_id] = _Connection(websocket, transport)
+        writer = asyncio.create_task(connection.write_frames())
+        self._hub.send_item(channel.Connected(connection_id, site_index))
+        try:
+            await self._forward_frames(site_index, connection_id, websocket)
+        except (RemoteProtocolError, ConnectionError) as error:
+            name = self._kit.roster.sites[site_index].name
+            logger.warning("closed the connection of site %r: %s", name, error)
+        finally:
+            writer.cancel()
+            transport.abort()
+            del self._connections[connection_id]
+            self._hub.send_item(channel.Disconnected(connection_id))
+        return websocket
+
+    async def _forward_frames(
+        self, site_index: int, connection_id: int, websocket: web.WebSocketResponse
+    ) -> None:
+        _, message_bucket, byte_bucket = self._buckets[site_index]
+        async for frame in websocket:
+            if frame.type != WSMsgType.BINARY:
+                detail = frame.data if frame.type == WSMsgType.ERROR else frame.type.name
+                raise RemoteProtocolError(f"expected a binary frame, got {detail}")
+            message_bucket.take_tokens(1)
+            byte_bucket.take_tokens(len(frame.data))
+            self._hub.send_item(channel.Received(connection_id, frame.data))
+            await self._hub.wait_for_capacity()
+
+
+async def serve_worker(kit: ReplicaKit, listener: socket.socket, hub_socket: socket.socket) -> None:
+    """Accept sites on `listener`, which other workers may share, until the hub closes."""
+    hub = await channel.Channel[channel.HubRequest, channel.WorkerEvent].open(
+        hub_socket, channel.HubRequest
+    )
+    worker = _Worker(kit, hub)
+    application = web.Application()
+    application.router.add_get("/site", worker.serve_site)
+    runner = web.AppRunner(application, access_log=None, shutdown_timeout=1.0)
+    await runner.setup()
+    try:
+        await web.SockSite(
+            runner, listener, ssl_context=kit.create_site_ssl_context(), backlog=LISTEN_BACKLOG
+        ).start()
+        await worker.execute_requests()
+    finally:
+        hub.close()
+        await runner.cleanup()
+
+
+def run_worker_process(
+    kit_directory: Path,
+    listener: socket.socket,
+    hub_socket: socket.socket,
+    configure_logging: Callable[[], None],
+) -> None:
+    """The entry point of a worker process. It ends with its replica, and ignores Ctrl-C."""
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    signal.signal(signal.SIGTERM, signal.SIG_IGN)
+    configure_logging()
+    uvloop.run(serve_worker(load_replica_kit(kit_directory), listener, hub_socket))

@@ -1,0 +1,52 @@
+"""Runs proposal requests in worker processes, so that a surrogate fit never delays a decision."""
+
+import os
+
+import threadpoolctl
+
+from blindtune.coordinator.effects import ProposalRequest, ProposalResult
+from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
+from blindtune.coordinator.runtime.worker_process import WorkerProcess
+
+_RETRY_SECONDS = 2.0
+_WORKER_NICENESS = 5
+_worker = ProposalWorker()
+
+
+def count_default_workers() -> int:
+    """Leave two cores to the event loop and the log store."""
+    return max(1, min(len(os.sched_getaffinity(0)) - 2, 6))
+
+
+def _initialize_worker() -> None:
+    os.nice(_WORKER_NICENESS)
+    threadpoolctl.threadpool_limits(1)
+
+
+def _answer_request(request: ProposalRequest) -> ProposalResult:
+    return _worker.answer_request(request)
+
+
+class ProposalPool:
+    """Each study stays with one worker. Workers start on demand, so a follower has none."""
+
+    def __init__(self, worker_count: int) -> None:
+        self._workers = [
+            WorkerProcess(_initialize_worker, _RETRY_SECONDS) for _ in range(worker_count)
+        ]
+
+    def start_workers(self) -> None:
+        """Start the processes ahead of the first request."""
+        for worker in self._workers:
+            worker.start()
+
+    async def answer_request(self, request: ProposalRequest) -> ProposalResult:
+        """Return the result, and retry for as long as the worker fails."""
+        worker = self._workers[request.study_index % len(self._workers)]
+        description = f"the proposals for study {request.spec.name!r}"
+        return await worker.call_function(_answer_request, request, description)
+
+    def close(self) -> None:
+        """Stop the workers."""
+        for worker in self._workers:
+            worker.close()

@@ -1,0 +1,246 @@
+"""One replica: it follows the log, and runs the leader core whenever it holds the leadership."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import AsyncIterator
+
+import numpy as np
+
+from blindtune.concurrency import run_until_first_exit
+from blindtune.coordinator.effects import LeaderEffects, ProposalRequest
+from blindtune.coordinator.leader.commands import Command, NotLeaderError
+from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.leader.resignation import ABSTENTION_SECONDS, ResignationPolicy
+from blindtune.coordinator.runtime.gateway.hub import SiteGateway
+from blindtune.coordinator.runtime.proposal_pool import ProposalPool
+from blindtune.coordinator.runtime.state_loader import StateLoader
+from blindtune.coordinator.runtime.unmasking_pool import UnmaskingPool
+from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.deployment.kits import ReplicaKit
+from blindtune.protocol.mask_removal import MaskRemoval
+from blindtune.protocol.messages import Ready, SiteMessage
+from blindtune.protocol.roster_changes import validate_successor
+from blindtune.schema.api import UnavailableError
+from blindtune.schema.arrays import BoolArray
+from blindtune.schema.errors import BlindtuneError
+from blindtune.store.config import StoreConfig
+from blindtune.store.interface import Leadership, LeadershipLostError, LogStore
+
+logger = logging.getLogger(__name__)
+
+_MIN_STEP_SECONDS = 0.008
+_STATE_TIMEOUT_SECONDS = 5.0
+
+
+class Replica:
+    """The leader's state runs ahead of the log during an append, so readers take `read_state`."""
+
+    def __init__(
+        self, kit: ReplicaKit, config: StoreConfig, store: LogStore, proposals: ProposalPool
+    ) -> None:
+        self.kit = kit
+        self.name = kit.name
+        self.store = store
+        self.gateway = SiteGateway(kit, self)
+        self._proposals = proposals
+        self._unmasking = UnmaskingPool(kit.roster.active_count)
+        self._loader = StateLoader(config.data_directory, config.log_path)
+        self._state_lock = asyncio.Lock()
+        self._is_state_ahead = False
+        self._core: LeaderCore | None = None
+        self._resignation = ResignationPolicy()
+        self._candidacy_time = 0.0
+        self._clock_offset = 0.0
+        self._has_events = asyncio.Event()
+        self._commands: list[tuple[Command, asyncio.Future[None]]] = []
+
+    @property
+    def is_leader(self) -> bool:
+        return self._core is not None
+
+    def get_leader_name(self) -> str | None:
+        """Return the replica that is believed to lead."""
+        return self.store.get_leader_name()
+
+    def get_connected_mask(self) -> BoolArray:
+        """Return the sites that the leader can use, or on a follower those connected to it."""
+        if self._core is not None:
+            return self._core.sites.is_synchronized.copy()
+        return self.gateway.get_connected_mask()
+
+    @contextlib.asynccontextmanager
+    async def read_state(self) -> AsyncIterator[CampaignState]:
+        """Yield a state that holds only committed entries. The leader waits until the exit."""
+        try:
+            async with asyncio.timeout(_STATE_TIMEOUT_SECONDS):
+                await self._state_lock.acquire()
+        except TimeoutError as error:
+            raise UnavailableError(f"replica {self.name!r} is waiting for its log") from error
+        try:
+            if self._is_state_ahead:
+                raise UnavailableError(f"replica {self.name!r} is reloading its state")
+            yield self._loader.state
+        finally:
+            self._state_lock.release()
+
+    async def execute_command(self, command: Command) -> None:
+        """Return when `command` is durable, or raise its error."""
+        if self._core is None:
+            raise NotLeaderError(f"replica {self.name!r} is not the leader")
+        future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._commands.append((command, future))
+        self._has_events.set()
+        await future
+
+    def _get_time(self) -> float:
+        return time.monotonic() + self._clock_offset
+
+    def handle_connect(self, site_index: int) -> None:
+        if self._core is not None:
+            self._core.handle_connect(site_index)
+            self._has_events.set()
+
+    def handle_disconnect(self, site_index: int) -> None:
+        if self._core is not None:
+            self._core.handle_disconnect(site_index)
+
+    def handle_message(self, site_index: int, message: SiteMessage) -> None:
+        if self._core is not None:
+            self._core.handle_message(site_index, message, self._get_time())
+            if not isinstance(message, Ready):
+                self._has_events.set()
+
+    async def run(self) -> None:
+        """Follow and lead in turn, until cancelled or until the store fails."""
+        try:
+            while True:
+                await self._loader.reset_state()
+                self._is_state_ahead = False
+                term = await self._follow_until_elected()
+                logger.info("leading term %d from log index %d", term, self._loader.state.log_index)
+                with contextlib.suppress(LeadershipLostError):
+                    await self._lead_term(term)
+                logger.warning("lost the leadership of term %d", term)
+        finally:
+            self._unmasking.close()
+            await self._loader.wait_for_snapshot()
+
+    async def _apply_next_entries(self) -> None:
+        for entry in await self.store.read_entries(self._loader.state.log_index):
+            async with self._state_lock:
+                self._loader.apply_entry(entry)
+            await asyncio.sleep(0)
+
+    async def _follow_log(self) -> None:
+        """Apply entries. Raises `InputError` at a roster that this replica's does not succeed."""
+        while True:
+            await self._apply_next_entries()
+            adopted_roster = self._loader.state.adopted_roster
+            if adopted_roster is not None and adopted_roster.digest != self.kit.roster.digest:
+                validate_successor(adopted_roster, self.kit.roster)
+
+    async def _follow_until_elected(self) -> int:
+        async def acquire_leadership() -> Leadership:
+            await asyncio.sleep(self._candidacy_time - time.monotonic())
+            return await self.store.acquire_leadership()
+
+        election = asyncio.create_task(acquire_leadership())
+
+        async def wait_for_election() -> None:
+            await election
+
+        await run_until_first_exit(wait_for_election(), self._follow_log())
+        leadership = election.result()
+        while self._loader.state.log_index < leadership.last_index:
+            await self._apply_next_entries()
+        return leadership.term
+
+    async def _lead_term(self, term: int) -> None:
+        state = self._loader.state
+        # A step of the wall clock must not move deadlines, and log times must not decrease.
+        self._clock_offset = max(time.time(), state.time) - time.monotonic()
+        try:
+            await run_until_first_exit(self._run_steps(term), self.store.wait_leadership_lost(term))
+        finally:
+            self._core, self._is_state_ahead = None, True
+            commands, self._commands = self._commands, []
+            for _, future in commands:
+                if not future.done():
+                    future.set_exception(NotLeaderError(f"replica {self.name!r} stopped leading"))
+
+    async def _run_steps(self, term: int) -> None:
+        async with self._state_lock:
+            self._is_state_ahead = True
+            core = LeaderCore(self._loader.state, self.kit.roster, term, self._get_time())
+            self._core = core
+            for site_index in np.flatnonzero(self.gateway.get_connected_mask()).tolist():
+                core.handle_connect(site_index)
+            effects = await self._run_step(core)
+        self._proposals.start_workers()
+        self._unmasking.start_workers()
+        self._resignation.start_term(time.monotonic())
+        tasks: list[asyncio.Task[None]] = []
+        try:
+            while not self._should_resign(core):
+                calls = [self._remove_masks(core, removal) for removal in effects.mask_removals]
+                calls += [self._propose_trials(core, item) for item in effects.proposal_requests]
+                tasks += map(asyncio.create_task, calls)
+                await asyncio.sleep(_MIN_STEP_SECONDS)
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(core.get_step_interval()):
+                        await self._has_events.wait()
+                self._has_events.clear()
+                for task in [task for task in tasks if task.done()]:
+                    tasks.remove(task)
+                    task.result()
+                async with self._state_lock:
+                    effects = await self._run_step(core)
+        finally:
+            for task in tasks:
+                task.cancel()
+        logger.warning("resigning term %d: fewer than K sites respond to this replica", term)
+        self._candidacy_time = time.monotonic() + ABSTENTION_SECONDS
+        await self.store.resign_leadership()
+
+    async def _propose_trials(self, core: LeaderCore, request: ProposalRequest) -> None:
+        core.handle_proposals(await self._proposals.answer_request(request))
+
+    async def _remove_masks(self, core: LeaderCore, removal: MaskRemoval) -> None:
+        core.handle_totals(removal.round_id, await self._unmasking.compute_totals(removal))
+        self._has_events.set()
+
+    def _should_resign(self, core: LeaderCore) -> bool:
+        has_peers = len(self.kit.replicas) > 1
+        return has_peers and self._resignation.should_resign(core.lacks_sites(), time.monotonic())
+
+    async def _run_step(self, core: LeaderCore) -> LeaderEffects:
+        """Run the core, append its records, and only then send its messages and answers."""
+        self._is_state_ahead = True
+        now = self._get_time()
+        errors = [self._try_command(core, command, now) for command, _ in self._commands]
+        effects = core.run_step(now)
+        messages = self.gateway.bind_messages(effects.messages)
+        if effects.payloads:
+            await self.store.append(core.term, effects.first_index, effects.payloads)
+            self._loader.record_commit(effects.payloads)
+        self._is_state_ahead = False
+        self.gateway.send_messages(messages)
+        for error in errors:
+            future = self._commands.pop(0)[1]
+            if future.done():
+                continue
+            if error:
+                future.set_exception(error)
+            else:
+                future.set_result(None)
+        return effects
+
+    @staticmethod
+    def _try_command(core: LeaderCore, command: Command, now: float) -> BlindtuneError | None:
+        try:
+            core.execute_command(command, now)
+        except BlindtuneError as error:
+            return error
+        return None

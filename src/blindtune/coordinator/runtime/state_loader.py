@@ -1,0 +1,83 @@
+"""Keeps a replica's state level with its log, and maintains the snapshot file."""
+
+import asyncio
+import logging
+from pathlib import Path
+
+from blindtune.coordinator.runtime.snapshot import (
+    SnapshotError,
+    capture_snapshot,
+    read_snapshot,
+    write_snapshot,
+)
+from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.schema.arrays import AnyArray
+from blindtune.store.archive import iterate_log_entries
+from blindtune.store.interface import LogEntry, StorageError
+
+logger = logging.getLogger(__name__)
+
+SNAPSHOT_FILE_NAME = "snapshot.npz"
+# A snapshot is due when the log has grown by this size, and by a fraction of the last snapshot's.
+# That keeps both its amortized cost and the replay after a restart proportional to the state.
+_MIN_LOG_BYTES = 8 * 2**20
+_LOG_TO_SNAPSHOT_RATIO = 0.125
+
+
+class StateLoader:
+    """Owns the `CampaignState` of one replica."""
+
+    def __init__(self, data_directory: Path, log_path: Path) -> None:
+        self._snapshot_path = data_directory / SNAPSHOT_FILE_NAME
+        self._log_path = log_path
+        self.state = CampaignState()
+        self._snapshot_bytes = self._log_bytes = 0
+        self._writer: asyncio.Task[None] | None = None
+
+    async def reset_state(self) -> None:
+        """Go back to the snapshot, or to the empty state if the log does not confirm that."""
+        await self.wait_for_snapshot()
+        self.state = await asyncio.to_thread(self._read_verified_snapshot)
+        self._log_bytes = 0
+
+    def _read_verified_snapshot(self) -> CampaignState:
+        if not self._snapshot_path.exists():
+            return CampaignState()
+        try:
+            state = read_snapshot(self._snapshot_path)
+            entry = next(iterate_log_entries(self._log_path, state.log_index - 1), None)
+            if entry is None or entry.entry_hash != state.get_entry_hash(state.log_index):
+                raise SnapshotError(f"the log does not have its entry {state.log_index}")
+        except SnapshotError as error:
+            logger.warning("replaying the whole log instead of the snapshot: %s", error)
+            return CampaignState()
+        self._snapshot_bytes = self._snapshot_path.stat().st_size
+        return state
+
+    def apply_entry(self, entry: LogEntry) -> None:
+        """Apply the next committed entry."""
+        self.state.apply_payload(entry.payload)
+        if self.state.get_entry_hash(entry.index) != entry.entry_hash:
+            raise StorageError(f"log entry {entry.index} does not continue the hash chain")
+        self.record_commit([entry.payload])
+
+    def record_commit(self, payloads: list[bytes]) -> None:
+        """Start a snapshot if one is due. The state must hold only committed entries."""
+        self._log_bytes += sum(map(len, payloads))
+        due_bytes = max(_MIN_LOG_BYTES, _LOG_TO_SNAPSHOT_RATIO * self._snapshot_bytes)
+        if self._log_bytes >= due_bytes and (self._writer is None or self._writer.done()):
+            arrays = capture_snapshot(self.state)
+            self._log_bytes = 0
+            self._snapshot_bytes = sum(array.nbytes for array in arrays.values())
+            self._writer = asyncio.create_task(self._write_snapshot(arrays))
+
+    async def _write_snapshot(self, arrays: dict[str, AnyArray]) -> None:
+        try:
+            await asyncio.to_thread(write_snapshot, self._snapshot_path, arrays)
+        except OSError as error:
+            logger.warning("cannot write the snapshot %s: %s", self._snapshot_path, error)
+
+    async def wait_for_snapshot(self) -> None:
+        """Wait until no snapshot is being written."""
+        if self._writer is not None:
+            await asyncio.shield(self._writer)

@@ -1,0 +1,65 @@
+"""What the site core needs from its caller, and what it asks the caller to do."""
+
+from collections.abc import Callable
+from dataclasses import dataclass, field
+
+from blindtune.privacy.planner import SiteBudget
+from blindtune.protocol.messages import NO_IDS, SiteMessage, StudyTerms
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.site.ledger.entries import LedgerEntry
+
+
+@dataclass(frozen=True)
+class SiteRules:
+    """A site's policy, as far as the core enforces it.
+
+    Attributes:
+        training_slots: The number of concurrent trainings, or 0 without a limit.
+        check_study: Returns a reason to decline a study, or None.
+    """
+
+    budget: SiteBudget
+    training_slots: int
+    check_study: Callable[[StudyTerms], str | None]
+
+
+@dataclass(frozen=True)
+class TrainingBatch:
+    """Charged evaluations of one study. `epochs` is the total that each trial must reach."""
+
+    terms: StudyTerms
+    evaluation_ids: IntArray
+    trial_ids: IntArray
+    codes: FloatArray
+    epochs: IntArray
+
+    def select_rows(self, rows: BoolArray) -> "TrainingBatch":
+        """Return a part of the batch."""
+        return TrainingBatch(
+            self.terms,
+            self.evaluation_ids[rows],
+            self.trial_ids[rows],
+            self.codes[rows],
+            self.epochs[rows],
+        )
+
+
+@dataclass
+class SiteEffects:
+    """The caller persists `entries` in one transaction before it acts on any other field.
+
+    Attributes:
+        is_durable: The transaction must be synced to disk.
+        messages: Pairs of a replica index and a message, in the order of sending.
+        ended_trial_ids: Trials whose checkpoints can be deleted.
+        alarms: Evidence of a faulty or lying coordinator, for the site's administrator.
+        notices: Reasons why the site declined a study, and faults of a peer.
+    """
+
+    entries: list[LedgerEntry] = field(default_factory=list)
+    is_durable: bool = False
+    messages: list[tuple[int, SiteMessage]] = field(default_factory=list)
+    trainings: list[TrainingBatch] = field(default_factory=list)
+    ended_trial_ids: IntArray = field(default_factory=lambda: NO_IDS)
+    alarms: list[str] = field(default_factory=list)
+    notices: list[str] = field(default_factory=list)

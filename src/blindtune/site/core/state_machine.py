@@ -1,0 +1,236 @@
+"""The site's state machine. It does no I/O: see `SiteEffects` for what the caller must do."""
+
+import os
+from collections.abc import Callable
+
+import numpy as np
+
+from blindtune.crypto.keys import IdentityKey
+from blindtune.privacy.noise import NoiseSource, sample_discrete_gaussian
+from blindtune.protocol import messages
+from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.protocol.roster import Roster
+from blindtune.protocol.site_round import InvalidMacError, RuleViolationError
+from blindtune.protocol.trial_table import find_sorted, get_trial_ids
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.errors import InputError
+from blindtune.site.core.assignments import Assignments
+from blindtune.site.core.effects import SiteEffects, SiteRules
+from blindtune.site.core.rounds import SiteRounds
+from blindtune.site.core.update_rules import (
+    check_restored_charges,
+    check_update,
+    convert_sync_to_update,
+)
+from blindtune.site.ledger.entries import ChargesRestored, LedgerEntry, ScoresStored, UpdateReceived
+from blindtune.site.ledger.state import LedgerState
+
+
+class SiteCore:
+    """Follows the replica that leads the highest term.
+
+    A round request that breaks a rule is refused with an alarm. Any other violation also raises
+    `RemoteProtocolError`, and the caller closes that connection.
+
+    Attributes:
+        leader: The index of the replica that the site follows.
+        is_synchronized: The ledger has restored its charges and locks from that leader's log.
+    """
+
+    def __init__(
+        self,
+        roster: Roster,
+        site_index: int,
+        identity_key: IdentityKey,
+        rules: SiteRules,
+        ledger: LedgerState,
+        random_bytes: Callable[[int], bytes] = os.urandom,
+        noise_source: NoiseSource = sample_discrete_gaussian,
+    ) -> None:
+        if ledger.position.roster_version > roster.version:
+            raise InputError(
+                f"the roster has version {roster.version}, but the ledger has seen version "
+                f"{ledger.position.roster_version}; install the current roster"
+            )
+        self._roster = roster
+        self._profile = messages.SiteProfile(rules.budget, rules.training_slots)
+        self.ledger = ledger
+        self.leader: int | None = None
+        self.is_synchronized = False
+        self._term = 0
+        self._effects = SiteEffects()
+        self._cancelled_ids = messages.NO_IDS
+        self._assignments = Assignments(rules, ledger, self._persist)
+        self._rounds = SiteRounds(
+            roster,
+            site_index,
+            identity_key,
+            rules.budget.validation_records,
+            ledger,
+            self._assignments,
+            self._persist,
+            random_bytes,
+            noise_source,
+        )
+
+    def _persist(self, entry: LedgerEntry) -> None:
+        self.ledger.apply_entry(entry)
+        self._effects.entries.append(entry)
+        self._effects.is_durable |= not isinstance(entry, ScoresStored)
+
+    def handle_connect(self, replica: int) -> None:
+        """Start a connection. Nothing of an earlier connection to `replica` carries over."""
+        self.handle_disconnect(replica)
+
+    def handle_disconnect(self, replica: int) -> None:
+        """Stop following `replica`, and drop the messages for it."""
+        self._effects.messages = [pair for pair in self._effects.messages if pair[0] != replica]
+        if replica == self.leader:
+            self.leader, self.is_synchronized = None, False
+
+    def handle_results(self, evaluation_ids: IntArray, scores: FloatArray) -> None:
+        """Take the trainer's scores. NaN stands for a diverged run."""
+        self._assignments.store_scores(evaluation_ids, scores)
+
+    def handle_failures(self, evaluation_ids: IntArray) -> None:
+        """Decline evaluations whose trainer crashed or timed out."""
+        self._assignments.decline_failures(evaluation_ids)
+
+    def handle_message(self, replica: int, message: messages.CoordinatorMessage) -> None:
+        """Process one message from a replica."""
+        try:
+            if isinstance(message, messages.Lead):
+                self._follow_leader(replica, message)
+            elif replica != self.leader:
+                return
+            elif isinstance(message, messages.Sync):
+                self._synchronize(message)
+            elif isinstance(message, messages.Update):
+                self._require_synchronized()
+                check_update(message, self.ledger, self._roster.version)
+                self._apply_update(message)
+            else:
+                self._answer_round_request(replica, message)
+        except RemoteProtocolError as error:
+            self._effects.alarms.append(f"refused replica number {replica + 1} of the kit: {error}")
+            self.handle_disconnect(replica)
+            raise
+
+    def collect_effects(self) -> SiteEffects:
+        """Return what the events since the last call require."""
+        if self.leader is not None and self.is_synchronized:
+            self._assignments.process_new_evaluations(self._effects)
+            for report in self._assignments.create_reports():
+                self._effects.messages.append((self.leader, report))
+        effects, self._effects = self._effects, SiteEffects()
+        return effects
+
+    def collect_cancelled_ids(self) -> IntArray:
+        """Return the evaluations whose training must stop. That waits for no ledger write."""
+        cancelled_ids, self._cancelled_ids = self._cancelled_ids, messages.NO_IDS
+        return cancelled_ids
+
+    def select_ended_trials(self, trial_ids: IntArray) -> BoolArray:
+        """Return whether each trial has ended for good, according to the ledger."""
+        trials = self.ledger.trials
+        is_open = find_sorted(get_trial_ids(trials.evaluation_ids), trial_ids) >= 0
+        return (trial_ids < trials.trial_limit) & ~is_open
+
+    def _require_synchronized(self) -> None:
+        if not self.is_synchronized:
+            raise RuleViolationError("a message arrived before the log was synchronized")
+
+    def _follow_leader(self, replica: int, lead: messages.Lead) -> None:
+        if self.leader not in (None, replica) and lead.term <= self._term:
+            return
+        if lead.roster_digest != self._roster.digest:
+            raise RuleViolationError(
+                f"its roster (version {lead.roster_version}) differs from this site's "
+                f"(version {self._roster.version})"
+            )
+        position = self.ledger.position
+        is_same_roster = position.roster_version == self._roster.version
+        if is_same_roster and lead.log_index < position.index:
+            raise RuleViolationError(
+                f"its log ends at index {lead.log_index}, "
+                f"behind index {position.index} that this site has seen"
+            )
+        self.leader, self._term, self.is_synchronized = replica, lead.term, False
+        hello = messages.Hello(
+            term=lead.term,
+            session=self._rounds.session.session,
+            profile=self._profile,
+            log_index=position.index,
+            ledger_roster_version=position.roster_version,
+            trial_limit=self.ledger.trials.trial_limit,
+            study_count=len(self.ledger.catalog.terms) if is_same_roster else 0,
+        )
+        self._effects.messages.append((replica, hello))
+
+    def _synchronize(self, sync: messages.Sync) -> None:
+        if self.is_synchronized:
+            raise RuleViolationError("a second synchronization arrived")
+        self._check_log_history(sync)
+        update = convert_sync_to_update(sync, self.ledger)
+        studies = check_update(update, self.ledger, self._roster.version)
+        check_restored_charges(sync, update, self.ledger, len(studies))
+        costs = self._assignments.compute_costs(
+            studies, sync.charged_study_indices, sync.charged_ids
+        )
+        if np.isnan(costs).any():
+            raise RuleViolationError("a restored charge is for a rung that its study lacks")
+        self._persist(ChargesRestored(sync.charged_ids, costs, sync.locked_ids))
+        self._apply_update(update)
+        self._rounds.retain_rounds(sync.active_round_ids)
+        self._assignments.reset_reports()
+        self.is_synchronized = True
+
+    def _check_log_history(self, sync: messages.Sync) -> None:
+        """Refuse a log without the entry that the site last saw, unless the roster is new.
+
+        A restore from a backup needs a new roster version, which ends every earlier trial.
+        """
+        position = self.ledger.position
+        if sync.site_entry_hash == position.entry_hash:
+            return
+        reason = f"its log lacks entry {position.index} as this site has seen it"
+        if position.roster_version == self._roster.version:
+            raise RuleViolationError(reason)
+        self._effects.alarms.append(
+            f"accepted a restored log under roster version {self._roster.version}: {reason}"
+        )
+
+    def _apply_update(self, update: messages.Update) -> None:
+        effects = self._effects
+        closed_ids = update.closed_ids[self.ledger.trials.find_rows(update.closed_ids) >= 0]
+        cancelled_ids = closed_ids[self._assignments.select_training(closed_ids)]
+        closed_trial_ids = get_trial_ids(closed_ids)
+        has_ended = find_sorted(get_trial_ids(update.opened_ids), closed_trial_ids) < 0
+        self._cancelled_ids = np.concatenate([self._cancelled_ids, cancelled_ids])
+        effects.ended_trial_ids = np.concatenate(
+            [effects.ended_trial_ids, closed_trial_ids[has_ended]]
+        )
+        self._persist(UpdateReceived(update))
+        self._rounds.end_rounds(update.ended_round_ids)
+
+    def _answer_round_request(
+        self, replica: int, request: messages.Open | messages.RoundRequest
+    ) -> None:
+        # A new leader finishes committed rounds at once. Their plans passed a synchronized ledger.
+        if not isinstance(request, messages.Commit | messages.RevealRequest | messages.SeedRequest):
+            self._require_synchronized()
+        try:
+            responses: list[messages.RoundResponse] = (
+                [self._rounds.open_round(request)]
+                if isinstance(request, messages.Open)
+                else self._rounds.answer_request(request)
+            )
+        except RemoteProtocolError as error:
+            reports = self._effects.alarms
+            if isinstance(error, InvalidMacError):
+                self._effects.messages.append((replica, error.response))
+                # If the coordinator lied to that one site instead, that site raises the alarm.
+                reports = self._effects.notices if error.sender_count == 1 else reports
+            reports.append(f"refused {type(request).__name__} of round {request.round_id}: {error}")
+        else:
+            self._effects.messages.extend((replica, response) for response in responses)

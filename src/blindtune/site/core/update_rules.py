@@ -1,0 +1,129 @@
+"""The checks that a site applies to the coordinator's decisions and assignments (P3)."""
+
+import msgspec
+import numpy as np
+
+from blindtune.protocol.messages import MAX_OPEN_EVALUATIONS, StudyTerms, Sync, Update
+from blindtune.protocol.site_round import RuleViolationError
+from blindtune.protocol.trial_table import (
+    IDS_PER_ROSTER_VERSION,
+    find_sorted,
+    get_rungs,
+    get_trial_ids,
+    is_strictly_increasing,
+)
+from blindtune.schema.arrays import IntArray
+from blindtune.schema.space import MAX_SETTING_COUNT
+from blindtune.schema.study import MAX_STUDY_COUNT, Outcome
+from blindtune.site.ledger.state import LedgerState
+
+
+def convert_sync_to_update(sync: Sync, ledger: LedgerState) -> Update:
+    """Return the difference between the coordinator's open evaluations and the ledger's."""
+    open_ids, known_ids = sync.update.opened_ids, ledger.trials.evaluation_ids
+    closed_ids = known_ids[~np.isin(known_ids, open_ids)]
+    return msgspec.structs.replace(
+        sync.update,
+        closed_ids=closed_ids,
+        outcomes=np.full(len(closed_ids), Outcome.NOT_STARTED, np.uint8),
+        opened_ids=open_ids[ledger.trials.find_rows(open_ids) < 0],
+    )
+
+
+def check_update(update: Update, ledger: LedgerState, roster_version: int) -> list[StudyTerms]:
+    """Raise `RuleViolationError` unless `update` only moves forward. Return all study terms."""
+    is_same_roster = ledger.position.roster_version == roster_version
+    if update.position.roster_version != roster_version:
+        raise RuleViolationError("an update is for another roster version")
+    if is_same_roster and update.position.index < ledger.position.index:
+        raise RuleViolationError(
+            f"an update has log index {update.position.index}, "
+            f"behind index {ledger.position.index} that this site has seen"
+        )
+    is_same_index = is_same_roster and update.position.index == ledger.position.index
+    if is_same_index and update.position != ledger.position:
+        raise RuleViolationError(
+            f"an update has another hash for log index {update.position.index}"
+        )
+    if not ledger.trials.trial_limit <= update.trial_limit:
+        raise RuleViolationError("an update lowers the limit of trial ids")
+    if update.trial_limit // IDS_PER_ROSTER_VERSION != roster_version:
+        raise RuleViolationError("an update has trial ids of another roster version")
+    studies = (ledger.catalog.terms if is_same_roster else []) + update.studies
+    if any(terms.index != index for index, terms in enumerate(studies)):
+        raise RuleViolationError("an update redefines or skips a study")
+    if len(studies) > MAX_STUDY_COUNT:
+        raise RuleViolationError(f"there are more than {MAX_STUDY_COUNT} studies")
+    if any(len(terms.search_space) > MAX_SETTING_COUNT for terms in update.studies):
+        raise RuleViolationError(f"a study has more than {MAX_SETTING_COUNT} settings")
+    if len(update.closed_ids) != len(update.outcomes):
+        raise RuleViolationError("an update has unequal numbers of closed ids and outcomes")
+    if len(np.unique(update.closed_ids)) != len(update.closed_ids):
+        raise RuleViolationError("an update closes an evaluation twice")
+    closed_count = len(ledger.trials.find_open_rows(update.closed_ids))
+    if not is_same_roster and closed_count != len(ledger.trials):
+        raise RuleViolationError("an evaluation of an earlier roster version is still open")
+    if len(ledger.trials) - closed_count + len(update.opened_ids) > MAX_OPEN_EVALUATIONS:
+        raise RuleViolationError(f"more than {MAX_OPEN_EVALUATIONS} evaluations are open")
+    _check_opened_evaluations(update, ledger, studies)
+    return studies
+
+
+def check_restored_charges(
+    sync: Sync, update: Update, ledger: LedgerState, study_count: int
+) -> None:
+    """Raise `RuleViolationError` unless each charge of `sync` names its trial's own study.
+
+    A restored charge replaces the site's own, so another study would set another cost. `update`
+    is the checked result of `convert_sync_to_update`.
+    """
+    study_indices = sync.charged_study_indices
+    if (
+        len(study_indices) != len(np.unique(sync.charged_ids))
+        or len(study_indices) != len(sync.charged_ids)
+        or ((study_indices < 0) | (study_indices >= study_count)).any()
+    ):
+        raise RuleViolationError("the restored charges have invalid ids or study indices")
+    new_ids = update.opened_ids[len(update.opened_ids) - len(update.study_indices) :]
+    trial_ids = get_trial_ids(np.concatenate([ledger.trials.evaluation_ids, new_ids]))
+    trial_studies = np.concatenate([ledger.trials.study_indices, update.study_indices])
+    rows = find_sorted(trial_ids, get_trial_ids(sync.charged_ids))
+    if (trial_studies[rows[rows >= 0]] != study_indices[rows >= 0]).any():
+        raise RuleViolationError("a restored charge names another study than its trial has")
+
+
+def _check_opened_evaluations(
+    update: Update, ledger: LedgerState, studies: list[StudyTerms]
+) -> None:
+    trial_ids = get_trial_ids(update.opened_ids)
+    first_trial_id = update.position.roster_version * IDS_PER_ROSTER_VERSION
+    if not is_strictly_increasing(np.r_[first_trial_id - 1, trial_ids, update.trial_limit]):
+        raise RuleViolationError("an update's trial ids are out of order or out of range")
+    promoted_count = int(trial_ids.searchsorted(ledger.trials.trial_limit))
+    promoted_rows = _find_promoted_rows(update, update.opened_ids[:promoted_count], ledger)
+    new_studies = update.study_indices
+    if (
+        len(new_studies) != len(trial_ids) - promoted_count
+        or ((new_studies < 0) | (new_studies >= len(studies))).any()
+    ):
+        raise RuleViolationError("an update's new trials have invalid study indices")
+    setting_counts = np.array([len(terms.search_space) for terms in studies], np.int64)
+    if setting_counts[new_studies].sum() != len(update.codes):
+        raise RuleViolationError("an update's new trials have the wrong number of settings")
+    rung_counts = np.array([len(terms.rung_epochs) for terms in studies], np.int64)
+    study_indices = np.concatenate([ledger.trials.study_indices[promoted_rows], new_studies])
+    if (get_rungs(update.opened_ids) >= rung_counts[study_indices]).any():
+        raise RuleViolationError("an update opens a rung that its study does not have")
+
+
+def _find_promoted_rows(update: Update, promoted_ids: IntArray, ledger: LedgerState) -> IntArray:
+    known_ids = ledger.trials.evaluation_ids
+    rows = find_sorted(get_trial_ids(known_ids), get_trial_ids(promoted_ids))
+    if (rows < 0).any():
+        raise RuleViolationError("an update assigns a trial that has ended")
+    if (promoted_ids <= known_ids[rows]).any():
+        raise RuleViolationError("an update assigns a rung that is not above the trial's last one")
+    may_continue = (update.outcomes == Outcome.PROMOTED) | (update.outcomes == Outcome.NOT_STARTED)
+    if (find_sorted(np.sort(update.closed_ids[may_continue]), known_ids[rows]) < 0).any():
+        raise RuleViolationError("an update assigns the next rung of a trial without a promotion")
+    return rows

@@ -1,0 +1,1 @@
+"""A site's durable charges, locks and log position."""

@@ -1,0 +1,95 @@
+"""A site's ledger: its state in memory, kept in step with its file."""
+
+import asyncio
+import contextlib
+import time
+from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from concurrent.futures import ThreadPoolExecutor
+from functools import partial
+from pathlib import Path
+
+from blindtune.protocol.roster import Roster
+from blindtune.site.ledger.entries import LedgerEntry, decode_entry, encode_entry
+from blindtune.site.ledger.file import LEDGER_FILE_NAME, LedgerFile, LedgerOwner
+from blindtune.site.ledger.state import LedgerState
+from blindtune.site.runtime.directory_lock import lock_directory
+
+# A restart replays at most about this many entries after the checkpoint.
+CHECKPOINT_INTERVAL_ENTRIES = 2000
+# Entries that need no sync, and follow each other more quickly than this, wait for the next write.
+UNSYNCED_WRITE_INTERVAL_SECONDS = 2.0
+
+
+def create_ledger_owner(roster: Roster, site_index: int) -> LedgerOwner:
+    site = roster.sites[site_index]
+    return LedgerOwner(roster.consortium, site.name, site_index, site.identity_key)
+
+
+def read_ledger_entries(path: Path) -> Iterator[LedgerEntry]:
+    """Yield every entry of a ledger, which a running agent may be appending to."""
+    with LedgerFile(path) as file:
+        yield from map(decode_entry, file.read_entries())
+
+
+def restore_ledger_state(file: LedgerFile) -> tuple[LedgerState, int]:
+    """Return the state, and the number of entries that followed the checkpoint."""
+    state, replayed_count = LedgerState(), 0
+    checkpoint_index, checkpoint = file.read_checkpoint()
+    if checkpoint is not None:
+        state.apply_entry(decode_entry(checkpoint))
+    for payload in file.read_entries(checkpoint_index):
+        state.apply_entry(decode_entry(payload))
+        replayed_count += 1
+    return state, replayed_count
+
+
+class Ledger:
+    """Writes in one thread of its own, so that a slow disk never stalls the event loop."""
+
+    def __init__(self, file: LedgerFile, executor: ThreadPoolExecutor) -> None:
+        self._file = file
+        self._executor = executor
+        self.state, self._entries_since_checkpoint = restore_ledger_state(file)
+        # A killed agent can leave entries that only the page cache holds. They are now acted on.
+        file.append_entries([], is_durable=True)
+        self._has_unsynced_entries = False
+        self._deferred_entries: list[LedgerEntry] = []
+        self._next_unsynced_write_time = 0.0
+
+    async def append_entries(self, entries: Sequence[LedgerEntry], is_durable: bool) -> None:
+        """Persist `entries`, which must be all that `state` has applied since the last call."""
+        self._deferred_entries += entries
+        if not is_durable:
+            if not self._deferred_entries or time.monotonic() < self._next_unsynced_write_time:
+                return
+            self._next_unsynced_write_time = time.monotonic() + UNSYNCED_WRITE_INTERVAL_SECONDS
+        elif not self._deferred_entries and not self._has_unsynced_entries:
+            return
+        payloads = [encode_entry(entry) for entry in self._deferred_entries]
+        self._deferred_entries = []
+        checkpoint = None
+        self._entries_since_checkpoint += len(payloads)
+        if self._entries_since_checkpoint >= CHECKPOINT_INTERVAL_ENTRIES:
+            checkpoint = encode_entry(self.state.create_checkpoint())
+            self._entries_since_checkpoint = 0
+        self._has_unsynced_entries = not is_durable
+        await self._run_in_thread(
+            partial(self._file.append_entries, payloads, checkpoint, is_durable=is_durable)
+        )
+
+    async def record_alarms(self, messages: Sequence[str]) -> None:
+        await self._run_in_thread(partial(self._file.record_alarms, messages))
+
+    async def _run_in_thread(self, function: Callable[[], None]) -> None:
+        await asyncio.get_running_loop().run_in_executor(self._executor, function)
+
+
+@contextlib.asynccontextmanager
+async def open_ledger(data_directory: Path, owner: LedgerOwner) -> AsyncIterator[Ledger]:
+    """Lock `data_directory`, and restore or create its ledger."""
+    async with lock_directory(data_directory):
+        with (
+            LedgerFile(data_directory / LEDGER_FILE_NAME, owner) as file,
+            ThreadPoolExecutor(1, "ledger") as executor,
+        ):
+            yield Ledger(file, executor)

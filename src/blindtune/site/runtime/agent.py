@@ -1,0 +1,187 @@
+"""The site agent: connects the protocol core to the replicas, the ledger and the trainers."""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Callable, Sequence
+from pathlib import Path
+from typing import TypeAlias
+
+from blindtune.concurrency import run_until_first_exit
+from blindtune.crypto.keys import IdentityKey
+from blindtune.deployment.kits import SiteKit
+from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.protocol.messages import Sync, decode_coordinator_message, encode_message
+from blindtune.protocol.roster import Roster
+from blindtune.site.core.effects import SiteEffects, SiteRules
+from blindtune.site.core.state_machine import SiteCore
+from blindtune.site.ledger.state import LedgerState
+from blindtune.site.ledger.store import Ledger, create_ledger_owner, open_ledger
+from blindtune.site.runtime.connection import (
+    ConnectionSettings,
+    Endpoint,
+    ReplicaConnection,
+    get_endpoints,
+)
+from blindtune.site.runtime.network_errors import ConnectionDroppedError
+from blindtune.site.runtime.result_batcher import ResultBatcher
+from blindtune.site.training.backend import TrainerBackend
+
+logger = logging.getLogger(__name__)
+
+KEPT_NOTICE_COUNT = 5
+
+# After this many ping intervals without traffic, only the keepalives remain.
+QUIET_PING_COUNT = 5
+
+CoreFactory: TypeAlias = Callable[[Roster, int, IdentityKey, SiteRules, LedgerState], SiteCore]
+
+
+class SiteAgent:
+    """One site. It has no global state, so several agents can share an event loop.
+
+    `on_synchronized` is called whenever the site has caught up with a leader's log.
+
+    Attributes:
+        core: Exists once `has_started` is set, like `ledger`.
+        has_changed: Set after every event that can change the status. An observer clears it.
+        notices: The core's latest notices, such as why it declined a study.
+    """
+
+    core: SiteCore
+    ledger: Ledger
+
+    def __init__(
+        self,
+        kit: SiteKit,
+        data_directory: Path,
+        rules: SiteRules,
+        backend: TrainerBackend,
+        *,
+        create_core: CoreFactory = SiteCore,
+        on_synchronized: Callable[[SiteCore], None] = lambda core: None,
+        endpoints: Sequence[Endpoint] | None = None,
+        settings: ConnectionSettings | None = None,
+    ) -> None:
+        self.kit = kit
+        self.data_directory = data_directory
+        self.rules = rules
+        self.backend = backend
+        self.has_started = asyncio.Event()
+        self.has_changed = asyncio.Event()
+        self.notices: deque[str] = deque(maxlen=KEPT_NOTICE_COUNT)
+        self._create_core = create_core
+        self._on_synchronized = on_synchronized
+        self._has_new_sync = False
+        self._settings = settings = settings or ConnectionSettings()
+        self._has_traffic = asyncio.Event()
+        self._has_effects = asyncio.Event()
+        ssl_context = kit.create_ssl_context()
+        self.connections = [
+            ReplicaConnection(index, endpoint, ssl_context, settings, self)
+            for index, endpoint in enumerate(endpoints or get_endpoints(kit))
+        ]
+
+    async def run(self) -> None:
+        """Serve until cancelled. Raises LedgerError, without sending more, if a write fails."""
+        kit = self.kit
+        owner = create_ledger_owner(kit.roster, kit.site_index)
+        async with open_ledger(self.data_directory, owner) as self.ledger:
+            self.core = self._create_core(
+                kit.roster, kit.site_index, kit.identity_key, self.rules, self.ledger.state
+            )
+            batcher = ResultBatcher(self.core, self._has_effects.set, kit.roster.active_count)
+            await self.backend.open(batcher)
+            self.has_started.set()
+            self._has_effects.set()
+            try:
+                await run_until_first_exit(
+                    self._process_effects(),
+                    self._ping_replicas(),
+                    batcher.deliver_reports(),
+                    *(connection.maintain_connection() for connection in self.connections),
+                )
+            finally:
+                await self.backend.close()
+
+    def handle_connect(self, replica: int) -> None:
+        self.core.handle_connect(replica)
+        self._has_effects.set()
+
+    def handle_disconnect(self, replica: int) -> None:
+        self.core.handle_disconnect(replica)
+        self._has_traffic.set()
+        self._has_effects.set()
+
+    def handle_error(self, replica: int) -> None:
+        self.has_changed.set()
+
+    def handle_payload(self, replica: int, payload: bytes) -> None:
+        """Handle one frame from `replica`."""
+        self._has_effects.set()
+        try:
+            message = decode_coordinator_message(payload)
+            self.core.handle_message(replica, message)
+        except RemoteProtocolError as error:
+            raise ConnectionDroppedError(f"protocol error: {str(error)!r}") from error
+        if len(cancelled_ids := self.core.collect_cancelled_ids()):
+            self.backend.cancel_evaluations(cancelled_ids)
+        self._has_traffic.set()
+        self._has_new_sync |= isinstance(message, Sync) and self.core.is_synchronized
+
+    async def _ping_replicas(self) -> None:
+        """Find dead connections during traffic, and for a while after it: a failure ends it too.
+
+        A disconnection counts as traffic, because its cause can have hit the other connections.
+        """
+        received_counts = [0] * len(self.connections)
+        while True:
+            await self._has_traffic.wait()
+            quiet_count = 0
+            while quiet_count < QUIET_PING_COUNT:
+                self._has_traffic.clear()
+                for replica, connection in enumerate(self.connections):
+                    if connection.bytes_received == received_counts[replica]:
+                        connection.request_ping(requires_pong=replica != self.core.leader)
+                    received_counts[replica] = connection.bytes_received
+                await asyncio.sleep(self._settings.ping_interval_seconds)
+                quiet_count = 0 if self._has_traffic.is_set() else quiet_count + 1
+
+    async def _process_effects(self) -> None:
+        """Persist, then send, then train. Events that arrive during a write share the next one."""
+        while True:
+            await self._has_effects.wait()
+            self._has_effects.clear()
+            effects = self.core.collect_effects()
+            # A message belongs to the connection that it answers, not to one that opens during
+            # the write.
+            outboxes = [connection.outbox for connection in self.connections]
+            position = self.ledger.state.position
+            await self.ledger.append_entries(effects.entries, effects.is_durable)
+            for replica, message in effects.messages:
+                if (outbox := outboxes[replica]) is not None:
+                    outbox.put_payload(encode_message(message))
+                    self._has_traffic.set()
+            self._update_backend(effects, self.ledger.state.position != position)
+            self.notices.extend(effects.notices)
+            for notice in effects.notices:
+                logger.warning("site %r: %r", self.kit.name, notice)
+            if effects.alarms:
+                for alarm in effects.alarms:
+                    logger.error("alarm at site %r: %r", self.kit.name, alarm)
+                await self.ledger.record_alarms(effects.alarms)
+            self.has_changed.set()
+
+    def _update_backend(self, effects: SiteEffects, has_new_update: bool) -> None:
+        if len(effects.ended_trial_ids):
+            self.backend.end_trials(effects.ended_trial_ids)
+        for batch in effects.trainings:
+            if has_new_update:  # It can have closed some of the evaluations.
+                batch = batch.select_rows(
+                    self.ledger.state.trials.find_rows(batch.evaluation_ids) >= 0
+                )
+            if len(batch.evaluation_ids):
+                self.backend.start_trainings(batch)
+        if self._has_new_sync:
+            self._has_new_sync = False
+            self._on_synchronized(self.core)

@@ -1,0 +1,55 @@
+"""Merges a back end's reports, so that the core and the link see a few large batches."""
+
+import asyncio
+from collections.abc import Callable
+
+import numpy as np
+
+from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.site.core.state_machine import SiteCore
+
+# Together, a roster's sites send the leader at most this many reports a second.
+_ROSTER_REPORT_RATE = 2000
+_MIN_INTERVAL_SECONDS = 0.1
+
+
+def compute_report_interval(site_count: int) -> float:
+    """Return the least time between two reports of a site, in seconds."""
+    return max(_MIN_INTERVAL_SECONDS, site_count / _ROSTER_REPORT_RATE)
+
+
+class ResultBatcher:
+    """Implements `ResultSink`. A report after a quiet interval is delivered without delay."""
+
+    def __init__(self, core: SiteCore, on_delivery: Callable[[], None], site_count: int) -> None:
+        self._interval = compute_report_interval(site_count)
+        self._core = core
+        self._on_delivery = on_delivery
+        self._result_ids: list[IntArray] = []
+        self._scores: list[FloatArray] = []
+        self._failure_ids: list[IntArray] = []
+        self._has_reports = asyncio.Event()
+
+    def report_results(self, evaluation_ids: IntArray, scores: FloatArray) -> None:
+        self._result_ids.append(evaluation_ids)
+        self._scores.append(scores)
+        self._has_reports.set()
+
+    def report_failures(self, evaluation_ids: IntArray) -> None:
+        self._failure_ids.append(evaluation_ids)
+        self._has_reports.set()
+
+    async def deliver_reports(self) -> None:
+        """Pass reports to the core until cancelled."""
+        while True:
+            await self._has_reports.wait()
+            self._has_reports.clear()
+            if self._result_ids:
+                self._core.handle_results(
+                    np.concatenate(self._result_ids), np.concatenate(self._scores)
+                )
+            if self._failure_ids:
+                self._core.handle_failures(np.concatenate(self._failure_ids))
+            self._result_ids, self._scores, self._failure_ids = [], [], []
+            self._on_delivery()
+            await asyncio.sleep(self._interval)

@@ -1,0 +1,1 @@
+"""Runs trainers, and keeps their checkpoints."""
