@@ -73,8 +73,8 @@ class CampaignDriver:
             ) from error
 
     async def wait_for_sites(self) -> None:
-        """Wait until all sites have connected, and start the campaign's clock."""
-        site_count, connected_count = self._scenario.sites.count, 0
+        """Wait until all online sites have connected, and start the campaign's clock."""
+        site_count, connected_count = len(self._scenario.list_online_sites()), 0
         try:
             async with asyncio.timeout(STARTUP_TIMEOUT_SECONDS):
                 while connected_count < site_count:

@@ -194,7 +194,7 @@ class _LocalCluster:
         try:
             await client.get_status()
         except UnavailableError:
-            self.replicas.revive_all()
+            self.replicas.restore_replicas()
             for index in filter(self.network.is_isolated, self.replicas.indices):
                 await self.network.set_isolation(index, 0)
 

@@ -1,5 +1,6 @@
 """Scenario files: their schema and validation. docs/reference-scenarios.md describes each key."""
 
+import random
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
@@ -39,20 +40,36 @@ MAX_STUDY_COUNT = 1000
 Seed = Annotated[int, Meta(ge=0, le=2**63 - 1)]
 Epsilon = Annotated[float, Meta(ge=0, le=1e6)]
 SiteCount = Annotated[int, Meta(ge=1, le=MAX_SITE_COUNT)]
+SlotCount = Annotated[int, Meta(ge=0, le=10**9)]
 
 
 class _Table(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     pass
 
 
+class SiteOverride(_Table, frozen=True, kw_only=True):
+    sites: SiteRange
+    training_slots: SlotCount
+
+
 class SitesTable(_Table, frozen=True, kw_only=True):
     count: Annotated[int, Meta(ge=2, le=MAX_SITE_COUNT)]
     sites_per_process: SiteCount = 1
-    training_slots: Annotated[int, Meta(ge=0, le=10**9)] = 0
+    training_slots: SlotCount = 0
     dropout_probability: Probability = 0.0
     mid_round_dropout_fraction: Probability = 0.4
     training_time_log_sigma: Annotated[float, Meta(ge=0, le=10)] = 0.1
     group_size: SiteCount | None = None
+    offline_sites: SiteRange = (0, 0)
+    offline_count: Annotated[int, Meta(ge=0)] = 0
+    overrides: tuple[SiteOverride, ...] = ()
+
+    def get_training_slots(self, site_index: int) -> int:
+        """Return 0 for no limit. Of several overrides that include the site, the last one wins."""
+        for override in reversed(self.overrides):
+            if site_index in range(*override.sites):
+                return override.training_slots
+        return self.training_slots
 
 
 class LinkOverride(_Table, frozen=True, kw_only=True):
@@ -129,6 +146,7 @@ class Scenario(_Table, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         self._validate_aggregation()
         self._validate_site_ranges()
+        self._validate_offline_sites()
         self._validate_studies()
         self._validate_faults()
 
@@ -143,6 +161,21 @@ class Scenario(_Table, frozen=True, kw_only=True):
         return (
             compute_default_colluder_count(self.sites.count) if configured is None else configured
         )
+
+    def list_online_sites(self) -> list[int]:
+        """Return the sites that remain without `offline_sites` and `offline_count` random others."""
+        offline_range = range(*self.sites.offline_sites)
+        candidates = [index for index in range(self.sites.count) if index not in offline_range]
+        rng = random.Random(f"offline sites {self.seed}")
+        return sorted(rng.sample(candidates, len(candidates) - self.sites.offline_count))
+
+    def _validate_offline_sites(self) -> None:
+        sites = self.sites
+        if len(range(*sites.offline_sites)) + sites.offline_count >= sites.count:
+            raise InputError(
+                f"sites.offline_sites = {list(sites.offline_sites)} and sites.offline_count = "
+                f"{sites.offline_count} leave none of sites.count = {sites.count} online"
+            )
 
     def _validate_aggregation(self) -> None:
         site_count = self.sites.count
@@ -170,6 +203,9 @@ class Scenario(_Table, frozen=True, kw_only=True):
             )
 
     def _iterate_site_ranges(self) -> Iterator[tuple[str, SiteRange | None]]:
+        yield "sites.offline_sites", self.sites.offline_sites
+        for index, site_override in enumerate(self.sites.overrides):
+            yield f"sites.overrides[{index}].sites", site_override.sites
         for index, link_override in enumerate(self.links.overrides):
             yield f"links.overrides[{index}].sites", link_override.sites
         for index, privacy_override in enumerate(self.privacy.overrides):

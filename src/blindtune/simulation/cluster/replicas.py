@@ -65,7 +65,7 @@ class ReplicaProcesses:
             if not self._outage_counts[index]:
                 self._start_replica(index)
 
-    def revive_all(self) -> None:
+    def restore_replicas(self) -> None:
         """Resume or start every replica, whatever the faults have left."""
         for index in self.indices:
             self.send_signal(index, signal.SIGCONT)

@@ -21,14 +21,16 @@ def split_range(indices: range, size: int) -> list[range]:
 
 
 def assign_processes(scenario: Scenario, site_indices: range) -> list[range]:
-    """Return each process's sites. No process spans a bound of a fault that kills sites."""
-    bounds = {site_indices.start, site_indices.stop}
+    """Return each process's online sites. No process spans a bound of a fault that kills sites."""
+    offline = set(site_indices) - set(scenario.list_online_sites())
+    bounds = {site_indices.start, site_indices.stop, *offline, *(index + 1 for index in offline)}
     for fault in scenario.faults:
         if isinstance(fault, RestartSites):
             bounds.update(bound for bound in fault.sites or () if bound in site_indices)
     return [
         process_sites
         for start, stop in itertools.pairwise(sorted(bounds))
+        if start not in offline
         for process_sites in split_range(range(start, stop), scenario.sites.sites_per_process)
     ]
 

@@ -43,7 +43,7 @@ def build_site_rules(
         return None
 
     budget = build_site_budget(scenario, site_index)
-    return SiteRules(budget, scenario.sites.training_slots, check_study)
+    return SiteRules(budget, scenario.sites.get_training_slots(site_index), check_study)
 
 
 async def run_sites(

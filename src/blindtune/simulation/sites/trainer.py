@@ -43,7 +43,7 @@ class SyntheticTrainer:
     ) -> None:
         self._studies_by_name = studies_by_name
         self._site_index = site_index
-        self._slot_count = scenario.sites.training_slots
+        self._slot_count = scenario.sites.get_training_slots(site_index)
         self._log_sigma = scenario.sites.training_time_log_sigma
         self._environment = environment
         self._checkpoints = checkpoints
