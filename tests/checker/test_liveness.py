@@ -12,9 +12,9 @@ from blindtune.protocol import messages
 from blindtune.simulation import scenario_faults
 from blindtune.simulation.report.outages import list_coordinator_outages, list_site_outages
 from blindtune.simulation.trace.events import Stalled
-from blindtune.simulation.virtual.event_loop import START_TIME
-from blindtune.simulation.virtual.scenario import Fault, FaultKind
+from blindtune.simulation.virtual_loop import START_TIME
 from tests.checker.test_mutations import find_violations, run_checker
+from tests.deterministic.scenario import Fault, FaultKind
 from tests.virtual.support import build_cluster
 from tests.virtual.test_share_holders import ExactQuorum
 

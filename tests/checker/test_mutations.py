@@ -15,13 +15,13 @@ from blindtune.protocol.plan import PlanCohorts
 from blindtune.schema.study import Outcome
 from blindtune.simulation.checker.promises import check_promises
 from blindtune.simulation.report import promise_check
-from blindtune.simulation.virtual.event_loop import START_TIME
-from blindtune.simulation.virtual.scenario import Fault, FaultKind
-from blindtune.simulation.virtual.site import VirtualSite
-from blindtune.simulation.virtual.verdict import build_evidence, publish_results
+from blindtune.simulation.virtual_loop import START_TIME
 from blindtune.site.core import assignments
 from blindtune.site.core import state_machine as core
 from blindtune.site.ledger.state import LOCKED, LedgerState
+from tests.deterministic.scenario import Fault, FaultKind
+from tests.deterministic.site import VirtualSite
+from tests.deterministic.verdict import build_evidence, publish_results
 from tests.virtual.support import build_cluster, silence_sites
 
 SMALL_BUDGETS = (SiteBudget(0.006, 2000, 0.0),) * 4

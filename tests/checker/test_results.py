@@ -15,8 +15,8 @@ from blindtune.simulation.layout import RunLayout
 from blindtune.simulation.report import promise_check
 from blindtune.simulation.scenario import load_scenario
 from blindtune.simulation.trace.events import Sent, Started
-from blindtune.simulation.virtual.scenario import Fault, FaultKind
-from blindtune.simulation.virtual.verdict import build_evidence, publish_results
+from tests.deterministic.scenario import Fault, FaultKind
+from tests.deterministic.verdict import build_evidence, publish_results
 from tests.simulation.simulation_support import run_simulation, write_scenario
 from tests.virtual.support import build_cluster, run_without_failures
 

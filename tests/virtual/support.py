@@ -5,10 +5,10 @@ from msgspec.structs import replace
 
 from blindtune.protocol import messages
 from blindtune.protocol.records import decode_record
-from blindtune.simulation.virtual.cluster import VirtualCluster
-from blindtune.simulation.virtual.event_loop import START_TIME
-from blindtune.simulation.virtual.scenario import VirtualScenario, build_study_spec
-from blindtune.simulation.virtual.verdict import run_and_judge
+from blindtune.simulation.virtual_loop import START_TIME
+from tests.deterministic.cluster import VirtualCluster
+from tests.deterministic.scenario import VirtualScenario, build_study_spec
+from tests.deterministic.verdict import verify_campaign
 
 
 def build_cluster(study=None, **fields):
@@ -18,7 +18,7 @@ def build_cluster(study=None, **fields):
 
 def run_without_failures(cluster):
     """Run `cluster`. The verdict includes the comparison of each total with its plaintext sum."""
-    verdict = run_and_judge(cluster)
+    verdict = verify_campaign(cluster)
     assert verdict.failures == []
     return verdict
 

@@ -1,4 +1,4 @@
-"""Seeded schedules. Replay a failure with `python -m blindtune.simulation.virtual --first SEED`."""
+"""Seeded schedules. Replay a failure with `python -m tests.deterministic --first SEED`."""
 
 import os
 import subprocess
@@ -7,8 +7,8 @@ from collections import Counter
 
 import pytest
 
-from blindtune.simulation.virtual.scenario import FaultKind
-from blindtune.simulation.virtual.seeds import run_seed
+from tests.deterministic.scenario import FaultKind
+from tests.deterministic.seeds import run_seed
 
 SEEDS_PER_TEST = 100
 
@@ -30,7 +30,7 @@ def test_promises_hold_under_seeded_faults(first_seed):
 
 def test_seeds_replay_exactly_under_any_hash_seed():
     program = (
-        "from blindtune.simulation.virtual.seeds import run_seed\n"
+        "from tests.deterministic.seeds import run_seed\n"
         "print(*(run_seed(seed).fingerprint for seed in range(6)))"
     )
     expected = [run_seed(seed).fingerprint for seed in range(6)]

@@ -163,7 +163,7 @@ class Scenario(_Table, frozen=True, kw_only=True):
         )
 
     def list_online_sites(self) -> list[int]:
-        """Return the sites that remain without `offline_sites` and `offline_count` random others."""
+        """Return all sites but `offline_sites` and `offline_count` random others."""
         offline_range = range(*self.sites.offline_sites)
         candidates = [index for index in range(self.sites.count) if index not in offline_range]
         rng = random.Random(f"offline sites {self.seed}")

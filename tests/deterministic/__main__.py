@@ -1,4 +1,4 @@
-"""Runs a range of seeds: `python -m blindtune.simulation.virtual --count 50000 --workers 6`."""
+"""Runs a range of seeds: `python -m tests.deterministic --count 50000 --workers 6`."""
 
 import multiprocessing
 import time
@@ -7,8 +7,8 @@ from typing import Annotated
 
 import typer
 
-from blindtune.simulation.virtual.scenario import generate_scenario
-from blindtune.simulation.virtual.seeds import run_seed
+from tests.deterministic.scenario import generate_scenario
+from tests.deterministic.seeds import run_seed
 
 _PROGRESS_INTERVAL_SEEDS = 1000
 

@@ -15,9 +15,9 @@ from blindtune.protocol.messages import decode_site_message, encode_message
 from blindtune.protocol.roster import Roster
 from blindtune.schema.api import StudyConflictError, UnavailableError
 from blindtune.schema.arrays import AnyArray
-from blindtune.simulation.virtual.disks import VirtualLog
-from blindtune.simulation.virtual.event_loop import CrashPoint
-from blindtune.simulation.virtual.network import Connection, VirtualNetwork
+from tests.deterministic.crash_point import CrashPoint
+from tests.deterministic.disks import VirtualLog
+from tests.deterministic.network import Connection, VirtualNetwork
 
 _APPEND_SECONDS = 0.01
 _BATCH_SECONDS = 0.015

@@ -12,12 +12,12 @@ from blindtune.protocol.roster import Roster, build_roster
 from blindtune.protocol.roster_changes import change_roster
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import StudyState
-from blindtune.simulation.virtual.disks import MemoryTraces, VirtualLog
-from blindtune.simulation.virtual.event_loop import START_TIME, VirtualLoop
-from blindtune.simulation.virtual.network import VirtualNetwork
-from blindtune.simulation.virtual.replica import VirtualReplica
-from blindtune.simulation.virtual.scenario import Fault, FaultKind, VirtualScenario
-from blindtune.simulation.virtual.site import VirtualSite
+from blindtune.simulation.virtual_loop import START_TIME, VirtualLoop
+from tests.deterministic.disks import MemoryTraces, VirtualLog
+from tests.deterministic.network import VirtualNetwork
+from tests.deterministic.replica import VirtualReplica
+from tests.deterministic.scenario import Fault, FaultKind, VirtualScenario
+from tests.deterministic.site import VirtualSite
 
 ELECTION_SECONDS = 0.5
 # A run that has not finished by then has hung. Every generated fault ends within 60 s.

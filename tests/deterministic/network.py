@@ -7,7 +7,7 @@ from collections.abc import Callable
 from typing import Protocol
 
 from blindtune.protocol.messages import SiteMessage
-from blindtune.simulation.virtual.event_loop import VirtualLoop
+from blindtune.simulation.virtual_loop import VirtualLoop
 
 _DUPLICATE_PROBABILITY = 0.15
 _REPLAY_DEPTH = 6

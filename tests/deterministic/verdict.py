@@ -22,9 +22,9 @@ from blindtune.simulation.checker.evidence import Evidence, concatenate_arrays
 from blindtune.simulation.checker.promises import check_promises
 from blindtune.simulation.checker.results import PublishedResults
 from blindtune.simulation.trace.events import Alarm, Received
-from blindtune.simulation.virtual.cluster import VirtualCluster
-from blindtune.simulation.virtual.scenario import FaultKind
-from blindtune.simulation.virtual.site import VirtualSite
+from tests.deterministic.cluster import VirtualCluster
+from tests.deterministic.scenario import FaultKind
+from tests.deterministic.site import VirtualSite
 
 # A leader of an earlier term, or a replica with another roster, is refused without having lied.
 _EXPECTED_ALARMS = ("its log ends at index", "its roster (version")
@@ -46,7 +46,7 @@ class Verdict:
     counts: Counter[str]
 
 
-def run_and_judge(cluster: VirtualCluster) -> Verdict:
+def verify_campaign(cluster: VirtualCluster) -> Verdict:
     """Run the campaign, and return every failure."""
     failures = [] if cluster.run_campaign() else ["hang: the studies did not end"]
     state = CampaignState()

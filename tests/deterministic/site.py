@@ -17,13 +17,13 @@ from blindtune.simulation.conditions import TrainingConditions
 from blindtune.simulation.sites.dropouts import DropoutFilter
 from blindtune.simulation.sites.traced_core import SiteEnvironment, TracedSiteCore
 from blindtune.simulation.trace.recorder import TraceRecorder, TraceSink
-from blindtune.simulation.virtual.disks import LedgerDisk
-from blindtune.simulation.virtual.event_loop import CrashPoint
-from blindtune.simulation.virtual.network import Connection, VirtualNetwork
-from blindtune.simulation.virtual.replica import VirtualReplica
-from blindtune.simulation.virtual.scenario import VirtualScenario
 from blindtune.site.core.effects import SiteRules, TrainingBatch
 from blindtune.site.ledger.entries import LedgerEntry, PlanAccepted
+from tests.deterministic.crash_point import CrashPoint
+from tests.deterministic.disks import LedgerDisk
+from tests.deterministic.network import Connection, VirtualNetwork
+from tests.deterministic.replica import VirtualReplica
+from tests.deterministic.scenario import VirtualScenario
 
 _BATCH_SECONDS = 0.005
 _RECONNECT_SECONDS = 0.3

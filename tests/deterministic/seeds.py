@@ -4,9 +4,9 @@ import traceback
 from collections import Counter
 from dataclasses import dataclass
 
-from blindtune.simulation.virtual.cluster import VirtualCluster
-from blindtune.simulation.virtual.scenario import generate_scenario
-from blindtune.simulation.virtual.verdict import run_and_judge
+from tests.deterministic.cluster import VirtualCluster
+from tests.deterministic.scenario import generate_scenario
+from tests.deterministic.verdict import verify_campaign
 
 
 @dataclass(frozen=True)
@@ -22,7 +22,7 @@ class SeedResult:
 def run_seed(seed: int) -> SeedResult:
     """An exception of a core is a failure of the seed, so that a sweep continues after it."""
     try:
-        verdict = run_and_judge(VirtualCluster(generate_scenario(seed)))
+        verdict = verify_campaign(VirtualCluster(generate_scenario(seed)))
     except Exception:
         return SeedResult(seed, [f"exception: {traceback.format_exc(limit=-4)}"], "", Counter())
     return SeedResult(seed, verdict.failures, verdict.fingerprint, verdict.counts)
