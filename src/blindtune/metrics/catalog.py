@@ -1,0 +1,119 @@
+"""The built-in metrics by name."""
+
+import functools
+import math
+from collections.abc import Callable
+from dataclasses import dataclass
+from fractions import Fraction
+from typing import Literal, TypeAlias, get_args
+
+import numpy as np
+
+from blindtune.metrics import class_rates, record_means
+from blindtune.metrics.class_rates import RecordCounts
+from blindtune.metrics.predictions import Predictions
+from blindtune.schema.arrays import FloatArray
+from blindtune.schema.errors import InputError
+
+MetricKind: TypeAlias = Literal[
+    "accuracy", "log_loss", "brier", "dice", "auc", "balanced_accuracy", "sensitivity"
+]
+
+DEFAULT_MAX_LOG_LOSS = 5.0
+DEFAULT_SPECIFICITY = 0.9
+
+
+@dataclass(frozen=True)
+class Metric:
+    """A score of per-record predictions.
+
+    Attributes:
+        bound_change: The most that one record changes the score, as a fraction of `score_range`.
+        needs_class_counts: The site must declare `positive_records` and `negative_records`.
+    """
+
+    kind: MetricKind
+    compute_score: Callable[[Predictions, RecordCounts], float]
+    bound_change: Callable[[RecordCounts], Fraction]
+    score_range: tuple[float, float] = (0.0, 1.0)
+    maximize: bool = True
+    needs_class_counts: bool = True
+
+
+@functools.lru_cache(maxsize=256)
+def parse_metric(name: str) -> Metric:
+    """Return the metric `kind` or `kind@parameter`, such as `auc` or `sensitivity@0.95`."""
+    match name.split("@"):
+        case ["accuracy"]:
+            return _create_mean_metric("accuracy", record_means.compute_accuracies, True)
+        case ["dice"]:
+            return _create_mean_metric("dice", record_means.compute_dice_coefficients, True)
+        case ["brier"]:
+            return _create_mean_metric("brier", record_means.compute_brier_scores, False)
+        case ["log_loss"] | ["log_loss", _]:
+            max_loss = _parse_parameter(name, "maximum loss", DEFAULT_MAX_LOG_LOSS, 1000)
+            return _create_mean_metric("log_loss", record_means.compute_log_losses, False, max_loss)
+        case ["auc"]:
+            return Metric("auc", class_rates.compute_auc, class_rates.bound_auc_change)
+        case ["balanced_accuracy"]:
+            return Metric(
+                "balanced_accuracy",
+                class_rates.compute_balanced_accuracy,
+                class_rates.bound_balanced_accuracy_change,
+            )
+        case ["sensitivity"] | ["sensitivity", _]:
+            value = _parse_parameter(name, "specificity", DEFAULT_SPECIFICITY, 1)
+            return Metric(
+                "sensitivity",
+                functools.partial(class_rates.compute_true_positive_rate, specificity=value),
+                functools.partial(class_rates.bound_true_positive_rate_change, specificity=value),
+            )
+    raise InputError(
+        f"metric {name!r} must be one of {', '.join(get_args(MetricKind))}, "
+        "log_loss@MAXIMUM or sensitivity@SPECIFICITY"
+    )
+
+
+def count_effective_records(metric_name: str | None, counts: RecordCounts) -> int:
+    """Return the largest m such that one record moves the score by at most 1 / m of its range.
+
+    None stands for a trainer's own score. The result is 0 if `counts` lacks valid class counts that
+    the metric needs.
+    """
+    if metric_name is None:
+        return counts.validation_records
+    metric = parse_metric(metric_name)
+    sizes = (
+        (counts.positive_records, counts.negative_records) if metric.needs_class_counts else (1,)
+    )
+    if min(sizes) < 1 or sum(sizes) > counts.validation_records:
+        return 0
+    return max(1, math.floor(1 / metric.bound_change(counts)))
+
+
+def _create_mean_metric(
+    kind: MetricKind,
+    compute_values: Callable[[Predictions], FloatArray],
+    maximize: bool,
+    high: float = 1.0,
+) -> Metric:
+    def compute_score(predictions: Predictions, counts: RecordCounts) -> float:
+        values = np.nan_to_num(compute_values(predictions), nan=0 if maximize else high)
+        return float(np.clip(values, 0, high).mean())
+
+    def bound_change(counts: RecordCounts) -> Fraction:
+        return Fraction(1, counts.validation_records)
+
+    return Metric(
+        kind, compute_score, bound_change, (0.0, high), maximize, needs_class_counts=False
+    )
+
+
+def _parse_parameter(name: str, description: str, default: float, limit: float) -> float:
+    try:
+        value = float(name.partition("@")[2]) if "@" in name else default
+    except ValueError:
+        value = math.nan
+    if not 0 < value < limit:
+        raise InputError(f"metric {name!r}: the {description} must be above 0 and below {limit}")
+    return value

@@ -1,0 +1,44 @@
+"""Site weights that are equal within each group, so that no release separates its members."""
+
+from collections.abc import Sequence
+
+import numpy as np
+
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+
+MIN_SITE_WEIGHT = 0.1
+
+
+def plan_site_weights(effective_counts: IntArray, group_indices: IntArray) -> tuple[float, ...]:
+    """Return weights with which the sites that have few records do not set everyone's noise.
+
+    A group's count is its members' lowest `count_effective_records`. Groups below the median count
+    get a proportionally lower weight. Both arguments are indexed by roster position, and sites with
+    a count of 0 are disregarded.
+    """
+    is_serving = effective_counts > 0
+    if not is_serving.any():
+        return ()
+    group_counts = _compute_group_minima(effective_counts * 1.0, group_indices, is_serving)
+    weights = group_counts / np.median(group_counts[is_serving])
+    return tuple(np.clip(weights, MIN_SITE_WEIGHT, 1).tolist()) if weights.min() < 1 else ()
+
+
+def equalize_weights(
+    site_weights: Sequence[float], group_indices: IntArray, active_mask: BoolArray
+) -> FloatArray:
+    """Return each site's weight: the lowest of `site_weights` among its group's active members.
+
+    Sites beyond the end of `site_weights` count as 1, so a study outlasts a change of the roster.
+    """
+    weights = np.ones(len(group_indices))
+    weights[: len(site_weights)] = site_weights[: len(weights)]
+    return np.clip(_compute_group_minima(weights, group_indices, active_mask), MIN_SITE_WEIGHT, 1)
+
+
+def _compute_group_minima(
+    values: FloatArray, group_indices: IntArray, is_included: BoolArray
+) -> FloatArray:
+    minima = np.full(group_indices.max() + 1, np.inf)
+    np.fmin.at(minima, group_indices[is_included], values[is_included])
+    return minima[group_indices]
