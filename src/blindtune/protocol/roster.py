@@ -3,7 +3,7 @@
 import hashlib
 import math
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from functools import cached_property
 
 import msgspec
@@ -12,6 +12,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from blindtune.crypto.fixed_point import MAX_SITE_COUNT
+from blindtune.protocol.roster_datasets import DEFAULT_DATASET, Dataset, build_dataset
 from blindtune.schema.arrays import BoolArray, IntArray
 from blindtune.schema.errors import InputError
 
@@ -22,13 +23,14 @@ DEFAULT_GROUP_SIZE = 4
 
 
 class RosterSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """One roster entry. A `standby` site is a member that waits for a group."""
+    """One roster entry. `group` and `standby` apply to a roster without named datasets."""
 
     name: str
     identity_key: bytes
     group: int
     revoked: bool = False
     standby: bool = False
+    region: str = ""
 
     @property
     def is_grouped(self) -> bool:
@@ -38,8 +40,8 @@ class RosterSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknown_fields=True):
     """A site's index is its position in `sites`. It is stable across versions and never reused.
 
-    `former_groups` holds the site indices of the groups that earlier versions had and this one
-    has not. Their totals remain known, so they restrict which new groups are safe.
+    A roster without `named_datasets` has one dataset of all sites, which `sites` and
+    `former_groups` describe. Read either form through `datasets`.
     """
 
     format_version: int = ROSTER_FORMAT_VERSION
@@ -49,6 +51,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     minimum_cohort_size: int
     colluder_count: int
     former_groups: tuple[tuple[int, ...], ...] = ()
+    named_datasets: tuple[Dataset, ...] = ()
 
     def __post_init__(self) -> None:
         if self.format_version != ROSTER_FORMAT_VERSION:
@@ -59,6 +62,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
         if self.version < 1:
             raise InputError(f"roster version is {self.version}; it must be at least 1")
         _validate_sites(self.sites)
+        _validate_datasets(self.named_datasets, self.sites)
         active_count = self.active_count
         if active_count < 2:
             raise InputError(f"the roster has {active_count} active sites; it needs at least 2")
@@ -72,6 +76,36 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
                 f"minimum_cohort_size is {self.minimum_cohort_size}; it must be between "
                 f"{self.colluder_count + 2} (colluder_count + 2) and {active_count} (active sites)"
             )
+        for dataset in self.named_datasets:
+            if dataset.active_count < self.minimum_cohort_size:
+                raise InputError(
+                    f"dataset {dataset.name!r} has {dataset.active_count} active sites; "
+                    f"it needs at least {self.minimum_cohort_size} (minimum_cohort_size)"
+                )
+
+    @cached_property
+    def datasets(self) -> tuple[Dataset, ...]:
+        """At least one dataset. A dataset's index is stable across versions."""
+        if self.named_datasets:
+            return self.named_datasets
+        members = {index: site for index, site in enumerate(self.sites) if not site.revoked}
+        default = Dataset(
+            name=DEFAULT_DATASET,
+            group_labels=tuple(site.group for site in self.sites),
+            grouped_sites=tuple(index for index, site in members.items() if not site.standby),
+            standby_sites=tuple(index for index, site in members.items() if site.standby),
+            former_groups=self.former_groups,
+        )
+        return (default,)
+
+    def get_dataset_index(self, name: str) -> int:
+        names = [dataset.name for dataset in self.datasets]
+        if name not in names:
+            raise InputError(f"dataset is {name!r}; the roster has {', '.join(map(repr, names))}")
+        return names.index(name)
+
+    def get_dataset(self, name: str) -> Dataset:
+        return self.datasets[self.get_dataset_index(name)]
 
     @property
     def site_count(self) -> int:
@@ -80,7 +114,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
 
     @cached_property
     def active_count(self) -> int:
-        """n: the number of sites that take part."""
+        """n: the number of sites that take part in any dataset."""
         return int(self.active_mask.sum())
 
     @cached_property
@@ -90,7 +124,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
 
     @cached_property
     def digest(self) -> bytes:
-        return hashlib.sha256(b"blindtune roster\0" + msgspec.json.encode(self)).digest()
+        return hashlib.sha256(b"blindtune roster\0" + _encode_signed_fields(self)).digest()
 
     @cached_property
     def group_indices(self) -> IntArray:
@@ -101,7 +135,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
 
     @cached_property
     def active_mask(self) -> BoolArray:
-        mask = select_active_sites(self.sites)
+        mask: BoolArray = np.logical_or.reduce([dataset.active_mask for dataset in self.datasets])
         mask.flags.writeable = False
         return mask
 
@@ -109,6 +143,47 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     def tolerates_lying_coordinator(self) -> bool:
         """Whether 2K > n + c, so that any two quorums share an honest site."""
         return 2 * self.minimum_cohort_size > self.active_count + self.colluder_count
+
+
+def _encode_signed_fields(roster: Roster) -> bytes:
+    """Return the JSON that the digest and the signature cover.
+
+    This encoding is frozen: a new field may appear only where it differs from its default.
+    """
+
+    def select_fields(value: object, names: str) -> dict[str, object]:
+        return {name: getattr(value, name) for name in names.split()}
+
+    fields = select_fields(roster, "format_version consortium version")
+    fields["sites"] = [
+        select_fields(site, "name identity_key group revoked standby")
+        | ({"region": site.region} if site.region else {})
+        for site in roster.sites
+    ]
+    fields |= select_fields(roster, "minimum_cohort_size colluder_count former_groups")
+    if roster.named_datasets:
+        fields["named_datasets"] = [
+            select_fields(dataset, "name group_labels grouped_sites standby_sites former_groups")
+            for dataset in roster.named_datasets
+        ]
+    return msgspec.json.encode(fields)
+
+
+def _validate_datasets(datasets: Sequence[Dataset], sites: Sequence[RosterSite]) -> None:
+    for name, count in Counter(dataset.name for dataset in datasets).items():
+        if count > 1:
+            raise InputError(f"dataset name {name!r} occurs {count} times; names must be unique")
+    for dataset in datasets:
+        if len(dataset.group_labels) != len(sites):
+            raise InputError(
+                f"dataset {dataset.name!r} has {len(dataset.group_labels)} group_labels; "
+                f"expected {len(sites)}"
+            )
+        for index in (*dataset.grouped_sites, *dataset.standby_sites):
+            if sites[index].revoked:
+                raise InputError(
+                    f"dataset {dataset.name!r} lists the revoked site {sites[index].name!r}"
+                )
 
 
 def select_active_sites(sites: Sequence[RosterSite]) -> BoolArray:
@@ -175,8 +250,12 @@ def build_roster(
     group_size: int | None = None,
     relative_speeds: Sequence[float] | None = None,
     groups: Sequence[int] | None = None,
+    dataset_groups: Mapping[str, Sequence[Sequence[int]]] | None = None,
 ) -> Roster:
-    """Build version 1 of a roster. Explicit `groups` replace `group_size` and `relative_speeds`."""
+    """Build version 1 of a roster. Explicit `groups` replace `group_size` and `relative_speeds`.
+
+    `dataset_groups` maps the name of each dataset to its groups of site indices.
+    """
     site_count = len(names)
     if minimum_cohort_size is None:
         minimum_cohort_size = compute_default_cohort_size(site_count)
@@ -193,6 +272,10 @@ def build_roster(
         sites=tuple(RosterSite(*entry) for entry in zip(names, identity_keys, groups, strict=True)),
         minimum_cohort_size=minimum_cohort_size,
         colluder_count=colluder_count,
+        named_datasets=tuple(
+            build_dataset(name, site_count, members)
+            for name, members in (dataset_groups or {}).items()
+        ),
     )
 
 
@@ -203,7 +286,8 @@ class _SignedRoster(msgspec.Struct, forbid_unknown_fields=True):
 
 def sign_roster(roster: Roster, signing_key: Ed25519PrivateKey) -> bytes:
     """Return the content of a signed roster file."""
-    return msgspec.json.encode(_SignedRoster(roster, signing_key.sign(roster.digest)))
+    encoded = msgspec.Raw(_encode_signed_fields(roster))
+    return msgspec.json.encode({"roster": encoded, "signature": signing_key.sign(roster.digest)})
 
 
 def decode_signed_roster(content: bytes, verification_key: Ed25519PublicKey, source: str) -> Roster:

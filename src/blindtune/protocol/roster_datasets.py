@@ -1,0 +1,85 @@
+"""A dataset of the roster: the sites that hold it, and their groups."""
+
+from collections import defaultdict
+from collections.abc import Sequence
+from functools import cached_property
+
+import msgspec
+import numpy as np
+
+from blindtune.schema.arrays import BoolArray, IntArray
+from blindtune.schema.errors import InputError
+
+DEFAULT_DATASET = "default"
+
+Group = tuple[int, ...]
+
+
+class Dataset(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknown_fields=True):
+    """Sites are given by their roster index.
+
+    Attributes:
+        group_labels: One label per roster entry. Grouped sites with equal labels form a group.
+        grouped_sites: The members that are in a group.
+        standby_sites: The members that wait for a group.
+        former_groups: The groups that earlier roster versions had and this one has not. Their
+            totals remain known, so they restrict which new groups are safe.
+    """
+
+    name: str
+    group_labels: tuple[int, ...]
+    grouped_sites: tuple[int, ...]
+    standby_sites: tuple[int, ...] = ()
+    former_groups: tuple[Group, ...] = ()
+
+    def __post_init__(self) -> None:
+        members = [*self.grouped_sites, *self.standby_sites]
+        if len(set(members)) != len(members):
+            raise InputError(f"dataset {self.name!r} lists a member twice")
+        indices = set(members).union(*self.former_groups)
+        if invalid := indices.difference(range(len(self.group_labels))):
+            raise InputError(f"dataset {self.name!r} lists the unknown site index {min(invalid)}")
+
+    @property
+    def has_groups(self) -> bool:
+        """If not, the standby sites take part, and every release counts as splitting a group."""
+        return bool(self.grouped_sites)
+
+    @cached_property
+    def active_mask(self) -> BoolArray:
+        """The sites that take part: the grouped sites or, without any, the standby sites."""
+        mask = np.zeros(len(self.group_labels), np.bool_)
+        mask[list(self.grouped_sites or self.standby_sites)] = True
+        mask.flags.writeable = False
+        return mask
+
+    @property
+    def active_count(self) -> int:
+        return len(self.grouped_sites or self.standby_sites)
+
+    @cached_property
+    def group_indices(self) -> IntArray:
+        """Each roster entry's group, numbered densely from 0. Only active sites are members."""
+        indices = np.unique(self.group_labels, return_inverse=True)[1]
+        indices.flags.writeable = False
+        return indices
+
+    def list_groups(self) -> list[Group]:
+        members: defaultdict[int, list[int]] = defaultdict(list)
+        for index in sorted(self.grouped_sites):
+            members[self.group_labels[index]].append(index)
+        return [tuple(indices) for indices in members.values()]
+
+    def list_all_groups(self) -> list[Group]:
+        """Return the groups of this and every earlier roster version."""
+        return [*self.former_groups, *self.list_groups()]
+
+
+def build_dataset(name: str, site_count: int, groups: Sequence[Sequence[int]]) -> Dataset:
+    """Build a dataset whose members are the sites in `groups`."""
+    labels = {int(index): label for label, group in enumerate(groups) for index in group}
+    return Dataset(
+        name=name,
+        group_labels=tuple(labels.get(index, len(groups)) for index in range(site_count)),
+        grouped_sites=tuple(sorted(labels)),
+    )
