@@ -19,7 +19,8 @@ def plan_site_weights(effective_counts: IntArray, group_indices: IntArray) -> tu
     is_serving = effective_counts > 0
     if not is_serving.any():
         return ()
-    group_counts = _compute_group_minima(effective_counts * 1.0, group_indices, is_serving)
+    counts = effective_counts.astype(np.float64)
+    group_counts = _compute_group_minima(counts, group_indices, is_serving)
     weights = group_counts / np.median(group_counts[is_serving])
     return tuple(np.clip(weights, MIN_SITE_WEIGHT, 1).tolist()) if weights.min() < 1 else ()
 
