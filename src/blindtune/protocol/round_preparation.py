@@ -1,4 +1,4 @@
-"""The coordinator's side of a round before its plan. `coordinator.round_pool` ends each step."""
+"""The coordinator's side of a round before its plan. `coordinator.rounds` ends each phase."""
 
 from collections.abc import Iterator
 
@@ -96,9 +96,9 @@ class RoundPreparation:
         has_table = shares is None or self.has_escrowed[site_index]
         return messages.LatePlan(plan, None if has_table else self.sessions, shares)
 
-    def remove_site(self, site_index: int) -> None:
-        """Leave out a site that restarted, and so lost its secrets."""
-        self.has_escrowed[site_index] = self.has_acknowledged[site_index] = False
+    def remove_sites(self, sites: BoolArray) -> None:
+        """Exclude sites that restarted, and so lost their secrets."""
+        self.has_escrowed[sites] = self.has_acknowledged[sites] = False
 
     def select_participants(self, candidates: BoolArray) -> BoolArray:
         """Return candidates that all hold each other's shares, dropping the worst one first."""

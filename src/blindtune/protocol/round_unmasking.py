@@ -1,4 +1,4 @@
-"""The coordinator's side of a committed round. `coordinator.committed_round` ends each step."""
+"""The coordinator's side of a committed round. `coordinator.rounds` ends each phase."""
 
 from collections.abc import Iterator, Mapping
 

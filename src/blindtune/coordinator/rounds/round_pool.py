@@ -73,7 +73,7 @@ class RoundPool:
         self._unanswered_since[site_index] = np.inf
         if has_restarted:
             for pooled in self._rounds.values():
-                pooled.preparation.remove_site(site_index)
+                pooled.preparation.remove_sites(np.arange(len(self._has_table)) == site_index)
 
     def handle_response(
         self, site_index: int, message: messages.Escrow | messages.Acknowledge

@@ -40,16 +40,16 @@ class SiteDirectory:
         self.pending_hellos: dict[int, Hello] = {}
         self._rejected_sessions: dict[int, Session | None] = {}
         self._lead_times: dict[int, float] = {}
-        self._heard_times = np.zeros(site_count)
+        self._last_message_times = np.zeros(site_count)
 
     def select_responding(self) -> BoolArray:
         """Return the sites that are expected to answer a request."""
         return self.is_synchronized & ~self.is_suspected
 
-    def select_available(self, joined_before: FloatArray, heard_after: FloatArray) -> BoolArray:
+    def select_available(self, joined_before: FloatArray, active_after: FloatArray) -> BoolArray:
         """Return, per row of the two columns of times, which sites have stayed responsive."""
         is_available: BoolArray = self.joined_times <= joined_before
-        is_available &= self._heard_times >= heard_after
+        is_available &= self._last_message_times >= active_after
         return is_available & self.select_responding()
 
     def set_connected(self, site_index: int, is_connected: bool) -> None:
@@ -97,10 +97,10 @@ class SiteDirectory:
 
     def record_message(self, site_index: int, now: float) -> None:
         """Any message shows that the site is alive."""
-        self._heard_times[site_index] = now
+        self._last_message_times[site_index] = now
         self.is_suspected[site_index] = False
 
     def suspect_silent_sites(self, timer: StepTimer) -> None:
         """Suspect the sites that have sent nothing since a request could have reached them."""
         reached_time = timer.sent_time + self.timing.round_trip / 2
-        self.is_suspected |= timer.asked & ~timer.has_responded & (self._heard_times < reached_time)
+        self.is_suspected |= timer.asked & ~timer.has_responded & (self._last_message_times < reached_time)

@@ -1,0 +1,222 @@
+"""The rounds of one term. `interface.RoundEngine` documents the public methods."""
+
+from collections.abc import Iterable
+
+import numpy as np
+
+from blindtune.coordinator.effects import Outbox
+from blindtune.coordinator.rounds.context import RoundContext
+from blindtune.coordinator.rounds.estimates import RoundEstimates
+from blindtune.coordinator.rounds.interface import PreparedRound, RoundDurations
+from blindtune.coordinator.rounds.log_events import log_plan
+from blindtune.coordinator.rounds.phase_handler import RoundData
+from blindtune.coordinator.rounds.phases import (
+    COMMITTED_PHASES,
+    PREPARING_PHASES,
+    UNPLANNED_PHASES,
+    Phase,
+    RoundEvent,
+)
+from blindtune.coordinator.rounds.pool_policy import PoolPolicy
+from blindtune.coordinator.rounds.reveal_exchange import RevealExchange
+from blindtune.coordinator.rounds.round import Round
+from blindtune.coordinator.rounds.site_directory import SiteDirectory
+from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.protocol import messages, records
+from blindtune.protocol.round_preparation import RoundPreparation
+from blindtune.protocol.sessions import compute_table_digest
+from blindtune.schema.arrays import BoolArray, UInt64Array
+
+# The responses before the commit, and the type under which `LinkTiming` has the timer of each.
+_TIMER_TYPES: dict[type, type] = {
+    messages.Escrow: messages.Escrow,
+    messages.Acknowledge: messages.Acknowledge,
+    messages.Submit: messages.Submit,
+    messages.Abstain: messages.Submit,
+}
+
+
+class SecureRoundEngine:
+    """Runs secure aggregation. All rounds are in one dictionary, in the order of their ids."""
+
+    def __init__(
+        self, state: CampaignState, sites: SiteDirectory, outbox: Outbox, now: float
+    ) -> None:
+        self._state, self._sites, self._outbox = state, sites, outbox
+        self._estimates = RoundEstimates(sites.timing)
+        self._context = RoundContext(state, sites, outbox, self._estimates)
+        self._pool_policy = PoolPolicy(self._context)
+        self._rounds: dict[int, Round] = {}
+        self._suspended_sessions: dict[int, messages.Session | None] = {}
+        self._table_sessions: list[messages.Session | None] = []
+        self._table_digest = b""
+        self._has_table = np.zeros(state.roster.site_count, np.bool_)
+        for logged in state.rounds.values():
+            if logged.plan and logged.commit:
+                self._resume_round(logged.plan, logged.commit, now)
+        self._log_aborts([index for index in state.rounds if index not in self._rounds], now)
+
+    @property
+    def dropout_probability(self) -> float:
+        return self._estimates.dropout_probability
+
+    @property
+    def is_active(self) -> bool:
+        return self._pool_policy.is_deferring or any(
+            each.phase is not Phase.PREPARED for each in self._rounds.values()
+        )
+
+    @property
+    def is_stalled(self) -> bool:
+        return self._estimates.is_stalled
+
+    @property
+    def planned_round_count(self) -> int:
+        return len(self._list_rounds(Phase.SUBMISSION, *COMMITTED_PHASES))
+
+    def get_durations(self) -> RoundDurations:
+        return self._estimates.get_durations()
+
+    def get_next_round(self) -> PreparedRound | None:
+        for prepared in self._list_rounds(Phase.PREPARED):
+            preparation = prepared.data.preparation
+            participants = preparation.select_participants(self._sites.is_synchronized)
+            return PreparedRound(preparation.round_id, participants)
+        return None
+
+    def start_round(self, plan: messages.Plan, max_lag: float, now: float) -> None:
+        # Sites accept plans only in the order of their round ids.
+        pool = self._list_rounds(*UNPLANNED_PHASES)
+        self._fail_rounds((each for each in pool if each.data.round_id < plan.round_id), now)
+        prepared = self._rounds[plan.round_id]
+        data = prepared.data
+        data.plan = log_plan(self._state, self._outbox, plan, data.preparation.table_digest, now)
+        data.max_lag = max_lag
+        prepared.apply_event(RoundEvent.COMPLETED, now)
+        self._pool_policy.record_plan(now)
+
+    def request_rounds(self, missing_count: int, now: float) -> None:
+        self._pool_policy.record_shortage(missing_count, now)
+
+    def probe_sites(self, max_idle_seconds: float, now: float) -> None:
+        is_idle = now >= self._pool_policy.last_open_time + max_idle_seconds
+        if is_idle and not (self._pool_policy.is_deferring or self._list_rounds(*PREPARING_PHASES)):
+            self._fail_rounds(self._list_rounds(Phase.PREPARED)[:1], now)
+
+    def handle_response(self, site_index: int, message: messages.RoundResponse, now: float) -> None:
+        timer_type = _TIMER_TYPES.get(type(message))
+        if timer_type and not self._sites.is_synchronized[site_index]:
+            return
+        if addressed := self._rounds.get(message.round_id):
+            addressed.handler.handle_response(site_index, message)
+        if timer_type:
+            self._sites.timing.record_response((message.round_id, timer_type), site_index, now)
+            if timer_type is not messages.Submit:
+                self._pool_policy.clear_backlog(site_index)
+
+    def handle_totals(self, round_id: int, totals: UInt64Array) -> None:
+        if addressed := self._rounds.get(round_id):
+            addressed.data.totals = totals
+
+    def handle_handshakes(self, sites: BoolArray) -> None:
+        for each in self._rounds.values():
+            each.handler.handle_handshakes(sites)
+
+    def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
+        self._has_table &= ~sites
+        self._pool_policy.clear_backlog(sites)
+        for each in self._rounds.values():
+            each.handler.handle_synchronized(sites, restarted)
+
+    def advance_rounds(self, now: float) -> bool:
+        # An invalid escrow in a committed round must keep its owner out of this step's commits.
+        for committed in self._list_rounds(*COMMITTED_PHASES):
+            committed.advance_phases(now)
+            if Phase.REPAIR in committed.start_times:
+                data = committed.data
+                self._suspend_sites(data.invalid_escrows & data.exchange.select_table_members(), now)
+        self._reject_suspended_sessions()
+        submitting = self._list_rounds(Phase.SUBMISSION)
+        for uncommitted in submitting + self._list_rounds(*PREPARING_PHASES):
+            uncommitted.advance_phases(now)
+        prepared = self._list_rounds(Phase.PREPARED)
+        self._fail_rounds((each for each in prepared if self._pool_policy.is_stale(each, now)), now)
+        self._estimates.count_dropouts(now)
+        return any(each.phase is Phase.ABORTED for each in submitting)
+
+    def open_rounds(self, now: float) -> None:
+        for invited in self._pool_policy.plan_openings(self._list_rounds(*UNPLANNED_PHASES), now):
+            self._open_round(invited, now)
+
+    def find_unfinishable_round_ids(self, now: float) -> list[int]:  # noqa: ARG002
+        return [each.data.round_id for each in self._list_rounds(Phase.UNFINISHABLE)]
+
+    def abort_closed_rounds(self, now: float) -> None:
+        for planned in self._list_rounds(Phase.SUBMISSION, *COMMITTED_PHASES):
+            is_closed = self._state.trials.find_rows(planned.data.plan.evaluation_ids) < 0
+            if planned.phase is Phase.SUBMISSION and is_closed.any():
+                planned.apply_event(RoundEvent.FAILED, now)
+            elif is_closed.all():
+                planned.apply_event(RoundEvent.ALL_EVALUATIONS_CLOSED, now)
+        self._remove_ended_rounds(now)
+
+    def _list_rounds(self, *phases: Phase) -> list[Round]:
+        return [each for each in self._rounds.values() if each.phase in phases]
+
+    def _open_round(self, invited: BoolArray, now: float) -> None:
+        state, outbox = self._state, self._outbox
+        if state.sessions != self._table_sessions:
+            self._table_sessions = list(state.sessions)
+            self._table_digest = compute_table_digest(state.roster, self._table_sessions)
+            self._has_table[:] = False
+        round_id, sessions = state.highest_round_id + 1, self._table_sessions
+        outbox.log_event(records.RoundOpened(round_id), now)
+        outbox.broadcast_message(invited & self._has_table, messages.Open(round_id, None))
+        outbox.broadcast_message(invited & ~self._has_table, messages.Open(round_id, sessions))
+        self._has_table |= invited
+        data = RoundData(round_id)
+        data.invited = invited
+        data.preparation = RoundPreparation(state.roster, round_id, self._table_digest, sessions)
+        self._rounds[round_id] = Round(self._context, data, Phase.ESCROW, now)
+
+    def _resume_round(
+        self, plan: messages.Plan, commit: records.RoundCommitted, now: float
+    ) -> None:
+        data = RoundData(plan.round_id)
+        data.plan, data.exchange = plan, RevealExchange(self._context, plan, commit)
+        self._rounds[plan.round_id] = Round(self._context, data, Phase.REVEAL, now)
+
+    def _fail_rounds(self, uncommitted: Iterable[Round], now: float) -> None:
+        for each in uncommitted:
+            each.apply_event(RoundEvent.FAILED, now)
+        self._remove_ended_rounds(now)
+
+    def _remove_ended_rounds(self, now: float) -> None:
+        self._log_aborts([each.data.round_id for each in self._list_rounds(Phase.ABORTED)], now)
+        for ended in self._list_rounds(Phase.ABORTED, Phase.RELEASED):
+            del self._rounds[ended.data.round_id]
+
+    def _log_aborts(self, round_ids: list[int], now: float) -> None:
+        if round_ids:
+            self._outbox.log_event(records.RoundsAborted(round_ids), now)
+
+    def _suspend_sites(self, sites: BoolArray, now: float) -> None:
+        """Keep sessions with an invalid escrow out of every further commit."""
+        for site_index in np.flatnonzero(sites).tolist():
+            self._suspended_sessions[site_index] = self._state.sessions[site_index]
+        self._sites.is_synchronized &= ~sites
+        self._fail_rounds(
+            (
+                each
+                for each in self._list_rounds(Phase.SUBMISSION)
+                if (each.data.submissions.cohorts.participants & sites).any()
+            ),
+            now,
+        )
+
+    def _reject_suspended_sessions(self) -> None:
+        """A site keeps its connection while a committed round may need its seeds."""
+        for site_index in list(self._suspended_sessions):
+            committed = self._list_rounds(*COMMITTED_PHASES)
+            if not any(each.data.exchange.unmasking.participants[site_index] for each in committed):
+                self._sites.reject_session(site_index, self._suspended_sessions.pop(site_index))

@@ -1,0 +1,59 @@
+"""The base class of each phase's behavior, and the data that one phase leaves for the next."""
+
+from dataclasses import dataclass, field
+
+from blindtune.coordinator.rounds.context import RoundContext
+from blindtune.coordinator.rounds.phases import RoundEvent
+from blindtune.coordinator.rounds.reveal_exchange import RevealExchange
+from blindtune.protocol import messages
+from blindtune.protocol.mask_removal import MaskRemoval
+from blindtune.protocol.round_preparation import RoundPreparation
+from blindtune.protocol.round_submissions import RoundSubmissions
+from blindtune.schema.arrays import BoolArray, UInt64Array
+
+
+@dataclass
+class RoundData:
+    """The volatile data of a round. Each field is set before the first phase that reads it.
+
+    Attributes:
+        invited: The sites that were sent `Open`.
+        max_lag: The longest wait for a submission that is later than the median one, in seconds.
+        invalid_escrows: The participants whose escrow prevents the unmasking.
+    """
+
+    round_id: int
+    invited: BoolArray = field(init=False)
+    preparation: RoundPreparation = field(init=False)
+    plan: messages.Plan = field(init=False)
+    max_lag: float = field(init=False)
+    submissions: RoundSubmissions = field(init=False)
+    exchange: RevealExchange = field(init=False)
+    invalid_escrows: BoolArray = field(init=False)
+    mask_removal: MaskRemoval = field(init=False)
+    totals: UInt64Array | None = None
+
+
+class PhaseHandler:
+    """Exists while a round is in one phase. The constructor sends the phase's requests.
+
+    This base class serves the phases in which a round only waits for the engine.
+    """
+
+    def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
+        self._context = context
+        self._data = data
+        self._start_time = now
+
+    def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
+        """Keep a response, if it belongs to this phase."""
+
+    def handle_handshakes(self, sites: BoolArray) -> None:
+        """React to the new connections, or the new leader, of `sites`."""
+
+    def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
+        """React to the `Sync` of `sites`. Those in `restarted` have new sessions."""
+
+    def advance_phase(self, now: float) -> RoundEvent | None:  # noqa: ARG002
+        """Send the requests that are due, and return the event if the phase has ended."""
+        return None

@@ -1,0 +1,130 @@
+"""Decides how many rounds are prepared ahead of their plans, when, and with which sites."""
+
+import math
+from collections import deque
+from collections.abc import Sequence
+
+import numpy as np
+
+from blindtune.coordinator.rounds.context import RoundContext
+from blindtune.coordinator.rounds.phases import Phase
+from blindtune.coordinator.rounds.round import Round
+from blindtune.schema.arrays import BoolArray
+
+# Spare rounds serve the first plans of a term, and retries. Each costs n**2 shares.
+_SPARE_SHARE_COUNT = 250_000
+_MIN_SPARE_ROUNDS = 2
+_MAX_SPARE_ROUNDS = 4
+_MAX_POOL_SIZE = 48
+_DEMAND_MARGIN_SECONDS = 0.5
+# Escrows delay the submissions behind them, so only an almost empty pool opens several at once.
+_OPEN_INTERVAL_SECONDS_PER_SITE = 0.0012
+# While sites join at this interval, an opening waits for them, but no longer than the maximum.
+_JOIN_INTERVAL_SECONDS = 0.1
+_MAX_JOIN_WAIT_SECONDS = 1.0
+_STALE_JOINED_FRACTION = 0.1
+_BACKLOGGED_REQUEST_INTERVAL_SECONDS = 10.0
+
+
+class PoolPolicy:
+    """The pool is the list of the rounds without a plan, in the order of their ids."""
+
+    def __init__(self, context: RoundContext) -> None:
+        self._context = context
+        site_count = context.state.roster.site_count
+        spare_count = _SPARE_SHARE_COUNT // site_count**2
+        self._spare_count = min(max(spare_count, _MIN_SPARE_ROUNDS), _MAX_SPARE_ROUNDS)
+        self._plan_times: deque[float] = deque()
+        self._shortage_count = 0
+        self._last_demand_time = self.last_open_time = -math.inf
+        self._first_unanswered_times = np.full(site_count, np.inf)
+        self._invitation_times = np.zeros(site_count)
+        self._deferral_start_time = math.inf
+
+    @property
+    def is_deferring(self) -> bool:
+        """Whether an opening waits for sites that are joining."""
+        return self._deferral_start_time < math.inf
+
+    def record_plan(self, now: float) -> None:
+        """Record a plan that took a prepared round."""
+        self._plan_times.append(now)
+        self.record_shortage(max(self._shortage_count - 1, 0), now)
+
+    def record_shortage(self, missing_count: int, now: float) -> None:
+        """Record how many plans currently wait for a prepared round."""
+        self._shortage_count, self._last_demand_time = missing_count, now
+
+    def clear_backlog(self, sites: BoolArray | int) -> None:
+        """Record that `sites` have answered, or have a new connection."""
+        self._first_unanswered_times[sites] = np.inf
+
+    def is_stale(self, prepared: Round, now: float) -> bool:
+        """Return whether to replace a round, because a new one would have more sites."""
+        sites, opened_time = self._context.sites, prepared.start_times[Phase.ESCROW]
+        responding = sites.select_responding()
+        missing = responding & ~prepared.data.preparation.has_acknowledged
+        if not missing.any():
+            return False
+        joined_count = (sites.joined_times[missing] > opened_time).sum()
+        expiry_time = now - sites.timing.hard_timeout
+        return bool(
+            joined_count > _STALE_JOINED_FRACTION * responding.sum()
+            or (opened_time < expiry_time and (joined_count or self._last_demand_time > expiry_time))
+        )
+
+    def plan_openings(self, pool: Sequence[Round], now: float) -> list[BoolArray]:
+        """Return the sites to invite, for each round that the caller must open now."""
+        sites = self._context.sites
+        round_count, invited = self._count_missing_rounds(pool, now), self._select_invitees(now)
+        if round_count <= 0 or invited.sum() < self._context.threshold:
+            self._deferral_start_time = math.inf
+            return []
+        self._deferral_start_time = min(self._deferral_start_time, now)
+        if (
+            now < sites.joined_times.max() + _JOIN_INTERVAL_SECONDS
+            and now < self._deferral_start_time + _MAX_JOIN_WAIT_SECONDS
+            and not invited[self._context.state.roster.active_mask].all()
+        ):
+            return []
+        self._deferral_start_time = math.inf
+        self._first_unanswered_times[invited & (self._first_unanswered_times > now)] = now
+        self._invitation_times[invited] = self.last_open_time = now
+        return [invited] * round_count
+
+    def _count_missing_rounds(self, pool: Sequence[Round], now: float) -> int:
+        prepared_count = sum(each.phase is Phase.PREPARED for each in pool)
+        target_size = self._compute_target_size(pool, now)
+        if self._context.estimates.is_stalled:
+            # Sites that are overloaded would never catch up with a full pool after each timeout.
+            target_size = prepared_count + 1
+        missing_count = target_size - len(pool)
+        if len(pool) < _MIN_SPARE_ROUNDS:
+            return missing_count
+        interval = _OPEN_INTERVAL_SECONDS_PER_SITE * self._context.state.roster.active_count
+        if prepared_count < _MIN_SPARE_ROUNDS:
+            interval /= 2
+        return min(missing_count, int(now >= self.last_open_time + interval))
+
+    def _compute_target_size(self, pool: Sequence[Round], now: float) -> int:
+        """Expect as many plans during the next preparation as there were during the last one."""
+        timing = self._context.sites.timing
+        # A preparation takes two round trips, or longer if it waits for slow links.
+        start_time = min(
+            [now - 2 * timing.round_trip]
+            + [each.start_times[Phase.ESCROW] for each in pool if each.phase is not Phase.PREPARED]
+        )
+        while self._plan_times and self._plan_times[0] < start_time - _DEMAND_MARGIN_SECONDS:
+            self._plan_times.popleft()
+        if self._last_demand_time < start_time:
+            self._shortage_count = 0
+        max_size = _MIN_SPARE_ROUNDS + 1 if timing.is_congested else _MAX_POOL_SIZE
+        return min(self._spare_count + len(self._plan_times) + self._shortage_count, max_size)
+
+    def _select_invitees(self, now: float) -> BoolArray:
+        """A site that is behind on its link gets only an occasional request, unless K need it."""
+        sites = self._context.sites
+        is_backlogged = self._first_unanswered_times < now - sites.timing.hard_timeout
+        is_due = self._invitation_times < now - _BACKLOGGED_REQUEST_INTERVAL_SECONDS
+        invited: BoolArray = sites.is_synchronized & (~is_backlogged | is_due)
+        return invited if invited.sum() >= self._context.threshold else sites.is_synchronized.copy()

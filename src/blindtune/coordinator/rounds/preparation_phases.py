@@ -1,0 +1,86 @@
+"""The phases before a round's plan. They run ahead of time, and so add no release latency."""
+
+from blindtune.coordinator.rounds.context import RoundContext
+from blindtune.coordinator.rounds.link_timing import StepTimer
+from blindtune.coordinator.rounds.phase_handler import PhaseHandler, RoundData
+from blindtune.coordinator.rounds.phases import RoundEvent
+from blindtune.protocol import messages
+from blindtune.schema.arrays import BoolArray
+
+# A site that misses the preparation can be in no cohort of the round, and its group is split.
+# Waiting for it is cheap, because rounds are prepared ahead of time.
+_MAX_LAG_SECONDS = 5.0
+_TIMEOUT_MARGIN_SECONDS = 1.0
+
+
+class UnplannedPhase(PhaseHandler):
+    """A round without a plan. It excludes the sites that restart."""
+
+    def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
+        if isinstance(message, messages.Acknowledge):
+            self._data.preparation.add_acknowledgement(site_index, message)
+        elif isinstance(message, messages.Escrow) and self._data.invited[site_index]:
+            self._data.preparation.add_escrow(site_index, message)
+
+    def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
+        self._data.preparation.remove_sites(sites & restarted)
+
+    def _check_quorum(self, timer: StepTimer, answered: BoolArray, now: float) -> RoundEvent | None:
+        """Complete with K answers once all others are overdue, and fail without K in time."""
+        sites, threshold = self._context.sites, self._context.threshold
+        if answered.sum() >= threshold:
+            awaited = timer.asked & sites.select_responding()
+            if not sites.timing.has_timed_out(
+                timer, awaited, now, _MAX_LAG_SECONDS, _TIMEOUT_MARGIN_SECONDS
+            ):
+                return None
+            sites.suspect_silent_sites(timer)
+            return RoundEvent.COMPLETED
+        # A request is lost with the connection that carried it.
+        can_answer = timer.asked & (sites.joined_times <= timer.sent_time)
+        if (answered | can_answer).sum() < threshold:
+            return RoundEvent.FAILED
+        if now < timer.sent_time + sites.timing.hard_timeout:
+            return None
+        sites.suspect_silent_sites(timer)
+        self._context.estimates.is_stalled = True
+        return RoundEvent.FAILED
+
+
+class EscrowPhase(UnplannedPhase):
+    """Collects the answers to `Open`."""
+
+    def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
+        super().__init__(context, data, now)
+        key = data.round_id, messages.Escrow
+        self._timer = context.sites.timing.start_timer(key, now, data.invited)
+
+    def advance_phase(self, now: float) -> RoundEvent | None:
+        return self._check_quorum(self._timer, self._data.preparation.has_escrowed, now)
+
+
+class AcknowledgementPhase(UnplannedPhase):
+    """Routes the shares, and learns who holds whose."""
+
+    def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
+        super().__init__(context, data, now)
+        # Sites without an escrow get shares too, because a failover would lose them (P4).
+        recipients = data.invited & context.sites.is_synchronized
+        context.outbox.send_messages(
+            pair for pair in data.preparation.route_shares() if recipients[pair[0]]
+        )
+        self._timer = context.sites.timing.start_timer(
+            (data.round_id, messages.Acknowledge), now, recipients & data.preparation.has_escrowed
+        )
+
+    def advance_phase(self, now: float) -> RoundEvent | None:
+        return self._check_quorum(self._timer, self._data.preparation.has_acknowledged, now)
+
+
+class PreparedPhase(UnplannedPhase):
+    """Waits for a plan. A site whose acknowledgement is late can still participate."""
+
+    def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
+        super().__init__(context, data, now)
+        context.estimates.is_stalled = False
+        data.preparation.free_share_matrix()

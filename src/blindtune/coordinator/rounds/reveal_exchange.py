@@ -1,0 +1,157 @@
+"""The separate confirm and reveal requests, which obtain shares from any K sites of a round (P4).
+
+They need only the log, so a new leader can send them. Sites that missed the plan join by a late
+plan when the others are too few.
+"""
+
+import math
+
+import numpy as np
+
+from blindtune.coordinator.rounds.context import RoundContext
+from blindtune.protocol import messages
+from blindtune.protocol.bitmaps import decode_bitmap
+from blindtune.protocol.records import RoundCommitted
+from blindtune.protocol.round_preparation import RoundPreparation
+from blindtune.protocol.round_unmasking import RoundUnmasking
+from blindtune.schema.arrays import BoolArray
+
+# Each survivor that has not confirmed costs every site one signature verification. So the reveal
+# requests wait briefly after K confirmations while more than this many of them are missing.
+_UNCONFIRMED_FRACTION = 0.05
+_UNCONFIRMED_COUNT = 4
+_CONFIRMATION_WAIT_SECONDS = 0.1
+# The confirmations or the shares are overdue when they take longer than this.
+_OVERDUE_ROUND_TRIPS = 1.5
+_OVERDUE_MARGIN_SECONDS = 0.3
+
+
+class RevealExchange:
+    """Tracks which site has been sent which request of a committed round.
+
+    Attributes:
+        has_plan: The survivors, and the sites that were sent the plan on their current connection.
+        is_retransmitting: A hard timeout has passed, so every site has had time to answer.
+        lacks_participants: Fewer than K participants answered the request for sealed shares.
+    """
+
+    def __init__(
+        self,
+        context: RoundContext,
+        plan: messages.Plan,
+        commit: RoundCommitted,
+        preparation: RoundPreparation | None = None,
+    ) -> None:
+        """Only the leader that prepared the round has `preparation`."""
+        self.unmasking = RoundUnmasking(context.state.roster, plan, commit)
+        self.has_plan = self.unmasking.survivors.copy()
+        self.is_retransmitting = self.lacks_participants = False
+        self._context = context
+        self._logged_round = context.state.rounds[plan.round_id]
+        self._preparation = preparation
+        self._has_reveal_request = np.zeros_like(self.has_plan)
+        self._start_time = self._request_time = self._quorum_time = math.inf
+
+    def start_requests(self, now: float) -> None:
+        """Request the confirmations. A site that awaits `Lead` gets the request with it."""
+        self._start_time = now
+        self._request_confirmations(now)
+
+    def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
+        """Keep a confirmation, shares or a report of invalid MACs."""
+        if isinstance(message, messages.Confirm):
+            self.unmasking.add_confirmation(site_index, message)
+        elif isinstance(message, messages.Reveal):
+            self.unmasking.add_reveal(site_index, message)
+        elif isinstance(message, messages.RejectMacs):
+            senders = decode_bitmap(message.senders, len(self.has_plan))
+            self._context.sites.record_rejected_macs(site_index, senders)
+            # A retransmission has every MAC and signature, so only a timeout repeats it.
+            self._has_reveal_request[site_index] &= self.is_retransmitting
+
+    def handle_handshakes(self, sites: BoolArray) -> None:
+        """Repeat the requests for sites with a new connection or leader."""
+        unmasking = self.unmasking
+        self._has_reveal_request &= ~sites
+        self.has_plan &= ~sites | unmasking.survivors
+        unmasking.has_confirmed &= ~sites | unmasking.has_revealed
+        self._context.outbox.broadcast_message(sites & unmasking.participants, unmasking.request)
+
+    def select_table_members(self) -> BoolArray:
+        """Return the sites whose current session is in the round's session table."""
+        members = np.array([session is not None for session in self._context.state.sessions])
+        members[list(self._logged_round.restarted_indices)] = False
+        return members
+
+    def can_reach_quorum(self) -> bool:
+        """Return whether K sites have revealed their shares or may still hold them."""
+        if not self._logged_round.restarted_indices:
+            return True
+        holders = self.select_table_members() | self.unmasking.has_revealed
+        return bool(holders.sum() >= self._context.threshold)
+
+    def send_due_requests(self, now: float) -> None:
+        """Send reveal requests, late plans and retransmissions."""
+        if now >= self._request_time + self._context.sites.timing.hard_timeout:
+            self.is_retransmitting = True
+            self._has_reveal_request &= self.unmasking.has_revealed
+            self._request_confirmations(now)
+        self._request_reveals(now)
+        if self.lacks_participants or self._is_overdue(now):
+            self._send_late_plans()
+
+    def _send_late_plans(self) -> None:
+        """Ask the other sites of the session table to confirm and reveal."""
+        unmasking, preparation, outbox = self.unmasking, self._preparation, self._context.outbox
+        receivers = self._context.sites.is_synchronized & ~self.has_plan & ~unmasking.has_confirmed
+        if not receivers.any():
+            return
+        receivers &= self.select_table_members()
+        self.has_plan |= receivers
+        outbox.send_messages(
+            (
+                site_index,
+                preparation.create_late_plan(site_index, unmasking.plan)
+                if preparation
+                else messages.LatePlan(unmasking.plan, None, None),
+            )
+            for site_index in np.flatnonzero(receivers).tolist()
+        )
+        outbox.broadcast_message(receivers, unmasking.request)
+
+    def _request_confirmations(self, now: float) -> None:
+        unmasking, sites = self.unmasking, self._context.sites
+        self._request_time = now
+        recipients = (unmasking.participants | self.has_plan) & ~unmasking.has_confirmed
+        recipients &= sites.is_connected & ~sites.needs_lead
+        self._context.outbox.broadcast_message(recipients, unmasking.request)
+
+    def _request_reveals(self, now: float) -> None:
+        unmasking, sites = self.unmasking, self._context.sites
+        receivers = unmasking.has_confirmed & ~self._has_reveal_request
+        receivers &= sites.is_connected & ~unmasking.has_revealed
+        if not receivers.any() or unmasking.has_confirmed.sum() < self._context.threshold:
+            return
+        self._quorum_time = min(self._quorum_time, now)
+        unconfirmed_count = (unmasking.survivors & ~unmasking.has_confirmed).sum()
+        wait_seconds = _CONFIRMATION_WAIT_SECONDS + sites.timing.queueing_delay / 2
+        if (
+            unconfirmed_count <= max(_UNCONFIRMED_FRACTION * len(receivers), _UNCONFIRMED_COUNT)
+            or now >= self._quorum_time + wait_seconds
+        ):
+            requests = dict(
+                unmasking.create_reveal_requests(
+                    receivers, self.is_retransmitting, sites.rejected_macs
+                )
+            )
+            self._has_reveal_request[list(requests)] = True
+            self._context.outbox.send_messages(requests.items())
+
+    def _is_overdue(self, now: float) -> bool:
+        """Return whether the sites that have the plan appear to be too few to finish the round."""
+        unmasking, sites, threshold = self.unmasking, self._context.sites, self._context.threshold
+        if (unmasking.participants & sites.is_connected).sum() < threshold:
+            return True
+        request_count = 1 if unmasking.has_confirmed.sum() < threshold else 2
+        seconds = request_count * _OVERDUE_ROUND_TRIPS * sites.timing.round_trip
+        return now >= self._start_time + seconds + _OVERDUE_MARGIN_SECONDS

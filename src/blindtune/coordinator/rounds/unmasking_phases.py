@@ -1,0 +1,158 @@
+"""The phases from a round's commit to its release.
+
+Sealed shares usually yield the masks' seeds. If they are corrupt or late, or the leader has
+changed, the separate confirm and reveal requests follow, and a repair if an escrow is invalid.
+"""
+
+import numpy as np
+from msgspec.structs import replace
+
+from blindtune.coordinator.rounds.context import RoundContext
+from blindtune.coordinator.rounds.log_events import log_release
+from blindtune.coordinator.rounds.phase_handler import PhaseHandler, RoundData
+from blindtune.coordinator.rounds.phases import RoundEvent
+from blindtune.protocol import messages
+from blindtune.protocol.mask_removal import MaskRemoval
+from blindtune.protocol.seed_repair import SeedRepair
+from blindtune.schema.arrays import BoolArray
+
+# Sealed shares are awaited for two round trips and this long.
+_SEALED_MARGIN_SECONDS = 0.3
+# A `MaskRemoval` of a higher cost, about 40 ms, would stall the leader, so a worker computes it.
+_MAX_INLINE_REMOVAL_COST = 30_000_000
+
+
+class _SeedRecoveryPhase(PhaseHandler):
+    """A phase that completes with the seeds of the round's masks."""
+
+    def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
+        self._data.exchange.handle_response(site_index, message)
+
+    def handle_handshakes(self, sites: BoolArray) -> None:
+        self._data.exchange.handle_handshakes(sites)
+
+    def _complete_phase(self, mask_removal: MaskRemoval) -> RoundEvent:
+        self._data.mask_removal = mask_removal
+        return RoundEvent.COMPLETED
+
+
+class SealedSharesPhase(_SeedRecoveryPhase):
+    """Sends the commit, and decrypts the first K answers."""
+
+    def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
+        super().__init__(context, data, now)
+        sites, unmasking = context.sites, data.exchange.unmasking
+        recipients = unmasking.participants & sites.is_connected
+        trusted = recipients & ~sites.has_corrupt_seal
+        self._collector = data.submissions.create_collector(
+            unmasking.survivors,
+            sites.has_corrupt_seal & (trusted.sum() >= context.threshold),
+            sites.has_wrong_pads,
+        )
+        del data.submissions  # Frees the masked vectors: up to 64 kB per participant.
+        context.outbox.broadcast_message(recipients, replace(unmasking.request, is_sealed=True))
+
+    def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
+        if isinstance(message, messages.SealedShares):
+            self._collector.add_message(site_index, message)
+        else:
+            super().handle_response(site_index, message)
+
+    def advance_phase(self, now: float) -> RoundEvent | None:
+        sites, collector, exchange = self._context.sites, self._collector, self._data.exchange
+        if collector.has_quorum:
+            if shares := collector.decrypt_shares():
+                if removal := exchange.unmasking.recover_seeds_from(*shares):
+                    return self._complete_phase(removal)
+                sites.has_wrong_pads |= exchange.unmasking.find_wrong_pad_owners(*shares)
+            sites.has_corrupt_seal[collector.suspect_indices] = True
+        else:
+            timeout = 2 * sites.timing.round_trip + _SEALED_MARGIN_SECONDS
+            if collector.can_reach_quorum(sites.is_connected) and now < self._start_time + timeout:
+                return None
+            exchange.lacks_participants = True
+        return RoundEvent.FAILED
+
+
+class RevealPhase(_SeedRecoveryPhase):
+    """Waits for K valid shares, for as long as K sites may hold them."""
+
+    def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
+        super().__init__(context, data, now)
+        self._inspected_share_count = context.threshold
+        data.exchange.start_requests(now)
+
+    def advance_phase(self, now: float) -> RoundEvent | None:
+        exchange = self._data.exchange
+        if removal := exchange.unmasking.recover_seeds():
+            return self._complete_phase(removal)
+        exchange.send_due_requests(now)
+        if site_indices := self._find_invalid_escrows():
+            self._data.invalid_escrows = np.isin(np.arange(len(exchange.has_plan)), site_indices)
+            return RoundEvent.INVALID_ESCROW_FOUND
+        return None if exchange.can_reach_quorum() else RoundEvent.FAILED
+
+    def _find_invalid_escrows(self) -> list[int]:
+        """Inspect the escrows only with all the shares to be expected, as some could be corrupt."""
+        exchange = self._data.exchange
+        has_revealed = exchange.unmasking.has_revealed
+        share_count = int(has_revealed.sum())
+        awaited = exchange.has_plan & self._context.sites.is_connected & ~has_revealed
+        if share_count <= self._inspected_share_count or (
+            awaited.any() and not exchange.is_retransmitting
+        ):
+            return []
+        self._inspected_share_count = share_count
+        return exchange.unmasking.find_invalid_escrows()
+
+
+class RepairPhase(_SeedRecoveryPhase):
+    """Asks the survivors for the seeds that the invalid escrows should have yielded."""
+
+    def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
+        super().__init__(context, data, now)
+        survivors = data.exchange.unmasking.survivors
+        self._repair = SeedRepair(data.round_id, data.invalid_escrows, survivors)
+        self._has_request = np.zeros_like(survivors)
+
+    def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
+        if isinstance(message, messages.Seeds):
+            self._repair.add_seeds(site_index, message)
+        else:
+            super().handle_response(site_index, message)
+
+    def handle_handshakes(self, sites: BoolArray) -> None:
+        super().handle_handshakes(sites)
+        self._has_request &= ~sites
+
+    def advance_phase(self, now: float) -> RoundEvent | None:
+        sites, exchange, repair = self._context.sites, self._data.exchange, self._repair
+        if removal := exchange.unmasking.recover_seeds():
+            return self._complete_phase(removal)
+        if not repair.is_awaited.any():
+            removal = exchange.unmasking.recover_repaired_seeds(repair)
+            return self._complete_phase(removal) if removal else RoundEvent.FAILED
+        exchange.send_due_requests(now)
+        receivers = repair.is_awaited & exchange.unmasking.has_revealed
+        receivers &= sites.is_connected & ~self._has_request
+        self._has_request |= receivers
+        self._context.outbox.broadcast_message(receivers, repair.request)
+        return RoundEvent.FAILED if now >= self._start_time + sites.timing.hard_timeout else None
+
+
+class MaskRemovalPhase(PhaseHandler):
+    """Waits for the totals, and logs the release."""
+
+    def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
+        super().__init__(context, data, now)
+        if data.mask_removal.estimate_cost() <= _MAX_INLINE_REMOVAL_COST:
+            data.totals = data.mask_removal.compute_totals()
+        else:
+            context.outbox.effects.mask_removals.append(data.mask_removal)
+
+    def advance_phase(self, now: float) -> RoundEvent | None:
+        context, data = self._context, self._data
+        if data.totals is None:
+            return None
+        log_release(context.state, context.outbox, data.plan, data.totals, now)
+        return RoundEvent.COMPLETED
