@@ -15,10 +15,10 @@ from blindtune.crypto.masks import sum_masks
 from blindtune.protocol import messages, records
 from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.simulation.cluster.replicas import reserve_addresses
-from blindtune.simulation.virtual import replica
-from blindtune.simulation.virtual.verdict import run_and_judge
 from blindtune.store.archive import iterate_log_entries
 from tests.audit.conftest import run_campaign
+from tests.deterministic import replica
+from tests.deterministic.verdict import verify_campaign
 from tests.virtual.support import build_cluster, list_events, run_without_failures, silence_sites
 
 TOTALS = np.array([0, 1, 2**64 - 1], np.uint64)
@@ -85,7 +85,7 @@ def test_totals_that_arrive_after_the_deadline_are_not_released(monkeypatch):
         handle_totals(engine, round_id, totals)
 
     monkeypatch.setattr(round_engine.RoundEngine, "handle_totals", record_totals)
-    verdict = run_and_judge(cluster)
+    verdict = verify_campaign(cluster)
     # The injected delay exceeds the deadline, which violates P4 and must violate nothing else.
     assert all("P4" in failure for failure in verdict.failures), verdict.failures
     released_ids = [event.round_id for event in list_events(cluster, records.RoundReleased)]

@@ -7,7 +7,7 @@ import pytest
 
 from blindtune.protocol import messages, records, site_round
 from blindtune.protocol.site_round import SiteRound
-from blindtune.simulation.virtual.event_loop import START_TIME
+from blindtune.simulation.virtual_loop import START_TIME
 from tests.virtual.support import (
     build_cluster,
     corrupt_field,

@@ -12,10 +12,10 @@ from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, records
 from blindtune.schema.study import Outcome, StudyState
-from blindtune.simulation.virtual.event_loop import START_TIME
-from blindtune.simulation.virtual.scenario import Fault, FaultKind
-from blindtune.simulation.virtual.verdict import compute_state_digest
+from blindtune.simulation.virtual_loop import START_TIME
 from blindtune.store.log_file import LogFile, chain_payloads
+from tests.deterministic.scenario import Fault, FaultKind
+from tests.deterministic.verdict import compute_state_digest
 from tests.virtual.support import build_cluster, list_events, run_without_failures, silence_sites
 
 

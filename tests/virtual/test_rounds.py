@@ -7,8 +7,8 @@ import pytest
 
 from blindtune.protocol import messages, records
 from blindtune.schema.study import StudyState
-from blindtune.simulation.virtual.event_loop import START_TIME
-from blindtune.simulation.virtual.scenario import Fault, FaultKind
+from blindtune.simulation.virtual_loop import START_TIME
+from tests.deterministic.scenario import Fault, FaultKind
 from tests.virtual.support import (
     build_cluster,
     corrupt_field,

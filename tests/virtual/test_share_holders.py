@@ -7,9 +7,9 @@ from blindtune.coordinator.leader.commands import SetStudyState
 from blindtune.protocol import messages, records
 from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.schema.study import Outcome, StudyState
-from blindtune.simulation.virtual.cluster import VirtualCluster
-from blindtune.simulation.virtual.event_loop import START_TIME
-from blindtune.simulation.virtual.scenario import (
+from blindtune.simulation.virtual_loop import START_TIME
+from tests.deterministic.cluster import VirtualCluster
+from tests.deterministic.scenario import (
     Fault,
     FaultKind,
     VirtualScenario,

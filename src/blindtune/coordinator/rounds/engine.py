@@ -134,7 +134,9 @@ class SecureRoundEngine:
             committed.advance_phases(now)
             if Phase.REPAIR in committed.start_times:
                 data = committed.data
-                self._suspend_sites(data.invalid_escrows & data.exchange.select_table_members(), now)
+                self._suspend_sites(
+                    data.invalid_escrows & data.exchange.select_table_members(), now
+                )
         self._reject_suspended_sessions()
         submitting = self._list_rounds(Phase.SUBMISSION)
         for uncommitted in submitting + self._list_rounds(*PREPARING_PHASES):
@@ -148,7 +150,7 @@ class SecureRoundEngine:
         for invited in self._pool_policy.plan_openings(self._list_rounds(*UNPLANNED_PHASES), now):
             self._open_round(invited, now)
 
-    def find_unfinishable_round_ids(self, now: float) -> list[int]:  # noqa: ARG002
+    def find_unfinishable_round_ids(self, now: float) -> list[int]:
         return [each.data.round_id for each in self._list_rounds(Phase.UNFINISHABLE)]
 
     def abort_closed_rounds(self, now: float) -> None:

@@ -54,6 +54,6 @@ class PhaseHandler:
     def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
         """React to the `Sync` of `sites`. Those in `restarted` have new sessions."""
 
-    def advance_phase(self, now: float) -> RoundEvent | None:  # noqa: ARG002
+    def advance_phase(self, now: float) -> RoundEvent | None:
         """Send the requests that are due, and return the event if the phase has ended."""
         return None

@@ -70,7 +70,9 @@ class PoolPolicy:
         expiry_time = now - sites.timing.hard_timeout
         return bool(
             joined_count > _STALE_JOINED_FRACTION * responding.sum()
-            or (opened_time < expiry_time and (joined_count or self._last_demand_time > expiry_time))
+            or (
+                opened_time < expiry_time and (joined_count or self._last_demand_time > expiry_time)
+            )
         )
 
     def plan_openings(self, pool: Sequence[Round], now: float) -> list[BoolArray]:

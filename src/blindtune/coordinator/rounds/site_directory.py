@@ -103,4 +103,6 @@ class SiteDirectory:
     def suspect_silent_sites(self, timer: StepTimer) -> None:
         """Suspect the sites that have sent nothing since a request could have reached them."""
         reached_time = timer.sent_time + self.timing.round_trip / 2
-        self.is_suspected |= timer.asked & ~timer.has_responded & (self._last_message_times < reached_time)
+        self.is_suspected |= (
+            timer.asked & ~timer.has_responded & (self._last_message_times < reached_time)
+        )

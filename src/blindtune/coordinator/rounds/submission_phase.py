@@ -28,7 +28,7 @@ class SubmissionPhase(PhaseHandler):
         if isinstance(message, messages.Submit):
             self._data.submissions.add_submission(site_index, message)
 
-    def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:  # noqa: ARG002
+    def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
         awaited = self._timer.asked & ~self._timer.has_responded
         self._context.outbox.broadcast_message(sites & awaited, self._data.plan)
 
