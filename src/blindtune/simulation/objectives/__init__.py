@@ -10,6 +10,16 @@ from blindtune.simulation.objectives.landscapes import (
     SmoothBowl,
 )
 from blindtune.simulation.objectives.optimum import estimate_best_score
+from blindtune.simulation.objectives.slow_sites import (
+    OutlierBasins,
+    OutlierBowl,
+    SlowCliffBowl,
+    SlowCliffRidge,
+    SlowRegionBowl,
+    SlowRegionFunnel,
+    SlowStepBowl,
+    SlowStepFunnel,
+)
 from blindtune.simulation.objectives.truth import compute_site_scores, compute_true_scores
 
 __all__ = [
@@ -17,9 +27,17 @@ __all__ = [
     "FastSiteBias",
     "FourBasins",
     "Objective",
+    "OutlierBasins",
+    "OutlierBowl",
     "Params",
     "RidgeAndCliff",
     "RuggedFunnel",
+    "SlowCliffBowl",
+    "SlowCliffRidge",
+    "SlowRegionBowl",
+    "SlowRegionFunnel",
+    "SlowStepBowl",
+    "SlowStepFunnel",
     "SmoothBowl",
     "compute_site_scores",
     "compute_true_scores",

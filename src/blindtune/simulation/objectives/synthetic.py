@@ -121,6 +121,13 @@ class SyntheticObjective(abc.ABC):
         values[np.isnan(values)] = 0.0
         return values.T
 
+    def _compute_amplitudes(self, sites: slice, positions: FloatArray) -> FloatArray:
+        """Return the accuracy above chance at a penalty of 0, by configuration and site."""
+        preferences = np.tanh(positions @ self._preference_directions.T)
+        amplitudes: FloatArray = preferences @ self._site_preferences[:, sites]
+        amplitudes += (self.best_accuracy - CHANCE_ACCURACY) * self._site_gains[:, sites]
+        return amplitudes
+
     def _compute_site_scores(self, sites: slice, params: Params, epochs: AnyArray) -> FloatArray:
         positions = self._compute_positions(params)
         optimizers, activations = (
@@ -130,9 +137,7 @@ class SyntheticObjective(abc.ABC):
         time_constants = np.exp(positions @ _LOG_TIME_CONSTANT_WEIGHTS) * 0.8
         progress = (1 + time_constants / REFERENCE_EPOCHS) / (1 + time_constants / epochs)
         qualities = (np.minimum(progress, 1.05) / (1 + penalties))[:, None]
-        preferences = np.tanh(positions @ self._preference_directions.T)
-        scores: FloatArray = preferences @ self._site_preferences[:, sites]
-        scores += (self.best_accuracy - CHANCE_ACCURACY) * self._site_gains[:, sites]
+        scores = self._compute_amplitudes(sites, positions)
         scores *= qualities
         scores += self._site_offsets[:, sites]
         np.minimum(scores, 1.0, out=scores)
