@@ -12,6 +12,7 @@ from blindtune.schema.space import SearchSpace
 MAX_RUNG_COUNT = 8
 MAX_STUDY_COUNT = 10_000
 MAX_TOTAL_NOISE = 10_000.0
+MAX_WARM_START_COUNT = 16
 
 Name = Annotated[str, Meta(min_length=1, max_length=100)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e9)]
@@ -30,6 +31,7 @@ class Outcome(enum.IntEnum):
     COMPLETED = 4
     ABANDONED = 5
     CANCELLED = 6
+    WAITING = 7  # Released. The trial holds no slot until it is promoted or pruned.
 
 
 class StudyState(enum.StrEnum):
@@ -47,6 +49,39 @@ class StudyState(enum.StrEnum):
         return self not in (StudyState.RUNNING, StudyState.PAUSED)
 
 
+class EndReason(enum.StrEnum):
+    """Why a study ended. The values are stored in logs."""
+
+    TRIAL_COUNT = "trial_count"
+    MAX_SECONDS = "max_seconds"
+    MAX_EPOCHS = "max_epochs"
+    PLATEAU = "plateau"
+    SPACE_EXHAUSTED = "space_exhausted"
+    CANCELLED = "cancelled"
+    SITE_BUDGETS = "site_budgets"
+    STUDY_BUDGET = "study_budget"
+    SITE_POLICIES = "site_policies"
+    TRAINER_FAILURES = "trainer_failures"
+    CHECKPOINT_FAILURES = "checkpoint_failures"
+    DEADLINE_TOO_SHORT = "deadline_too_short"
+
+    @property
+    def state(self) -> StudyState:
+        """The terminal state of a study that ends for this reason."""
+        return _END_STATES.get(self, StudyState.COMPLETED)
+
+
+_END_STATES = {
+    EndReason.CANCELLED: StudyState.CANCELLED,
+    EndReason.SITE_BUDGETS: StudyState.BUDGET_EXHAUSTED,
+    EndReason.STUDY_BUDGET: StudyState.BUDGET_EXHAUSTED,
+    EndReason.SITE_POLICIES: StudyState.INSUFFICIENT_SITES,
+    EndReason.TRAINER_FAILURES: StudyState.INSUFFICIENT_SITES,
+    EndReason.CHECKPOINT_FAILURES: StudyState.INSUFFICIENT_SITES,
+    EndReason.DEADLINE_TOO_SHORT: StudyState.INSUFFICIENT_SITES,
+}
+
+
 class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
     """What a researcher submits.
 
@@ -60,7 +95,12 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         record_cap: Weights each site by `min(validation_records, record_cap) / record_cap`.
             By default sites have equal weights.
         enqueued: Configurations that run before any proposal.
-        warm_start: The name of an earlier study whose releases initialize the surrogate.
+        baseline: The settings in use. The result gives the winner's gain over them.
+        warm_start: The names of earlier studies whose releases inform the surrogate.
+        dataset: A dataset of the roster. By default, the one that offers `trainer`.
+        priority: The study's weight when studies share training slots.
+        plateau_trials: The study ends after this many trials without a better recommendation.
+        allow_high_noise: Create the study even if its noise hides differences between trials.
         max_seconds: No trial starts later than this after the study was created.
         max_epochs: No trial starts once this many epochs have been assigned.
     """
@@ -82,9 +122,14 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     sampler: Literal["gaussian_process", "random"] = "gaussian_process"
     seed: Annotated[int, Meta(ge=0, le=2**63 - 1)] = 0
     enqueued: tuple[dict[str, Any], ...] = ()
-    warm_start: Name | None = None
+    warm_start: Name | tuple[Name, ...] | None = None
     max_seconds: PositiveFloat | None = None
     max_epochs: PositiveInt | None = None
+    baseline: dict[str, Any] | None = None
+    dataset: Name | None = None
+    priority: Annotated[float, Meta(ge=0.01, le=100)] = 1.0
+    plateau_trials: Annotated[int, Meta(ge=1, le=1_000_000)] | None = None
+    allow_high_noise: bool = False
 
     def __post_init__(self) -> None:
         epochs = list(self.rung_epochs)
@@ -99,7 +144,19 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
                 f"enqueued has {len(self.enqueued)} configurations, "
                 f"more than trial_count = {self.trial_count}"
             )
-        SearchSpace(self.search_space).encode_params(self.enqueued)
+        if len(self.warm_start_names) > MAX_WARM_START_COUNT:
+            raise InputError(f"warm_start names more than {MAX_WARM_START_COUNT} studies")
+        space = SearchSpace(self.search_space)
+        space.encode_params(self.enqueued)
+        if self.baseline is not None:
+            try:
+                space.encode_params([self.baseline])
+            except InputError as error:
+                raise InputError(f"baseline: {error}") from error
+
+    @property
+    def warm_start_names(self) -> tuple[str, ...]:
+        return (self.warm_start,) if isinstance(self.warm_start, str) else self.warm_start or ()
 
     def compute_deadline_seconds(self, rung: int) -> float:
         """Return the time from the assignment of `rung` to its deadline."""
@@ -108,14 +165,30 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         return self.deadline_base_seconds + self.deadline_cost_factor * training_seconds
 
 
+class Estimate(msgspec.Struct, frozen=True):
+    """A value with its 90% interval."""
+
+    estimate: float
+    lower_bound: float
+    upper_bound: float
+
+
 class Recommendation(msgspec.Struct, frozen=True):
     """A study's best configuration, with a 90% interval of its true score in the study's units.
 
     Attributes:
         trial: The number, within the study, of the trial that ran the configuration.
+        confirmation_count: The confirmation releases behind the estimate. With 0 it is provisional.
+        missing_site_indices: The dataset's sites that those releases lack.
+        is_baseline: The configuration is the study's baseline.
+        gain: The improvement over the baseline. It is positive when better, in either direction.
     """
 
     trial: int
     estimate: float
     lower_bound: float
     upper_bound: float
+    confirmation_count: int = 0
+    missing_site_indices: tuple[int, ...] = ()
+    is_baseline: bool = False
+    gain: Estimate | None = None

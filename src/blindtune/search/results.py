@@ -4,7 +4,19 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from blindtune.schema.arrays import FloatArray, UInt8Array
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
+
+
+@dataclass(frozen=True)
+class Population:
+    """The sites whose weighted mean score is the true score. One element per roster position.
+
+    Attributes:
+        weights: At most 1, and 0 for a site outside the study's dataset.
+    """
+
+    weights: FloatArray
+    group_indices: IntArray
 
 
 @dataclass(frozen=True)
@@ -24,6 +36,12 @@ class StudyResults:
             that lacks slow sites.
         offset_sds: Shape (trials, rungs): the part of `noise_sds` that is one common error of all
             fallback releases. It is 0 for a regular release.
+        cohorts: Shape (trials, rungs, bytes): the sites in each release; see `unpack_cohorts`.
+        split_weights: Shape (trials, rungs): the relative weight, in the release, of a member
+            whose group is incomplete.
+        is_complete: Shape (trials, rungs): the evaluation waits for every group.
+        has_failed: Shape (trials, rungs): it was abandoned because the sites' trainers failed.
+        is_confirmation: Shape (trials,): the trial is a confirmation, and has only the last rung.
     """
 
     codes: FloatArray
@@ -33,6 +51,18 @@ class StudyResults:
     forecasts: FloatArray | None = None
     cohort_slowness: FloatArray | None = None
     offset_sds: FloatArray | None = None
+    cohorts: UInt8Array = None  # type: ignore[assignment]
+    split_weights: FloatArray = None  # type: ignore[assignment]
+    is_complete: BoolArray = None  # type: ignore[assignment]
+    has_failed: BoolArray = None  # type: ignore[assignment]
+    is_confirmation: BoolArray = None  # type: ignore[assignment]
+    population: Population = None  # type: ignore[assignment]
+
+    def unpack_cohorts(self, trials: IntArray, rungs: IntArray | int) -> BoolArray:
+        """Return the sites in each of these releases, with shape (releases, sites)."""
+        site_count = len(self.population.weights)
+        bitmaps = self.cohorts[trials, rungs]
+        return np.unpackbits(bitmaps, axis=-1, count=site_count, bitorder="little").view(np.bool_)
 
     def get_offset_sds(self) -> FloatArray:
         """Return `offset_sds`, with 0 where there is no release."""

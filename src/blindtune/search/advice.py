@@ -1,0 +1,95 @@
+"""What the leader asks of the search, and what the search answers."""
+
+from dataclasses import dataclass, fields
+
+import numpy as np
+
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.study import EndReason, Recommendation
+
+NEW_TRIAL = -1
+
+
+@dataclass(frozen=True)
+class Steps:
+    """Evaluations to open, in this order.
+
+    Attributes:
+        trials: The number of a waiting trial to promote, or `NEW_TRIAL`.
+        rungs: The rung that opens. A new trial opens the first, and a confirmation the last.
+        codes: Shape (steps, settings): the configurations, those of promoted trials too.
+        is_complete: The evaluation waits for every group that can meet its deadline.
+        is_confirmation: A new, complete trial that does not count against `trial_count`.
+    """
+
+    trials: IntArray
+    rungs: IntArray
+    codes: FloatArray
+    is_complete: BoolArray
+    is_confirmation: BoolArray
+
+    @classmethod
+    def create_empty(cls, setting_count: int) -> "Steps":
+        """Return no steps."""
+        indices, flags = np.zeros(0, np.int64), np.zeros(0, np.bool_)
+        return cls(indices, indices, np.zeros((0, setting_count)), flags, flags)
+
+    def __len__(self) -> int:
+        return len(self.trials)
+
+    def __getitem__(self, rows: slice | BoolArray | IntArray) -> "Steps":
+        return Steps(*(getattr(self, field.name)[rows] for field in fields(self)))
+
+    def __add__(self, other: "Steps") -> "Steps":
+        names = [field.name for field in fields(self)]
+        return Steps(
+            *(np.concatenate([getattr(self, name), getattr(other, name)]) for name in names)
+        )
+
+
+@dataclass(frozen=True)
+class SearchLimits:
+    """What the search may still spend. Open evaluations and `queued` are already subtracted.
+
+    Attributes:
+        step_count: The most steps to return. With 0, the search only prunes and recommends.
+        queued: Earlier steps that have not opened yet. They open first, so their trials must
+            be neither promoted again nor pruned.
+        enqueued: The user's configurations that have neither started nor been queued. The next
+            new trials other than confirmations must be these, in this order.
+        trial_count: The new trials left, confirmations aside.
+        precision: The privacy budget left. An evaluation costs `rung_precisions[rung]`, and a
+            confirmation `confirmation_precision`. It is infinite if the planner was bypassed.
+        epochs: What is left of `spec.max_epochs`, confirmations included, or infinity.
+        time_fraction: The part of `spec.max_seconds` that has passed, or 0. From 1 on, the leader
+            opens only confirmations, so they should start earlier.
+    """
+
+    step_count: int
+    queued: Steps
+    enqueued: FloatArray
+    trial_count: int
+    precision: float
+    rung_precisions: FloatArray
+    confirmation_precision: float
+    epochs: float = np.inf
+    time_fraction: float = 0.0
+
+
+@dataclass(frozen=True)
+class Advice:
+    """The search's answer.
+
+    The study ends, and its waiting trials are pruned, when nothing is open or queued and the
+    search returns no step although `step_count` is positive.
+
+    Attributes:
+        pruned_trials: The numbers of waiting trials to prune.
+        end_reason: Set if the search stops before `trial_count`: `PLATEAU`, `SPACE_EXHAUSTED`,
+            `MAX_EPOCHS`, `MAX_SECONDS` or `STUDY_BUDGET`.
+    """
+
+    steps: Steps
+    pruned_trials: IntArray
+    recommendation: Recommendation | None
+    end_reason: EndReason | None = None
