@@ -1,5 +1,6 @@
 """Site weights that are equal within each group, so that no release separates its members."""
 
+import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -9,19 +10,23 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 MIN_SITE_WEIGHT = 0.1
 
 
-def plan_site_weights(effective_counts: IntArray, group_indices: IntArray) -> tuple[float, ...]:
+def plan_site_weights(
+    effective_counts: IntArray, group_indices: IntArray, max_gain: float = math.inf
+) -> tuple[float, ...]:
     """Return weights with which the sites that have few records do not set everyone's noise.
 
     A group's count is its members' lowest `count_effective_records`. Groups below the median count
-    get a proportionally lower weight. Both arguments are indexed by roster position, and sites with
-    a count of 0 are disregarded.
+    get a proportionally lower weight. Both arrays are indexed by roster position, and sites with a
+    count of 0 are disregarded. `max_gain` is the last rung's total noise at equal weights over the
+    sites' noise floor: weights below its inverse would only add noise to the mean.
     """
     is_serving = effective_counts > 0
     if not is_serving.any():
         return ()
     counts = effective_counts.astype(np.float64)
     group_counts = _compute_group_minima(counts, group_indices, is_serving)
-    weights = group_counts / np.median(group_counts[is_serving])
+    serving_counts = group_counts[is_serving]
+    weights = group_counts / min(np.median(serving_counts), max_gain * serving_counts.min())
     return tuple(np.clip(weights, MIN_SITE_WEIGHT, 1).tolist()) if weights.min() < 1 else ()
 
 
