@@ -80,3 +80,8 @@ def count_rho_units(costs: FloatArray) -> int:
 def convert_budget_to_units(rho: float) -> int:
     """Return a budget in the units of `count_rho_units`, rounded down."""
     return math.floor(rho * _UNITS_PER_RHO)
+
+
+def convert_units_to_amount(units: int) -> float:
+    """Invert `convert_budget_to_units`, to the nearest float."""
+    return units / _UNITS_PER_RHO

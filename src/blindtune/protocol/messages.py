@@ -9,30 +9,39 @@ A committed round that lacks a quorum also sends `LatePlan` and `Commit` to the 
 """
 
 import enum
-from typing import Annotated, Any, TypeAlias
+from collections.abc import Mapping
+from typing import Annotated, Any, TypeAlias, TypeVar
 
 import msgspec
 import numpy as np
 from msgspec import Meta
 
+from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET, MAX_EXPOSURE_BUDGET
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol.codec import RemoteProtocolError, StructDecoder, encode_struct
-from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array, UInt64Array
+from blindtune.protocol.roster_datasets import DEFAULT_DATASET
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array, UInt64Array
 from blindtune.schema.study import MAX_RUNG_COUNT, MAX_TOTAL_NOISE, Name, PositiveInt, ScoreBound
 
 MAX_SITE_MESSAGE_BYTES = 4 * 2**20
 MAX_COORDINATOR_MESSAGE_BYTES = 128 * 2**20
 MAX_PLAN_EVALUATIONS = 8192
 MAX_OPEN_EVALUATIONS = 250_000
+MAX_REPORTED_METRIC_COUNT = 16
 HASH_PREFIX_SIZE = 8
+PLAN_VERSION = 2
 
 Index = Annotated[int, Meta(ge=0, le=2**62)]
 Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
 Signature = Annotated[bytes, Meta(min_length=64, max_length=64)]
 TotalNoise = Annotated[float, Meta(gt=0, le=MAX_TOTAL_NOISE)]
+Exposure = Annotated[float, Meta(ge=0, le=MAX_EXPOSURE_BUDGET)]
+Weight = Annotated[float, Meta(gt=0, le=1)]
+Amount = TypeVar("Amount", int, float)
 
-NO_IDS: IntArray = np.zeros(0, np.int64)
-NO_IDS.flags.writeable = False
+NO_IDS: IntArray = np.frombuffer(b"", np.int64)
+NO_FLOATS: FloatArray = np.frombuffer(b"", np.float64)
+NO_BYTES: UInt8Array = np.frombuffer(b"", np.uint8)
 
 
 class Message(msgspec.Struct, frozen=True, array_like=True, eq=False, tag=True):
@@ -62,11 +71,55 @@ class Session(msgspec.Struct, frozen=True, array_like=True):
     signature: Signature
 
 
+class DatasetProfile(msgspec.Struct, frozen=True):
+    """What a site declares about one of its datasets.
+
+    Attributes:
+        budget_name: Datasets with the same name spend the same rho and exposure budgets.
+        trainers: The metric kinds of each trainer: none if it returns its own score. None if the
+            site does not declare its trainers.
+    """
+
+    budget: SiteBudget
+    exposure_budget: Exposure = DEFAULT_EXPOSURE_BUDGET
+    budget_name: Name = DEFAULT_DATASET
+    trainers: dict[str, tuple[str, ...]] | None = None
+
+
 class SiteProfile(msgspec.Struct, frozen=True, array_like=True):
-    """What a site declares for planning. `training_slots` is 0 without a limit."""
+    """What a site declares for planning.
+
+    A profile without `named_datasets` has only the default dataset, with `budget`. Read either
+    form through `datasets`.
+
+    Attributes:
+        training_slots: 0 without a limit.
+        allowed_studies: The policy's patterns of study names, or None if it allows all.
+        spent_exposure: The ledger's exposure charges by dataset, which a restored log may lack.
+    """
 
     budget: SiteBudget
     training_slots: Index
+    named_datasets: dict[Name, DatasetProfile] = {}
+    allowed_studies: tuple[str, ...] | None = None
+    spent_exposure: dict[Name, Exposure] = {}
+
+    @property
+    def datasets(self) -> dict[str, DatasetProfile]:
+        return self.named_datasets or {DEFAULT_DATASET: DatasetProfile(self.budget)}
+
+    def sum_spending(self, spent_by_dataset: Mapping[str, Amount], dataset_name: str) -> Amount:
+        """Return what the budget of `dataset_name` has spent.
+
+        A dataset that the profile lacks counts towards every budget, so renaming it resets nothing.
+        """
+        datasets = self.datasets
+        budget_name = datasets[dataset_name].budget_name
+        return sum(
+            amount
+            for name, amount in spent_by_dataset.items()
+            if name not in datasets or datasets[name].budget_name == budget_name
+        )
 
 
 class StudyTerms(msgspec.Struct, frozen=True):
@@ -75,6 +128,11 @@ class StudyTerms(msgspec.Struct, frozen=True):
     Attributes:
         total_noise: Per rung, the guaranteed standard deviation of a total, as a fraction of the
             score range.
+        record_cap: Only in studies of log format 1, whose weights could differ within a group.
+        metric: The built-in metric that sites compute, or None for the trainer's own score.
+        reported_metrics: The further values of a confirmation, with `reported_noise` as their
+            `total_noise`.
+        site_weights: By roster position. A group's members all use the lowest of their weights.
     """
 
     index: Index
@@ -86,12 +144,42 @@ class StudyTerms(msgspec.Struct, frozen=True):
     rung_epochs: Annotated[tuple[PositiveInt, ...], Meta(min_length=1, max_length=MAX_RUNG_COUNT)]
     total_noise: tuple[TotalNoise, ...]
     record_cap: PositiveInt | None
+    dataset: Name = DEFAULT_DATASET
+    metric: Name | None = None
+    reported_metrics: Annotated[tuple[Name, ...], Meta(max_length=MAX_REPORTED_METRIC_COUNT)] = ()
+    reported_noise: tuple[TotalNoise, ...] = ()
+    site_weights: tuple[Weight, ...] = ()
 
     def __post_init__(self) -> None:
+        if len(self.reported_noise) != len(self.reported_metrics):
+            raise ValueError("reported_noise and reported_metrics must have equal lengths")
         if len(self.total_noise) != len(self.rung_epochs):
             raise ValueError("total_noise and rung_epochs must have equal lengths")
         if not self.score_range[0] < self.score_range[1]:
             raise ValueError(f"score_range = {self.score_range} must have low < high")
+
+
+class StudyEnd(msgspec.Struct, frozen=True, eq=False):
+    """A study has ended. `winner_number` is the trial whose checkpoint the sites keep."""
+
+    study_index: Index
+    winner_number: Index | None = None
+    winner_codes: FloatArray = NO_FLOATS
+
+
+class ExposureStatement(msgspec.Struct, frozen=True, eq=False):
+    """A site's exposure charges in the log: their sums by dataset, and the open evaluations'."""
+
+    spent: dict[Name, Exposure] = {}
+    evaluation_ids: IntArray = NO_IDS
+    charges: FloatArray = NO_FLOATS
+
+    def __post_init__(self) -> None:
+        ids, charges = self.evaluation_ids, self.charges
+        if len(ids) != len(charges) or (ids[1:] <= ids[:-1]).any():
+            raise ValueError("evaluation_ids must increase, and have one of charges each")
+        if not ((charges >= 0) & (charges <= MAX_EXPOSURE_BUDGET)).all():
+            raise ValueError(f"charges must be in [0, {MAX_EXPOSURE_BUDGET:g}]")
 
 
 class Lead(Message, frozen=True):
@@ -114,6 +202,10 @@ class Update(Message, frozen=True):
         codes: The settings of the new trials, concatenated.
         hash_prefixes: The start of the hash of each of the last entries, up to `position`. With
             them, an audit names the exact entry at which a log was rewritten.
+        waiting_ids: Released evaluations that wait for a decision, which then closes them.
+        trial_numbers: For each of `opened_ids`, its trial's number within the study.
+        deadlines: For each of `opened_ids`, its deadline on the log's clock.
+        confirmation_ids: The confirmations among `opened_ids` and `Sync.charged_ids`.
     """
 
     position: LogPosition
@@ -126,6 +218,11 @@ class Update(Message, frozen=True):
     codes: FloatArray
     ended_round_ids: list[int]
     hash_prefixes: bytes = b""
+    waiting_ids: IntArray = NO_IDS
+    trial_numbers: IntArray = NO_IDS
+    deadlines: FloatArray = NO_FLOATS
+    confirmation_ids: IntArray = NO_IDS
+    study_ends: list[StudyEnd] = []
 
 
 class Sync(Message, frozen=True):
@@ -144,6 +241,7 @@ class Sync(Message, frozen=True):
     charged_study_indices: IntArray
     locked_ids: IntArray
     active_round_ids: list[int]
+    exposure: ExposureStatement = ExposureStatement()
 
 
 class Open(Message, frozen=True):
@@ -165,12 +263,19 @@ class Plan(Message, frozen=True):
     """The evaluations of a round.
 
     Attributes:
-        is_grouped: Cohorts and survivors are whole roster groups. False in a fallback round.
+        is_grouped: False only in a fallback plan of version 1, whose `cohorts` are over sites.
         slack: An evaluation's survivor floor is `max(K, cohort size - slack)`.
         evaluation_ids: In increasing order.
-        cohorts: One bitmap per evaluation: over groups if `is_grouped`, otherwise over sites.
+        cohorts: Per evaluation, a bitmap of the dataset's groups that the cohort has whole.
         digest: Covers the session table and every other field.
         terms_digest: Covers the evaluations' settings and study terms.
+        version: Sites accept only `PLAN_VERSION`. Version 1 has none of the following fields.
+        split_members: Per evaluation, a bitmap of the cohort's sites outside its whole groups.
+            It is empty if no evaluation has any, as are `split_weights` and `noise_factors`.
+        split_weights: Per evaluation, the factor on the weights of its split members.
+        noise_factors: Per evaluation, the factor on its study's noise.
+        extra_value_counts: Per evaluation, the number of its reported metrics; empty without any.
+            A round's vector has one value per evaluation, followed by these values.
     """
 
     round_id: Index
@@ -181,6 +286,26 @@ class Plan(Message, frozen=True):
     cohorts: bytes
     digest: Digest = bytes(32)
     terms_digest: Digest = bytes(32)
+    version: Annotated[int, Meta(ge=1, le=PLAN_VERSION)] = 1
+    dataset: Name = DEFAULT_DATASET
+    split_members: bytes = b""
+    split_weights: FloatArray = NO_FLOATS
+    noise_factors: FloatArray = NO_FLOATS
+    extra_value_counts: UInt8Array = NO_BYTES
+
+    @property
+    def value_count(self) -> int:
+        """The length of the round's vector."""
+        return len(self.evaluation_ids) + int(self.extra_value_counts.sum())
+
+    def get_value_positions(self) -> IntArray:
+        """Return, for each value of the vector, the position of its evaluation in the plan."""
+        extra = np.repeat(np.arange(len(self.extra_value_counts)), self.extra_value_counts)
+        return np.concatenate([np.arange(len(self.evaluation_ids)), extra])
+
+    def select_values(self, is_selected: BoolArray) -> BoolArray:
+        """Convert a mask over the evaluations to a mask over the vector."""
+        return is_selected[self.get_value_positions()]
 
 
 class LatePlan(Message, frozen=True):
@@ -227,7 +352,11 @@ class SeedRequest(Message, frozen=True):
 
 
 class Hello(Message, frozen=True):
-    """The answer to `Lead`: the site's session and how much of the log its ledger reflects."""
+    """The answer to `Lead`: the site's session and how much of the log its ledger reflects.
+
+    Attributes:
+        held_round_ids: The rounds whose shares the site holds, also from its earlier sessions.
+    """
 
     term: Index
     session: Session
@@ -236,12 +365,15 @@ class Hello(Message, frozen=True):
     ledger_roster_version: Index
     trial_limit: Index
     study_count: Index
+    held_round_ids: list[Index] = []
 
 
 class Ready(Message, frozen=True):
     """The site has a score for each of these evaluations."""
 
     evaluation_ids: IntArray
+    queue_length: Index = 0
+    training_seconds: FloatArray = NO_FLOATS
 
 
 class Decline(Message, frozen=True):

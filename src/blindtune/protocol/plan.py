@@ -5,14 +5,18 @@ from msgspec.structs import replace
 
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.crypto.keys import compute_digest
+from blindtune.privacy.exposure import MIN_SPLIT_WEIGHT
 from blindtune.privacy.fallback import FALLBACK_NOISE_FACTOR
 from blindtune.privacy.noise import compute_site_sigmas
 from blindtune.protocol.bitmaps import decode_bitmap, decode_bitmaps
-from blindtune.protocol.codec import encode_struct
+from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.protocol.frozen_encoding import encode_plan, encode_terms
 from blindtune.protocol.messages import Plan, StudyTerms
 from blindtune.protocol.roster import Roster
+from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trial_table import TrialTable, get_rungs
-from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
+from blindtune.schema.errors import InputError
 from blindtune.schema.study import MAX_RUNG_COUNT
 
 
@@ -29,11 +33,14 @@ class StudyCatalog:
         self.score_ranges: FloatArray = np.zeros((0, 2))
         self.record_caps: IntArray = np.zeros(0, np.int64)
         self.maximizes: BoolArray = np.zeros(0, np.bool_)
+        self.has_weights: BoolArray = np.zeros(0, np.bool_)
+        self.reported_metric_counts: IntArray = np.zeros(0, np.int64)
+        self.dataset_names: AnyArray = np.zeros(0, object)
 
     def add_study(self, terms: StudyTerms) -> None:
         """Append a study. A record cap of 1 stands for none, as it gives equal weights."""
         self.terms.append(terms)
-        self.digests.append(compute_digest(encode_struct(terms)))
+        self.digests.append(compute_digest(encode_terms(terms)))
         self.setting_counts.append(len(terms.search_space))
         padding = (np.nan,) * (MAX_RUNG_COUNT - len(terms.total_noise))
         self.total_noise = np.vstack([self.total_noise, terms.total_noise + padding])
@@ -42,6 +49,15 @@ class StudyCatalog:
         self.score_ranges = np.vstack([self.score_ranges, terms.score_range])
         self.record_caps = np.append(self.record_caps, terms.record_cap or 1)
         self.maximizes = np.append(self.maximizes, terms.maximize)
+        self.has_weights = np.append(self.has_weights, bool(terms.site_weights))
+        metric_count = len(terms.reported_metrics)
+        self.reported_metric_counts = np.append(self.reported_metric_counts, metric_count)
+        self.dataset_names = np.append(self.dataset_names, np.array([terms.dataset], object))
+
+    def group_by_dataset(self, study_indices: IntArray) -> list[tuple[str, IntArray]]:
+        """Return the name of each dataset of these studies, with its indices in `study_indices`."""
+        names = self.dataset_names[study_indices]
+        return [(name, np.flatnonzero(names == name)) for name in sorted(set(names))]
 
     def get_total_noise(self, study_indices: IntArray, evaluation_ids: IntArray) -> FloatArray:
         """Return the guaranteed noise of each evaluation's total."""
@@ -67,14 +83,7 @@ def compute_terms_digest(trials: TrialTable, rows: IntArray, catalog: StudyCatal
 
 def compute_plan_digest(plan: Plan, table_digest: bytes) -> bytes:
     """Hash a plan and its session table. `table_digest` covers the roster."""
-    return compute_digest(
-        b"blindtune plan",
-        table_digest,
-        encode_struct((plan.round_id, plan.participants, plan.is_grouped, plan.slack)),
-        plan.evaluation_ids.astype("<i8").tobytes(),
-        plan.cohorts,
-        plan.terms_digest,
-    )
+    return compute_digest(b"blindtune plan", table_digest, *encode_plan(plan))
 
 
 def add_plan_digests(
@@ -98,61 +107,119 @@ def compute_submission_statement(plan_digest: bytes) -> bytes:
     return b"blindtune submission" + plan_digest
 
 
-def select_whole_groups(roster: Roster, sites: BoolArray) -> BoolArray:
+def select_whole_groups(dataset: Dataset | Roster, sites: BoolArray) -> BoolArray:
     """Return those of `sites` whose group has all its active members in `sites`."""
-    if roster.is_fallback_only:
+    if isinstance(dataset, Roster):
+        dataset = dataset.datasets[0]
+    if not dataset.has_groups:
         return np.zeros_like(sites)
-    missing_counts = np.bincount(roster.group_indices, roster.active_mask & ~sites)
-    whole: BoolArray = (missing_counts == 0)[roster.group_indices] & roster.active_mask
+    missing_counts = np.bincount(dataset.group_indices, dataset.active_mask & ~sites)
+    whole: BoolArray = (missing_counts == 0)[dataset.group_indices] & dataset.active_mask
     return whole
 
 
 class PlanCohorts:
-    """A plan's participants and cohorts.
-
-    A *unit* is what a cohort bitmap counts: a group, or one site in a fallback round.
+    """A plan's participants and cohorts. A cohort is some whole groups and some split members.
 
     Attributes:
-        units: Shape (evaluations, units): whether the unit is in the cohort.
+        groups: Shape (evaluations, groups): whether the cohort has the whole group.
+        split_members: Shape (evaluations, sites).
         floors: Each evaluation's least number of surviving cohort members.
+
+    Raises:
+        RemoteProtocolError: The plan is malformed.
     """
 
     def __init__(self, plan: Plan, roster: Roster) -> None:
+        self._plan = plan
         self._roster = roster
-        self.is_grouped = plan.is_grouped
-        self.unit_indices = (
-            roster.group_indices if plan.is_grouped else np.arange(roster.site_count)
-        )
-        unit_count = int(self.unit_indices.max()) + 1
-        self.units = decode_bitmaps(plan.cohorts, len(plan.evaluation_ids), unit_count)
+        try:
+            self.dataset = dataset = roster.get_dataset(plan.dataset)
+        except InputError as error:
+            raise RemoteProtocolError(str(error)) from error
+        count, group_count = len(plan.evaluation_ids), int(dataset.group_indices.max()) + 1
+        self._split_bitmaps = plan.split_members if plan.is_grouped else plan.cohorts
+        self.groups: BoolArray = np.broadcast_to(False, (count, group_count))
+        self.split_members: BoolArray = np.broadcast_to(False, (count, roster.site_count))
+        if plan.is_grouped:
+            self.groups = decode_bitmaps(plan.cohorts, count, group_count)
+        if self._split_bitmaps:
+            self.split_members = decode_bitmaps(self._split_bitmaps, count, roster.site_count)
+        self._check_fields()
         self.participants = decode_bitmap(plan.participants, roster.site_count)
-        self.sizes = self.count_members(roster.active_mask)
+        self.sizes = self.count_members(dataset.active_mask)
         self.floors: IntArray = np.maximum(roster.minimum_cohort_size, self.sizes - plan.slack)
+
+    def _check_fields(self) -> None:
+        plan, count = self._plan, len(self._plan.evaluation_ids)
+        expected_length = count if plan.split_members else 0
+        if not len(plan.split_weights) == len(plan.noise_factors) == expected_length:
+            raise RemoteProtocolError(
+                f"split_weights and noise_factors must have {expected_length} elements"
+            )
+        if len(plan.extra_value_counts) not in (0, count):
+            raise RemoteProtocolError(f"extra_value_counts must have 0 or {count} elements")
+        if not ((plan.split_weights >= MIN_SPLIT_WEIGHT) & (plan.split_weights <= 1)).all():
+            raise RemoteProtocolError(f"split_weights must be in [{MIN_SPLIT_WEIGHT}, 1]")
+        if not (plan.noise_factors >= 1).all():
+            raise RemoteProtocolError("noise_factors must be at least 1")
+        if not self.dataset.has_groups and self.groups.any():
+            raise RemoteProtocolError(f"dataset {plan.dataset!r} has no groups")
+        if plan.split_members:
+            is_excluded = self.expand_whole_groups() | ~self.dataset.active_mask
+            if (self.split_members & is_excluded).any():
+                raise RemoteProtocolError("a split member is in a whole group, or is inactive")
 
     def count_members(self, sites: BoolArray) -> IntArray:
         """Return how many of `sites` each cohort has."""
-        unit_sizes = np.bincount(self.unit_indices, sites).astype(np.float32)
-        return (self.units.astype(np.float32) @ unit_sizes).astype(np.int64)
+        sites = sites & self.dataset.active_mask
+        group_sizes = np.bincount(self.dataset.group_indices, sites).astype(np.float32)
+        counts: IntArray = (self.groups.astype(np.float32) @ group_sizes).astype(np.int64)
+        if self._split_bitmaps:
+            counts += np.count_nonzero(self.split_members & sites, axis=1)
+        return counts
 
     def meets_floors(self, survivors: BoolArray) -> bool:
         """Return whether every cohort has its floor of `survivors`."""
         return bool((self.count_members(survivors) >= self.floors).all())
 
+    def select_survivors(self, submitters: BoolArray) -> BoolArray:
+        """Return `submitters` without the incomplete groups that any cohort has whole."""
+        is_complete = select_whole_groups(self.dataset, submitters)
+        return submitters & (is_complete | ~self._select_whole_members())
+
     def select_evaluations(self, site_index: int) -> BoolArray:
         """Return whether each cohort has the site."""
-        return self.units[:, self.unit_indices[site_index]]
+        is_whole = self.expand_whole_groups(slice(site_index, site_index + 1))[:, 0]
+        return is_whole | self.split_members[:, site_index]
+
+    def _select_whole_members(self) -> BoolArray:
+        members: BoolArray = self.groups.max(axis=0)[self.dataset.group_indices]
+        return members & self.dataset.active_mask
 
     def select_any_members(self) -> BoolArray:
         """Return the sites that are in at least one cohort."""
-        members: BoolArray = self.units.max(axis=0)[self.unit_indices] & self._roster.active_mask
-        return members
+        members = self._select_whole_members()
+        return members | self.split_members.max(axis=0) if self._split_bitmaps else members
+
+    def expand_whole_groups(self, sites: slice = slice(None)) -> BoolArray:
+        """Return which of `sites` are in a whole group, with shape (evaluations, sites)."""
+        dataset = self.dataset
+        is_whole: BoolArray = self.groups.take(dataset.group_indices[sites], axis=1)
+        return is_whole & dataset.active_mask[sites]
 
     def expand_to_sites(self) -> BoolArray:
         """Return the cohorts with shape (evaluations, sites)."""
-        cohorts: BoolArray = self.units.take(self.unit_indices, axis=1) & self._roster.active_mask
-        return cohorts
+        return self.expand_whole_groups() | self.split_members
 
     def compute_sigmas(self, total_noise: FloatArray) -> IntArray:
-        """Return each member's noise, with which the honest survivors add `total_noise`."""
-        sigmas = compute_site_sigmas(total_noise, self.floors - self._roster.colluder_count, SCALE)
-        return sigmas if self.is_grouped else sigmas * FALLBACK_NOISE_FACTOR
+        """Return each member's noise per value, with which honest survivors add `total_noise`.
+
+        Any member can subtract its own noise, so at least one counts as a colluder.
+        """
+        plan, colluder_count = self._plan, self._roster.colluder_count
+        if plan.version > 1:
+            colluder_count = max(colluder_count, 1)
+        honest_counts = self.floors[plan.get_value_positions()] - colluder_count
+        sigmas = compute_site_sigmas(total_noise, honest_counts, SCALE)
+        return sigmas if plan.is_grouped else sigmas * FALLBACK_NOISE_FACTOR

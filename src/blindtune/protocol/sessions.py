@@ -5,7 +5,8 @@ from dataclasses import dataclass
 
 from blindtune.crypto.keys import IdentityKey, SessionKey, compute_digest, verify_signature
 from blindtune.crypto.pair_keys import PairKey, PairKeys
-from blindtune.protocol.codec import RemoteProtocolError, encode_struct
+from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.protocol.frozen_encoding import encode_sessions
 from blindtune.protocol.messages import Session
 from blindtune.protocol.roster import Roster
 
@@ -25,7 +26,7 @@ def verify_session(roster: Roster, site_index: int, session: Session) -> None:
 
 def compute_table_digest(roster: Roster, sessions: Sequence[Session | None]) -> bytes:
     """Return the digest of a session table, which also covers the roster."""
-    return compute_digest(b"blindtune session table", roster.digest, encode_struct(sessions))
+    return compute_digest(b"blindtune session table", roster.digest, encode_sessions(sessions))
 
 
 @dataclass(frozen=True)

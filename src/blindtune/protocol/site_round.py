@@ -35,7 +35,7 @@ from blindtune.crypto.shamir import (
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap, split_rows
 from blindtune.protocol.codec import RemoteProtocolError
-from blindtune.protocol.plan import PlanCohorts, compute_submission_statement, select_whole_groups
+from blindtune.protocol.plan import PlanCohorts, compute_submission_statement
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.sealed_shares import Pads, derive_pads, seal_shares
 from blindtune.protocol.sessions import SessionTable
@@ -151,9 +151,8 @@ class SiteRound:
         participants = decode_bitmap(plan.participants, self._roster.site_count)
         return bool(self._holds_shares[participants].all())
 
-    def accept_plan(self, plan: messages.Plan, is_late: bool = False) -> PlanCohorts:
+    def accept_plan(self, plan: messages.Plan, cohorts: PlanCohorts, is_late: bool = False) -> None:
         """Check the round's only plan. The site never submits under one that `is_late`."""
-        cohorts = PlanCohorts(plan, self._roster)
         participants = cohorts.participants
         if not (is_late or participants[self._site_index]):
             raise RuleViolationError("the plan does not list this site as a participant")
@@ -167,7 +166,6 @@ class SiteRound:
                 f"fewer than K = {self._roster.minimum_cohort_size}"
             )
         self.plan, self.cohorts = plan, cohorts
-        return cohorts
 
     def _get_accepted_plan(self) -> tuple[messages.Plan, PlanCohorts]:
         if self.plan is None or self.cohorts is None:
@@ -205,8 +203,8 @@ class SiteRound:
             raise RuleViolationError("a survivor is not a participant")
         if survivors[self._site_index] and not isinstance(self.submission, messages.Submit):
             raise RuleViolationError("the survivors list this site, which did not submit")
-        if plan.is_grouped and (survivors != select_whole_groups(self._roster, survivors)).any():
-            raise RuleViolationError("the survivors of a grouped plan split a group")
+        if (survivors != cohorts.select_survivors(survivors)).any():
+            raise RuleViolationError("the survivors split a group that the plan has whole")
         if not cohorts.meets_floors(survivors):
             raise RuleViolationError("a cohort has fewer survivors than its floor")
 

@@ -3,27 +3,45 @@
 from dataclasses import dataclass
 
 import numpy as np
+from msgspec.structs import replace
 
 from blindtune.crypto.fixed_point import SCALE, decode_means
 from blindtune.privacy.fallback import compute_common_offset_sd, compute_fallback_variances
 from blindtune.protocol.messages import Plan
 from blindtune.protocol.plan import PlanCohorts, StudyCatalog
+from blindtune.protocol.plan_values import PlanValues
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.trial_table import TrialTable, group_indices_by_value
-from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt64Array
+from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray, UInt64Array
 
 
 @dataclass(frozen=True)
 class Release:
-    """The released values of some open evaluations. `cohorts` has shape (evaluations, sites)."""
+    """The released values of some open evaluations, in the studies' units.
+
+    Attributes:
+        cohorts: Shape (evaluations, sites), as is `split_members`, a subset of it.
+        split_weights: The factor on the weights of each evaluation's split members.
+        effective_sizes: The size of a cohort of equal weights that averages as much.
+        reported: By position, the means and the noise of a confirmation's reported metrics.
+    """
 
     rows: IntArray
     cohorts: BoolArray
     means: FloatArray
     noise_sds: FloatArray
+    split_members: BoolArray
+    split_weights: FloatArray
+    effective_sizes: FloatArray
+    reported: dict[int, tuple[FloatArray, FloatArray]]
     cohort_slowness: FloatArray
     offset_sds: FloatArray
     is_fallback: bool
+
+    @property
+    def is_split(self) -> BoolArray:
+        """Whether each evaluation has a split member."""
+        return np.asarray(self.split_members.any(axis=1))
 
 
 def decode_release(
@@ -37,33 +55,63 @@ def decode_release(
     trials: TrialTable,
     record_counts: IntArray,
 ) -> Release:
-    """Return the release of `evaluation_ids`, a subset of the plan's, in the studies' units.
+    """Return the release of `evaluation_ids`, a subset of the plan's, from their values' totals.
 
-    `survivors` and `record_counts` (validation records) have one element per site.
+    `survivors` has one element per site. So has `record_counts`, the validation records from which
+    the weights of a version 1 plan follow.
     """
+    plan = _restrict_plan(plan, evaluation_ids)
     plan_cohorts = PlanCohorts(plan, roster)
-    positions = plan.evaluation_ids.searchsorted(evaluation_ids)
-    rows = trials.find_rows(evaluation_ids)
+    rows, count = trials.find_rows(evaluation_ids), len(evaluation_ids)
     study_indices = trials.study_indices[rows]
-    total_noise = np.ones(len(plan.evaluation_ids))
-    total_noise[positions] = catalog.get_total_noise(study_indices, evaluation_ids)
-    sigmas = plan_cohorts.compute_sigmas(total_noise) / SCALE
-    variances = (sigmas**2 * plan_cohorts.count_members(survivors))[positions]
-    cohorts = plan_cohorts.expand_to_sites()[positions] & survivors
-    total_weights, offset_sds = np.zeros((2, len(rows)))
-    for record_cap, indices in group_indices_by_value(catalog.record_caps[study_indices]):
-        weights = np.minimum(record_counts, record_cap) / record_cap
-        total_weights[indices] = cohorts[indices] @ weights
-        if not plan.is_grouped:
-            variances[indices] += compute_fallback_variances(cohorts[indices] @ weights**2, 1)
-            offset_sds[indices] = compute_common_offset_sd(roster.active_count)
-    low, high = catalog.score_ranges[study_indices].T
+    values = PlanValues(plan, plan_cohorts, catalog, study_indices)
+    cohorts = plan_cohorts.expand_to_sites() & survivors
+    if plan.version == 1:
+        record_caps = catalog.record_caps[study_indices, None]
+        weights = cohorts * np.minimum(record_counts, record_caps) / record_caps
+    else:
+        weights = values.compute_weights()
+        weights *= survivors
+    total_weights, squared_weights = weights.sum(axis=1), np.einsum("ij,ij->i", weights, weights)
+    member_counts = plan_cohorts.count_members(survivors)[values.positions]
+    variances = (values.sigmas / SCALE) ** 2 * member_counts
+    if not plan.is_grouped:
+        variances += compute_fallback_variances(squared_weights, 1)
+    means = decode_means(totals, total_weights, values.lows, values.highs)
+    noise_sds = np.sqrt(variances) / total_weights * (values.highs - values.lows)
+    offset_sd = 0 if plan.is_grouped else compute_common_offset_sd(roster.active_count)
     return Release(
         rows=rows,
         cohorts=cohorts,
-        means=decode_means(totals, total_weights, low, high),
-        noise_sds=np.sqrt(variances) / total_weights * (high - low),
-        cohort_slowness=trials["slowness"][rows],
-        offset_sds=offset_sds * (high - low),
+        means=means[:count],
+        noise_sds=noise_sds[:count],
+        split_members=plan_cohorts.split_members & survivors,
+        split_weights=plan.split_weights if plan.split_members else np.ones(count),
+        effective_sizes=(total_weights**2 / squared_weights)[:count],
+        reported={
+            position: (means[count + indices], noise_sds[count + indices])
+            for position, indices in group_indices_by_value(values.positions[count:])
+        },
+        cohort_slowness=np.zeros(count),
+        offset_sds=offset_sd * (values.highs - values.lows)[:count],
         is_fallback=not plan.is_grouped,
+    )
+
+
+def _restrict_plan(plan: Plan, evaluation_ids: IntArray) -> Plan:
+    """Return `plan` with only `evaluation_ids`."""
+    positions = plan.evaluation_ids.searchsorted(evaluation_ids)
+
+    def restrict_array(array: AnyArray) -> AnyArray:
+        row_size = len(array) // len(plan.evaluation_ids)
+        return array.reshape(len(plan.evaluation_ids), row_size)[positions].ravel()
+
+    return replace(
+        plan,
+        evaluation_ids=evaluation_ids,
+        cohorts=restrict_array(np.frombuffer(plan.cohorts, np.uint8)).tobytes(),
+        split_members=restrict_array(np.frombuffer(plan.split_members, np.uint8)).tobytes(),
+        split_weights=restrict_array(plan.split_weights),
+        noise_factors=restrict_array(plan.noise_factors),
+        extra_value_counts=restrict_array(plan.extra_value_counts),
     )

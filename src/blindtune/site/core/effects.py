@@ -3,24 +3,50 @@
 from collections.abc import Callable
 from dataclasses import dataclass, field
 
+import numpy as np
+
 from blindtune.privacy.planner import SiteBudget
-from blindtune.protocol.messages import NO_IDS, SiteMessage, StudyTerms
+from blindtune.protocol.messages import (
+    NO_FLOATS,
+    NO_IDS,
+    DatasetProfile,
+    SiteMessage,
+    SiteProfile,
+    StudyEnd,
+    StudyTerms,
+)
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.site.ledger.entries import LedgerEntry
 
 
+def _select_none(terms: StudyTerms, codes: FloatArray) -> BoolArray:
+    return np.zeros(len(codes), np.bool_)
+
+
 @dataclass(frozen=True)
 class SiteRules:
-    """A site's policy, as far as the core enforces it.
+    """A site's policy, as far as the core enforces it. `SiteProfile` describes the shared fields.
 
     Attributes:
-        training_slots: The number of concurrent trainings, or 0 without a limit.
         check_study: Returns a reason to decline a study, or None.
+        select_blocked: Returns which configurations of a study the site no longer trains.
     """
 
-    budget: SiteBudget
+    budget: SiteBudget | None
     training_slots: int
     check_study: Callable[[StudyTerms], str | None]
+    named_datasets: dict[str, DatasetProfile] = field(default_factory=dict)
+    allowed_studies: tuple[str, ...] | None = None
+    select_blocked: Callable[[StudyTerms, FloatArray], BoolArray] = _select_none
+
+    @property
+    def profile(self) -> SiteProfile:
+        budget = self.budget or next(iter(self.named_datasets.values())).budget
+        return SiteProfile(budget, self.training_slots, self.named_datasets, self.allowed_studies)
+
+    @property
+    def datasets(self) -> dict[str, DatasetProfile]:
+        return self.profile.datasets
 
 
 @dataclass(frozen=True)
@@ -32,6 +58,14 @@ class TrainingBatch:
     trial_ids: IntArray
     codes: FloatArray
     epochs: IntArray
+    trial_numbers: IntArray = field(default_factory=lambda: NO_IDS)
+    is_confirmation: BoolArray = field(default_factory=lambda: np.zeros(0, np.bool_))
+    deadlines: FloatArray = field(default_factory=lambda: NO_FLOATS)
+
+    def __post_init__(self) -> None:
+        for name in ("trial_numbers", "is_confirmation", "deadlines"):
+            if not len(omitted := getattr(self, name)):
+                object.__setattr__(self, name, np.zeros(len(self.evaluation_ids), omitted.dtype))
 
     def select_rows(self, rows: BoolArray) -> "TrainingBatch":
         """Return a part of the batch."""
@@ -41,6 +75,9 @@ class TrainingBatch:
             self.trial_ids[rows],
             self.codes[rows],
             self.epochs[rows],
+            self.trial_numbers[rows],
+            self.is_confirmation[rows],
+            self.deadlines[rows],
         )
 
 
@@ -61,5 +98,6 @@ class SiteEffects:
     messages: list[tuple[int, SiteMessage]] = field(default_factory=list)
     trainings: list[TrainingBatch] = field(default_factory=list)
     ended_trial_ids: IntArray = field(default_factory=lambda: NO_IDS)
+    study_ends: list[StudyEnd] = field(default_factory=list)
     alarms: list[str] = field(default_factory=list)
     notices: list[str] = field(default_factory=list)

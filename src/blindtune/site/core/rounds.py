@@ -10,6 +10,7 @@ from blindtune.privacy.fallback import compute_fallback_offsets
 from blindtune.privacy.noise import NoiseSource
 from blindtune.protocol import messages
 from blindtune.protocol.plan import PlanCohorts, compute_plan_digest, has_valid_digests
+from blindtune.protocol.plan_values import PlanValues, compute_exposures
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.sessions import SessionTable, SiteSession
 from blindtune.protocol.site_round import RuleViolationError, SiteRound
@@ -19,8 +20,9 @@ from blindtune.protocol.trial_table import (
     group_indices_by_value,
     is_strictly_increasing,
 )
-from blindtune.schema.arrays import BoolArray, IntArray
+from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.site.core.assignments import Assignments
+from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.round_history import RoundHistory
 from blindtune.site.ledger.entries import LedgerEntry, PlanAccepted, RoundConfirmed
 from blindtune.site.ledger.state import LedgerState
@@ -43,7 +45,7 @@ class SiteRounds:
         roster: Roster,
         site_index: int,
         identity_key: IdentityKey,
-        validation_records: int,
+        budgets: SiteBudgets | int,
         ledger: LedgerState,
         assignments: Assignments,
         persist: Callable[[LedgerEntry], None],
@@ -53,7 +55,9 @@ class SiteRounds:
         self._roster = roster
         self._site_index = site_index
         self._identity_key = identity_key
-        self._validation_records = validation_records
+        if isinstance(budgets, int):
+            budgets = SiteBudgets(roster, site_index, assignments._rules, ledger, persist)
+        self._budgets = budgets
         self._ledger = ledger
         self._assignments = assignments
         self._persist = persist
@@ -138,10 +142,17 @@ class SiteRounds:
                 f"the plan follows that of round {self._ledger.highest_plan_round_id}"
             )
         rows = self._find_planned_rows(site_round, plan)
-        cohorts = site_round.accept_plan(plan)
+        cohorts = PlanCohorts(plan, self._roster)
+        study_indices = self._ledger.trials.study_indices[rows]
+        values = PlanValues(plan, cohorts, self._ledger.catalog, study_indices)
+        site_round.accept_plan(plan, cohorts)
         is_member = cohorts.select_evaluations(self._site_index)
         member_ids = plan.evaluation_ids[is_member]
         unserved_ids = member_ids[~self._assignments.select_servable(member_ids)]
+        if plan.split_members and not len(unserved_ids):
+            is_split = cohorts.split_members[:, self._site_index]
+            charges = compute_exposures(plan, values.total_noise)[is_split]
+            unserved_ids = self._budgets.charge_exposure(plan.dataset, rows[is_split], charges)
         will_submit = not len(unserved_ids)
         self._persist(
             PlanAccepted(plan.round_id, plan.digest, plan.is_grouped, member_ids, will_submit)
@@ -149,8 +160,8 @@ class SiteRounds:
         if will_submit:
             self._supersede_earlier_rounds(plan.round_id, member_ids)
             self._history.record_contribution(plan.round_id, member_ids)
-            values = self._compute_contribution(rows, is_member, cohorts)
-            site_round.submit_values(values, self._identity_key)
+            contribution = self._compute_contribution(plan, rows, values)
+            site_round.submit_values(contribution, self._identity_key)
         else:
             site_round.submission = messages.Abstain(plan.round_id, unserved_ids)
 
@@ -165,6 +176,9 @@ class SiteRounds:
             raise RuleViolationError(
                 "the plan digest does not match this site's session table, settings or study terms"
             )
+        extra_rows = rows[np.flatnonzero(plan.extra_value_counts[: len(rows)])]
+        if not self._ledger.select_flag(extra_rows, CONFIRMATION).all():
+            raise RuleViolationError("the plan has reported metrics outside a confirmation")
         return rows
 
     def _join_committed_round(self, request: messages.LatePlan) -> None:
@@ -194,7 +208,8 @@ class SiteRounds:
             raise RuleViolationError("the late plan has an evaluation that this site cannot lock")
         if self._history.has_later_contribution(plan.round_id, plan.evaluation_ids):
             raise RuleViolationError("this site contributed to the late plan's evaluations since")
-        cohorts = site_round.accept_plan(plan, is_late=True)
+        cohorts = PlanCohorts(plan, self._roster)
+        site_round.accept_plan(plan, cohorts, is_late=True)
         member_ids = plan.evaluation_ids[cohorts.select_evaluations(self._site_index)]
         self._persist(PlanAccepted(plan.round_id, plan.digest, plan.is_grouped, member_ids, False))
 
@@ -210,32 +225,45 @@ class SiteRounds:
         )
 
     def _compute_contribution(
-        self, rows: IntArray, is_member: BoolArray, cohorts: PlanCohorts
+        self, plan: messages.Plan, rows: IntArray, values: PlanValues
     ) -> IntArray:
-        """Return score plus noise for the evaluations whose cohort has this site, else 0."""
-        trials, catalog = self._ledger.trials, self._ledger.catalog
-        study_indices = trials.study_indices[rows]
-        total_noise = catalog.get_total_noise(study_indices, trials.evaluation_ids[rows])
-        noise = self._noise_source(cohorts.compute_sigmas(total_noise)[is_member])
-        studies = study_indices[is_member]
-        record_caps = catalog.record_caps[studies]
-        weights = np.minimum(self._validation_records, record_caps) / record_caps
-        scores = trials["score"][rows[is_member]]
-        low, high = catalog.score_ranges[studies].T
-        encoded = encode_scores(scores, low, high, catalog.maximizes[studies], weights)
-        if not cohorts.is_grouped:
-            for study_index, indices in group_indices_by_value(studies):
-                encoded[indices] += compute_fallback_offsets(
+        """Return weighted score plus noise for the values whose cohort has this site, else 0."""
+        weights = values.compute_weights(slice(self._site_index, self._site_index + 1))[:, 0]
+        catalog, studies = self._ledger.catalog, self._ledger.trials.study_indices[rows]
+        if plan.version == 1:
+            caps = catalog.record_caps[studies]
+            count = self._budgets._datasets[plan.dataset].budget.validation_records
+            weights = (
+                values._cohorts.select_evaluations(self._site_index)
+                * np.minimum(count, caps)
+                / caps
+            )
+        indices = np.flatnonzero(weights)
+        scores = self._collect_scores(plan, rows)[indices]
+        lows, highs = values.lows[indices], values.highs[indices]
+        encoded = encode_scores(scores, lows, highs, values.maximizes[indices], weights[indices])
+        if not plan.is_grouped:
+            for study_index, part in group_indices_by_value(studies[indices]):
+                encoded[part] += compute_fallback_offsets(
                     self._identity_key.private_bytes_raw(),
                     catalog.terms[study_index].trainer,
-                    encoded[indices],
-                    ~np.isfinite(scores[indices]),
-                    weights[indices[0]],
+                    encoded[part],
+                    ~np.isfinite(scores[part]),
+                    weights[indices[part[0]]],
                     SCALE,
                 )
-        values = np.zeros(len(rows), np.int64)
-        values[is_member] = encoded + noise
-        return values
+        contribution = np.zeros(len(weights), np.int64)
+        contribution[indices] = encoded + self._noise_source(values.sigmas[indices])
+        return contribution
+
+    def _collect_scores(self, plan: messages.Plan, rows: IntArray) -> FloatArray:
+        """Return one score per value. Missing reported scores count as diverged."""
+        parts = [self._ledger.trials["score"][rows]]
+        for position in np.flatnonzero(plan.extra_value_counts).tolist():
+            count = int(plan.extra_value_counts[position])
+            stored = self._ledger.reported_scores.get(int(plan.evaluation_ids[position]), [])
+            parts.append(np.array(stored) if len(stored) == count else np.full(count, np.nan))
+        return np.concatenate(parts)
 
     def _confirm_round(
         self, site_round: SiteRound, plan: messages.Plan, commit: messages.Commit

@@ -5,7 +5,8 @@ from typing import TypeAlias
 import msgspec
 
 from blindtune.protocol.codec import StructDecoder, encode_struct
-from blindtune.protocol.messages import Update
+from blindtune.protocol.messages import NO_FLOATS, ExposureStatement, Update
+from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array
 from blindtune.schema.errors import BlindtuneError
 
@@ -37,6 +38,13 @@ class ChargesRestored(Entry, frozen=True):
     evaluation_ids: IntArray
     costs: FloatArray
     locked_ids: IntArray
+    dataset: str = DEFAULT_DATASET
+
+
+class ExposureRestored(Entry, frozen=True):
+    """The log's exposure charges for this site. It follows the `UpdateReceived` of its `Sync`."""
+
+    statement: ExposureStatement
 
 
 class EvaluationsCharged(Entry, frozen=True):
@@ -46,11 +54,29 @@ class EvaluationsCharged(Entry, frozen=True):
     costs: FloatArray
 
 
+class ExposureCharged(Entry, frozen=True):
+    """The site is a split member of these evaluations. Each charge replaces a lower one."""
+
+    evaluation_ids: IntArray
+    charges: FloatArray
+
+
+class TrainingsFailed(Entry, frozen=True):
+    """The charges of these evaluations can no longer be freed, and they are not trained again."""
+
+    evaluation_ids: IntArray
+
+
 class ScoresStored(Entry, frozen=True):
-    """The trainer's scores. They can be recomputed, so this entry needs no fsync."""
+    """The trainer's scores. They can be recomputed, so this entry needs no fsync.
+
+    Attributes:
+        reported_scores: The values of each confirmation's reported metrics, by evaluation id.
+    """
 
     evaluation_ids: IntArray
     scores: FloatArray
+    reported_scores: dict[int, list[float]] = {}
 
 
 class PlanAccepted(Entry, frozen=True):
@@ -72,7 +98,11 @@ class RoundConfirmed(Entry, frozen=True):
 
 
 class Checkpoint(Entry, frozen=True):
-    """The whole state. `update` opens every open evaluation, and the arrays are in its order."""
+    """The whole state. `update` opens every open evaluation, and the arrays are in its order.
+
+    Attributes:
+        spent_units: The sum of `rho_units`. Without those, it belongs to the default dataset.
+    """
 
     update: Update
     spent_units: str
@@ -80,12 +110,19 @@ class Checkpoint(Entry, frozen=True):
     costs: FloatArray
     scores: FloatArray
     flags: UInt8Array
+    rho_units: dict[str, str] = {}
+    exposure_units: dict[str, str] = {}
+    exposures: FloatArray = NO_FLOATS
+    reported_scores: dict[int, list[float]] = {}
 
 
 LedgerEntry: TypeAlias = (
     UpdateReceived
     | ChargesRestored
     | EvaluationsCharged
+    | ExposureRestored
+    | ExposureCharged
+    | TrainingsFailed
     | ScoresStored
     | PlanAccepted
     | RoundConfirmed

@@ -1,40 +1,55 @@
 """A site's durable state: its log position, open evaluations, charges and locks. No I/O."""
 
+from collections import Counter
+
 import numpy as np
 
 from blindtune.crypto.hash_chain import GENESIS_HASH
-from blindtune.privacy.accounting import count_rho_units
+from blindtune.privacy.accounting import convert_budget_to_units, count_rho_units
 from blindtune.protocol.messages import NO_IDS, LogPosition, Update
 from blindtune.protocol.plan import StudyCatalog
+from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.trial_table import TrialTable, find_sorted, get_trial_ids
-from blindtune.schema.arrays import BoolArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.site.ledger import entries
 
 SCORED = 1
 PLANNED = 2
 LOCKED = 4
+FAILED = 8
+CONFIRMATION = 16
 
 
 class LedgerState:
     """The fold of a ledger's entries. Its size depends only on the open evaluations.
 
-    `trials` has the columns `cost` (rho, 0 if not charged), `score` and `flags`: `SCORED`,
-    `PLANNED` (a plan had this site in the cohort) and `LOCKED`.
+    `trials` has the columns `cost` (rho, 0 if not charged), `exposure`, `score` and `flags`:
+    `SCORED`, `PLANNED` (a plan had this site in the cohort), `LOCKED`, `FAILED` and `CONFIRMATION`.
+    An evaluation that waits for its decision keeps its row, and is locked.
 
     Attributes:
-        spent_units: The sum of all charges, in the units of `count_rho_units`.
+        rho_units: The sum of each dataset's charges, in the units of `count_rho_units`.
+        exposure_units: The same for the exposure charges.
     """
 
     def __init__(self) -> None:
         self.position = LogPosition(0, GENESIS_HASH, 0)
-        self.spent_units = 0
+        self.rho_units: Counter[str] = Counter()
+        self.exposure_units: Counter[str] = Counter()
+        self.reported_scores: dict[int, list[float]] = {}
         self.highest_plan_round_id = 0
         self.catalog = StudyCatalog()
         self.trials = TrialTable()
         self.trials.add_column("cost", np.float64, 0.0)
         self.trials.add_column("score", np.float64, 0.0)
         self.trials.add_column("flags", np.uint8, 0)
-        self._restored: entries.ChargesRestored | None = None
+        self.trials.add_column("exposure", np.float64, 0.0)
+        self._restored: list[entries.ChargesRestored] = []
+
+    @property
+    def spent_units(self) -> int:
+        """The sum of `rho_units` over all datasets."""
+        return self.rho_units.total()
 
     def select_flag(self, rows: IntArray, flag: int) -> BoolArray:
         """Return whether each of `rows` has `flag`."""
@@ -57,35 +72,69 @@ class LedgerState:
             case entries.ChargesRestored():
                 self._restore_charges(entry)
             case entries.EvaluationsCharged():
-                trials["cost"][trials.find_rows(entry.evaluation_ids)] = entry.costs
-                self.spent_units += count_rho_units(entry.costs)
+                rows = trials.find_rows(entry.evaluation_ids)
+                trials["cost"][rows] = entry.costs
+                self.rho_units += self._sum_column("cost", rows)
+            case entries.ExposureCharged():
+                self._raise_exposures(entry.evaluation_ids, entry.charges)
+            case entries.ExposureRestored(statement=statement):
+                self._raise_exposures(statement.evaluation_ids, statement.charges)
+                self.exposure_units |= Counter(
+                    {
+                        name: convert_budget_to_units(value)
+                        for name, value in statement.spent.items()
+                    }
+                )
+            case entries.TrainingsFailed():
+                trials["flags"][trials.find_open_rows(entry.evaluation_ids)] |= FAILED
             case entries.ScoresStored():
                 rows = trials.find_rows(entry.evaluation_ids)
                 trials["score"][rows] = entry.scores
                 trials["flags"][rows] |= SCORED
+                self.reported_scores |= entry.reported_scores
             case entries.PlanAccepted():
                 self.highest_plan_round_id = max(self.highest_plan_round_id, entry.round_id)
                 trials["flags"][trials.find_open_rows(entry.cohort_evaluation_ids)] |= PLANNED
             case entries.RoundConfirmed():
                 trials["flags"][trials.find_open_rows(entry.locked_ids)] |= LOCKED
             case entries.Checkpoint():
-                self.catalog = StudyCatalog()
-                trials.close_evaluations(trials.evaluation_ids, NO_IDS)
-                self._apply_update(entry.update)
-                self.spent_units = int(entry.spent_units)
-                self.highest_plan_round_id = entry.highest_plan_round_id
-                trials["cost"][:] = entry.costs
-                trials["score"][:] = entry.scores
-                trials["flags"][:] = entry.flags
+                self._load_checkpoint(entry)
+
+    def _load_checkpoint(self, entry: entries.Checkpoint) -> None:
+        trials = self.trials
+        self.catalog = StudyCatalog()
+        trials.close_evaluations(trials.evaluation_ids, NO_IDS)
+        self._apply_update(entry.update)
+        self.rho_units = _parse_units(entry.rho_units or {DEFAULT_DATASET: entry.spent_units})
+        self.exposure_units = _parse_units(entry.exposure_units)
+        self.highest_plan_round_id = entry.highest_plan_round_id
+        self.reported_scores = dict(entry.reported_scores)
+        trials["cost"][:] = entry.costs
+        trials["score"][:] = entry.scores
+        trials["flags"][:] = entry.flags
+        trials["exposure"][: len(entry.exposures)] = entry.exposures
+
+    def _sum_column(self, column: str, rows: IntArray) -> Counter[str]:
+        """Return the charges of `rows` in units, by dataset."""
+        charges = self.trials[column][rows]
+        datasets = self.catalog.group_by_dataset(self.trials.study_indices[rows])
+        return Counter({name: count_rho_units(charges[indices]) for name, indices in datasets})
+
+    def _raise_exposures(self, evaluation_ids: IntArray, charges: FloatArray) -> None:
+        rows, exposures = self.trials.find_rows(evaluation_ids), self.trials["exposure"]
+        charges, rows = charges[rows >= 0], rows[rows >= 0]
+        earlier_units = self._sum_column("exposure", rows)
+        exposures[rows] = np.maximum(exposures[rows], charges)
+        self.exposure_units += self._sum_column("exposure", rows) - earlier_units
 
     def _restore_charges(self, entry: entries.ChargesRestored) -> None:
         """Take the union of the ledger's charges and the log's."""
         rows = self.trials.find_rows(entry.evaluation_ids)
         is_new = rows < 0
         is_new[~is_new] = self.trials["cost"][rows[~is_new]] == 0
-        self.spent_units += count_rho_units(entry.costs[is_new])
+        self.rho_units[entry.dataset] += count_rho_units(entry.costs[is_new])
         self._mark_restored(entry)
-        self._restored = entry
+        self._restored.append(entry)
 
     def _mark_restored(self, entry: entries.ChargesRestored) -> None:
         trials = self.trials
@@ -97,15 +146,17 @@ class LedgerState:
 
     def _apply_update(self, update: Update) -> None:
         trials = self.trials
+        # A closed evaluation can never open again, so it is free unless it was planned or failed.
+        closed_rows = trials.find_open_rows(update.closed_ids)
+        is_free = ~self.select_flag(closed_rows, PLANNED | FAILED)
+        self.rho_units -= self._sum_column("cost", closed_rows[is_free])
+        if self.reported_scores:
+            for evaluation_id in self.reported_scores.keys() & update.closed_ids.tolist():
+                del self.reported_scores[evaluation_id]
         if update.position.roster_version != self.position.roster_version:
             self.catalog = StudyCatalog()
         for terms in update.studies:
             self.catalog.add_study(terms)
-        # A closed evaluation can never open again, so one that no plan charged is free.
-        closed_rows = trials.find_open_rows(update.closed_ids)
-        self.spent_units -= count_rho_units(
-            trials["cost"][closed_rows[~self.select_flag(closed_rows, PLANNED)]]
-        )
         promoted_count = len(update.opened_ids) - len(update.study_indices)
         trials.close_evaluations(update.closed_ids, update.opened_ids[:promoted_count])
         trials.add_trials(
@@ -116,9 +167,13 @@ class LedgerState:
         )
         trials.trial_limit = update.trial_limit
         self.position = update.position
-        if self._restored is not None:
-            self._mark_restored(self._restored)
-            self._restored = None
+        trials["flags"][trials.find_open_rows(update.waiting_ids)] |= LOCKED
+        if len(update.confirmation_ids):
+            # A confirmation costs more, so an evaluation cannot become one after its charge.
+            confirmation_ids = np.intersect1d(update.confirmation_ids, update.opened_ids)
+            trials["flags"][trials.find_rows(confirmation_ids)] |= CONFIRMATION
+        while self._restored:
+            self._mark_restored(self._restored.pop())
 
     def create_checkpoint(self) -> entries.Checkpoint:
         """Return an entry that restores this state by itself."""
@@ -141,4 +196,12 @@ class LedgerState:
             trials["cost"].copy(),
             trials["score"].copy(),
             trials["flags"].copy(),
+            {name: str(units) for name, units in self.rho_units.items()},
+            {name: str(units) for name, units in self.exposure_units.items()},
+            trials["exposure"].copy(),
+            dict(self.reported_scores),
         )
+
+
+def _parse_units(stored: dict[str, str]) -> Counter[str]:
+    return Counter({name: int(units) for name, units in stored.items()})

@@ -1,0 +1,114 @@
+"""The log's mirror of the sites' exposure charges. Each site's ledger is the authority."""
+
+from collections.abc import Sequence
+
+import msgspec
+import numpy as np
+
+from blindtune.privacy.exposure import ExposureBalances
+from blindtune.protocol.bitmaps import (
+    count_bitmap_bytes,
+    decode_bitmaps,
+    select_rows_with_member,
+    split_rows,
+    unpack_rows,
+)
+from blindtune.protocol.messages import ExposureStatement, Plan, SiteProfile
+from blindtune.protocol.plan import StudyCatalog
+from blindtune.protocol.plan_values import compute_exposures, compute_value_noise
+from blindtune.protocol.roster import Roster
+from blindtune.protocol.trial_table import TrialTable, find_sorted
+from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array
+
+
+class _Attempt(msgspec.Struct, frozen=True, eq=False):
+    """The charge of each evaluation of one plan to each of its `Plan.split_members`."""
+
+    evaluation_ids: IntArray
+    split_members: bytes
+    charges: FloatArray
+
+    def get_bitmaps(self, site_count: int) -> UInt8Array:
+        return split_rows(self.split_members, len(self.charges), count_bitmap_bytes(site_count))
+
+
+class ExposureMirror(msgspec.Struct, eq=False):
+    """A plan charges all its split members, so the mirror is never below a ledger.
+
+    Attributes:
+        spent: By dataset, each site's sum of charges.
+        attempts: The plans with split members of which an evaluation may still be open.
+    """
+
+    spent: dict[str, FloatArray] = {}
+    attempts: list[_Attempt] = []
+
+    def adopt_roster(self, roster: Roster) -> None:
+        """Add the new sites and datasets. A site that rejoins under its name keeps its charges."""
+        self.attempts = []
+        for dataset in roster.datasets:
+            spent = self.spent.get(dataset.name, np.zeros(0))
+            by_name = {site.name: amount for site, amount in zip(roster.sites, spent, strict=False)}
+            added = [by_name.get(site.name, 0.0) for site in roster.sites[len(spent) :]]
+            self.spent[dataset.name] = np.append(spent, added)
+
+    def record_profile(self, site_index: int, profile: SiteProfile) -> None:
+        """Adopt the charges that a site's ledger has and the log lacks."""
+        for name, amount in profile.spent_exposure.items():
+            if name in self.spent and amount > self.spent[name][site_index]:
+                self.spent[name] = self.spent[name].copy()  # A decoded array is read-only.
+                self.spent[name][site_index] = amount
+
+    def charge_plan(
+        self, plan: Plan, roster: Roster, catalog: StudyCatalog, trials: TrialTable
+    ) -> None:
+        """Raise each split member's charge for an evaluation to the maximum over its attempts."""
+        if not plan.split_members:
+            return
+        ids, site_count = plan.evaluation_ids, roster.site_count
+        study_indices = trials.study_indices[trials.find_rows(ids)]
+        charges = compute_exposures(plan, compute_value_noise(plan, catalog, study_indices))
+        increases = decode_bitmaps(plan.split_members, len(ids), site_count) * charges[:, None]
+        self.attempts = [
+            attempt
+            for attempt in self.attempts
+            if len(trials.find_open_rows(attempt.evaluation_ids))
+        ]
+        for attempt in self.attempts:
+            positions = find_sorted(attempt.evaluation_ids, ids)
+            rows, positions = np.flatnonzero(positions >= 0), positions[positions >= 0]
+            has_paid = unpack_rows(attempt.get_bitmaps(site_count)[positions], site_count)
+            unpaid = charges[rows, None] - has_paid * attempt.charges[positions, None]
+            increases[rows] = np.clip(unpaid, 0, increases[rows])
+        self.spent[plan.dataset] = self.spent.get(plan.dataset, 0) + increases.sum(axis=0)
+        self.attempts.append(_Attempt(ids, plan.split_members, charges))
+
+    def get_site_spending(self, site_index: int) -> dict[str, float]:
+        """Return a site's sums of charges, by dataset."""
+        amounts = {name: float(spent[site_index]) for name, spent in self.spent.items()}
+        return {name: amount for name, amount in amounts.items() if amount}
+
+    def get_balances(
+        self, dataset_name: str, profiles: Sequence[SiteProfile | None]
+    ) -> ExposureBalances:
+        """Return every site's balance. A site that has not declared the dataset has no budget."""
+        budgets, spent = np.zeros((2, len(profiles)))
+        for index, profile in enumerate(profiles):
+            if profile and (dataset := profile.datasets.get(dataset_name)):
+                budgets[index] = dataset.exposure_budget
+                spent[index] = profile.sum_spending(self.get_site_spending(index), dataset_name)
+        return ExposureBalances(budgets, np.maximum(budgets - spent, 0))
+
+    def create_statement(
+        self, site_index: int, roster: Roster, trials: TrialTable
+    ) -> ExposureStatement:
+        """Return the charges that a site restores when it synchronizes."""
+        charges = np.zeros(len(trials))
+        for attempt in self.attempts:
+            rows = trials.find_rows(attempt.evaluation_ids)
+            bitmaps = attempt.get_bitmaps(roster.site_count)
+            is_charged = (rows >= 0) & select_rows_with_member(bitmaps, site_index)
+            np.maximum.at(charges, rows[is_charged], attempt.charges[is_charged])
+        rows = np.flatnonzero(charges)
+        spent = self.get_site_spending(site_index)
+        return ExposureStatement(spent, trials.evaluation_ids[rows], charges[rows])

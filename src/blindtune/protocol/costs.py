@@ -1,0 +1,36 @@
+"""What a study's evaluations cost a site's privacy budget."""
+
+import numpy as np
+
+from blindtune.crypto.fixed_point import SCALE
+from blindtune.metrics.catalog import count_effective_records
+from blindtune.privacy.accounting import compute_evaluation_rho, compute_site_weight
+from blindtune.privacy.planner import SiteBudget
+from blindtune.protocol.messages import StudyTerms
+from blindtune.schema.arrays import FloatArray
+from blindtune.schema.study import MAX_RUNG_COUNT
+
+SURCHARGE_INDEX = MAX_RUNG_COUNT
+
+
+def compute_evaluation_costs(terms: StudyTerms, budget: SiteBudget, weight: float) -> FloatArray:
+    """Return the rho of each rung, and at `SURCHARGE_INDEX` that of a confirmation's extra values.
+
+    A rung that the study lacks has NaN. `weight` is the site's entry of `compute_usual_weights`.
+    Without the record counts that a metric needs, one record is taken to span its whole range.
+
+    Raises:
+        InputError: A metric is unknown.
+    """
+    weight *= compute_site_weight(budget.validation_records, terms.record_cap)
+
+    def compute_cost(metric: str | None, total_noise: float) -> float:
+        record_count = max(count_effective_records(metric, budget), 1)
+        return compute_evaluation_rho(total_noise, record_count, weight, SCALE)
+
+    costs = np.full(SURCHARGE_INDEX + 1, np.nan)
+    costs[: len(terms.total_noise)] = [
+        compute_cost(terms.metric, total_noise) for total_noise in terms.total_noise
+    ]
+    costs[SURCHARGE_INDEX] = sum(map(compute_cost, terms.reported_metrics, terms.reported_noise))
+    return costs

@@ -1,0 +1,129 @@
+"""Pure functions with which the leader chooses split members, weights and noise for a plan."""
+
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from blindtune.privacy.exposure import (
+    MAX_SPLIT_NOISE,
+    MIN_SPLIT_WEIGHT,
+    ExposureBalances,
+    compute_noise_factors,
+)
+from blindtune.protocol.bitmaps import encode_bitmap
+from blindtune.protocol.messages import PLAN_VERSION, Plan
+from blindtune.protocol.plan import StudyCatalog
+from blindtune.protocol.plan_values import compute_exposures, compute_value_noise
+from blindtune.protocol.roster_datasets import Dataset
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+
+# Factors are sent as float32. This margin covers their rounding.
+_ROUNDING_FACTOR = 1 + 2.0**-22
+
+
+class Cohorts(NamedTuple):
+    """Whole `groups` with shape (evaluations, groups), and `split_members` (evaluations, sites)."""
+
+    groups: BoolArray
+    split_members: BoolArray
+
+
+def add_split_members(
+    dataset: Dataset, ready: BoolArray, target_sizes: IntArray | int, balances: ExposureBalances
+) -> Cohorts:
+    """Return the whole groups of `ready`, and the fewest other sites that reach `target_sizes`.
+
+    Sites with more exposure budget left come first. A cohort stays below its target if too few
+    sites are ready. `ready` has shape (evaluations, sites).
+    """
+    group_indices = dataset.group_indices
+    membership = np.eye(group_indices.max() + 1, dtype=np.float32)[group_indices]
+    membership *= dataset.active_mask[:, None] & dataset.has_groups
+    groups = ((~ready).astype(np.float32) @ membership == 0) & membership.any(axis=0)
+    is_whole = groups.take(group_indices, axis=1) & dataset.active_mask
+    deficits = target_sizes - is_whole.sum(axis=1)
+    rows = np.flatnonzero(deficits > 0)
+    order = np.argsort(-balances.remaining, kind="stable")
+    candidates = _select_candidates(dataset, ready[rows] & ~is_whole[rows], balances)[:, order]
+    split_members = np.zeros(ready.shape, np.bool_)
+    split_members[np.ix_(rows, order)] = candidates & (
+        candidates.cumsum(axis=1) <= deficits[rows, None]
+    )
+    return Cohorts(groups, split_members)
+
+
+def split_all_groups(dataset: Dataset, ready: BoolArray, balances: ExposureBalances) -> Cohorts:
+    """Return cohorts without whole groups. A round of only these needs just any K survivors."""
+    groups = np.zeros((len(ready), dataset.group_indices.max() + 1), np.bool_)
+    return Cohorts(groups, _select_candidates(dataset, ready, balances))
+
+
+def _select_candidates(dataset: Dataset, ready: BoolArray, balances: ExposureBalances) -> BoolArray:
+    return ready & dataset.active_mask & (balances.remaining > 0)
+
+
+def create_plan(
+    round_id: int,
+    participants: BoolArray,
+    dataset: Dataset,
+    evaluation_ids: IntArray,
+    study_indices: IntArray,
+    cohorts: Cohorts,
+    slack: int,
+    catalog: StudyCatalog,
+    balances: ExposureBalances,
+    is_confirmation: BoolArray | None = None,
+) -> Plan:
+    """Return a plan, without digests, that every split member can afford."""
+    plan = Plan(
+        round_id=round_id,
+        participants=encode_bitmap(participants),
+        is_grouped=True,
+        slack=slack,
+        evaluation_ids=evaluation_ids,
+        cohorts=encode_bitmap(cohorts.groups),
+        version=PLAN_VERSION,
+        dataset=dataset.name,
+    )
+    if is_confirmation is not None:
+        counts = catalog.reported_metric_counts[study_indices] * is_confirmation
+        if counts.any():
+            plan = replace(plan, extra_value_counts=counts.astype(np.uint8))
+    if not cohorts.split_members.any():
+        return plan
+    total_noise = compute_value_noise(plan, catalog, study_indices)
+    plan = replace(
+        plan,
+        split_members=encode_bitmap(cohorts.split_members),
+        split_weights=np.full(len(evaluation_ids), MIN_SPLIT_WEIGHT),
+    )
+    charges = compute_exposures(plan, total_noise)
+    factors = compute_noise_factors(charges, cohorts.split_members, balances)
+    limits = np.full(len(factors), np.inf)
+    np.minimum.at(limits, plan.get_value_positions(), MAX_SPLIT_NOISE / total_noise)
+    return replace(plan, noise_factors=_round_factors(factors, limits))
+
+
+def _round_factors(factors: FloatArray, limits: FloatArray) -> FloatArray:
+    bounded = np.minimum(factors * _ROUNDING_FACTOR, limits / _ROUNDING_FACTOR)
+    return np.where(factors > 1, bounded, 1).astype(np.float32).astype(np.float64)
+
+
+def estimate_noise_ratio(
+    dataset: Dataset,
+    responding: BoolArray,
+    target_size: int,
+    total_noise: float,
+    balances: ExposureBalances,
+) -> float:
+    """Return the noise of the next released mean, over that of `target_size` sites in whole groups.
+
+    The result is infinite if `responding` has no cohort at all.
+    """
+    groups, split_members = add_split_members(dataset, responding[None], target_size, balances)
+    whole_count = int((groups[0, dataset.group_indices] & dataset.active_mask).sum())
+    total_weight = whole_count + MIN_SPLIT_WEIGHT * int(split_members.sum())
+    charges = np.array([(MIN_SPLIT_WEIGHT / total_noise) ** 2])
+    factor = float(compute_noise_factors(charges, split_members, balances)[0])
+    return factor * target_size / total_weight if total_weight else np.inf

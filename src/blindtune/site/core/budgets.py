@@ -1,0 +1,208 @@
+"""A site's two privacy filters: the rho budget (P2) and the exposure budget (P0). No I/O."""
+
+from collections.abc import Callable, Sequence
+from typing import NamedTuple
+
+import numpy as np
+from msgspec.structs import replace
+
+from blindtune.metrics.catalog import count_effective_records, parse_metric
+from blindtune.privacy.accounting import (
+    convert_budget_to_units,
+    convert_units_to_amount,
+    count_rho_units,
+)
+from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET
+from blindtune.protocol.costs import SURCHARGE_INDEX, compute_evaluation_costs
+from blindtune.protocol.messages import NO_FLOATS, NO_IDS, SiteProfile, StudyTerms, Sync
+from blindtune.protocol.plan_values import compute_usual_weights
+from blindtune.protocol.roster import Roster
+from blindtune.protocol.site_round import RuleViolationError
+from blindtune.protocol.trial_table import get_rungs
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.errors import InputError
+from blindtune.site.core.effects import SiteRules
+from blindtune.site.ledger import entries
+from blindtune.site.ledger.state import CONFIRMATION, LedgerState
+
+
+class Spending(NamedTuple):
+    """What a pair of budgets has spent."""
+
+    rho: float
+    exposure: float
+
+
+def summarize_spending(profile: SiteProfile, ledger: LedgerState) -> dict[str, Spending]:
+    """Return, by dataset, the spending of the budgets that it uses."""
+    return {
+        name: Spending(
+            convert_units_to_amount(profile.sum_spending(ledger.rho_units, name)),
+            convert_units_to_amount(profile.sum_spending(ledger.exposure_units, name)),
+        )
+        for name in profile.datasets
+    }
+
+
+class SiteBudgets:
+    """Decides what the site can afford, and persists every charge."""
+
+    def __init__(
+        self,
+        roster: Roster,
+        site_index: int,
+        rules: SiteRules,
+        ledger: LedgerState,
+        persist: Callable[[entries.LedgerEntry], None],
+    ) -> None:
+        self._roster = roster
+        self._site_index = site_index
+        self._profile = rules.profile
+        self._datasets = rules.datasets
+        self._ledger = ledger
+        self._persist = persist
+        self._study_costs: dict[int, tuple[StudyTerms, FloatArray]] = {}
+
+    def create_profile(self) -> SiteProfile:
+        """Return the profile for a `Hello`."""
+        spent = {
+            name: min(convert_units_to_amount(units), MAX_EXPOSURE_BUDGET)
+            for name, units in self._ledger.exposure_units.items()
+        }
+        return replace(self._profile, spent_exposure=spent)
+
+    def check_study(self, terms: StudyTerms) -> None:
+        """Raise `InputError` unless the site's charges would cover the study's releases."""
+        is_member = self._roster.get_dataset(terms.dataset).active_mask[self._site_index]
+        if not is_member or terms.dataset not in self._datasets:
+            raise InputError(f"this site does not serve dataset {terms.dataset!r}")
+        budget = self._datasets[terms.dataset].budget
+        if (noise := min(terms.total_noise + terms.reported_noise)) < budget.minimum_total_noise:
+            raise InputError(
+                f"total_noise = {noise:g} is below "
+                f"minimum_total_noise = {budget.minimum_total_noise:g}"
+            )
+        if terms.record_cap and budget.validation_records < terms.record_cap:
+            raise InputError(
+                f"record_cap = {terms.record_cap} of an earlier release gives unequal weights "
+                "within a group; create the study again, with warm_start"
+            )
+        if terms.metric and terms.score_range != parse_metric(terms.metric).score_range:
+            raise InputError(
+                f"score_range = {list(terms.score_range)} is not that of metric {terms.metric!r}"
+            )
+        for metric in (terms.metric, *terms.reported_metrics):
+            if not count_effective_records(metric, budget):
+                raise InputError(f"metric {metric!r} needs positive_records and negative_records")
+
+    def _get_study_costs(self, terms: StudyTerms) -> FloatArray:
+        cached = self._study_costs.get(terms.index)
+        if cached is None or cached[0] is not terms:
+            weights = compute_usual_weights(terms, self._roster.get_dataset(terms.dataset))
+            # The log can have charges for a dataset that the policy no longer lists.
+            listed = self._datasets.get(terms.dataset)
+            costs = [
+                compute_evaluation_costs(terms, dataset.budget, float(weights[self._site_index]))
+                for dataset in ([listed] if listed else self._datasets.values())
+            ]
+            cached = self._study_costs[terms.index] = terms, np.max(costs, axis=0)
+        return cached[1]
+
+    def _compute_costs(
+        self,
+        studies: Sequence[StudyTerms],
+        study_indices: IntArray,
+        evaluation_ids: IntArray,
+        is_confirmation: BoolArray,
+    ) -> FloatArray:
+        distinct, indices = np.unique(study_indices, return_inverse=True)
+        table = np.array([self._get_study_costs(studies[index]) for index in distinct.tolist()])
+        surcharges = is_confirmation * table[indices, SURCHARGE_INDEX]
+        costs: FloatArray = table[indices, get_rungs(evaluation_ids)] + surcharges
+        return costs
+
+    def charge_evaluations(self, rows: IntArray) -> BoolArray:
+        """Charge those of the ledger's `rows` that the site can afford. Return which it may serve.
+
+        Their studies must have passed `check_study`.
+        """
+        ledger, may_serve = self._ledger, np.zeros(len(rows), np.bool_)
+        for name, indices in ledger.catalog.group_by_dataset(ledger.trials.study_indices[rows]):
+            budget_units = convert_budget_to_units(self._datasets[name].budget.rho_budget)
+            remaining_units = budget_units - self._profile.sum_spending(ledger.rho_units, name)
+            # Charges restored from the log bypass the filter, so they can exceed the budget.
+            if remaining_units >= 0:
+                selected = rows[indices]
+                if len(uncharged := selected[ledger.trials["cost"][selected] == 0]):
+                    self._charge_within_budget(uncharged, remaining_units)
+                may_serve[indices] = ledger.trials["cost"][selected] > 0
+        return may_serve
+
+    def _charge_within_budget(self, rows: IntArray, remaining_units: int) -> None:
+        ledger = self._ledger
+        ids, study_indices = ledger.trials.evaluation_ids[rows], ledger.trials.study_indices[rows]
+        is_confirmation = ledger.select_flag(rows, CONFIRMATION)
+        costs = self._compute_costs(ledger.catalog.terms, study_indices, ids, is_confirmation)
+        is_affordable = _select_affordable(costs, remaining_units)
+        if is_affordable.any():
+            self._persist(entries.EvaluationsCharged(ids[is_affordable], costs[is_affordable]))
+
+    def record_failures(self, evaluation_ids: IntArray) -> None:
+        """Keep the charges of failed trainings for good: a failure can depend on a record."""
+        if len(evaluation_ids):
+            self._persist(entries.TrainingsFailed(evaluation_ids))
+
+    def charge_exposure(self, dataset_name: str, rows: IntArray, charges: FloatArray) -> IntArray:
+        """Raise the exposure charges of all `rows`, or else return the ids that are too costly."""
+        trials = self._ledger.trials
+        is_raised = charges > trials["exposure"][rows]
+        rows, charges = rows[is_raised], charges[is_raised]
+        if not len(rows):
+            return NO_IDS
+        ids, budget = trials.evaluation_ids[rows], self._datasets[dataset_name].exposure_budget
+        if charges.max() > budget:
+            return ids[charges > budget]
+        spent_units = self._profile.sum_spending(self._ledger.exposure_units, dataset_name)
+        spent_units -= count_rho_units(trials["exposure"][rows])
+        is_affordable = _select_affordable(charges, convert_budget_to_units(budget) - spent_units)
+        if is_affordable.all():
+            self._persist(entries.ExposureCharged(ids, charges))
+        return ids[~is_affordable]
+
+    def restore_charges(self, sync: Sync, studies: Sequence[StudyTerms]) -> None:
+        """Persist the log's rho charges and locks, before the ledger applies the checked update."""
+        ledger = self._ledger
+        is_flagged = ledger.select_flag(np.arange(len(ledger.trials)), CONFIRMATION)
+        known_ids = np.r_[sync.update.confirmation_ids, ledger.trials.evaluation_ids[is_flagged]]
+        names = np.array([terms.dataset for terms in studies], object)[sync.charged_study_indices]
+        restored = []
+        for name in sorted(set(names)):
+            is_selected = names == name
+            ids, indices = sync.charged_ids[is_selected], sync.charged_study_indices[is_selected]
+            try:
+                costs = self._compute_costs(studies, indices, ids, np.isin(ids, known_ids))
+            except InputError as error:
+                raise RuleViolationError(f"a restored charge is invalid: {error}") from error
+            if np.isnan(costs).any():
+                raise RuleViolationError("a restored charge is for a rung that its study lacks")
+            restored.append(entries.ChargesRestored(ids, costs, sync.locked_ids, name))
+        for entry in restored or [entries.ChargesRestored(NO_IDS, NO_FLOATS, sync.locked_ids)]:
+            self._persist(entry)
+
+    def restore_exposure(self, sync: Sync) -> None:
+        """Persist the log's exposure charges, after the ledger has applied the update."""
+        if sync.exposure.spent:
+            self._persist(entries.ExposureRestored(sync.exposure))
+
+
+def _select_affordable(costs: FloatArray, remaining_units: int) -> BoolArray:
+    """Return costs whose sum is within `remaining_units`, preferring the higher ones."""
+    is_affordable = np.ones(len(costs), np.bool_)
+    if count_rho_units(costs) > remaining_units:
+        for cost in np.unique(costs)[::-1]:
+            indices = np.flatnonzero(costs == cost)
+            cost_units = count_rho_units(costs[indices[:1]])
+            accepted_count = min(len(indices), max(remaining_units, 0) // cost_units)
+            remaining_units -= accepted_count * cost_units
+            is_affordable[indices[accepted_count:]] = False
+    return is_affordable
