@@ -15,7 +15,7 @@ from blindtune.crypto.fixed_point import encode_scores
 from blindtune.privacy.noise import sample_discrete_gaussian
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import encode_bitmap
-from blindtune.protocol.plan import add_plan_digests, select_whole_groups
+from blindtune.protocol.plan import PlanCohorts, add_plan_digests, select_whole_groups
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.round_submissions import RoundSubmissions
 from blindtune.protocol.round_unmasking import RoundUnmasking
@@ -117,7 +117,8 @@ class MeasuredRound:
         consortium, site = self._consortium, self._sites[index]
         if self._add_plan_digests(plan).digest != plan.digest:
             raise ValueError(f"site {index} computed another plan digest")
-        cohorts = site.accept_plan(plan)
+        cohorts = PlanCohorts(plan, self._roster)
+        site.accept_plan(plan, cohorts)
         is_member = cohorts.select_evaluations(index)
         study_indices = consortium.trials.study_indices[self._rows]
         total_noise = consortium.catalog.get_total_noise(study_indices, plan.evaluation_ids)

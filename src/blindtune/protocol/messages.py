@@ -159,6 +159,20 @@ class StudyTerms(msgspec.Struct, frozen=True):
             raise ValueError(f"score_range = {self.score_range} must have low < high")
 
 
+class Assignment(msgspec.Struct, frozen=True, array_like=True, eq=False):
+    """The sites that train some evaluations, which replace any earlier set.
+
+    Attributes:
+        deadline: In the leader's Unix time. Sites use it only to order their trainings.
+        trial_numbers: The number of each evaluation's trial within its study.
+    """
+
+    evaluation_ids: IntArray
+    sites: bytes
+    deadline: float
+    trial_numbers: IntArray
+
+
 class StudyEnd(msgspec.Struct, frozen=True, eq=False):
     """A study has ended. `winner_number` is the trial whose checkpoint the sites keep."""
 
@@ -203,8 +217,7 @@ class Update(Message, frozen=True):
         hash_prefixes: The start of the hash of each of the last entries, up to `position`. With
             them, an audit names the exact entry at which a log was rewritten.
         waiting_ids: Released evaluations that wait for a decision, which then closes them.
-        trial_numbers: For each of `opened_ids`, its trial's number within the study.
-        deadlines: For each of `opened_ids`, its deadline on the log's clock.
+        assignments: The changed ones. A `Sync` has all of these, and all `waiting_ids`.
         confirmation_ids: The confirmations among `opened_ids` and `Sync.charged_ids`.
     """
 
@@ -219,8 +232,7 @@ class Update(Message, frozen=True):
     ended_round_ids: list[int]
     hash_prefixes: bytes = b""
     waiting_ids: IntArray = NO_IDS
-    trial_numbers: IntArray = NO_IDS
-    deadlines: FloatArray = NO_FLOATS
+    assignments: list[Assignment] = []
     confirmation_ids: IntArray = NO_IDS
     study_ends: list[StudyEnd] = []
 
@@ -369,11 +381,10 @@ class Hello(Message, frozen=True):
 
 
 class Ready(Message, frozen=True):
-    """The site has a score for each of these evaluations."""
+    """The site has a score for each of `evaluation_ids`, and its slots now train `running_ids`."""
 
     evaluation_ids: IntArray
-    queue_length: Index = 0
-    training_seconds: FloatArray = NO_FLOATS
+    running_ids: IntArray = NO_IDS
 
 
 class Decline(Message, frozen=True):

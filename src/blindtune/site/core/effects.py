@@ -7,7 +7,6 @@ import numpy as np
 
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol.messages import (
-    NO_FLOATS,
     NO_IDS,
     DatasetProfile,
     SiteMessage,
@@ -60,10 +59,9 @@ class TrainingBatch:
     epochs: IntArray
     trial_numbers: IntArray = field(default_factory=lambda: NO_IDS)
     is_confirmation: BoolArray = field(default_factory=lambda: np.zeros(0, np.bool_))
-    deadlines: FloatArray = field(default_factory=lambda: NO_FLOATS)
 
     def __post_init__(self) -> None:
-        for name in ("trial_numbers", "is_confirmation", "deadlines"):
+        for name in ("trial_numbers", "is_confirmation"):
             if not len(omitted := getattr(self, name)):
                 object.__setattr__(self, name, np.zeros(len(self.evaluation_ids), omitted.dtype))
 
@@ -77,7 +75,6 @@ class TrainingBatch:
             self.epochs[rows],
             self.trial_numbers[rows],
             self.is_confirmation[rows],
-            self.deadlines[rows],
         )
 
 

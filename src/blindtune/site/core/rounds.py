@@ -25,7 +25,7 @@ from blindtune.site.core.assignments import Assignments
 from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.round_history import RoundHistory
 from blindtune.site.ledger.entries import LedgerEntry, PlanAccepted, RoundConfirmed
-from blindtune.site.ledger.state import LedgerState
+from blindtune.site.ledger.state import CONFIRMATION, LedgerState
 
 MAX_ROUNDS_IN_FLIGHT = 512
 
