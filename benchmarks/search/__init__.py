@@ -1,1 +1,1 @@
-"""A virtual-time benchmark of the search, its peers and the closing rule."""
+"""A virtual-time benchmark of the production search and of its peers."""

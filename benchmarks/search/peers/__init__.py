@@ -1,0 +1,1 @@
+"""Other tuners, run under conditions at least as good as any that a consortium can give them."""

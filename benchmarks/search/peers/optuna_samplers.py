@@ -1,0 +1,94 @@
+"""Optuna's TPE and Gaussian-process samplers, with their default options, under pausing ASHA."""
+
+from typing import Any
+
+import optuna
+from optuna.trial import TrialState
+
+from benchmarks.search.peers.halving import PausingAsha
+from benchmarks.search.peers.spaces import encode_active_params
+from benchmarks.search.peers.study import PeerStudy, Release
+from benchmarks.search.results import StudyTrace
+from benchmarks.search.settings import RUNG_EPOCHS, RunSettings
+from blindtune.schema.arrays import FloatArray
+from blindtune.simulation.objectives import Objective
+
+# `GPSampler` takes cubic time per proposal, so it would need hours for a study of 5,000 trials. It
+# sees at most this many of the best, latest and running trials. Studies of 300 trials have fewer.
+BEST_TRIAL_COUNT = 150
+LATEST_TRIAL_COUNT = 150
+RUNNING_TRIAL_COUNT = 16
+
+optuna.logging.set_verbosity(optuna.logging.ERROR)
+
+
+def _convert_definition(definition: dict[str, Any]) -> optuna.distributions.BaseDistribution:
+    if definition["type"] == "categorical":
+        return optuna.distributions.CategoricalDistribution(definition["choices"])
+    distribution_class = {
+        "int": optuna.distributions.IntDistribution,
+        "float": optuna.distributions.FloatDistribution,
+    }[definition["type"]]
+    return distribution_class(definition["low"], definition["high"], definition.get("log", False))
+
+
+class _OptunaSampler:
+    def __init__(self, objective: Objective, sampler: optuna.samplers.BaseSampler) -> None:
+        self._definitions = objective.search_space
+        self._distributions = {
+            name: _convert_definition(definition) for name, definition in self._definitions.items()
+        }
+        self._study = optuna.create_study(direction="minimize", sampler=sampler)
+        self._told_trials: dict[int, optuna.trial.FrozenTrial] = {}
+
+    def sample_code(self) -> FloatArray:
+        return encode_active_params(self._definitions, self._study.ask(self._distributions).params)
+
+
+class _LearningCurveSampler(_OptunaSampler):
+    """Presents each trial as pruned at its latest rung: TPE ranks by rung, and then by loss."""
+
+    def record_release(self, release: Release) -> None:
+        trial = release.step.trial
+        if trial not in self._told_trials:
+            self._study.tell(trial, state=TrialState.PRUNED)
+            self._told_trials[trial] = self._study.get_trials(deepcopy=False)[trial]
+        # Optuna cannot resume a finished trial, so this updates the stored one.
+        self._told_trials[trial].intermediate_values[release.step.epochs] = release.loss
+
+
+class _FirstReleaseSampler(_OptunaSampler):
+    """Tells each trial's first loss: `GPSampler` has no notion of fidelity."""
+
+    def record_release(self, release: Release) -> None:
+        trial = release.step.trial
+        if trial not in self._told_trials:
+            self._told_trials[trial] = self._study.tell(trial, release.loss)
+
+
+class _BoundedGpSampler(optuna.samplers.GPSampler):
+    def _sample_relative_impl(
+        self, study: Any, completed_trials: Any, running_trials: Any, search_space: Any
+    ) -> dict[str, Any]:
+        earlier = sorted(completed_trials[:-LATEST_TRIAL_COUNT], key=lambda trial: trial.value)
+        visible = earlier[:BEST_TRIAL_COUNT] + completed_trials[-LATEST_TRIAL_COUNT:]
+        return super()._sample_relative_impl(
+            study, visible, running_trials[-RUNNING_TRIAL_COUNT:], search_space
+        )
+
+
+def run_tpe(
+    settings: RunSettings, objective: Objective, rung_epochs: tuple[int, ...] = RUNG_EPOCHS
+) -> StudyTrace:
+    sampler = _LearningCurveSampler(objective, optuna.samplers.TPESampler(seed=settings.seed))
+    return PeerStudy(settings, objective, PausingAsha(sampler, rung_epochs)).run_to_completion()
+
+
+def run_tpe_from_second_rung(settings: RunSettings, objective: Objective) -> StudyTrace:
+    return run_tpe(settings, objective, RUNG_EPOCHS[1:])
+
+
+def run_gaussian_process(settings: RunSettings, objective: Objective) -> StudyTrace:
+    """Every trial starts with 3 epochs, because scores after one epoch mislead the sampler."""
+    sampler = _FirstReleaseSampler(objective, _BoundedGpSampler(seed=settings.seed))
+    return PeerStudy(settings, objective, PausingAsha(sampler, RUNG_EPOCHS[1:])).run_to_completion()
