@@ -1,0 +1,168 @@
+"""A study's result, from its confirmations: fresh last-rung releases of the best candidates.
+
+The search's model helps to choose the winner and to fill in missing groups. The winner's score and
+interval otherwise come from its confirmations, which are independent of the releases that made it
+a candidate. journal/confirmation-interval.md compares other intervals.
+"""
+
+from collections.abc import Callable
+from typing import NamedTuple
+
+import numpy as np
+from scipy.optimize import brentq
+from scipy.special import ndtri
+
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.space import SearchSpace
+from blindtune.schema.study import Estimate, Recommendation, StudySpec
+from blindtune.search.results import StudyResults
+
+COVERAGE = 0.9
+
+
+class CandidatePrior(NamedTuple):
+    """What the releases other than confirmations say of some configurations, in the study's units.
+
+    Attributes:
+        means: Shape (candidates,): the true scores.
+        covariance: Shape (candidates, candidates): their covariance.
+        group_effects: Shape (candidates, groups): each group's score minus the true score.
+        group_sds: Shape (candidates, groups): the standard deviations of `group_effects`.
+    """
+
+    means: FloatArray
+    covariance: FloatArray
+    group_effects: FloatArray
+    group_sds: FloatArray
+
+
+def recommend_confirmed(
+    spec: StudySpec, results: StudyResults, predict_prior: Callable[[FloatArray], CandidatePrior]
+) -> Recommendation | None:
+    """Return the best confirmed configuration, or None if no confirmation has been released.
+
+    The baseline wins unless the best other candidate's confirmations are better than its own. The
+    intervals allow for any score at a site that is in none of the study's releases.
+    """
+    candidates = _list_candidates(results)
+    if not candidates:
+        return None
+    codes = results.codes[[trials[0] for trials in candidates]]
+    prior = predict_prior(codes)
+    weights = results.population.weights
+    observed_weights = weights * _select_observed_sites(results)
+    unobserved_share = 1 - observed_weights.sum() / weights.sum()
+    scores, variances = np.transpose(
+        [
+            _pool_releases(results, trials, observed_weights, effects, sds)
+            for trials, effects, sds in zip(
+                candidates, prior.group_effects, prior.group_sds, strict=True
+            )
+        ]
+    )
+    sign = 1.0 if spec.direction == "maximize" else -1.0
+    is_baseline = _match_baseline(spec, codes)
+    merits = sign * _compute_posterior_means(prior, scores, variances)
+    winner = int(np.where(is_baseline, -np.inf, merits).argmax())
+    low, high = spec.score_range
+    margins = _compute_margins(len(candidates))
+    gain = None
+    if is_baseline.any():
+        baseline = int(is_baseline.argmax())
+        difference = sign * (scores[winner] - scores[baseline])
+        if difference > 0:
+            gains = difference + margins * np.sqrt(variances[winner] + variances[baseline])
+            gain = _extend_to_all_sites(gains, unobserved_share, low - high, high - low)
+        else:
+            winner, gain = baseline, Estimate(0.0, 0.0, 0.0)
+    values = scores[winner] + sign * margins * np.sqrt(variances[winner])
+    score = _extend_to_all_sites(values, unobserved_share, low, high)
+    trials = candidates[winner]
+    is_missing = (weights > 0) & ~results.unpack_cohorts(trials, -1).any(axis=0)
+    return Recommendation(
+        trial=int(trials[0]),
+        estimate=score.estimate,
+        lower_bound=score.lower_bound,
+        upper_bound=score.upper_bound,
+        confirmation_count=len(trials),
+        missing_site_indices=tuple(np.flatnonzero(is_missing).tolist()),
+        is_baseline=bool(is_baseline[winner]),
+        gain=gain,
+    )
+
+
+def _list_candidates(results: StudyResults) -> list[IntArray]:
+    """Return the released confirmations, as one array of trials per configuration."""
+    trials_by_code: dict[bytes, list[int]] = {}
+    for trial in np.flatnonzero(results.is_confirmation & ~np.isnan(results.means[:, -1])).tolist():
+        trials_by_code.setdefault(results.codes[trial].tobytes(), []).append(trial)
+    return [np.array(trials) for trials in trials_by_code.values()]
+
+
+def _match_baseline(spec: StudySpec, codes: FloatArray) -> BoolArray:
+    if spec.baseline is None:
+        return np.zeros(len(codes), dtype=np.bool_)
+    baseline_code = SearchSpace(spec.search_space).encode_params([spec.baseline])[0]
+    return np.array([np.array_equal(code, baseline_code, equal_nan=True) for code in codes])
+
+
+def _select_observed_sites(results: StudyResults) -> BoolArray:
+    trials, rungs = np.nonzero(~np.isnan(results.means))
+    return np.asarray(results.unpack_cohorts(trials, rungs).any(axis=0))
+
+
+def _pool_releases(
+    results: StudyResults,
+    trials: IntArray,
+    target_weights: FloatArray,
+    group_effects: FloatArray,
+    group_sds: FloatArray,
+) -> tuple[float, float]:
+    """Return one configuration's mean score under `target_weights`, and its variance.
+
+    This is generalized least squares: releases that lack the same sites share an error.
+    """
+    weights, groups = results.population.weights, results.population.group_indices
+    is_mate = (groups[:, None] == groups) & (weights > 0)[:, None]
+    cohorts = results.unpack_cohorts(trials, -1)
+    is_split = ~cohorts @ is_mate
+    shares = cohorts * weights * np.where(is_split, results.split_weights[trials, -1, None], 1.0)
+    excess = shares / shares.sum(axis=1, keepdims=True) - target_weights / target_weights.sum()
+    site_variances = group_sds[groups] ** 2 * is_mate.sum(axis=0)
+    covariance = (excess * site_variances) @ excess.T + np.diag(results.noise_sds[trials, -1] ** 2)
+    precisions = np.linalg.solve(covariance, np.ones(len(trials)))
+    scores = results.means[trials, -1] - excess @ group_effects[groups]
+    return precisions @ scores / precisions.sum(), 1 / precisions.sum()
+
+
+def _compute_posterior_means(
+    prior: CandidatePrior, scores: FloatArray, variances: FloatArray
+) -> FloatArray:
+    """Update the prior, first widened by any variance of `scores` that it does not explain."""
+    residuals = scores - prior.means
+    misfit = max(float(np.mean(residuals**2 - prior.covariance.diagonal() - variances)), 0.0)
+    covariance = prior.covariance + misfit * np.eye(len(scores))
+    return prior.means + covariance @ np.linalg.solve(covariance + np.diag(variances), residuals)
+
+
+def _compute_margins(candidate_count: int) -> FloatArray:
+    """Return (-c, 0, d), where the largest unit normal draw x has its mean in [x - c, x + d].
+
+    That has probability `COVERAGE` both if one mean is far ahead and if all are equal, and no less
+    in between (Fuentes, Casella and Wells, 2018, for equal variances). Up to 2 draws, c = d.
+    """
+    count = max(candidate_count, 2)
+    tail = brentq(lambda p: (p + COVERAGE) ** count - p**count - COVERAGE, 0.0, 1 - COVERAGE)
+    return -ndtri(np.array([tail + COVERAGE, 0.5, tail]))
+
+
+def _extend_to_all_sites(
+    values: FloatArray, unobserved_share: float, low: float, high: float
+) -> Estimate:
+    """Widen the observed sites' bounds and estimate for any value in [low, high] at the others."""
+    lower, estimate, upper = np.sort(values.clip(low, high)).tolist()
+    return Estimate(
+        estimate,
+        float(lower + unobserved_share * (low - lower)),
+        float(upper + unobserved_share * (high - upper)),
+    )
