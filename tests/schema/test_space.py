@@ -1,4 +1,7 @@
+import tomllib
+
 import numpy as np
+import optuna
 import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
@@ -49,6 +52,7 @@ def test_floats_stay_within_their_bounds(low, width, is_log):
         ({"type": "float", "low": 0.1, "high": 0.4, "step": 0.1}, {0.1, 0.2, 0.3, 0.4}),
         ({"type": "float", "low": 0, "high": 1, "step": 0.3}, {0.0, 0.3, 0.6, 0.9}),
         ({"type": "float", "low": 0.1, "high": 0.1}, {0.1}),
+        ({"type": "float", "low": 0, "high": 2.5, "step": 5 / 6}, {0.0, 5 / 6, 5 / 3, 2.5}),
     ],
 )
 def test_discrete_settings_take_exactly_their_values(definition, expected):
@@ -93,7 +97,7 @@ def test_invalid_codes_are_detected(column, code):
         ({"type": "int", "low": 0.5, "high": 2}, "x.low = 0.5 must be an integer"),
         ({"type": "categorical", "choices": []}, r"x.choices = \[\]"),
         ({"type": "categorical", "choices": ["a", "a"]}, "duplicates"),
-        ({"type": "categorical", "choices": [[1]]}, r"contains \[1\]"),
+        ({"type": "categorical", "choices": [[np.nan]]}, r"contains \[nan\]"),
         ({"type": "int", "low": 0, "high": 1, "when": {"y": [1]}}, "x.when names 'y'"),
         ({"type": "int", "low": 0, "high": 1, "when": {"x": [5]}}, "x = 5 must be an integer in"),
         ({"type": "int", "low": 0, "high": 1, "when": {"x": [1]}}, "cycle"),
@@ -120,3 +124,73 @@ def test_invalid_configuration_names_the_setting(changes, message):
         SearchSpace(DEFINITIONS).encode_params(
             [{"rate": 0.01, "optimizer": "adam", "mixed": 1} | changes]
         )
+
+
+def test_high_is_the_last_value_on_a_step():
+    (setting,) = SearchSpace({"x": {"type": "int", "low": 32, "high": 500, "step": 32}}).settings
+    assert setting.high == 480
+    assert setting.encode_value(setting.high) == 14
+
+
+@pytest.mark.parametrize("step", [0.3, None])
+@pytest.mark.parametrize("zero", [0.0, -0.0])
+def test_zero_is_never_negative(step, zero):
+    space = SearchSpace({"x": {"type": "float", "low": -0.9, "high": 0.9, "step": step}})
+    assert repr(space.decode_params(space.encode_params([{"x": zero}]))) == "[{'x': 0.0}]"
+
+
+@pytest.mark.parametrize(
+    ("choices", "expected"),
+    [
+        ([[64], [64, 32], []], [[64], [64, 32], []]),
+        ([(3, 3), (5, 5)], [[3, 3], [5, 5]]),
+        ([None, "balanced", {"a": [1]}], [None, "balanced", {"a": [1]}]),
+        ([True, 1, 1.0, "1"], [True, 1, 1.0, "1"]),
+        (np.array([16, 32]), [16, 32]),
+        (range(2), [0, 1]),
+        ([np.float32(0.5), np.True_, np.str_("a")], [0.5, True, "a"]),
+    ],
+)
+def test_choices_keep_their_values_and_types(choices, expected):
+    space = SearchSpace({"x": {"type": "categorical", "choices": choices}})
+    params = space.decode_params(space.encode_params([{"x": choice} for choice in choices]))
+    assert repr([row["x"] for row in params]) == repr(expected)
+
+
+def test_unquoted_dotted_names_are_joined():
+    document = tomllib.loads("""
+        space.optimizer.type = { type = "categorical", choices = ["sgd", "adam"] }
+        space.optimizer.sgd.lag = { type = "int", low = 0, high = 9, when.optimizer.type = ["sgd"] }
+        trial = { optimizer.type = "sgd", optimizer.sgd.lag = 3 }
+    """)
+    space = SearchSpace(document["space"])
+    assert space.decode_params(space.encode_params([document["trial"]])) == [
+        {"optimizer.type": "sgd", "optimizer.sgd.lag": 3}
+    ]
+    with pytest.raises(InputError, match="occurs twice"):
+        space.encode_params([document["trial"] | {"optimizer.type": "adam"}])
+
+
+def test_optuna_distributions_are_definitions():
+    distributions = {
+        "rate": optuna.distributions.FloatDistribution(1e-4, 1, log=True),
+        "dropout": optuna.distributions.FloatDistribution(0, 0.5, step=0.1),
+        "width": optuna.distributions.IntDistribution(8, 64, log=True),
+        "weights": optuna.distributions.CategoricalDistribution([None, "balanced"]),
+    }
+    space = SearchSpace(distributions)
+    assert [setting.is_log for setting in space.settings] == [True, False, True, False]
+    for params in space.decode_params(space.sample_codes(np.random.default_rng(0), 50)):
+        optuna.trial.create_trial(value=0, params=params, distributions=distributions)
+
+
+def test_omitted_settings_are_sampled_reproducibly_and_activate_the_given_ones():
+    space, partial = SearchSpace(DEFINITIONS), [{"decay": 0.3}] * 20 + [{}] * 20
+    codes = space.complete_params(partial)
+    assert space.validate_codes(codes).all()
+    np.testing.assert_array_equal(space.complete_params(partial), codes)
+    params = space.decode_params(codes)
+    assert len({row["rate"] for row in params}) == 40
+    assert {(row["decay"], row["depth"]) for row in params[:20]} == {(0.3, 2), (0.3, 3)}
+    with pytest.raises(InputError, match="must omit decay"):
+        space.complete_params([{"decay": 0.3, "optimizer": "adam"}])

@@ -1,9 +1,10 @@
 """One setting of a search space: its definition, and the conversion of its values to codes."""
 
 import math
-from collections.abc import Mapping
-from dataclasses import dataclass
+from collections.abc import Hashable, Mapping
+from dataclasses import dataclass, replace
 from decimal import Decimal
+from functools import cached_property
 from reprlib import repr as abbreviate
 from typing import Any, TypeAlias
 
@@ -14,17 +15,24 @@ from blindtune.schema.errors import InputError
 
 MAX_CHOICE_COUNT = 256
 MAX_TEXT_LENGTH = 200
+MAX_MESSAGE_LENGTH = 1000
 MAX_FLOAT_BOUND = 1e30
 MAX_INTEGER_BOUND = 10**15
 MAX_STEP_COUNT = 10**9
+# The fraction of a step by which a value may miss it, as 1.0 misses 3 * 0.3333333.
+STEP_TOLERANCE = 1e-6
 
+_NUMBER_TYPES = (int, float, np.integer, np.floating)
 _NUMERIC_KEYS = ("type", "low", "high", "log", "step", "when")
 _CATEGORICAL_KEYS = ("type", "choices", "when")
 
 
 @dataclass(frozen=True)
 class NumericSetting:
-    """A float or an integer in [low, high]. With a `step`, its code is the index of the step."""
+    """A float or an integer in [low, high].
+
+    With a `step`, its code is the index of the step, and `high` is the last value on a step.
+    """
 
     name: str
     is_integer: bool
@@ -42,18 +50,22 @@ class NumericSetting:
     def encode_value(self, value: Any) -> float:
         """Return the code of `value`, or raise `InputError`."""
         kind = "an integer" if self.is_integer else "a number"
+        tolerance = 0.0 if self.is_integer else STEP_TOLERANCE * (self.step or 0.0)
         if (
             not _is_number(value)
-            or not self.low <= value <= self.high
+            or not self.low - tolerance <= value <= self.high + tolerance
             or (self.is_integer and value != int(value))
         ):
             raise InputError(
                 f"{self.name} = {abbreviate(value)} must be {kind} in [{self.low}, {self.high}]"
             )
         if self.step is None:
-            return float(value)
+            return float(value) + 0.0
         position = float(value - self.low) / self.step
-        if abs(position - round(position)) > 1e-6 or round(position) > self.code_bounds[1]:
+        if (
+            abs(position - round(position)) > STEP_TOLERANCE
+            or round(position) > self.code_bounds[1]
+        ):
             raise InputError(
                 f"{self.name} = {value} must be {self.low} plus a multiple of step = {self.step}"
             )
@@ -65,12 +77,13 @@ class NumericSetting:
         if self.step is not None:
             values = np.round(self.low + codes * self.step, self.decimal_digits)
             values = np.minimum(np.maximum(values, self.low), self.high)
-        return values.astype(np.int64) if self.is_integer else values
+        # Adding 0.0 turns -0.0 into 0.0.
+        return values.astype(np.int64) if self.is_integer else values + 0.0
 
 
 @dataclass(frozen=True, eq=False)
 class CategoricalSetting:
-    """One of several strings, numbers or booleans. Its code is the index of the choice."""
+    """One of several JSON values. Its code is the index of the choice."""
 
     name: str
     choices: AnyArray
@@ -82,12 +95,23 @@ class CategoricalSetting:
         return 0, len(self.choices) - 1
 
     def encode_value(self, value: Any) -> float:
-        """Return the code of `value`, or raise `InputError`."""
-        choices = self.choices.tolist()
-        for index, choice in enumerate(choices):
-            if _is_number(choice) == _is_number(value) and choice == value:
-                return float(index)
-        raise InputError(f"{self.name} = {abbreviate(value)} must be one of {choices}")
+        """Return the code of `value`, or raise `InputError`. 1 matches 1.0 unless both exist."""
+        index = self._indices_by_key.get(_get_choice_key(value))
+        if index is None and _is_number(value):
+            index = self._indices_by_number.get(value)
+        if index is None:
+            choices = str(self.choices.tolist())[:MAX_MESSAGE_LENGTH]
+            raise InputError(f"{self.name} = {abbreviate(value)} must be one of {choices}")
+        return float(index)
+
+    @cached_property
+    def _indices_by_key(self) -> dict[Hashable, int]:
+        return {_get_choice_key(value): index for index, value in enumerate(self.choices.tolist())}
+
+    @cached_property
+    def _indices_by_number(self) -> dict[float, int]:
+        choices = enumerate(self.choices.tolist())
+        return {value: index for index, value in choices if _is_number(value)}
 
     def decode_column(self, codes: FloatArray) -> AnyArray:
         """Return the values of `codes`, none of which is NaN."""
@@ -130,17 +154,35 @@ def _parse_choices(path: str, choices: Any) -> AnyArray:
             f"1 to {MAX_CHOICE_COUNT} values"
         )
     for choice in choices:
-        is_text = isinstance(choice, str) and len(choice) <= MAX_TEXT_LENGTH and "\0" not in choice
-        bound = MAX_INTEGER_BOUND if isinstance(choice, int) else MAX_FLOAT_BOUND
-        if not (is_text or (isinstance(choice, int | float) and abs(choice) <= bound)):
+        if not _is_valid_choice(choice):
             raise InputError(
-                f"{path}.choices contains {abbreviate(choice)}; a choice must be a boolean, a "
-                f"finite number or a string of at most {MAX_TEXT_LENGTH} characters without NUL"
+                f"{path}.choices contains {abbreviate(choice)}; a choice must be None, a boolean, "
+                f"a finite number, or a string, list or table of at most {MAX_TEXT_LENGTH} "
+                "characters without NUL"
             )
-    if len({(isinstance(choice, bool), choice) for choice in choices}) < len(choices):
+    if len(set(map(_get_choice_key, choices))) < len(choices):
         raise InputError(f"{path}.choices = {abbreviate(choices)} must not contain duplicates")
-    has_one_type = len({type(choice) for choice in choices}) == 1
-    return np.array(choices, dtype=None if has_one_type else object)
+    if len(set(map(type, choices))) == 1 and isinstance(choices[0], str | int | float):
+        return np.array(choices)
+    return np.fromiter(choices, dtype=object)
+
+
+def _is_valid_choice(choice: Any) -> bool:
+    if isinstance(choice, str):
+        return len(choice) <= MAX_TEXT_LENGTH and "\0" not in choice
+    if isinstance(choice, int | float):
+        return abs(choice) <= (MAX_INTEGER_BOUND if isinstance(choice, int) else MAX_FLOAT_BOUND)
+    if isinstance(choice, list | dict):
+        items = [*choice, *choice.values()] if isinstance(choice, dict) else choice
+        return all(map(_is_valid_choice, items)) and len(repr(choice)) <= MAX_TEXT_LENGTH
+    return choice is None
+
+
+def _get_choice_key(value: Any) -> Hashable:
+    """Return a key that tells `True`, `1` and `1.0` apart, and ignores the order of a table."""
+    if isinstance(value, dict):
+        return frozenset((key, _get_choice_key(item)) for key, item in value.items())
+    return tuple(map(_get_choice_key, value)) if isinstance(value, list) else repr(value)
 
 
 def _parse_numeric_setting(name: str, path: str, definition: Mapping[str, Any]) -> NumericSetting:
@@ -167,10 +209,12 @@ def _parse_numeric_setting(name: str, path: str, definition: Mapping[str, Any]) 
         )
     # Decimal arithmetic keeps 0.1 + 2 * 0.1 equal to the 0.3 that the user wrote.
     decimal_low, decimal_high, decimal_step = (Decimal(str(value)) for value in (low, high, step))
-    last_index = math.floor((decimal_high - decimal_low) / decimal_step)
+    tolerance = Decimal(0 if is_integer else STEP_TOLERANCE)
+    last_index = math.floor((decimal_high - decimal_low) / decimal_step + tolerance)
     digits = max(-int(value.as_tuple().exponent) for value in (decimal_low, decimal_step))
     digits = min(max(digits, 0), 60)
-    return NumericSetting(name, is_integer, low, high, False, step, digits, (0, last_index))
+    setting = NumericSetting(name, is_integer, low, high, False, step, digits, (0, last_index))
+    return replace(setting, high=setting.decode_column(np.array([float(last_index)])).item())
 
 
 def _parse_number(path: str, value: Any, is_integer: bool) -> float:
@@ -182,4 +226,4 @@ def _parse_number(path: str, value: Any, is_integer: bool) -> float:
 
 
 def _is_number(value: Any) -> bool:
-    return isinstance(value, int | float | np.integer | np.floating) and not isinstance(value, bool)
+    return isinstance(value, _NUMBER_TYPES) and not isinstance(value, bool)

@@ -7,8 +7,10 @@ log-uniform) configuration.
 """
 
 import graphlib
+import hashlib
 import itertools
 import math
+from collections import Counter
 from collections.abc import Mapping, Sequence
 from reprlib import repr as abbreviate
 from typing import Any
@@ -16,6 +18,7 @@ from typing import Any
 import numpy as np
 
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray
+from blindtune.schema.definitions import convert_to_builtins, flatten_names, normalize_definitions
 from blindtune.schema.errors import InputError
 from blindtune.schema.settings import MAX_CHOICE_COUNT, CategoricalSetting, parse_setting
 
@@ -27,13 +30,15 @@ class SearchSpace:
 
     A definition is `{"type": "float" | "int", "low", "high", "log"?, "step"?}` or
     `{"type": "categorical", "choices"}`. With `"when": {parent: [values]}`, the setting is active
-    only where every listed parent is active and has one of its listed values.
+    only where every listed parent is active and has one of its listed values. An Optuna
+    distribution is a definition too.
 
     Attributes:
         choice_counts: Per setting, the number of choices of a category, or 0 for a number.
     """
 
-    def __init__(self, definitions: Mapping[str, Mapping[str, Any]]) -> None:
+    def __init__(self, definitions: Mapping[str, Any]) -> None:
+        definitions = normalize_definitions(definitions)
         if not 1 <= len(definitions) <= MAX_SETTING_COUNT:
             raise InputError(
                 f"search_space has {len(definitions)} settings; "
@@ -61,23 +66,22 @@ class SearchSpace:
 
     def encode_params(self, params: Sequence[Mapping[str, Any]]) -> FloatArray:
         """Return codes of shape (configurations, settings). Exactly the active settings are set."""
-        codes = np.full((len(params), len(self.names)), np.nan)
-        for row, configuration in enumerate(params):
-            for name, value in configuration.items():
-                if name not in self.names:
-                    raise InputError(
-                        f"configuration {row} sets the unknown setting {abbreviate(name)}; "
-                        f"the search space has {', '.join(self.names)}"
-                    )
-                column = self.names.index(name)
-                codes[row, column] = self.settings[column].encode_value(value)
-        is_active = self._compute_active_mask(codes)
-        for row, column in np.argwhere(is_active & np.isnan(codes)):
-            raise InputError(f"configuration {row} must set {self.names[column]}")
-        for row, column in np.argwhere(~is_active & ~np.isnan(codes)):
-            raise InputError(
-                f"configuration {row} must omit {self.names[column]}: its `when` condition is false"
-            )
+        codes = self._encode_given_values(params)
+        self._require_active_settings(codes)
+        return codes
+
+    def complete_params(self, params: Sequence[Mapping[str, Any]], seed: int = 0) -> FloatArray:
+        """Return the codes of configurations whose omitted settings get uniform values.
+
+        The result depends only on the arguments, so a repeated request gives the same codes.
+        """
+        given = self._encode_given_values(params)
+        is_given = ~np.isnan(given)
+        points = _derive_unit_points(given, seed)
+        codes = np.where(is_given, given, self.convert_from_unit(points))
+        self._activate_given_settings(codes, is_given, points)
+        codes[~self._compute_active_mask(codes) & ~is_given] = np.nan
+        self._require_active_settings(codes)
         return codes
 
     def decode_params(self, codes: FloatArray) -> list[dict[str, Any]]:
@@ -158,6 +162,44 @@ class SearchSpace:
         codes[~self._compute_active_mask(codes)] = np.nan
         return codes
 
+    def _encode_given_values(self, params: Sequence[Mapping[str, Any]]) -> FloatArray:
+        columns = {name: column for column, name in enumerate(self.names)}
+        codes = np.full((len(params), len(columns)), np.nan)
+        for row, configuration in enumerate(map(convert_to_builtins, params)):
+            for name, value in flatten_names(configuration, lambda key, _: key in columns).items():
+                if name not in columns:
+                    raise InputError(
+                        f"configuration {row} sets the unknown setting {abbreviate(name)}; "
+                        f"the search space has {', '.join(self.names)}"
+                    )
+                codes[row, columns[name]] = self.settings[columns[name]].encode_value(value)
+        return codes
+
+    def _require_active_settings(self, codes: FloatArray) -> None:
+        is_active = self._compute_active_mask(codes)
+        for row, column in np.argwhere(is_active & np.isnan(codes)):
+            raise InputError(f"configuration {row} must set {self.names[column]}")
+        for row, column in np.argwhere(~is_active & ~np.isnan(codes)):
+            raise InputError(
+                f"configuration {row} must omit {self.names[column]}: its `when` condition is false"
+            )
+
+    def _activate_given_settings(
+        self, codes: FloatArray, is_given: BoolArray, points: FloatArray
+    ) -> None:
+        """Set each omitted ancestor of a given setting to a value that activates it, in place."""
+        is_required = is_given.copy()
+        allowed_by_parent: dict[int, dict[int, set[float]]] = {}
+        for child, requirements in reversed(self._conditions.items()):
+            for parent, allowed_codes in requirements.items():
+                is_required[:, parent] |= is_required[:, child]
+                allowed_by_parent.setdefault(parent, {})[child] = set(allowed_codes.tolist())
+        for row, parent in np.argwhere(is_required & ~is_given).tolist():
+            children = allowed_by_parent[parent]
+            sets = [allowed for child, allowed in children.items() if is_required[row, child]]
+            if candidates := sorted(set.intersection(*sets)):
+                codes[row, parent] = candidates[int(points[row, parent] * len(candidates))]
+
     def _apply_log(self, codes: FloatArray) -> FloatArray:
         scaled = np.array(codes, dtype=np.float64)
         scaled[..., self._is_log] = np.log(scaled[..., self._is_log])
@@ -167,14 +209,15 @@ class SearchSpace:
         is_active = np.ones(codes.shape, dtype=np.bool_)
         for child, requirements in self._conditions.items():
             for parent, allowed_codes in requirements.items():
-                has_allowed_value = (codes[:, parent, None] == allowed_codes).any(axis=1)
+                positions = allowed_codes.searchsorted(codes[:, parent])
+                has_allowed_value = allowed_codes.take(positions, mode="clip") == codes[:, parent]
                 is_active[:, child] &= is_active[:, parent] & has_allowed_value
         return is_active
 
     def _parse_conditions(
         self, definitions: Mapping[str, Mapping[str, Any]]
     ) -> dict[int, dict[int, FloatArray]]:
-        """Return {child: {parent: allowed codes}} by setting index, parents before children."""
+        """Return {child: {parent: sorted codes}} by setting index, parents before children."""
         conditions = {
             index: self._parse_condition(f"search_space.{name}.when", definition["when"])
             for index, (name, definition) in enumerate(definitions.items())
@@ -209,5 +252,17 @@ class SearchSpace:
                 codes = [self.settings[parent].encode_value(value) for value in values]
             except InputError as error:
                 raise InputError(f"{path}: {error}") from None
-            requirements[parent] = np.array(codes)
+            requirements[parent] = np.sort(codes)
         return requirements
+
+
+def _derive_unit_points(codes: FloatArray, seed: int) -> FloatArray:
+    """Return a pseudorandom point per row, from its values and the count of equal earlier rows."""
+    points = np.empty(codes.shape)
+    counts: Counter[bytes] = Counter()
+    for index, row in enumerate(codes):
+        key = row.tobytes()
+        counts[key] += 1
+        digest = hashlib.shake_128(f"{seed} {counts[key]} ".encode() + key).digest(4 * row.size)
+        points[index] = np.frombuffer(digest, "<u4") / 2**32
+    return points
