@@ -1,15 +1,31 @@
 """The proposals of a study that has too few releases for a surrogate."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
+from blindtune.search.model.features import Predictor
 
 # Each row's offsets from the center of the space are multiplied by a scale from 0 to this value.
-MAX_SCALE = 2.4
+MAX_SCALE = 2.0
+# With earlier studies, half of the rows are their choice among this many.
+WARM_START_CANDIDATE_COUNT = 100
 
 
-def sample_initial_codes(space: SearchSpace, count: int, rng: np.random.Generator) -> FloatArray:
+def sample_initial_codes(
+    space: SearchSpace, predictors: Sequence[Predictor], count: int, rng: np.random.Generator
+) -> FloatArray:
+    codes = _sample_hypercube(space, count, rng)
+    if predictors:
+        for row in np.flatnonzero(rng.integers(2, size=count)):
+            candidates = _sample_hypercube(space, WARM_START_CANDIDATE_COUNT, rng)
+            codes[row] = candidates[predictors[rng.integers(len(predictors))](candidates).argmax()]
+    return codes
+
+
+def _sample_hypercube(space: SearchSpace, count: int, rng: np.random.Generator) -> FloatArray:
     """Return a Latin hypercube (McKay et al., 1979) whose rows have stratified scales.
 
     Uniform points in many dimensions all have about the same distance from the center, so they do

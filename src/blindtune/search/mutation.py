@@ -5,6 +5,7 @@ import numpy as np
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
 
+RADIUS_BOUNDS = (0.015, 0.3)
 # The probability that a numeric setting is drawn anew, per unit of radius.
 REDRAW_RATE = 0.4
 # A redrawn number is uniform on the unit range widened by this margin, then clipped: the best
@@ -12,20 +13,14 @@ REDRAW_RATE = 0.4
 BOUND_MARGIN = 0.25
 
 
-def sample_radii(bounds: tuple[float, float], count: int, rng: np.random.Generator) -> FloatArray:
-    """Return log-uniform radii."""
-    return np.exp(rng.uniform(np.log(bounds[0]), np.log(bounds[1]), count))
-
-
-def mutate_codes(
-    space: SearchSpace, parents: FloatArray, radii: FloatArray, rng: np.random.Generator
-) -> FloatArray:
+def mutate_codes(space: SearchSpace, parents: FloatArray, rng: np.random.Generator) -> FloatArray:
     """Return one valid neighbor per row of `parents`.
 
     A random subset of the numeric settings takes a Gaussian step, whose root mean square over all
-    of them is the row's radius in unit coordinates. Larger radii also redraw more settings.
+    of them is a log-uniform radius in unit coordinates. Larger radii also redraw more settings.
     """
-    points, radii = space.convert_to_unit(parents), radii[:, None]
+    points = space.convert_to_unit(parents)
+    radii = np.exp(rng.uniform(*np.log(RADIUS_BOUNDS), size=(len(points), 1)))
     is_categorical = space.choice_counts > 0
     step_rates = rng.uniform(0.2, 1.0, radii.shape)
     is_stepped = (rng.random(points.shape) < step_rates) & ~is_categorical

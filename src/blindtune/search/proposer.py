@@ -9,13 +9,13 @@ from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Outcome, Recommendation, StudySpec
 from blindtune.search.features import FeatureEncoder
 from blindtune.search.forecaster import Forecaster
-from blindtune.search.initial_design import sample_initial_codes
+from blindtune.search.old_initial_design import sample_initial_codes
+from blindtune.search.old_warm_start import translate_results
 from blindtune.search.recommender import Recommender, recommend_observed_trial
 from blindtune.search.regions import RegionSearch
 from blindtune.search.results import StudyResults
 from blindtune.search.scheduler import find_final_trial
 from blindtune.search.surrogate import Surrogate
-from blindtune.search.warm_start import translate_results
 
 MIN_MODELED_TRIAL_COUNT = 14
 # A study ranks about this many candidates in all, within the bounds per proposal.

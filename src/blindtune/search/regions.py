@@ -6,7 +6,7 @@ import numpy as np
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
-from blindtune.search.mutation import mutate_codes, sample_radii
+from blindtune.search.old_mutation import mutate_codes, sample_radii
 from blindtune.search.surrogate import Surrogate
 
 # The distance that each region's center keeps from the better centers. Two random configurations

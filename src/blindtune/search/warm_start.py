@@ -1,22 +1,60 @@
-"""Expresses an earlier study's trials in the search space of a new study."""
+"""Turns earlier studies into predictors over the search space of a new study.
+
+A prediction is only one more feature of the new study's surrogate, which fits its relevance and
+sign, so the study's own releases overrule a misleading source.
+"""
+
+from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 
+from blindtune.schema.arrays import FloatArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import StudySpec
+from blindtune.search.history import History
+from blindtune.search.model.features import FeatureEncoder, Predictor
+from blindtune.search.model.surrogate import Surrogate
+from blindtune.search.ranking import FAILURE_LOSS
 from blindtune.search.results import StudyResults
 
+_REFERENCE_SAMPLE_SIZE = 256
 
-def translate_results(spec: StudySpec, results: StudyResults, space: SearchSpace) -> StudyResults:
+Source = tuple[StudySpec, StudyResults]
+
+
+def fit_predictors(sources: Sequence[Source], space: SearchSpace) -> list[Predictor]:
+    """Return a predictor for each source that has a release within `space`."""
+    histories = [(spec, History(spec, _translate_results(spec, r, space))) for spec, r in sources]
+    return [
+        _fit_predictor(spec, history, space)
+        for spec, history in histories
+        if history.release_counts.any()
+    ]
+
+
+def _fit_predictor(spec: StudySpec, history: History, space: SearchSpace) -> Predictor:
+    surrogate = Surrogate(FeatureEncoder(space), spec.rung_epochs)
+    surrogate.update_model(history)
+
+    def predict_values(codes: FloatArray) -> FloatArray:
+        forecast = surrogate.screen_codes(codes)
+        return forecast.means - FAILURE_LOSS * forecast.risks
+
+    reference = predict_values(space.sample_codes(np.random.default_rng(0), _REFERENCE_SAMPLE_SIZE))
+    center, scale = reference.mean(), reference.std() + 1e-9
+    return lambda codes: np.asarray((predict_values(codes) - center) / scale)
+
+
+def _translate_results(spec: StudySpec, results: StudyResults, space: SearchSpace) -> StudyResults:
     """Return the `results` of the study `spec` with codes of `space`, matched by setting name.
 
-    A trial is left out if one of its values is invalid in `space`. Settings that it lacks get
-    random values, so the earlier study expresses no preference about them.
+    A trial loses its releases if one of its values is invalid in `space`. Settings that it lacks
+    get random values, so the earlier study expresses no preference about them.
     """
-    codes = np.random.default_rng(spec.seed).random((len(results.codes), len(space.names)))
-    is_valid = np.ones(len(codes), dtype=np.bool_)
-    known_codes = np.full(codes.shape, np.nan)
+    is_valid = np.ones(len(results.codes), dtype=np.bool_)
+    known_codes = np.full((len(is_valid), len(space.names)), np.nan)
     for row, params in enumerate(SearchSpace(spec.search_space).decode_params(results.codes)):
         try:
             known_codes[row] = [
@@ -27,13 +65,12 @@ def translate_results(spec: StudySpec, results: StudyResults, space: SearchSpace
             is_valid[row] = False
     is_known = ~np.isnan(known_codes)
     is_valid &= is_known.any(axis=1)
-    codes = space.convert_from_unit(np.where(is_known, space.convert_to_unit(known_codes), codes))
-    slowness = results.cohort_slowness
-    return StudyResults(
-        codes[is_valid],
-        results.means[is_valid],
-        results.noise_sds[is_valid],
-        results.outcomes[is_valid],
-        cohort_slowness=None if slowness is None else slowness[is_valid],
-        offset_sds=results.get_offset_sds()[is_valid],
+    points = np.random.default_rng([spec.seed, 1]).random(known_codes.shape)
+    points[is_known] = space.convert_to_unit(known_codes)[is_known]
+    return replace(
+        results,
+        codes=space.convert_from_unit(points),
+        means=np.where(is_valid[:, None], results.means, np.nan),
+        outcomes=np.zeros_like(results.outcomes),
+        has_failed=results.has_failed & is_valid[:, None],
     )

@@ -1,0 +1,126 @@
+"""Divides what is left of a study's epochs, precision and time among the rungs."""
+
+import copy
+import math
+
+import numpy as np
+
+from blindtune.schema.arrays import BoolArray, IntArray
+from blindtune.schema.study import EndReason, Outcome, StudySpec
+from blindtune.search.advice import SearchLimits
+from blindtune.search.results import StudyResults
+from blindtune.search.scheduler import compute_evaluation_counts
+
+# This many trials start before the first promotion, but at most half of all.
+INITIAL_TRIAL_COUNT = 16
+# The last trial starts when this fraction of the promotions' epochs is spent.
+LAST_START_FRACTION = 0.75
+# A rung's share of the promotions' epochs, relative to the nominal count, grows by this factor.
+RUNG_SHARE_GROWTH = 1.0
+# Confirmations start at this fraction of `max_seconds` at the latest.
+LAST_STEP_TIME_FRACTION = 0.9
+TRIAL_FRACTION = 1.0
+
+
+def count_confirmations(spec: StudySpec) -> int:
+    count = CONFIRMATIONS if spec.trial_count > 50 else 1
+    return count + (spec.trial_count >= 1000) * 2 + (spec.baseline is not None)
+
+
+CONFIRMATIONS = 2
+
+
+class Budget:
+    """Accounts for the steps of one advice. It always keeps enough for `confirmation_count`.
+
+    Attributes:
+        counts: The evaluations so far at each rung, without confirmations.
+    """
+
+    def __init__(
+        self, spec: StudySpec, results: StudyResults, limits: SearchLimits, confirmation_count: int
+    ) -> None:
+        epochs = np.diff(spec.rung_epochs, prepend=0)
+        nominal_counts = np.array(compute_evaluation_counts(spec), dtype=np.float64)
+        nominal_epochs = float(nominal_counts @ epochs)
+        queued_rungs = limits.queued.rungs[~limits.queued.is_confirmation]
+        self.counts: IntArray = np.bincount(queued_rungs, minlength=len(epochs))
+        self.counts += np.count_nonzero(results.outcomes != Outcome.NOT_STARTED.value, axis=0)
+        self.counts[-1] -= np.count_nonzero(results.is_confirmation)
+
+        # The columns are `max_epochs`, the precision, and the nominal epochs of all promotions.
+        self._costs = np.column_stack([epochs, limits.rung_precisions, np.r_[0, epochs[1:]]])
+        self._remaining = np.array([limits.epochs, limits.precision, 0.0])
+        self._remaining[2] = (nominal_counts - self.counts) @ self._costs[:, 2]
+        confirmation_cost = np.array([spec.rung_epochs[-1], limits.confirmation_precision, 0])
+        # A study that could afford only a confirmation would have nothing to confirm.
+        spare = self._remaining - self._costs[0] * (self.counts[0] == 0)
+        affordable_count = max((spare[:2] / confirmation_cost[:2]).min(), 0.0)
+        self.confirmation_count = int(min(confirmation_count, affordable_count))
+        self._remaining -= self.confirmation_count * confirmation_cost
+
+        scale = min((spec.max_epochs or math.inf) / nominal_epochs, 1.0)
+        self._start_count = limits.trial_count - math.floor(
+            (1 - scale * TRIAL_FRACTION) * spec.trial_count
+        )
+        self._trial_count = limits.trial_count
+        self._is_late = limits.time_fraction >= LAST_STEP_TIME_FRACTION
+        self._planned_counts = nominal_counts * RUNG_SHARE_GROWTH ** np.arange(len(epochs))
+        if len(epochs) > 1:
+            spare = self._remaining - max(self._start_count, 0) * self._costs[0]
+            totals = np.maximum(spare + self.counts[1:] @ self._costs[1:], 1e-9)
+            self._planned_counts *= (totals / (self._planned_counts[1:] @ self._costs[1:])).min()
+        self._planned_counts[0] = max(self.counts[0] + self._start_count, 1)
+
+    def count_starts(self, candidate_counts: IntArray, step_count: int) -> int:
+        """Return the number of new trials that `charge_steps` would choose."""
+        rungs, _ = copy.deepcopy(self).charge_steps(candidate_counts, step_count)
+        return int(np.count_nonzero(rungs == 0))
+
+    def charge_steps(
+        self, candidate_counts: IntArray, step_count: int
+    ) -> tuple[IntArray, IntArray]:
+        """Return the rungs of up to `step_count` steps, and each step's ordinal at its rung."""
+        count_limits = self.counts + candidate_counts
+        rungs: list[int] = []
+        ordinals = []
+        while len(rungs) < step_count:
+            rung = self._choose_rung(self.counts < count_limits)
+            if rung is None:
+                break
+            rungs.append(rung)
+            ordinals.append(self.counts[rung])
+            self._charge_step(rung)
+        return np.array(rungs, dtype=np.int64), np.array(ordinals, dtype=np.int64)
+
+    def _choose_rung(self, has_candidate: BoolArray) -> int | None:
+        """Return the affordable rung that is furthest behind its planned count, if any."""
+        start_count = max(self._start_count, 0) * has_candidate[0]
+        is_allowed = (self._costs <= self._remaining - start_count * self._costs[0]).all(axis=1)
+        is_allowed[0] = start_count and (self._costs[0, :2] <= self._remaining[:2]).all()
+        is_allowed &= has_candidate
+        if self._is_late or not is_allowed.any():
+            return None
+        progress = (self.counts + 0.5) / self._planned_counts
+        initial_count = min(INITIAL_TRIAL_COUNT, self._planned_counts[0] / 2)
+        progress[0] = (self.counts[0] - initial_count) / (self._planned_counts[0] - initial_count)
+        progress[0] *= LAST_START_FRACTION
+        return int(np.where(is_allowed, progress, np.inf).argmin())
+
+    def _charge_step(self, rung: int) -> None:
+        self.counts[rung] += 1
+        self._remaining -= self._costs[rung]
+        self._start_count -= rung == 0
+        self._trial_count -= rung == 0
+
+    def find_end_reason(self) -> EndReason | None:
+        """Return the limit that prevents one of `trial_count` trials from starting, if any."""
+        if self._trial_count <= 0:
+            return None
+        if self._is_late:
+            return EndReason.MAX_SECONDS
+        if self._costs[0, 1] > self._remaining[1]:
+            return EndReason.STUDY_BUDGET
+        if self._costs[0, 0] > self._remaining[0] or self._start_count <= 0:
+            return EndReason.MAX_EPOCHS
+        return None

@@ -1,0 +1,1 @@
+"""The model of one study's scores over settings, rungs and cohorts."""

@@ -1,0 +1,35 @@
+"""The model of the `random` sampler. It ignores the settings, and costs almost nothing."""
+
+import numpy as np
+
+from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.search.history import History
+from blindtune.search.model.forecast import Forecast
+
+
+class Extrapolation:
+    """Adds the mean gain of the remaining rungs to a trial's latest score."""
+
+    def update_model(self, history: History) -> None:
+        self._history = history
+        gains = np.diff(history.scores, axis=1)
+        counts = np.count_nonzero(~np.isnan(gains), axis=0)
+        means = np.nansum(gains, axis=0) / np.maximum(counts, 1)
+        # The first rung's variance counts as one observation of each gain's variance.
+        squares = np.nansum((gains - means) ** 2, axis=0) + np.nanvar(history.scores[:, 0])
+        is_remaining = np.triu(np.ones((history.rung_count, len(counts))))
+        self._gains = is_remaining @ means
+        self._variances = is_remaining @ (squares / (counts + 1))
+
+    def forecast_trials(self, trials: IntArray) -> Forecast:
+        history = self._history
+        rungs = history.release_counts[trials] - 1
+        return Forecast(
+            history.scores[trials, rungs] + self._gains[rungs],
+            np.sqrt(history.noise_sds[trials, rungs] ** 2 + self._variances[rungs]),
+            1 / np.maximum(history.rung_count - 1 - rungs, 1),
+            np.zeros(len(trials)),
+        )
+
+    def convert_to_scores(self, values: FloatArray) -> FloatArray:
+        return values

@@ -1,0 +1,181 @@
+"""One Gaussian process over settings, rungs and cohorts, kept up to date with a study."""
+
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+from scipy.special import expit
+
+from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.search.history import History
+from blindtune.search.model.cohorts import CohortEmbedding
+from blindtune.search.model.failures import FailureModel
+from blindtune.search.model.features import FeatureEncoder
+from blindtune.search.model.forecast import Forecast
+from blindtune.search.model.kernel import Points
+from blindtune.search.model.likelihood import KernelFitter
+from blindtune.search.model.posterior import Blocks, Posterior
+from blindtune.search.model.warp import ScoreWarp
+
+INDUCING_COUNT = 320
+FITTED_RELEASE_COUNT = 320
+# The kernel is fitted again, and a sparse posterior is rebuilt, once the releases grow this much.
+GROWTH_FACTOR = 1.2
+_BLOCKS_PER_BATCH = 512
+_MIN_VARIANCE = 1e-12
+# The noise variance that removes a diverged release from the Gaussian process.
+_IGNORED_VARIANCE = 1e4
+LOW_NOISE = 0.0
+
+
+class Surrogate:
+    """Predicts the warped score of all sites at the last rung, for trials and for new codes."""
+
+    def __init__(self, encoder: FeatureEncoder, rung_epochs: Sequence[int]) -> None:
+        self._encoder, self._last_rung = encoder, len(rung_epochs) - 1
+        feature_count = len(encoder.feature_settings)
+        self._fitter = KernelFitter(encoder.feature_settings, rung_epochs)
+        self._failures = FailureModel(feature_count, encoder.numeric_count, len(rung_epochs))
+        self._features: FloatArray = np.zeros((0, feature_count))
+        self._added_counts: IntArray = np.zeros(0, dtype=np.int64)
+        self._fitted_count = 0
+
+    def update_model(self, history: History) -> None:
+        self._history = history
+        new_features = self._encoder.encode_codes(history.codes[len(self._features) :])
+        self._features = np.vstack([self._features, new_features])
+        added_counts = np.pad(self._added_counts, (0, len(new_features)))
+        release_count = int(history.release_counts.sum())
+        has_grown = release_count >= GROWTH_FACTOR * self._fitted_count
+        if has_grown or added_counts.sum() < release_count <= INDUCING_COUNT:
+            rng = np.random.default_rng(release_count)
+            self._fit_warp_and_failures()
+            if has_grown:
+                self._fitted_count = release_count
+                self._fit_kernel(rng)
+            self._select_inducing_points(rng)
+            added_counts[:] = 0
+        changed = np.flatnonzero(history.release_counts > added_counts)
+        for rows, blocks in self._iterate_blocks(changed, 0):
+            is_new = blocks.points.rungs >= added_counts[changed[rows], None]
+            self._posterior.add_releases(blocks, is_new)
+        self._added_counts = history.release_counts
+        pending = [blocks for _, blocks in self._iterate_blocks(history.open_trials, 1)]
+        self._posterior.solve_weights(pending)
+
+    def forecast_trials(self, trials: IntArray) -> Forecast:
+        columns = np.zeros((len(Forecast._fields), len(trials)))
+        for rows, blocks in self._iterate_blocks(trials, 2):
+            columns[:, rows] = self._forecast_blocks(blocks)
+        return Forecast(*columns)
+
+    def forecast_codes(self, codes: FloatArray) -> Forecast:
+        return self._forecast_blocks(self._build_new_blocks(codes, [0, self._last_rung]))
+
+    def screen_codes(self, codes: FloatArray) -> Forecast:
+        """Return `forecast_codes` without a meaningful `information`, at half of its cost."""
+        return self._forecast_blocks(self._build_new_blocks(codes, [self._last_rung]))
+
+    def predict_joint_covariance(self, codes: FloatArray) -> FloatArray:
+        blocks = self._build_new_blocks(codes, [self._last_rung])
+        return self._posterior.predict_joint_covariance(blocks.points)
+
+    def convert_to_scores(self, values: FloatArray) -> FloatArray:
+        return self._warp.unwarp_values(values)
+
+    def _fit_warp_and_failures(self) -> None:
+        history = self._history
+        is_released = ~np.isnan(history.scores)
+        has_failed = history.has_failed | history.has_diverged
+        trials, rungs = np.nonzero(is_released | has_failed)
+        self._failures.fit_labels(self._features[trials], rungs, has_failed[trials, rungs])
+        is_fitted = is_released & ~history.has_diverged
+        self._warp = ScoreWarp(history.scores[is_fitted], history.noise_sds[is_fitted])
+        # A future release is assumed to be as good and as noisy as the best of its rung.
+        rungs = np.minimum(np.arange(history.rung_count), history.release_counts.max() - 1)
+        best = np.nanargmax(history.scores[:, rungs], axis=0), rungs
+        slopes = self._warp.compute_slopes(history.scores[best])
+        self._future_noise = (history.noise_sds[best] * slopes) ** 2
+
+    def _fit_kernel(self, rng: np.random.Generator) -> None:
+        trials, rungs = self._sample_releases(FITTED_RELEASE_COUNT, rng)
+        self._cohorts = CohortEmbedding(self._history.compute_cohort_shares(trials, rungs))
+        self._population = self._cohorts.embed_shares(self._history.population_shares)
+        points, targets, noise = self._build_released_blocks(trials, rungs[:, None])
+        self._kernel = self._fitter.fit_kernel(points, trials, targets[:, 0], noise[:, 0])
+
+    def _select_inducing_points(self, rng: np.random.Generator) -> None:
+        trials, rungs = self._sample_releases(3 * INDUCING_COUNT, rng)
+        points, targets, _ = self._build_released_blocks(trials, rungs[:, None])
+        self._posterior = Posterior(self._kernel, points, expit(targets[:, 0]), INDUCING_COUNT)
+
+    def _sample_releases(self, count: int, rng: np.random.Generator) -> tuple[IntArray, IntArray]:
+        """Return the trials and rungs of up to `count` releases, preferring long-lived trials."""
+        history = self._history
+        order = np.argsort(-(history.release_counts**2) / rng.exponential(size=len(history.codes)))
+        rows, rungs = np.nonzero((~np.isnan(history.scores) & ~history.has_diverged)[order])
+        return order[rows[:count]], rungs[:count]
+
+    def _iterate_blocks(
+        self, trials: IntArray, future_count: int
+    ) -> Iterator[tuple[IntArray, Blocks]]:
+        """Yield indices into `trials` and their blocks.
+
+        A block has the trial's releases, then the first `future_count` of its next and last rungs.
+        """
+        counts = self._history.release_counts[trials]
+        for count in np.unique(counts).tolist():
+            future_rungs = [min(count, self._last_rung), self._last_rung][:future_count]
+            selected = np.flatnonzero(counts == count)
+            for start in range(0, len(selected), _BLOCKS_PER_BATCH):
+                rows = selected[start : start + _BLOCKS_PER_BATCH]
+                rungs = np.tile(np.arange(count), (len(rows), 1))
+                blocks = self._build_released_blocks(trials[rows], rungs)
+                yield rows, self._append_future_rungs(blocks, future_rungs)
+
+    def _build_released_blocks(self, trials: IntArray, rungs: IntArray) -> Blocks:
+        history, features, releases = (
+            self._history,
+            self._features[trials],
+            (trials[:, None], rungs),
+        )
+        scores = history.scores[releases]
+        targets = self._warp.warp_scores(scores)
+        noise = (history.noise_sds[releases] * self._warp.compute_slopes(scores)) ** 2
+        noise += LOW_NOISE * np.minimum(targets, 0) ** 2
+        targets -= self._encoder.compute_prior_means(features)[:, None]
+        noise[history.has_diverged[releases]] = _IGNORED_VARIANCE
+        cohorts = self._cohorts.embed_shares(history.compute_cohort_shares(*releases))
+        return Blocks(Points(features, rungs, cohorts), targets, noise)
+
+    def _build_new_blocks(self, codes: FloatArray, rungs: list[int]) -> Blocks:
+        return self._build_future_blocks(self._encoder.encode_codes(codes), rungs)
+
+    def _build_future_blocks(self, features: FloatArray, rungs: list[int]) -> Blocks:
+        rung_table = np.tile(np.array(rungs, dtype=np.int64), (len(features), 1))
+        points = Points(features, rung_table, np.tile(self._population, (*rung_table.shape, 1)))
+        return Blocks(points, np.zeros((len(features), 0)), self._future_noise[rung_table])
+
+    def _append_future_rungs(self, blocks: Blocks, rungs: list[int]) -> Blocks:
+        future = self._build_future_blocks(blocks.points.features, rungs)
+        points = Points(
+            blocks.points.features,
+            np.hstack([blocks.points.rungs, future.points.rungs]),
+            np.hstack([blocks.points.cohorts, future.points.cohorts]),
+        )
+        return Blocks(points, blocks.targets, np.hstack([blocks.noise, future.noise]))
+
+    def _forecast_blocks(self, blocks: Blocks) -> Forecast:
+        features = blocks.points.features
+        means, covariances = self._posterior.predict_blocks(blocks)
+        variances = np.maximum(covariances[:, -1, -1], _MIN_VARIANCE)
+        noise = blocks.noise[:, blocks.targets.shape[1]] + self._kernel.release_variance
+        risks = self._failures.predict_risks(features, self._last_rung)
+        if release_count := blocks.targets.shape[1]:
+            past_risks = self._failures.predict_risks(features, release_count - 1)
+            risks = np.maximum(risks - past_risks, 0.0) / (1 - past_risks + _MIN_VARIANCE)
+        return Forecast(
+            means[:, -1] + self._encoder.compute_prior_means(features),
+            np.sqrt(variances),
+            covariances[:, 0, -1] ** 2 / (variances * (covariances[:, 0, 0] + noise)),
+            risks,
+        )

@@ -1,0 +1,22 @@
+"""The proposals of a study that has too few releases for a surrogate."""
+
+import numpy as np
+
+from blindtune.schema.arrays import FloatArray
+from blindtune.schema.space import SearchSpace
+
+# Each row's offsets from the center of the space are multiplied by a scale from 0 to this value.
+MAX_SCALE = 2.4
+
+
+def sample_initial_codes(space: SearchSpace, count: int, rng: np.random.Generator) -> FloatArray:
+    """Return a Latin hypercube (McKay et al., 1979) whose rows have stratified scales.
+
+    Uniform points in many dimensions all have about the same distance from the center, so they do
+    not identify the curvature. Here the rows range from the center to the settings' bounds, where
+    they are clipped. Categorical settings are not scaled.
+    """
+    intervals = rng.permuted(np.tile(np.arange(count), (1 + len(space.names), 1)), axis=1).T
+    points = (intervals + rng.random(intervals.shape)) / count
+    scales = np.where(space.choice_counts > 0, 1.0, MAX_SCALE * points[:, :1])
+    return space.convert_from_unit(np.clip(0.5 + scales * (points[:, 1:] - 0.5), 0.0, 1.0))

@@ -1,0 +1,39 @@
+"""Random neighbors of configurations."""
+
+import numpy as np
+
+from blindtune.schema.arrays import FloatArray
+from blindtune.schema.space import SearchSpace
+
+# The probability that a numeric setting is drawn anew, per unit of radius.
+REDRAW_RATE = 0.4
+# A redrawn number is uniform on the unit range widened by this margin, then clipped: the best
+# value of a setting is often one of its bounds.
+BOUND_MARGIN = 0.25
+
+
+def sample_radii(bounds: tuple[float, float], count: int, rng: np.random.Generator) -> FloatArray:
+    """Return log-uniform radii."""
+    return np.exp(rng.uniform(np.log(bounds[0]), np.log(bounds[1]), count))
+
+
+def mutate_codes(
+    space: SearchSpace, parents: FloatArray, radii: FloatArray, rng: np.random.Generator
+) -> FloatArray:
+    """Return one valid neighbor per row of `parents`.
+
+    A random subset of the numeric settings takes a Gaussian step, whose root mean square over all
+    of them is the row's radius in unit coordinates. Larger radii also redraw more settings.
+    """
+    points, radii = space.convert_to_unit(parents), radii[:, None]
+    is_categorical = space.choice_counts > 0
+    step_rates = rng.uniform(0.2, 1.0, radii.shape)
+    is_stepped = (rng.random(points.shape) < step_rates) & ~is_categorical
+    points += is_stepped * rng.standard_normal(points.shape) * (radii / np.sqrt(step_rates))
+    redraw_rates = np.where(
+        is_categorical, 0.1 + 1.5 * radii, 0.03 * space.is_discrete + REDRAW_RATE * radii
+    )
+    is_redrawn = np.isnan(points) | (rng.random(points.shape) < redraw_rates)
+    margins = BOUND_MARGIN * ~is_categorical
+    redrawn = rng.random(points.shape) * (1 + 2 * margins) - margins
+    return space.convert_from_unit(np.where(is_redrawn, redrawn, points))

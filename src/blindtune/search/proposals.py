@@ -1,0 +1,95 @@
+"""Chooses the configurations of new trials."""
+
+from collections.abc import Iterator, Sequence
+
+import numpy as np
+
+from blindtune.schema.arrays import FloatArray
+from blindtune.schema.space import SearchSpace
+from blindtune.schema.study import Outcome
+from blindtune.search import acquisition, budget
+from blindtune.search.advice import SearchLimits
+from blindtune.search.history import History
+from blindtune.search.initial_design import sample_initial_codes
+from blindtune.search.model.features import Predictor
+from blindtune.search.model.surrogate import Surrogate
+from blindtune.search.ranking import Ranking
+
+MAX_ENUMERATED_COUNT = 200_000
+_RANDOM_BATCH_LIMIT = 20
+
+
+class Proposer:
+    """Draws uniformly without a `surrogate`. `predictors` come from earlier studies."""
+
+    def __init__(
+        self, space: SearchSpace, surrogate: Surrogate | None, predictors: Sequence[Predictor]
+    ) -> None:
+        self._space, self._surrogate, self._predictors = space, surrogate, predictors
+        self._latest_trials: dict[bytes, int] = {}
+        self._trial_count = 0
+
+    def propose_codes(
+        self,
+        history: History,
+        ranking: Ranking | None,
+        limits: SearchLimits,
+        count: int,
+        rng: np.random.Generator,
+    ) -> FloatArray:
+        """Return `count` codes, the enqueued ones first, or fewer if no untried code is left."""
+        enqueued = limits.enqueued[:count]
+        count -= len(enqueued)
+        if count == 0:
+            return enqueued
+        released_count = np.count_nonzero(history.release_counts)
+        if self._surrogate is None:
+            preferred = self._space.sample_codes(rng, count)
+        elif ranking is None or released_count < MODEL_FRACTION * budget.INITIAL_TRIAL_COUNT:
+            preferred = sample_initial_codes(self._space, self._predictors, count, rng)
+        else:
+            parents = history.codes[ranking.leaders]
+            preferred = acquisition.propose_codes(
+                self._space, self._surrogate, parents, ranking.incumbent, count, rng
+            )
+        planned = np.vstack([limits.queued.codes, enqueued])
+        return np.vstack([enqueued, *self._select_untried(history, planned, preferred, count, rng)])
+
+    def _select_untried(
+        self,
+        history: History,
+        planned: FloatArray,
+        preferred: FloatArray,
+        count: int,
+        rng: np.random.Generator,
+    ) -> list[FloatArray]:
+        """A code is untried again after an abandonment that its trainers did not cause."""
+        for trial in range(self._trial_count, len(history.codes)):
+            self._latest_trials[history.codes[trial].tobytes()] = trial
+        self._trial_count = len(history.codes)
+        abandoned = history.find_trials(Outcome.ABANDONED)
+        repeatable = {None, *abandoned[~history.has_failed[abandoned].any(axis=1)].tolist()}
+        planned_keys = {row.tobytes() for row in planned}
+        selected: list[FloatArray] = []
+        for row in self._iterate_candidates(preferred, rng):
+            key = row.tobytes()
+            if key not in planned_keys and self._latest_trials.get(key) in repeatable:
+                planned_keys.add(key)
+                selected.append(row)
+                if len(selected) == count:
+                    break
+        return selected
+
+    def _iterate_candidates(
+        self, preferred: FloatArray, rng: np.random.Generator
+    ) -> Iterator[FloatArray]:
+        """Yield `preferred`, then substitutes for its repeats: random ones, then a whole grid."""
+        yield from preferred
+        is_enumerable = self._space.count_grid_points() <= MAX_ENUMERATED_COUNT
+        for _ in range(1 if is_enumerable else _RANDOM_BATCH_LIMIT):
+            yield from self._space.sample_codes(rng, 2 * len(preferred) + 100)
+        if is_enumerable:
+            yield from rng.permutation(self._space.enumerate_codes())
+
+
+MODEL_FRACTION = 0.75

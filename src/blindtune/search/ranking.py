@@ -1,0 +1,86 @@
+"""Ranks a study's trials by their forecasts: which lead, which to promote and which to prune."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.study import Outcome
+from blindtune.search.history import History
+from blindtune.search.model.forecast import Forecast, TrialModel
+
+LEADER_COUNT = 16
+# Leaders are ordered by their mean less this many standard deviations.
+CAUTION_SDS = 0.5
+# A waiting trial is pruned if its mean plus this many standard deviations is below the best mean.
+PRUNING_SDS = 4.0
+# The waiting trials of a rung are limited to the larger of this and half of `concurrent_trials`.
+MIN_WAITING_COUNT = 10
+# What a failure loses, on the scale of a forecast.
+FAILURE_LOSS = 3.0
+INFORMATION_POWER = 0.5
+
+
+class Ranking(NamedTuple):
+    """The forecasts of the trials that still matter, best first.
+
+    Attributes:
+        trials: Every waiting trial, and the best of the others.
+    """
+
+    trials: IntArray
+    forecast: Forecast
+
+    @property
+    def leaders(self) -> IntArray:
+        return self.trials[:LEADER_COUNT]
+
+    @property
+    def incumbent(self) -> float:
+        return float(self.forecast.means[0])
+
+
+class Ranker:
+    """Remembers each trial's latest forecast, so that an update costs what has changed."""
+
+    def __init__(self, model: TrialModel) -> None:
+        self._model = model
+        self._scores: FloatArray = np.zeros(0)
+        self._release_counts: IntArray = np.zeros(0, dtype=np.int64)
+
+    def rank_trials(self, history: History) -> Ranking | None:
+        """Update the model. Return None before the first release."""
+        if not history.release_counts.any():
+            return None
+        self._model.update_model(history)
+        added_count = len(history.codes) - len(self._scores)
+        self._scores = np.r_[self._scores, np.full(added_count, -np.inf)]
+        is_selected = history.release_counts > np.r_[self._release_counts, np.zeros(added_count)]
+        self._release_counts = history.release_counts
+        is_selected[history.find_trials(Outcome.WAITING)] = True
+        is_selected[np.argsort(-self._scores)[: 3 * LEADER_COUNT]] = True
+        trials = np.flatnonzero(is_selected & (history.release_counts > 0))
+        forecast = self._model.forecast_trials(trials)
+        forecast.risks[(history.has_failed[trials] | history.has_diverged[trials]).any(axis=1)] = 1
+        values = forecast.means - CAUTION_SDS * forecast.sds
+        values -= FAILURE_LOSS * forecast.risks / (1.1 - forecast.risks)
+        self._scores[trials] = self._model.convert_to_scores(values)
+        order = np.argsort(-values, kind="stable")
+        return Ranking(trials[order], Forecast(*(column[order] for column in forecast)))
+
+
+def queue_promotions(
+    history: History, ranking: Ranking | None, waiting: IntArray, concurrent_trials: int
+) -> list[IntArray]:
+    """Return, for each rung, the `waiting` trials that are worth promoting to it, best first."""
+    if ranking is None:
+        return [waiting[:0]] * history.rung_count
+    forecast = ranking.forecast
+    values = forecast.compute_improvements(ranking.incumbent)
+    values *= forecast.information**INFORMATION_POWER
+    is_kept = forecast.means + PRUNING_SDS * forecast.sds >= ranking.incumbent
+    is_kept &= (forecast.risks < 1) & np.isin(ranking.trials, waiting)
+    trials = ranking.trials[is_kept][np.argsort(-values[is_kept], kind="stable")]
+    limit = max(MIN_WAITING_COUNT, concurrent_trials // 2)
+    rungs = history.release_counts[trials]
+    return [trials[rungs == rung][:limit] for rung in range(history.rung_count)]
