@@ -2,8 +2,8 @@
 
     uv run python -m benchmarks.campaign scenarios/benchmarks/latency.toml --seed 1 --hops
 
-Runs `blindtune simulate` from this interpreter's installation on each scenario, prints a summary
-and deletes the run's files. To compare two commits, run this file with each one's interpreter.
+Runs `blindtune simulate` on each scenario, prints a summary and deletes the run's files. To
+measure another commit with the same definitions, pass its interpreter as `--python`.
 """
 
 import argparse
@@ -23,7 +23,12 @@ import numpy as np
 import psutil
 
 from blindtune.schema.arrays import FloatArray
+from blindtune.simulation.campaign import build_studies
+from blindtune.simulation.campaign_record import load_evaluations
 from blindtune.simulation.layout import RunLayout
+from blindtune.simulation.report.metrics import find_time_to_target
+from blindtune.simulation.report.slot_time import compute_useful_slot_share
+from blindtune.simulation.scenario import Scenario, load_scenario
 from blindtune.simulation.trace.events import Received, Sent
 from blindtune.simulation.trace.files import TraceReader
 
@@ -49,10 +54,14 @@ def confine_replicas(simulation: psutil.Process, cores: list[int]) -> None:
 
 
 def run_simulation(
-    scenario_path: Path, layout: RunLayout, seed: int | None, replica_core_count: int | None
+    python_path: str,
+    scenario_path: Path,
+    layout: RunLayout,
+    seed: int | None,
+    replica_core_count: int | None,
 ) -> int:
     """Return the exit code of `blindtune simulate`. Print the end of its output if it failed."""
-    command = [sys.executable, "-m", "blindtune", "simulate", str(scenario_path)]
+    command = [python_path, "-m", "blindtune", "simulate", str(scenario_path)]
     command += ["--output-directory", str(layout.output_directory)]
     command += [] if seed is None else ["--seed", str(seed)]
     with tempfile.TemporaryFile("w+") as log_file:
@@ -68,17 +77,17 @@ def run_simulation(
 
 
 def load_columns(path: Path) -> dict[str, FloatArray]:
-    """Return the times and means of `evaluations.csv`, with NaN for empty cells."""
-    names = ("opened_seconds", "closed_seconds", "trained_seconds", "decided_seconds", "mean")
+    """Return the times and means of `evaluations.csv`, with NaN for missing values."""
+    names = ("opened_seconds", "closed_seconds", "cohort_trained_seconds", "mean")
     with path.open(newline="") as file:
-        rows = [[float(row[name] or "nan") for name in names] for row in csv.DictReader(file)]
+        rows = [[float(row.get(name) or "nan") for name in names] for row in csv.DictReader(file)]
     return dict(zip(names, np.array(rows).T, strict=True))
 
 
 def format_throughput(report: Report, columns: dict[str, FloatArray]) -> str:
     """A window is at full load if its mean open count is 90% of the largest window's or more."""
     opened, closed = columns["opened_seconds"], columns["closed_seconds"]
-    latencies = columns["decided_seconds"] - columns["trained_seconds"]
+    latencies = closed - columns["cohort_trained_seconds"]
     is_released = np.isfinite(columns["mean"])
     edges = np.arange(0, closed.max() + WINDOW_SECONDS, WINDOW_SECONDS)
     rates = np.histogram(closed[is_released], edges)[0] / WINDOW_SECONDS
@@ -93,22 +102,35 @@ def format_throughput(report: Report, columns: dict[str, FloatArray]) -> str:
     stride = len(rates) // 16 + 1
     return (
         f"decisions/s: sustained {np.median(rates[is_full]):.0f} ({is_full.sum()} windows,"
-        f" {open_counts[is_full].mean():.0f} open, p99 {np.nanpercentile(full_latencies, 99):.2f}),"
+        f" {open_counts[is_full].mean():.0f} open, p99 {np.percentile(full_latencies, 99):.2f}),"
         f" average {report['decisions_per_second']:.0f};"
         f" peak open {report['peak_open_aggregations']};"
         f" every {stride * WINDOW_SECONDS} s: {' '.join(f'{rate:.0f}' for rate in rates[::stride])}"
     )
 
 
-def format_outcomes(report: Report) -> str:
-    latency = report["decision_latency_seconds"]
+def format_latency(report: Report) -> str:
+    latency = report["release_latency_seconds"]
     worst_p99, worst_name = max(
-        (study["decision_latency_seconds"]["p99"] or 0, study["name"])
-        for study in report["studies"]
+        (study["release_latency_seconds"]["p99"] or 0, study["name"]) for study in report["studies"]
     )
     return (
-        f"latency p50 {latency['p50']} p99 {latency['p99']}, worst study {worst_p99} {worst_name};"
-        f" decisions {report['decision_count']}, abandoned {report['abandoned_count']},"
+        f"release latency p50 {latency['p50']} p99 {latency['p99']},"
+        f" worst study {worst_p99} {worst_name}"
+    )
+
+
+def format_slot_time(scenario: Scenario, layout: RunLayout, report: Report) -> str:
+    names = [study["name"] for study in report["studies"] if study["state"] != "not_created"]
+    columns = dict(zip(names, load_evaluations(layout.campaign_directory, len(names)), strict=True))
+    duration = report["duration_seconds"]
+    share = compute_useful_slot_share(scenario, build_studies(scenario), columns, duration)
+    return f"{3600 * report['decision_count'] / duration:.0f} evaluations/h, useful slots {share}"
+
+
+def format_outcomes(report: Report) -> str:
+    return (
+        f"decisions {report['decision_count']}, abandoned {report['abandoned_count']},"
         f" fallback {report['fallback_release_count']},"
         f" violations {len(report['promise_violations'])}, failover {report['failover_seconds']}"
     )
@@ -131,10 +153,18 @@ def format_costs(report: Report) -> str:
     )
 
 
+def compute_time_to_target(study: Report, target_regret: float) -> float | None:
+    changes = study["recommendations"]
+    times = [change["time_seconds"] - study["created_seconds"] for change in changes]
+    return find_time_to_target(times, [change["true_regret"] for change in changes], target_regret)
+
+
 def format_search(report: Report) -> str:
     """A missed target counts as an infinite time, and no recommendation as a regret of 1."""
     studies = report["studies"]
-    target_times = np.array([study["time_to_target_seconds"] for study in studies], float)
+    target_times = np.array(
+        [compute_time_to_target(study, report["target_regret"]) for study in studies], float
+    )
     target_times[np.isnan(target_times)] = np.inf
     regrets = np.nan_to_num(np.array([study["true_regret"] for study in studies], float), nan=1)
     pilot_durations = [
@@ -142,7 +172,13 @@ def format_search(report: Report) -> str:
         for study in studies
         if study["name"].startswith("pilot") and study["ended_seconds"] is not None
     ]
+    covered_count = sum(
+        study["best_score_interval"][0] <= study["true_score"] <= study["best_score_interval"][1]
+        for study in studies
+        if study["best_params"] is not None
+    )
     return (
+        f"interval covers {covered_count}/{len(studies)}; "
         f"target {np.median(target_times):.1f} s, {np.isfinite(target_times).sum()}/{len(studies)};"
         f" regret median {np.median(regrets):.4f},"
         f" geometric {np.exp(np.log(regrets.clip(MIN_REGRET)).mean()):.4f}; pilot {pilot_durations}"
@@ -181,13 +217,16 @@ def main() -> None:
     parser.add_argument("--seed", type=int)
     parser.add_argument("--hops", action="store_true", help="print the time between messages")
     parser.add_argument("--replica-cores", type=int, help="cores that all replicas share")
+    parser.add_argument("--python", default=sys.executable, help="runs the simulation")
     arguments = parser.parse_args()
     exit_codes = []
     for scenario_path in arguments.scenario_paths:
         with tempfile.TemporaryDirectory() as directory:
             layout = RunLayout(Path(directory))
             exit_codes.append(
-                run_simulation(scenario_path, layout, arguments.seed, arguments.replica_cores)
+                run_simulation(
+                    arguments.python, scenario_path, layout, arguments.seed, arguments.replica_cores
+                )
             )
             if not layout.report_path.exists():
                 continue
@@ -197,11 +236,14 @@ def main() -> None:
                 f"{report['duration_seconds']:.1f} s, exit {exit_codes[-1]}",
                 format_throughput(report, load_columns(layout.evaluations_path)),
                 format_outcomes(report),
+                format_slot_time(load_scenario(scenario_path, arguments.seed), layout, report),
                 format_costs(report),
                 format_search(report),
                 sep="\n",
                 flush=True,
             )
+            if "release_latency_seconds" in report:
+                print(format_latency(report), flush=True)
             if arguments.hops:
                 print(format_hops(layout, len(report["sites"])), flush=True)
     sys.exit(any(exit_codes))

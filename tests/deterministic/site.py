@@ -10,7 +10,7 @@ import numpy as np
 
 from blindtune.crypto.keys import IdentityKey
 from blindtune.protocol.codec import RemoteProtocolError
-from blindtune.protocol.messages import NO_IDS, decode_coordinator_message, encode_message
+from blindtune.protocol.messages import decode_coordinator_message, encode_message
 from blindtune.protocol.roster import Roster
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.simulation.conditions import TrainingConditions
@@ -87,10 +87,12 @@ class VirtualSite:
     def start_process(self, roster: Roster) -> None:
         now = self._loop.now
         self.outages = [(start, now if end == math.inf else end) for start, end in self.outages]
-        conditions = TrainingConditions(0.0, self._scenario.round_dropout_probability, 1.0)
-        self._recorder = TraceRecorder(self._sink)
-        environment = SiteEnvironment(
-            self._recorder,
+        scenario = self._scenario
+        conditions = TrainingConditions(
+            scenario.training_fault_probability / 3, scenario.round_dropout_probability, 1.0
+        )
+        self._environment = environment = SiteEnvironment(
+            TraceRecorder(self._sink),
             DropoutFilter(self._scenario.seed, self.index),
             self._loop.get_time,
             lambda: conditions,
@@ -193,7 +195,7 @@ class VirtualSite:
         scenario, ids = self._scenario, batch.evaluation_ids
         scores = self.compute_scores(self.index, batch)
         draws = np.array([self._rng.random() for _ in ids])
-        # Three equal parts of the probability: a divergence, a failure and a lost result.
+        # Three equal parts of the probability: a divergence, a failure and a withheld report.
         parts = draws // max(scenario.training_fault_probability / 3, 1e-300)
         scores[parts == 0] = np.nan
         # A repeated training gives the same score, whichever of the two an old disk holds.
@@ -201,9 +203,8 @@ class VirtualSite:
         duration = scenario.get_training_seconds(self.index)
         duration *= self._rng.lognormvariate(0, scenario.speed_spread)
         finish_times = np.full(len(ids), self._loop.now + duration)
-        self._recorder.record_trainings(self._loop.now, ids, finish_times, NO_IDS, True)
-        self._recorder.flush_events()
-        is_scored = (parts == 0) | (parts > 2)
+        self._environment.record_trainings(ids, finish_times)
+        is_scored = parts != 1
         self._loop.call_later(
             duration,
             self._finish_trainings,

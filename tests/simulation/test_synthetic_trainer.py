@@ -68,43 +68,21 @@ def test_training_continues_from_the_sites_own_checkpoint_after_a_restart(tmp_pa
     assert site.collect_trials(30) == [0, 1]
 
 
-def test_slots_are_reused_without_a_gap_between_ticks(tmp_path):
-    site = VirtualSite(tmp_path, training_slots=2)
-    site.assign_trials([0, 1, 2, 3, 4, 5, 6], epochs=1)
-    assert site.trainer.get_counts() == {"running": 2, "queued": 5}
-    assert site.collect_trials(25) == [0, 1, 2, 3]
-    assert site.collect_trials(30) == [4, 5]
-    assert site.trainer.get_next_finish_time() == 40
-
-
-def test_a_cancelled_queued_training_is_traced_with_the_time_it_would_have_taken(tmp_path):
-    site = VirtualSite(tmp_path, training_slots=1)
-    site.assign_trials([0, 1, 2], epochs=1)
-    site.trainer.cancel_evaluations(np.array([0, 16]))
-    assert site.collect_trials(0) == []
-    (estimate,) = [event for event in site.events if not event.has_started]
-    assert unpack_integers(estimate.evaluation_ids).tolist() == [16]
-    assert unpack_integers(estimate.remaining_times).tolist() == [3000]
-    assert site.collect_trials(100) == [1]
-
-
-@pytest.mark.parametrize("slot_count", [0, 1])
-def test_a_training_that_is_cancelled_before_the_next_tick_never_starts(tmp_path, slot_count):
-    site = VirtualSite(tmp_path, training_slots=slot_count)
+def test_a_training_that_is_cancelled_before_the_next_tick_never_starts(tmp_path):
+    site = VirtualSite(tmp_path)
     site.submit_batch([0, 1, 2], epochs=1)
     site.trainer.cancel_evaluations(np.array([0]))
     site.trainer.cancel_evaluations(np.array([8]))
     assert site.collect_trials(0) == []
-    (start,) = [event for event in site.events if event.has_started]
+    (start,) = site.events
     assert unpack_integers(start.evaluation_ids).tolist() == [16]
 
 
 def test_evaluations_are_silent_with_probability_p_times_one_minus_f(tmp_path):
     site = VirtualSite(tmp_path, dropout_probability=0.25, mid_round_dropout_fraction=0.2)
     site.assign_trials(list(range(20_000)), epochs=1)
-    reported_count = len(site.collect_trials(10))
-    assert reported_count / 20_000 == pytest.approx(0.8, abs=0.01)
-    assert len(unpack_integers(site.events[0].silent_ids)) == 20_000 - reported_count
+    silent_count = len(unpack_integers(site.events[0].silent_ids))
+    assert silent_count / 20_000 == pytest.approx(0.2, abs=0.01)
 
 
 def test_a_round_dropout_starts_at_each_step_equally_often_and_lasts():

@@ -62,7 +62,7 @@ def test_times_count_only_reporting_and_connected_sites(tmp_path, monkeypatch, c
             recorder.record_event(events.Connected(100.0, 0))
             finish_times = np.array([101.0, 102.0]) + site_index
             silent_ids = evaluation_ids[: site_index // 2]
-            recorder.record_trainings(100.0, evaluation_ids, finish_times, silent_ids, True)
+            recorder.record_trainings(100.0, evaluation_ids, finish_times, silent_ids)
             if site_index < 2:
                 recorder.record_received(105.0 + site_index, 0, create_update(5, [0]), True)
             recorder.record_event(events.Disconnected(107.0, 0))
@@ -72,7 +72,11 @@ def test_times_count_only_reporting_and_connected_sites(tmp_path, monkeypatch, c
             recorder.flush_events()
     evaluation_ids, closed_times = np.array([0, 8, 16]), np.array([104.0, 106.5, 130.0])
     monkeypatch.setattr(timings, "CELLS_PER_WORKER", cells_per_worker)
-    measured = measure_traces(TraceReader(tmp_path), 3, 100.0, evaluation_ids, closed_times)
+    cohorts = np.array([[0b001], [0b011], [0]], np.uint8)
+    measured = measure_traces(
+        TraceReader(tmp_path), 3, 100.0, evaluation_ids, closed_times, cohorts
+    )
+    np.testing.assert_array_equal(measured.cohort_trained_seconds, [1, 3, np.nan])
     np.testing.assert_array_equal(measured.trained_seconds, [2, 4, np.nan])
     np.testing.assert_array_equal(measured.decided_seconds, [6, 22, np.nan])
 
@@ -81,6 +85,14 @@ def test_a_decision_in_flight_does_not_end_a_failover():
     closed_seconds, decided_seconds = np.array([9.9, 13.0]), np.array([10.2, 13.5])
     assert metrics.compute_failover_seconds(10.0, closed_seconds, decided_seconds) == 3.5
     assert metrics.compute_failover_seconds(14.0, closed_seconds, decided_seconds) is None
+
+
+@pytest.mark.parametrize(
+    ("regrets", "expected"),
+    [([0.01, 0.05, 0.02, 0.01], 30), ([0.01, 0.01, 0.01, 0.03], None), ([0.0] * 4, 10)],
+)
+def test_time_to_target_requires_that_the_regret_stays_within_the_target(regrets, expected):
+    assert metrics.find_time_to_target([10, 20, 30, 40], regrets, 0.02) == expected
 
 
 def test_peaks():

@@ -26,6 +26,7 @@ from blindtune.schema.study import (
 from blindtune.simulation.scenario_faults import (
     AnyFault,
     CancelStudy,
+    DisconnectLeader,
     IsolateLeader,
     KillReplicas,
     MegabitsPerSecond,
@@ -246,9 +247,9 @@ class Scenario(_Table, frozen=True, kw_only=True):
                     f"faults[{index}].replica_count = {fault.replica_count} must be between 1 and "
                     f"replica_count = {self.replica_count}"
                 )
-            if isinstance(fault, IsolateLeader) and self.replica_count == 1:
+            if isinstance(fault, IsolateLeader | DisconnectLeader) and self.replica_count == 1:
                 raise InputError(
-                    f"faults[{index}].kind = 'isolate_leader' needs replica_count = 3 or 5, "
+                    f"faults[{index}].kind = {fault.kind!r} needs replica_count = 3 or 5, "
                     "but replica_count = 1"
                 )
             if isinstance(fault, CancelStudy) and fault.study not in study_names:

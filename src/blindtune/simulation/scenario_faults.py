@@ -57,6 +57,10 @@ class IsolateLeader(LeaderFault, frozen=True, kw_only=True, tag="isolate_leader"
     pass
 
 
+class DisconnectLeader(LeaderFault, frozen=True, kw_only=True, tag="disconnect_leader"):
+    """The leader loses its links to all sites, and keeps those to the other replicas."""
+
+
 class KillReplicas(LeaderFault, frozen=True, kw_only=True, tag="kill_replicas"):
     replica_count: Annotated[int, Meta(ge=1)]
 
@@ -123,6 +127,7 @@ AnyFault: TypeAlias = (
     KillLeader
     | PauseLeader
     | IsolateLeader
+    | DisconnectLeader
     | KillReplicas
     | PowerLossReplicas
     | WipeReplica

@@ -150,7 +150,7 @@ class SiteAuditor:
         for event in trace_events:
             if isinstance(event, events.Started):
                 batches.append([])
-            elif isinstance(event, events.Trained) and event.has_started:
+            elif isinstance(event, events.Trained):
                 batches[-1].append(event.evaluation_ids)
         first_indices = {
             process: decisions.log_indices[digest] for digest, _, process in history.updates[::-1]
@@ -194,7 +194,7 @@ class SiteAuditor:
         sent = [
             event
             for event in trace_events
-            if isinstance(event, events.Sent) and event.evaluation_ids
+            if isinstance(event, events.Sent) and event.evaluation_ids and not event.is_dropped
         ]
         ids, batch_indices = unpack_batches([event.evaluation_ids for event in sent])
         times = np.array([event.time if event.kind == "Ready" else np.inf for event in sent])

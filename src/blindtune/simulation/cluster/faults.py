@@ -79,6 +79,7 @@ class FaultInjector:
 
     def _is_unaffected(self, index: int) -> bool:
         is_affected = index in self._paused_replicas or self._network.is_isolated(index)
+        is_affected |= bool(self._network.is_cut_from_sites[index])
         return bool(self._replicas.get_process_id(index)) and not is_affected
 
     async def _list_leader_first(self) -> list[int]:
@@ -107,6 +108,10 @@ class FaultInjector:
             await self._network.set_isolation(leader, self._replicas.get_process_id(leader))
             await self._hold_fault(fault, names)
             await self._network.set_isolation(leader, 0)
+        elif isinstance(fault, faults.DisconnectLeader):
+            self._network.is_cut_from_sites[leader] = True
+            await self._hold_fault(fault, names)
+            self._network.is_cut_from_sites[leader] = False
         else:
             self._replicas.begin_outage(indices)
             await self._hold_fault(fault, names)

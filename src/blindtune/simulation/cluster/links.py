@@ -3,7 +3,7 @@
 import asyncio
 import functools
 import socket
-from collections.abc import MutableSequence, Sequence
+from collections.abc import Container, MutableSequence, Sequence
 from multiprocessing.connection import Connection
 
 from blindtune.simulation.clock import CampaignClock
@@ -29,39 +29,44 @@ class SiteLink:
         self._targets = targets
         self._listeners = [create_listener(LINK_HOST) for _ in targets]
         self.ports: list[int] = [listener.getsockname()[1] for listener in self._listeners]
-        self._connections: set[RelayedConnection] = set()
-        self._is_cut = False
+        self._connections: list[set[RelayedConnection]] = [set() for _ in targets]
+        self._is_cut = [False] * len(targets)
         self.apply_conditions(conditions)
 
     async def serve_connections(self) -> None:
         """Relay connections to `ports[i]` to `targets[i]`, until cancelled."""
         await asyncio.gather(
             *(
-                accept_connections(listener, functools.partial(self._relay_socket, target))
-                for listener, target in zip(self._listeners, self._targets, strict=True)
+                accept_connections(listener, functools.partial(self._relay_socket, index))
+                for index, listener in enumerate(self._listeners)
             )
         )
 
-    def apply_conditions(self, conditions: LinkConditions) -> None:
+    def apply_conditions(
+        self, conditions: LinkConditions, cut_targets: Container[int] = ()
+    ) -> None:
+        """`cut_targets` are the indices of the targets that this link cannot reach."""
         for channel in (self.upstream, self.downstream):
             channel.bytes_per_second = conditions.bytes_per_second
             channel.delay_seconds = conditions.delay_seconds
-        if conditions.is_cut != self._is_cut:
-            self._is_cut = conditions.is_cut
-            for connection in self._connections:
-                if self._is_cut:
-                    connection.is_cut = True
-                else:
-                    connection.reset()
+        for index, connections in enumerate(self._connections):
+            is_cut = conditions.is_cut or index in cut_targets
+            if is_cut != self._is_cut[index]:
+                self._is_cut[index] = is_cut
+                for connection in connections:
+                    if is_cut:
+                        connection.is_cut = True
+                    else:
+                        connection.reset()
 
-    async def _relay_socket(self, target: tuple[str, int], client_socket: socket.socket) -> None:
+    async def _relay_socket(self, target_index: int, client_socket: socket.socket) -> None:
         connection = RelayedConnection(client_socket, self.upstream, self.downstream)
-        connection.is_cut = self._is_cut
-        self._connections.add(connection)
+        connection.is_cut = self._is_cut[target_index]
+        self._connections[target_index].add(connection)
         try:
-            await connection.relay_bytes(*target)
+            await connection.relay_bytes(*self._targets[target_index])
         finally:
-            self._connections.remove(connection)
+            self._connections[target_index].remove(connection)
 
 
 async def run_links(
@@ -70,6 +75,7 @@ async def run_links(
     targets: Sequence[tuple[str, int]],
     clock: CampaignClock,
     byte_counts: MutableSequence[int],
+    is_target_cut: Sequence[int],
     port_pipe: "Connection[list[list[int]], None]",
 ) -> None:
     """Serve the links of `site_indices`, after sending each one's ports through `port_pipe`.
@@ -87,7 +93,8 @@ async def run_links(
             tasks.create_task(link.serve_connections())
         while True:
             await asyncio.sleep(UPDATE_INTERVAL_SECONDS)
+            cut_targets = [index for index, is_cut in enumerate(is_target_cut) if is_cut]
             for site_index, link in links.items():
-                link.apply_conditions(compute_conditions(site_index))
+                link.apply_conditions(compute_conditions(site_index), cut_targets)
                 byte_counts[2 * site_index] = link.upstream.delivered_byte_count
                 byte_counts[2 * site_index + 1] = link.downstream.delivered_byte_count

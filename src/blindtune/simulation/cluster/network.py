@@ -27,6 +27,7 @@ class SimulatedNetwork:
     Attributes:
         replica_bind_host: Where the replicas must listen.
         link_addresses: Per site, the address that leads to each replica.
+        is_cut_from_sites: Per replica, a flag that the link processes read.
     """
 
     def __init__(
@@ -42,6 +43,7 @@ class SimulatedNetwork:
         self._processes: dict[str, BaseProcess] = {}
         self._pipes: dict[str, Any] = {}
         self._byte_counts = CONTEXT.RawArray("q", 2 * scenario.sites.count)
+        self.is_cut_from_sites = CONTEXT.RawArray("b", scenario.replica_count)
         self._isolated_process_ids = [0] * scenario.replica_count
         self._isolation_lock = asyncio.Lock()
 
@@ -54,7 +56,9 @@ class SimulatedNetwork:
         """Shape the links from `site_indices` to the replicas at `targets`."""
         for sites in split_range(site_indices, SITES_PER_LINK_PROCESS):
             arguments = (self._scenario, sites, targets, self._clock, self._byte_counts)
-            ports_by_site = self._start_process(f"links-{sites.start}", run_links, *arguments)
+            ports_by_site = self._start_process(
+                f"links-{sites.start}", run_links, *arguments, self.is_cut_from_sites
+            )
             for site_index, ports in zip(sites, ports_by_site, strict=True):
                 self.link_addresses[site_index] = [(LINK_HOST, port) for port in ports]
 

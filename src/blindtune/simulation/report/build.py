@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from blindtune.privacy.accounting import convert_budget_to_units
+from blindtune.protocol.bitmaps import count_bitmap_bytes
 from blindtune.protocol.trial_table import find_sorted
 from blindtune.schema.arrays import AnyArray
 from blindtune.schema.evaluations import EvaluationColumns
@@ -17,6 +18,7 @@ from blindtune.simulation.report import metrics
 from blindtune.simulation.report.evaluations_csv import MeasuredStudy, write_evaluations
 from blindtune.simulation.report.promise_check import check_simulation
 from blindtune.simulation.report.schema import Report, SiteReport
+from blindtune.simulation.report.slot_time import compute_useful_slot_share
 from blindtune.simulation.report.studies import build_study_reports
 from blindtune.simulation.report.timings import SiteSummary, measure_traces
 from blindtune.simulation.scenario import Scenario
@@ -57,19 +59,27 @@ def _measure_studies(
     order = np.argsort(evaluation_ids)
     order = order[np.isfinite(closed_times[order])]
     closed_ids = evaluation_ids[order]
+    no_cohorts = np.zeros((0, count_bitmap_bytes(scenario.sites.count)), np.uint8)
+    cohorts = np.concatenate([no_cohorts, *(columns.cohorts for columns in evaluations)])[order]
     measurements = measure_traces(
-        traces, scenario.sites.count, record.start_time, closed_ids, closed_times[order]
+        traces, scenario.sites.count, record.start_time, closed_ids, closed_times[order], cohorts
     )
     # An open evaluation has row -1, and so gets the appended NaN.
-    trained_seconds = np.append(measurements.trained_seconds, np.nan)
-    decided_seconds = np.append(measurements.decided_seconds, np.nan)
+    seconds = [
+        np.append(values, np.nan)
+        for values in (
+            measurements.trained_seconds,
+            measurements.cohort_trained_seconds,
+            measurements.decided_seconds,
+        )
+    ]
     measured_studies = []
     for study, history, columns in zip(
         record.studies, record.recommendations, evaluations, strict=True
     ):
         rows = find_sorted(closed_ids, columns.evaluation_ids)
         measured_studies.append(
-            MeasuredStudy(study, history, columns, trained_seconds[rows], decided_seconds[rows])
+            MeasuredStudy(study, history, columns, *(values[rows] for values in seconds))
         )
     return measured_studies, measurements.sites
 
@@ -119,6 +129,18 @@ def _build_report(
         decisions_per_second=round(len(released_seconds) / duration_seconds, 3),
         peak_decisions_per_second=metrics.compute_peak_rate(released_seconds),
         decision_latency_seconds=metrics.summarize_latency(decided_seconds - trained_seconds),
+        release_latency_seconds=metrics.summarize_latency(
+            _concatenate_arrays(
+                study.compute_release_latencies(start_time) for study in measured_studies
+            )
+        ),
+        evaluations_per_hour=round(3600 * len(released_seconds) / duration_seconds, 1),
+        useful_slot_share=compute_useful_slot_share(
+            scenario,
+            studies,
+            {study.study.name: study.columns for study in measured_studies},
+            duration_seconds,
+        ),
         peak_open_aggregations=metrics.count_peak_open(opened_times, closed_times),
         failover_seconds=[
             metrics.compute_failover_seconds(time - start_time, released_seconds, decided_seconds)

@@ -29,6 +29,7 @@ COLUMN_NAMES = (
     "closed_seconds",
     "trained_seconds",
     "decided_seconds",
+    "cohort_trained_seconds",
     "is_fallback",
     "evaluation_id",
 )
@@ -42,11 +43,17 @@ class MeasuredStudy:
     recommendations: list[RecommendedTrial]
     columns: EvaluationColumns
     trained_seconds: FloatArray
+    cohort_trained_seconds: FloatArray
     decided_seconds: FloatArray
 
     @property
     def is_released(self) -> BoolArray:
         return np.isfinite(self.columns.means)
+
+    def compute_release_latencies(self, start_time: float) -> FloatArray:
+        """Return, per release, the seconds since the last member of its cohort had trained."""
+        latencies: FloatArray = self.columns.closed_times - start_time - self.cohort_trained_seconds
+        return latencies[self.is_released]
 
 
 def write_evaluations(path: Path, studies: Sequence[MeasuredStudy], start_time: float) -> None:
@@ -66,6 +73,7 @@ def write_evaluations(path: Path, studies: Sequence[MeasuredStudy], start_time: 
                 columns.closed_times - start_time,
                 measured.trained_seconds,
                 measured.decided_seconds,
+                measured.cohort_trained_seconds,
             )
             rows = zip(
                 [escape_formula(spec.name)] * len(columns.trials),

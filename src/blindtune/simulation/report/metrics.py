@@ -1,5 +1,7 @@
 """The campaign-wide figures of the report, from arrays with one value per evaluation."""
 
+from collections.abc import Sequence
+
 import numpy as np
 
 from blindtune.schema.arrays import FloatArray
@@ -13,6 +15,18 @@ def summarize_latency(latencies: FloatArray) -> Latency:
     if not len(measured):
         return Latency(None, None)
     return Latency(*np.quantile(measured, [0.5, 0.99]).round(3).tolist())
+
+
+def find_time_to_target(
+    times: Sequence[float], regrets: Sequence[float], target_regret: float
+) -> float | None:
+    """Return the time from which every recommendation is within `target_regret`, if any."""
+    target_time = None
+    for time, regret in zip(reversed(times), reversed(regrets), strict=True):
+        if not regret <= target_regret:
+            break
+        target_time = time
+    return target_time
 
 
 def compute_peak_rate(times: FloatArray) -> float:

@@ -8,7 +8,7 @@ from blindtune.simulation.cluster.resources import RoleUsage
 
 
 class Latency(msgspec.Struct, frozen=True):
-    """Quantiles of the decision latency in seconds; None without a decision."""
+    """Quantiles of a latency in seconds; None without a release."""
 
     p50: float | None
     p99: float | None
@@ -34,6 +34,7 @@ class StudyReport(msgspec.Struct, frozen=True, kw_only=True):
     finished_trial_count: int = 0
     abandoned_count: int = 0
     decision_latency_seconds: Latency = Latency(None, None)
+    release_latency_seconds: Latency = Latency(None, None)
     recommendations: list[RecommendationChange] = []
 
 
@@ -59,6 +60,9 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     decisions_per_second: float
     peak_decisions_per_second: float
     decision_latency_seconds: Latency
+    release_latency_seconds: Latency
+    evaluations_per_hour: float
+    useful_slot_share: float | None
     peak_open_aggregations: int
     failover_seconds: list[float | None]
     target_regret: float

@@ -12,7 +12,7 @@ from blindtune.schema.api import RecommendedTrial
 from blindtune.simulation.campaign import SimulatedStudy
 from blindtune.simulation.objectives import compute_true_scores, estimate_best_score
 from blindtune.simulation.report.evaluations_csv import MeasuredStudy
-from blindtune.simulation.report.metrics import summarize_latency
+from blindtune.simulation.report.metrics import find_time_to_target, summarize_latency
 from blindtune.simulation.report.schema import RecommendationChange, StudyReport
 from blindtune.simulation.scenario import Scenario
 
@@ -70,6 +70,7 @@ def _build_study_report(
         finished_trial_count=study.finished_trial_count,
         abandoned_count=sum(rung.abandoned_count for rung in study.rungs),
         decision_latency_seconds=summarize_latency(latencies),
+        release_latency_seconds=summarize_latency(measured.compute_release_latencies(start_time)),
     )
     if not changes:
         return report
@@ -81,11 +82,7 @@ def _build_study_report(
         study.spec.rung_epochs[-1],
     )
     regrets = abs(best_score - true_scores).tolist()
-    target_seconds = (
-        round(change.time - study.created_time, 3)
-        for change, regret in zip(changes, regrets, strict=True)
-        if regret <= scenario.target_regret
-    )
+    change_seconds = [round(change.time - study.created_time, 3) for change in changes]
     best = measured.recommendations[-1]
     return msgspec.structs.replace(
         report,
@@ -94,7 +91,7 @@ def _build_study_report(
         best_score_interval=(best.lower_bound, best.upper_bound),
         true_score=float(true_scores[-1]),
         true_regret=regrets[-1],
-        time_to_target_seconds=next(target_seconds, None),
+        time_to_target_seconds=find_time_to_target(change_seconds, regrets, scenario.target_regret),
         recommendations=[
             RecommendationChange(round(change.time - start_time, 3), change.params, regret)
             for change, regret in zip(changes, regrets, strict=True)

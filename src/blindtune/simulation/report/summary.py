@@ -51,25 +51,31 @@ def _build_study_table(report: Report) -> Table:
 
 
 def _list_figures(report: Report) -> list[tuple[str, str]]:
-    latency = report.decision_latency_seconds
+    latency = report.release_latency_seconds
     target_seconds = [study.time_to_target_seconds or math.inf for study in report.studies]
     site_bytes = statistics.mean(site.bytes_sent + site.bytes_received for site in report.sites)
     figures = {
         "duration": f"{report.duration_seconds:.1f} s",
         "time to target": (
             f"median {_format_number(statistics.median(target_seconds), '.1f', ' s')}; "
-            f"{sum(map(math.isfinite, target_seconds))} of {len(target_seconds)} studies reached "
-            f"regret {report.target_regret:g}"
+            f"{sum(map(math.isfinite, target_seconds))} of {len(target_seconds)} studies stayed "
+            f"within regret {report.target_regret:g}"
         ),
         "decisions": (
             f"{report.decision_count:,}; {report.decisions_per_second:,.0f}/s, "
             f"peak {report.peak_decisions_per_second:,.0f}/s; "
-            f"{report.fallback_release_count:,} in fallback rounds"
+            f"{report.fallback_release_count:,} split a group"
         ),
         "abandoned": f"{report.abandoned_count:,}",
-        "decision latency": (
+        "release latency": (
             f"p50 {_format_number(latency.p50, '.2f', ' s')}, "
             f"p99 {_format_number(latency.p99, '.2f', ' s')}"
+        ),
+        "slot time": (
+            f"{report.useful_slot_share:.0%} useful; "
+            f"{report.evaluations_per_hour:,.0f} evaluations per hour"
+            if report.useful_slot_share is not None
+            else ""
         ),
         "peak open": f"{report.peak_open_aggregations:,} aggregations",
         "failover": ", ".join(

@@ -7,9 +7,10 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from blindtune.protocol.bitmaps import select_rows_with_member
 from blindtune.protocol.messages import CoordinatorMessage, Sync, Update
 from blindtune.protocol.trial_table import find_sorted, get_trial_ids
-from blindtune.schema.arrays import AnyArray, FloatArray, IntArray
+from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.simulation.cluster.workers import CONTEXT
 from blindtune.simulation.trace import events
 from blindtune.simulation.trace.packing import unpack_integers
@@ -44,6 +45,7 @@ class TraceMeasurements:
     """Seconds since the campaign's start, per evaluation. NaN where no site has a time."""
 
     trained_seconds: FloatArray
+    cohort_trained_seconds: FloatArray
     decided_seconds: FloatArray
     sites: list[SiteSummary]
 
@@ -88,9 +90,12 @@ def measure_traces(
     start_time: float,
     evaluation_ids: IntArray,
     closed_times: FloatArray,
+    cohorts: UInt8Array,
 ) -> TraceMeasurements:
     """Read every trace once. `evaluation_ids` are the closed evaluations, in increasing order."""
-    read_sites = functools.partial(_read_sites, traces, site_count, start_time, evaluation_ids)
+    read_sites = functools.partial(
+        _read_sites, traces, site_count, start_time, evaluation_ids, cohorts, closed_times
+    )
     worker_count = min(
         site_count * len(evaluation_ids) // CELLS_PER_WORKER, os.cpu_count() or 1, MAX_WORKER_COUNT
     )
@@ -100,13 +105,16 @@ def measure_traces(
     else:
         parts = [read_sites(np.arange(site_count))]
     trained, sites = SiteQuantile(site_count, len(evaluation_ids)), []
-    for part_trained, part_sites in parts:
+    cohort_times = np.fmax.reduce([part[1] for part in parts])
+    for part_trained, _, part_sites in parts:
         trained.merge_sites(part_trained)
         sites += part_sites
     digests = set().union(*(site.update_digests for site in sites))
     log_indices = _find_closing_indices(list(map(traces.load_message, digests)), evaluation_ids)
     decided_seconds = _find_decided_seconds(sites, log_indices, closed_times, start_time)
-    return TraceMeasurements(trained.compute_quantiles(), decided_seconds, sites)
+    return TraceMeasurements(
+        trained.compute_quantiles(), cohort_times - start_time, decided_seconds, sites
+    )
 
 
 def _read_sites(
@@ -114,33 +122,42 @@ def _read_sites(
     site_count: int,
     start_time: float,
     evaluation_ids: IntArray,
+    cohorts: UInt8Array,
+    closed_times: FloatArray,
     site_indices: IntArray,
-) -> tuple[SiteQuantile, list[SiteSummary]]:
+) -> tuple[SiteQuantile, FloatArray, list[SiteSummary]]:
     trained, sites = SiteQuantile(site_count, len(evaluation_ids)), []
+    cohort_times = np.full(len(evaluation_ids), np.nan)
     for site_index in site_indices.tolist():
         site_events = traces.read_events(site_index)
-        trained.add_site(_find_finish_times(site_events, evaluation_ids) - start_time)
+        finish_times, is_silent = _find_finish_times(site_events, evaluation_ids, closed_times)
+        trained.add_site(np.where(is_silent, -np.inf, finish_times - start_time))
+        is_member = select_rows_with_member(cohorts, site_index) & np.isfinite(finish_times)
+        np.fmax(cohort_times, finish_times, out=cohort_times, where=is_member)
         sites.append(_summarize_site(site_events, traces))
-    return trained, sites
+    return trained, cohort_times, sites
 
 
 def _find_finish_times(
-    site_events: list[events.TraceEvent], evaluation_ids: IntArray
-) -> FloatArray:
-    """Return when the site finished each training that it would report; else negative infinity.
+    site_events: list[events.TraceEvent], evaluation_ids: IntArray, closed_times: FloatArray
+) -> tuple[FloatArray, BoolArray]:
+    """Return when the site finished each training, or negative infinity, and if it was silent.
 
-    A training that was repeated after a restart has its last time.
+    A training that was repeated after a restart has its last time before the evaluation closed.
     """
     # The extra element absorbs the ids that are not in `evaluation_ids`, whose row is -1.
     finish_times = np.full(len(evaluation_ids) + 1, -np.inf)
+    is_silent = np.zeros(len(finish_times), np.bool_)
+    closed_times = np.append(closed_times, np.inf)
     for event in site_events:
         if isinstance(event, events.Trained):
             rows = find_sorted(evaluation_ids, unpack_integers(event.evaluation_ids))
             remaining_times = unpack_integers(event.remaining_times)
-            finish_times[rows] = event.time + remaining_times * events.TRAINING_TIME_UNIT_SECONDS
-            silent_ids = unpack_integers(event.silent_ids)
-            finish_times[find_sorted(evaluation_ids, silent_ids)] = -np.inf
-    return finish_times[:-1]
+            times = event.time + remaining_times * events.TRAINING_TIME_UNIT_SECONDS
+            is_used = (times <= closed_times[rows]) | np.isinf(finish_times[rows])
+            finish_times[rows[is_used]] = times[is_used]
+            is_silent[find_sorted(evaluation_ids, unpack_integers(event.silent_ids))] = True
+    return finish_times[:-1], is_silent[:-1]
 
 
 def _summarize_site(site_events: list[events.TraceEvent], traces: TraceSource) -> SiteSummary:

@@ -1,13 +1,16 @@
-"""The production site core, with a trace of its inputs and outputs, and per-round dropouts."""
+"""The production site core, with a trace of its inputs and outputs, and dropouts."""
 
 import os
 from collections.abc import Callable
 from dataclasses import dataclass
 
+import msgspec
+
 from blindtune.crypto.keys import IdentityKey
 from blindtune.privacy.noise import NoiseSource, sample_discrete_gaussian
 from blindtune.protocol import messages
 from blindtune.protocol.roster import Roster
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.simulation.conditions import TrainingConditions
 from blindtune.simulation.sites.dropouts import DropoutFilter
 from blindtune.simulation.trace import events
@@ -25,6 +28,17 @@ class SiteEnvironment:
     dropouts: DropoutFilter
     get_time: Callable[[], float]
     get_conditions: Callable[[], TrainingConditions]
+
+    def select_silent(self, evaluation_ids: IntArray) -> BoolArray:
+        """Return whether the site withholds its report of each evaluation."""
+        probability = self.get_conditions().evaluation_dropout_probability
+        return self.dropouts.select_silent_evaluations(evaluation_ids, probability)
+
+    def record_trainings(self, evaluation_ids: IntArray, finish_times: FloatArray) -> None:
+        """Trace trainings that start now."""
+        silent_ids = evaluation_ids[self.select_silent(evaluation_ids)]
+        self.recorder.record_trainings(self.get_time(), evaluation_ids, finish_times, silent_ids)
+        self.recorder.flush_events()
 
 
 class TracedSiteCore(SiteCore):
@@ -75,6 +89,8 @@ class TracedSiteCore(SiteCore):
             probability = self._environment.get_conditions().round_dropout_probability
             emitted, effects.messages = effects.messages, []
             for replica, message in emitted:
+                if isinstance(message, messages.Ready):
+                    message = self._withhold_reports(time, replica, message)
                 is_dropped = self._environment.dropouts.is_message_dropped(message, probability)
                 self._recorder.record_sent(time, replica, message, is_dropped)
                 if not is_dropped:
@@ -86,3 +102,11 @@ class TracedSiteCore(SiteCore):
             self._recorder.record_event(events.Spent(time, str(self._recorded_units)))
         self._recorder.flush_events()
         return effects
+
+    def _withhold_reports(self, time: float, replica: int, ready: messages.Ready) -> messages.Ready:
+        is_silent = self._environment.select_silent(ready.evaluation_ids)
+        if not is_silent.any():
+            return ready
+        withheld = messages.Ready(ready.evaluation_ids[is_silent])
+        self._recorder.record_sent(time, replica, withheld, is_dropped=True)
+        return msgspec.structs.replace(ready, evaluation_ids=ready.evaluation_ids[~is_silent])

@@ -60,19 +60,17 @@ class Sent(Event, frozen=True):
 
 
 class Trained(Event, frozen=True):
-    """Trainings that start now, or that were cancelled now while they waited for a slot.
+    """Trainings that start now.
 
     Attributes:
         evaluation_ids: Packed.
         remaining_times: Packed, in `TRAINING_TIME_UNIT_SECONDS`: when each finishes or would have.
         silent_ids: Packed: those that the site never reports.
-        has_started: False for cancelled trainings, whose times are estimates.
     """
 
     evaluation_ids: bytes
     remaining_times: bytes
     silent_ids: bytes
-    has_started: bool
 
 
 class Spent(Event, frozen=True):

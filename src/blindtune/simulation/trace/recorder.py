@@ -79,7 +79,6 @@ class TraceRecorder:
         evaluation_ids: IntArray,
         finish_times: FloatArray,
         silent_ids: IntArray,
-        has_started: bool,
     ) -> None:
         order = np.argsort(evaluation_ids)
         remaining_times = np.rint((finish_times[order] - time) / events.TRAINING_TIME_UNIT_SECONDS)
@@ -89,6 +88,5 @@ class TraceRecorder:
                 pack_integers(evaluation_ids[order]),
                 pack_integers(remaining_times.clip(max=2**52).astype(np.int64)),
                 pack_integers(np.sort(silent_ids)),
-                has_started,
             )
         )
