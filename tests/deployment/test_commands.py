@@ -270,3 +270,20 @@ def test_replica_address_forms():
     assert parse_replica_address("r", "Tune.Example").site_url == "wss://tune.example:7400/site"
     assert parse_replica_address("r", "[::1]:9000").api_url == "https://[::1]:9001"
     assert parse_replica_address("r", "a:443,8443,3,4,5").ports == (443, 8443, 3, 4, 5)
+
+
+def test_site_list_gives_regions_and_datasets(run_cli):
+    rows = [f"s{i},{['North', 'south'][i % 2]},{'ct; MRI' if i < 9 else 'CT'}" for i in range(12)]
+    Path("sites.csv").write_text("\n".join(["Name,Region,Datasets", *rows]))
+    assert "Dataset mri: 9 active sites" in run_cli(*INIT, "--generate-keys")
+    ct, mri = load_site_kit(find_site_kit("s0")).roster.datasets
+    assert sorted(ct.list_groups()) == [(0, 2, 4, 6, 8, 10), (1, 3, 5, 7, 9, 11)]
+    assert sorted(mri.list_groups()) == [(0, 2, 4, 6, 8), (1, 3, 5, 7)]
+
+    rows[4:] = [f"{row};xray" for row in rows[4:]]
+    Path("sites.csv").write_text("\n".join(["Name,Region,Datasets", *rows]))
+    report = run_cli("consortium", "reissue-roster", "out", "--site-list", "sites.csv")
+    assert "s11 [region south] [datasets ct,xray] (was active)" in report
+    roster = load_site_kit(find_site_kit("s0")).roster
+    assert roster.datasets[:2] == (ct, mri)
+    assert roster.get_dataset("xray").list_groups() == [(4, 6, 8, 10), (5, 7, 9, 11)]

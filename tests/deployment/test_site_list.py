@@ -57,6 +57,9 @@ def test_groups_and_ignored_columns(tmp_path):
         (b'name\n"a\nb\n', "invalid CSV"),
         (b"Hospital\nname\na\nb\n", "both look like the header"),
         (b"name,group\na,x\nb,x\nc,x.\n", "line 4: group 'x.' has no other site"),
+        (b"name,region\na,x\nb,\n", "line 3: region is missing"),
+        (b"name,datasets\na,ct\nb,\n", "line 3: datasets is missing"),
+        (b"name,datasets\na,ct mri\nb,ct\n", "line 2: dataset 'ct mri'"),
         (b"name,name\na,b\n", "occurs twice"),
         (b"name,speed\na,1\nb,\n", "line 3: relative_speed is missing"),
         (b"name,speed\na,1\n,2\n", "line 3: name '' has 0 characters"),
@@ -81,3 +84,10 @@ def test_directory_names_are_safe_and_distinct(names):
     directory_names = {derive_directory_name(name) for name in names}
     assert len(directory_names) == len(names)
     assert all(re.fullmatch("[a-z0-9_][a-z0-9_-]{0,63}", name) for name in directory_names)
+
+
+@pytest.mark.parametrize("heading", ["Key fingerprint", "Fingerprint (SHA-256)", "fingerprints"])
+def test_fingerprint_column_is_recognized(tmp_path, heading):
+    path = tmp_path / "sites.csv"
+    path.write_text(f"name,{heading}\na,12ab\nb,34cd\n")
+    assert [site.fingerprint for site in load_site_list(path).sites] == ["12ab", "34cd"]

@@ -61,7 +61,9 @@ def test_each_site_authenticates_as_its_index(consortium):
     assert indices == list(range(6))
 
 
-@pytest.mark.parametrize(("text", "host"), [("127.0.0.1", "127.0.0.1"), ("[::1]:9000", "::1")])
+@pytest.mark.parametrize(
+    ("text", "host"), [("127.0.0.1", "127.0.0.1"), ("[::1]:9000", "::1"), ("db_1.lab", "db_1.lab")]
+)
 def test_replica_certificate_names_only_its_host(tmp_path, text, host):
     address = parse_replica_address("replica-1", text)
     consortium = provision_consortium(tmp_path, ["a", "b"], [address])

@@ -1,12 +1,14 @@
 import hashlib
+from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from blindtune.protocol.plan import select_whole_groups
 from blindtune.protocol.roster import (
+    Roster,
     build_roster,
     decode_signed_roster,
     sign_roster,
@@ -16,8 +18,6 @@ from blindtune.protocol.roster_changes import (
     compute_effective_group_size,
     compute_exposures,
     find_isolated_names,
-    list_all_groups,
-    list_groups,
     validate_successor,
 )
 from blindtune.schema.errors import InputError
@@ -37,7 +37,7 @@ def list_standby_indices(roster):
 
 
 def get_effective_group_size(roster):
-    return compute_effective_group_size(roster.sites, list_all_groups(roster))
+    return compute_effective_group_size(roster.sites, roster.datasets[0].list_all_groups())
 
 
 def find_isolated_indices_by_rank(groups, site_count):
@@ -55,7 +55,7 @@ def test_defaults():
     roster = create_roster(240)
     assert (roster.minimum_cohort_size, roster.colluder_count) == (160, 24)
     assert roster.tolerates_lying_coordinator
-    assert np.bincount(roster.group_indices).tolist() == [4] * 60
+    assert np.bincount(roster.datasets[0].group_indices).tolist() == [4] * 60
     assert not create_roster(240, minimum_cohort_size=132).tolerates_lying_coordinator
     assert create_roster(240, minimum_cohort_size=133).tolerates_lying_coordinator
 
@@ -63,7 +63,7 @@ def test_defaults():
 def test_default_groups_have_at_least_four_sites_at_every_roster_size():
     for site_count in range(2, 250):
         roster = create_roster(site_count)
-        sizes = np.bincount(roster.group_indices)
+        sizes = np.bincount(roster.datasets[0].group_indices)
         assert len(sizes) == max(site_count // 4, 1)
         assert sizes.min() >= min(site_count, 4)
         assert get_effective_group_size(roster) == 4
@@ -86,7 +86,7 @@ def test_one_small_group_lowers_the_effective_group_size(groups, expected_size):
 
 def test_groups_hold_sites_of_adjacent_speeds():
     roster = create_roster(7, group_size=3, relative_speeds=[9, 1, 8, 2, 7, 3, 4])
-    assert sorted(list_groups(roster.sites)) == [(0, 2, 4), (1, 3, 5, 6)]
+    assert sorted(roster.datasets[0].list_groups()) == [(0, 2, 4), (1, 3, 5, 6)]
 
 
 @pytest.mark.parametrize(
@@ -140,10 +140,11 @@ def test_remaining_members_wait_until_a_safe_group_exists():
     roster = change_roster(create_roster(24), revoked_indices=[3])
     assert list_standby_indices(roster) == [0, 1, 2]
     assert roster.active_count == 20
-    assert (0, 1, 2, 5, 6, 7) in list_groups(change_roster(roster, revoked_indices=[4]).sites)
+    merged = change_roster(roster, revoked_indices=[4])
+    assert (0, 1, 2, 5, 6, 7) in merged.datasets[0].list_groups()
     replaced = change_roster(roster, added_keys=create_keys("new"))
-    assert (0, 1, 2, 24) in list_groups(replaced.sites)
-    exposures = compute_exposures(replaced.sites, list_all_groups(replaced))
+    assert (0, 1, 2, 24) in replaced.datasets[0].list_groups()
+    exposures = compute_exposures(replaced.sites, replaced.datasets[0].list_all_groups())
     assert [exposures[name] for name in ("site-0", "site-3", "new", "site-4")] == pytest.approx(
         [2 / 7, 4 / 7, 4 / 7, 1 / 4]
     )
@@ -160,16 +161,15 @@ def test_new_sites_wait_for_a_whole_group(site_count):
     roster = change_roster(create_roster(site_count), added_keys=create_keys(*"wxy"))
     assert len(list_standby_indices(roster)) == 3
     roster = change_roster(roster, added_keys=create_keys("z"))
-    assert tuple(range(site_count, site_count + 4)) in list_groups(roster.sites)
+    assert tuple(range(site_count, site_count + 4)) in roster.datasets[0].list_groups()
 
 
-def test_the_rest_of_the_only_group_takes_part_in_fallback_rounds():
+def test_the_rest_of_the_only_group_takes_part_without_a_group():
     roster = change_roster(create_roster(7), revoked_indices=[0])
-    assert roster.is_fallback_only
+    assert not roster.datasets[0].has_groups
     assert (roster.active_count, roster.minimum_cohort_size) == (6, 4)
-    assert not select_whole_groups(roster, roster.active_mask).any()
     assert get_effective_group_size(roster) == 4
-    assert not change_roster(roster, added_keys=create_keys("new")).is_fallback_only
+    assert change_roster(roster, added_keys=create_keys("new")).datasets[0].has_groups
 
 
 def test_key_replacement_ignores_other_standby_sites():
@@ -181,7 +181,7 @@ def test_key_replacement_ignores_other_standby_sites():
 def test_key_replacement_keeps_the_group_active():
     roster = create_roster(12, group_size=3)
     roster = change_roster(roster, revoked_indices=[2], added_keys={"site-2": bytes(32)})
-    assert (0, 1, 12) in list_groups(roster.sites)
+    assert (0, 1, 12) in roster.datasets[0].list_groups()
 
 
 def test_allowed_isolation_is_detectable_from_the_roster():
@@ -189,7 +189,7 @@ def test_allowed_isolation_is_detectable_from_the_roster():
         create_roster(12, group_size=3), revoked_indices=[2], allow_isolation=True
     )
     assert not list_standby_indices(roster)
-    history = [*roster.former_groups, *list_groups(roster.sites)]
+    history = [*roster.former_groups, *roster.datasets[0].list_groups()]
     assert find_isolated_names(roster.sites, history) == {"site-2"}
 
 
@@ -198,7 +198,7 @@ def test_allowed_isolation_is_detectable_from_the_roster():
 def test_random_changes_isolate_a_site_only_if_allowed(seed, allow_isolation):
     generator = np.random.default_rng(seed)
     roster = create_roster(24, group_size=2 + seed % 3)
-    history = set(list_groups(roster.sites))
+    history = set(roster.datasets[0].list_groups())
     for step in range(16):
         members = [index for index, site in enumerate(roster.sites) if not site.revoked]
         changed = change_roster(
@@ -209,7 +209,7 @@ def test_random_changes_isolate_a_site_only_if_allowed(seed, allow_isolation):
         )
         validate_successor(roster, changed)
         roster = changed
-        history.update(list_groups(roster.sites))
+        history.update(roster.datasets[0].list_groups())
     isolated = find_isolated_indices_by_rank(history, roster.site_count)
     if not allow_isolation:
         membership = np.array([[i in group for i in range(roster.site_count)] for group in history])
@@ -234,3 +234,65 @@ def test_invalid_successors_are_refused():
     ]:
         with pytest.raises(InputError, match=expected_message):
             validate_successor(second, successor)
+
+
+def create_roster_with_datasets():
+    groups = [range(0, 4), range(4, 8), range(8, 12), range(12, 16)]
+    return create_roster(
+        16, minimum_cohort_size=8, dataset_groups={"ct": groups, "mri": groups[1:]}
+    )
+
+
+def test_version_1_roster_keeps_its_digest():
+    path = Path(__file__).parents[1] / "stored_formats/version_1/roster.json"
+    stored = bytes(msgspec.json.decode(path.read_bytes(), type=dict[str, msgspec.Raw])["roster"])
+    expected = hashlib.sha256(b"blindtune roster\0" + stored).digest()
+    assert msgspec.json.decode(stored, type=Roster).digest == expected
+
+
+@pytest.mark.parametrize(("old", "new"), [(b"north", b"south"), (b"[0,0,1,1]", b"[0,1,0,1]")])
+def test_signature_covers_regions_and_datasets(old, new):
+    roster = create_roster(4, regions=["north"] * 4, dataset_groups={"ct": [[0, 1], [2, 3]]})
+    key = Ed25519PrivateKey.generate()
+    content = sign_roster(roster, key)
+    assert decode_signed_roster(content, key.public_key(), "file") == roster
+    with pytest.raises(InputError, match="not signed"):
+        decode_signed_roster(content.replace(old, new), key.public_key(), "file")
+
+
+@pytest.mark.parametrize(
+    ("regions", "expected"),
+    [
+        ("ababababa", ["aaaaa", "bbbb"]),
+        ("abcabcaa", ["aaaa", "bbcc"]),
+        ("ababababbc", ["aaaac", "bbbbb"]),
+    ],
+)
+def test_groups_stay_within_regions(regions, expected):
+    roster = create_roster(len(regions), regions=regions, relative_speeds=range(len(regions)))
+    groups = roster.datasets[0].list_groups()
+    assert sorted("".join(sorted(regions[i] for i in group)) for group in groups) == expected
+
+
+def test_changes_regroup_each_dataset_separately():
+    first = create_roster_with_datasets()
+    second = change_roster(first, revoked_indices=[0, 4], added_keys={"site-4": bytes(32)})
+    ct, mri = second.datasets
+    assert (ct.standby_sites, mri.standby_sites) == ((1, 2, 3), ())
+    assert (5, 6, 7, 16) in set(ct.list_groups()) & set(mri.list_groups())
+    remaining_names = [f"site-{index}" for index in range(4, 15)]
+    third = change_roster(second, dataset_members={"mri": remaining_names})
+    assert (third.datasets[0], third.datasets[1].standby_sites) == (ct, (12, 13, 14))
+    validate_successor(first, third)
+    with pytest.raises(InputError, match="drops or moves dataset 'ct'"):
+        validate_successor(second, replace(third, named_datasets=third.named_datasets[::-1]))
+    with pytest.raises(InputError, match="dataset 'mri' has 4 active sites; it needs at least 6"):
+        change_roster(third, revoked_indices=[8])
+
+
+def test_a_roster_without_datasets_can_gain_one():
+    first = create_roster(12)
+    second = change_roster(first, dataset_members={"mri": [s.name for s in first.sites[3:]]})
+    validate_successor(first, second)
+    assert second.datasets[0] == first.datasets[0]
+    assert second.get_dataset("mri").list_groups() == [(3, 4, 5, 6, 7), (8, 9, 10, 11)]

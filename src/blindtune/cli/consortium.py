@@ -26,6 +26,9 @@ ColluderCount = Annotated[
 GroupSize = Annotated[
     int | None, typer.Option(help="Sites per group. Default 4; less needs the sites' consent.")
 ]
+SiteListOption = Annotated[
+    Path | None, typer.Option(help="A list of all members, with their regions and datasets.")
+]
 AllowIsolation = Annotated[
     bool,
     typer.Option(
@@ -90,6 +93,8 @@ def create_consortium(
         group_size=group_size,
         relative_speeds=listing.get_relative_speeds(),
         groups=groups,
+        regions=listing.get_regions(),
+        dataset_groups=listing.form_dataset_groups(group_size),
         identity_keys=None if requests is None else match_join_requests(listing.sites, requests),
     )
     _print_roster(consortium)
@@ -113,10 +118,11 @@ def add_sites(
     minimum_cohort_size: MinimumCohortSize = None,
     colluder_count: ColluderCount = None,
     allow_isolation: AllowIsolation = False,
+    site_list: SiteListOption = None,
 ) -> None:
     """Sign a new roster version with more sites."""
     _change_membership(
-        directory, requests, [], minimum_cohort_size, colluder_count, allow_isolation
+        directory, requests, [], minimum_cohort_size, colluder_count, allow_isolation, site_list
     )
 
 
@@ -131,10 +137,11 @@ def revoke_sites(
     minimum_cohort_size: MinimumCohortSize = None,
     colluder_count: ColluderCount = None,
     allow_isolation: AllowIsolation = False,
+    site_list: SiteListOption = None,
 ) -> None:
     """Remove sites that leave or whose keys are compromised, in a new roster version."""
     _change_membership(
-        directory, add or [], names, minimum_cohort_size, colluder_count, allow_isolation
+        directory, add or [], names, minimum_cohort_size, colluder_count, allow_isolation, site_list
     )
 
 
@@ -144,9 +151,12 @@ def reissue_roster(
     minimum_cohort_size: MinimumCohortSize = None,
     colluder_count: ColluderCount = None,
     allow_isolation: AllowIsolation = False,
+    site_list: SiteListOption = None,
 ) -> None:
-    """Sign a new roster version with the same members: after a restore, or to change K or c."""
-    _change_membership(directory, [], [], minimum_cohort_size, colluder_count, allow_isolation)
+    """Sign a roster with the same members: after a restore, or to change K, c or datasets."""
+    _change_membership(
+        directory, [], [], minimum_cohort_size, colluder_count, allow_isolation, site_list
+    )
 
 
 @app.command("add-user")
@@ -214,15 +224,18 @@ def _change_membership(
     minimum_cohort_size: int | None,
     colluder_count: int | None,
     allow_isolation: bool,
+    site_list: Path | None,
 ) -> None:
     from blindtune.deployment.changes import change_membership
     from blindtune.deployment.join_requests import load_join_requests
     from blindtune.deployment.reports import describe_roster_changes
+    from blindtune.deployment.site_list import load_site_list
 
     previous, consortium = change_membership(
         directory,
         requests=load_join_requests(request_paths),
         revoked_names=revoked_names,
+        site_list=None if site_list is None else load_site_list(site_list),
         minimum_cohort_size=minimum_cohort_size,
         colluder_count=colluder_count,
         allow_isolation=allow_isolation,

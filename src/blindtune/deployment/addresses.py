@@ -13,7 +13,7 @@ DEFAULT_BASE_PORT = 7400
 PORT_COUNT = 5
 REPLICA_COUNTS = (1, 3, 5)
 
-_HOST_LABEL = r"[a-z0-9]([a-z0-9-]{0,61}[a-z0-9])?"
+_HOST_LABEL = r"[a-z0-9_]([a-z0-9_-]{0,61}[a-z0-9_])?"
 _HOST_NAME = re.compile(rf"(?=.{{1,253}}$)(?![0-9.]+$){_HOST_LABEL}(\.{_HOST_LABEL})*")
 _ADDRESS = re.compile(r"(?:\[(?P<ipv6>[^]]+)\]|(?P<host>[^:]+))(?::(?P<ports>[0-9,]{1,40}))?")
 

@@ -15,6 +15,7 @@ from blindtune.deployment.authority import (
 from blindtune.deployment.join_requests import JoinRequest
 from blindtune.deployment.kit_export import Consortium, export_kits, locate_kits
 from blindtune.deployment.names import normalize_name
+from blindtune.deployment.site_list import SiteList
 from blindtune.deployment.users import User
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_changes import change_roster
@@ -36,11 +37,15 @@ def change_membership(
     *,
     requests: Sequence[JoinRequest] = (),
     revoked_names: Sequence[str] = (),
+    site_list: SiteList | None = None,
     minimum_cohort_size: int | None = None,
     colluder_count: int | None = None,
     allow_isolation: bool = False,
 ) -> tuple[Roster, Consortium]:
-    """Sign one new roster version. Return the previous roster and the updated consortium."""
+    """Sign one new roster version. Return the previous roster and the updated consortium.
+
+    `site_list` gives the regions and datasets of all members of the new version.
+    """
     with _edit_authority(directory) as authority:
         previous = authority.roster
         member_indices = {
@@ -63,10 +68,21 @@ def change_membership(
             if name.casefold() in member_indices or name in added_keys:
                 raise InputError(f"{name!r} is already a member; to replace its key, revoke it too")
             added_keys[name] = request.identity_key
+        regions, dataset_members = None, None
+        if site_list is not None:
+            names = [*(spellings[name] for name in member_indices), *added_keys]
+            site_list = site_list.select_sites(names)
+            regions = dict(zip(names, site_list.get_regions() or (), strict=False))
+            dataset_members = {
+                dataset: [names[index] for index in indices]
+                for dataset, indices in site_list.get_dataset_members().items()
+            }
         authority.roster = change_roster(
             previous,
             added_keys=added_keys,
             revoked_indices=revoked_indices,
+            regions=regions,
+            dataset_members=dataset_members,
             minimum_cohort_size=minimum_cohort_size,
             colluder_count=colluder_count,
             allow_isolation=allow_isolation,

@@ -1,6 +1,6 @@
 """Creates a consortium: its certificate authorities, its signed roster and its kits."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
@@ -35,6 +35,8 @@ def provision_consortium(
     group_size: int | None = None,
     relative_speeds: Sequence[float] | None = None,
     groups: Sequence[int] | None = None,
+    regions: Sequence[str] | None = None,
+    dataset_groups: Mapping[str, Sequence[Sequence[int]]] | None = None,
     identity_keys: Sequence[bytes] | None = None,
 ) -> Consortium:
     """Write a new consortium to `output_directory`, which must not hold one already.
@@ -57,6 +59,8 @@ def provision_consortium(
             group_size=group_size,
             relative_speeds=relative_speeds,
             groups=groups,
+            regions=regions,
+            dataset_groups=dataset_groups,
         ),
         roster_signing_key=Ed25519PrivateKey.generate().private_bytes_raw(),
         ca=create_ca_credential("CA"),

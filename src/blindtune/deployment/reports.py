@@ -1,6 +1,7 @@
 """Text descriptions of rosters and kits, for review by operators and sites."""
 
 from collections.abc import Iterator
+from itertools import zip_longest
 from pathlib import Path
 
 from cryptography import x509
@@ -11,13 +12,13 @@ from blindtune.deployment.authority import load_authority
 from blindtune.deployment.certificates import load_certificate
 from blindtune.deployment.kit_install import compute_roster_fingerprint
 from blindtune.deployment.names import format_fingerprint
-from blindtune.protocol.roster import DEFAULT_GROUP_SIZE, Roster, RosterSite
+from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_changes import (
     compute_effective_group_size,
     find_isolated_names,
-    list_all_groups,
-    list_groups,
 )
+from blindtune.protocol.roster_datasets import Dataset
+from blindtune.protocol.roster_groups import DEFAULT_GROUP_SIZE
 
 
 def describe_roster(roster: Roster) -> Iterator[str]:
@@ -31,15 +32,19 @@ def describe_roster(roster: Roster) -> Iterator[str]:
             "Warning: 2K <= n + c, so the sites must trust the coordinator not to lie. "
             "Each site has to consent to that in its policy."
         )
-    yield from _describe_groups(roster)
+    if not roster.named_datasets:
+        yield from _describe_groups(roster, roster.datasets[0])
+    for dataset in roster.named_datasets:
+        yield f"Dataset {_escape_name(dataset.name)}: {dataset.active_count} active sites"
+        yield from (f"  {line}" for line in _describe_groups(roster, dataset))
 
 
-def _describe_groups(roster: Roster) -> Iterator[str]:
-    history = list_all_groups(roster)
+def _describe_groups(roster: Roster, dataset: Dataset) -> Iterator[str]:
+    history = dataset.list_all_groups()
     if all(len(group) == 1 for group in history):
         yield "Groups: none, so regression over many totals can estimate a site's mean score"
     else:
-        yield f"Groups: {len(list_groups(roster.sites))}"
+        yield f"Groups: {len(dataset.list_groups())}"
         if isolated := sorted(find_isolated_names(roster.sites, history)):
             yield (
                 "Warning: the groups of this and earlier versions let regression over many totals "
@@ -50,9 +55,9 @@ def _describe_groups(roster: Roster) -> Iterator[str]:
             f"Warning: the effective group size is {size}. "
             f"Each site has to set consented_group_size = {size} in its policy."
         )
-    if roster.is_fallback_only:
-        yield "No group is left, so all sites take part and every release is a noisier fallback."
-    elif standby_count := sum(site.standby for site in roster.sites):
+    if not dataset.has_groups:
+        yield "No group is left, so all sites take part and every release spends exposure budget."
+    elif standby_count := len(dataset.standby_sites):
         yield (
             f"On standby: {standby_count}, because their group would reveal too much about a site. "
             "A later addition or revocation regroups them."
@@ -61,8 +66,7 @@ def _describe_groups(roster: Roster) -> Iterator[str]:
 
 def describe_sites(roster: Roster) -> Iterator[str]:
     yield f"{'index':>5}  {'status':<7}  {'group':>5}  {'key fingerprint':<49}  name"
-    for index, site in enumerate(roster.sites):
-        yield _describe_site(index, site)
+    yield from (line for _, line in _describe_entries(roster))
 
 
 def describe_roster_changes(previous: Roster, current: Roster) -> Iterator[str]:
@@ -71,11 +75,9 @@ def describe_roster_changes(previous: Roster, current: Roster) -> Iterator[str]:
         before, after = getattr(previous, field_name), getattr(current, field_name)
         if before != after:
             yield f"  {field_name}: {before} -> {after}"
-    for index, site in enumerate(current.sites):
-        if index >= previous.site_count:
-            yield f"{_describe_site(index, site)} (new)"
-        elif site != previous.sites[index]:
-            yield f"{_describe_site(index, site)} (was {_get_status(previous.sites[index])})"
+    for entry, earlier in zip_longest(_describe_entries(current), _describe_entries(previous)):
+        if entry is not None and entry != earlier:
+            yield f"{entry[1]} ({f'was {earlier[0]}' if earlier else 'new'})"
 
 
 def describe_kit(directory: Path, installed_directory: Path | None = None) -> Iterator[str]:
@@ -123,16 +125,23 @@ def _describe_replica(address: ReplicaAddress) -> str:
     return f"Replica {address.name}: {address.site_url} {address.api_url}"
 
 
-def _describe_site(index: int, site: RosterSite) -> str:
-    group = site.group if site.is_grouped else "-"
-    fingerprint = format_fingerprint(site.identity_key)
-    return (
-        f"{index:>5}  {_get_status(site):<7}  {group:>5}  {fingerprint}  {_escape_name(site.name)}"
-    )
-
-
-def _get_status(site: RosterSite) -> str:
-    return "revoked" if site.revoked else "standby" if site.standby else "active"
+def _describe_entries(roster: Roster) -> Iterator[tuple[str, str]]:
+    """Yield the status and the table row of each roster entry."""
+    memberships: list[dict[str, int | str]] = [{} for _ in roster.sites]
+    for dataset in roster.datasets:
+        for index in dataset.grouped_sites:
+            memberships[index][dataset.name] = dataset.group_labels[index]
+        for index in dataset.standby_sites:
+            memberships[index][dataset.name] = "-"
+    for index, (site, groups) in enumerate(zip(roster.sites, memberships, strict=True)):
+        is_grouped = any(group != "-" for group in groups.values())
+        status = "revoked" if site.revoked else "active" if is_grouped else "standby"
+        labels = ",".join(map(str, groups.values())) or "-"
+        details = f" [region {site.region}]" if site.region else ""
+        if roster.named_datasets and groups:
+            details += f" [datasets {','.join(groups)}]"
+        fingerprint, name = format_fingerprint(site.identity_key), _escape_name(site.name + details)
+        yield status, f"{index:>5}  {status:<7}  {labels:>5}  {fingerprint}  {name}"
 
 
 def _escape_name(name: str) -> str:

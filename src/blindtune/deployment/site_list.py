@@ -13,23 +13,30 @@ import msgspec
 
 from blindtune.crypto.fixed_point import MAX_SITE_COUNT
 from blindtune.deployment.names import normalize_name
+from blindtune.protocol.roster_datasets import Dataset, Group
+from blindtune.protocol.roster_groups import form_groups
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import load_toml_file, read_text_file
 
 DELIMITERS = ",;\t|"
 # The header must be among the first rows; the rows above it are a title.
 MAX_HEADER_ROW = 20
-NUMBER_COLUMNS = ("relative_speed", "epsilon", "delta", "minimum_total_noise")
+NUMBER_COLUMNS = ("relative_speed", "epsilon", "delta", "minimum_total_noise", "exposure_budget")
 COLUMN_ALIASES = {
     "name": ("name", "site_name", "hospital_name", "site", "hospital"),
     "relative_speed": ("relative_speed", "speed"),
     "group": ("group",),
+    "region": ("region",),
+    "datasets": ("datasets", "dataset", "data_sets", "data_set"),
     "fingerprint": ("fingerprint",),
     "epsilon": ("epsilon",),
     "delta": ("delta",),
     "validation_records": ("validation_records",),
     "minimum_total_noise": ("minimum_total_noise",),
+    "exposure_budget": ("exposure_budget",),
 }
+
+_DATASET_NAME = re.compile(r"[\w-]{1,100}")
 
 
 class ListedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -42,14 +49,17 @@ class ListedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     relative_speed: float | None = None
     group: str | int | None = None
     fingerprint: str | None = None
+    region: str | int | None = None
+    datasets: tuple[str, ...] | None = None
     epsilon: float | None = None
     delta: float | None = None
     validation_records: int | None = None
     minimum_total_noise: float | None = None
+    exposure_budget: float | None = None
 
     @property
     def group_label(self) -> str:
-        return unicodedata.normalize("NFKC", str(self.group)).strip().casefold()
+        return _normalize_label(self.group)
 
 
 class SiteList(msgspec.Struct, frozen=True):
@@ -64,6 +74,37 @@ class SiteList(msgspec.Struct, frozen=True):
         labels = [site.group_label for site in self.sites if site.group is not None]
         numbers = {label: number for number, label in enumerate(dict.fromkeys(labels))}
         return [numbers[label] for label in labels] or None
+
+    def get_regions(self) -> list[str] | None:
+        return [_normalize_label(s.region) for s in self.sites if s.region is not None] or None
+
+    def get_dataset_members(self) -> dict[str, list[int]]:
+        """Return the indices of the sites that hold each dataset."""
+        members: dict[str, list[int]] = {}
+        for index, site in enumerate(self.sites):
+            for name in site.datasets or ():
+                members.setdefault(name, []).append(index)
+        return dict(sorted(members.items()))
+
+    def form_dataset_groups(self, group_size: int | None) -> dict[str, list[Group]]:
+        """Return each dataset's groups. Listed groups apply to those members that hold it."""
+        speeds, regions, labels = self.get_relative_speeds(), self.get_regions(), self.get_groups()
+        return {
+            name: form_groups(members, group_size, speeds, regions)
+            if labels is None
+            else Dataset(
+                name=name, group_labels=tuple(labels), grouped_sites=tuple(members)
+            ).list_groups()
+            for name, members in self.get_dataset_members().items()
+        }
+
+    def select_sites(self, names: Sequence[str]) -> "SiteList":
+        """Return the entries of `names`, in that order, ignoring letter case."""
+        sites = {site.name.casefold(): site for site in self.sites}
+        for name in names:
+            if name.casefold() not in sites:
+                raise InputError(f"the site list must have every member, but lacks {name!r}")
+        return SiteList(tuple(sites[name.casefold()] for name in names))
 
 
 class _SiteListFile(msgspec.Struct, forbid_unknown_fields=True):
@@ -99,9 +140,20 @@ def _validate_sites(
                 f"{path}, {location}: relative_speed is {site.relative_speed}; "
                 "it must be a finite number above 0"
             )
-        sites.append(msgspec.structs.replace(site, name=name))
-    for column in ("relative_speed", "group", "fingerprint"):
-        missing = [location for location, site in located_sites if getattr(site, column) is None]
+        if site.region is not None:
+            normalize_name(str(site.region), f"{path}, {location}: region")
+        datasets = tuple(dict.fromkeys(map(_normalize_label, site.datasets or ())))
+        for dataset in datasets:
+            if not _DATASET_NAME.fullmatch(dataset):
+                raise InputError(
+                    f"{path}, {location}: dataset {dataset[:40]!r} must have 1 to 100 letters, "
+                    "digits, hyphens and underscores; separate datasets with commas or semicolons"
+                )
+        sites.append(msgspec.structs.replace(site, name=name, datasets=datasets or None))
+    for column in ("relative_speed", "group", "region", "datasets", "fingerprint"):
+        missing = [
+            location for location, site in located_sites if getattr(site, column) in (None, ())
+        ]
         if 0 < len(missing) < len(sites):
             raise InputError(
                 f"{path}, {missing[0]}: {column} is missing; give it for every site or for none"
@@ -119,7 +171,10 @@ def _validate_sites(
 def _read_csv_sites(path: Path) -> tuple[list[tuple[str, ListedSite]], tuple[str, ...]]:
     text = read_text_file(path)
     delimiter, header_line, header = _find_header(path, text)
-    keys = [_normalize_heading(heading) for heading in header]
+    # Ignoring a heading such as `Key fingerprint` would skip the verification of the sites' keys.
+    keys = [
+        "fingerprint" if "fingerprint" in key else key for key in map(_normalize_heading, header)
+    ]
     columns: dict[str, int] = {}
     for column, aliases in COLUMN_ALIASES.items():
         alias = next((alias for alias in aliases if alias in keys), None)
@@ -142,6 +197,8 @@ def _read_csv_sites(path: Path) -> tuple[list[tuple[str, ListedSite]], tuple[str
         site = ListedSite(
             cells.get("name", ""),
             group=cells.get("group") or None,
+            region=cells.get("region") or None,
+            datasets=tuple(re.findall(r"[^,;|\s][^,;|\r\n]*", cells.get("datasets", ""))),
             fingerprint=cells.get("fingerprint") or None,
             validation_records=_parse_record_count(cells.get("validation_records", ""), location),
             **{key: _parse_number(key, cells.get(key, ""), location) for key in NUMBER_COLUMNS},
@@ -187,6 +244,10 @@ def _iterate_rows(path: Path, text: str, delimiter: str) -> Iterator[tuple[int, 
                 yield reader.line_num, cells
     except csv.Error as error:
         raise InputError(f"{path}, line {reader.line_num}: invalid CSV: {error}") from error
+
+
+def _normalize_label(label: object) -> str:
+    return " ".join(unicodedata.normalize("NFKC", str(label)).casefold().split())
 
 
 def _normalize_heading(heading: str) -> str:

@@ -13,13 +13,13 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 
 from blindtune.crypto.fixed_point import MAX_SITE_COUNT
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET, Dataset, build_dataset
+from blindtune.protocol.roster_groups import DEFAULT_GROUP_SIZE as DEFAULT_GROUP_SIZE
+from blindtune.protocol.roster_groups import form_groups
 from blindtune.schema.arrays import BoolArray, IntArray
 from blindtune.schema.errors import InputError
 
 ROSTER_FORMAT_VERSION = 1
 IDENTITY_KEY_SIZE = 32
-# Regression on totals recovers about 1/size of the variance of the sites' mean scores.
-DEFAULT_GROUP_SIZE = 4
 
 
 class RosterSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -179,17 +179,11 @@ def _validate_datasets(datasets: Sequence[Dataset], sites: Sequence[RosterSite])
                 f"dataset {dataset.name!r} has {len(dataset.group_labels)} group_labels; "
                 f"expected {len(sites)}"
             )
-        for index in (*dataset.grouped_sites, *dataset.standby_sites):
+        for index in dataset.member_sites:
             if sites[index].revoked:
                 raise InputError(
                     f"dataset {dataset.name!r} lists the revoked site {sites[index].name!r}"
                 )
-
-
-def select_active_sites(sites: Sequence[RosterSite]) -> BoolArray:
-    """Return the sites that take part: the members of groups or, without any, the standby sites."""
-    is_grouped = np.array([site.is_grouped for site in sites], np.bool_)
-    return is_grouped if is_grouped.any() else ~np.array([s.revoked for s in sites], np.bool_)
 
 
 def _validate_sites(sites: Sequence[RosterSite]) -> None:
@@ -222,22 +216,16 @@ def compute_default_colluder_count(active_count: int) -> int:
 
 
 def compute_default_group_size(site_count: int) -> int:
-    """Return a size that ignores dropouts: fallback rounds close what whole groups cannot."""
     return min(DEFAULT_GROUP_SIZE, site_count)
 
 
-def assign_groups(relative_speeds: Sequence[float], group_size: int) -> list[int]:
-    """Return each site's group. Groups hold at least `group_size` sites of adjacent speeds.
-
-    A group is as slow as its slowest member, so sorting by speed minimizes the waiting.
-    """
+def assign_groups(
+    relative_speeds: Sequence[float], group_size: int | None, regions: Sequence[str] | None = None
+) -> list[int]:
+    """Return each site's group label, for the groups of `form_groups`."""
     site_count = len(relative_speeds)
-    if not 1 <= group_size <= max(site_count, 1):
-        raise InputError(f"group_size is {group_size}; it must be between 1 and {site_count}")
-    if group_size == 1:
-        return list(range(site_count))
-    ranks = np.argsort(np.argsort(relative_speeds, kind="stable"))
-    return [int(rank) * (site_count // group_size) // site_count for rank in ranks]
+    groups = form_groups(range(site_count), group_size, relative_speeds, regions)
+    return list(build_dataset(DEFAULT_DATASET, site_count, groups).group_labels)
 
 
 def build_roster(
@@ -250,6 +238,7 @@ def build_roster(
     group_size: int | None = None,
     relative_speeds: Sequence[float] | None = None,
     groups: Sequence[int] | None = None,
+    regions: Sequence[str] | None = None,
     dataset_groups: Mapping[str, Sequence[Sequence[int]]] | None = None,
 ) -> Roster:
     """Build version 1 of a roster. Explicit `groups` replace `group_size` and `relative_speeds`.
@@ -261,15 +250,17 @@ def build_roster(
         minimum_cohort_size = compute_default_cohort_size(site_count)
     if colluder_count is None:
         colluder_count = compute_default_colluder_count(site_count)
-    if group_size is None:
-        group_size = compute_default_group_size(site_count)
+    regions = regions or [""] * site_count
     if groups is None:
         speeds = [1.0] * site_count if relative_speeds is None else relative_speeds
-        groups = assign_groups(speeds, group_size)
+        groups = assign_groups(speeds, group_size, regions)
     return Roster(
         consortium=consortium,
         version=1,
-        sites=tuple(RosterSite(*entry) for entry in zip(names, identity_keys, groups, strict=True)),
+        sites=tuple(
+            RosterSite(name, key, group, region=region)
+            for name, key, group, region in zip(names, identity_keys, groups, regions, strict=True)
+        ),
         minimum_cohort_size=minimum_cohort_size,
         colluder_count=colluder_count,
         named_datasets=tuple(

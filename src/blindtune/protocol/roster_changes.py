@@ -17,20 +17,16 @@ import msgspec
 import numpy as np
 
 from blindtune.protocol.roster import (
-    DEFAULT_GROUP_SIZE,
     Roster,
     RosterSite,
-    assign_groups,
     compute_default_cohort_size,
     compute_default_colluder_count,
-    select_active_sites,
 )
+from blindtune.protocol.roster_datasets import DEFAULT_DATASET, Dataset, Group, build_dataset
+from blindtune.protocol.roster_groups import DEFAULT_GROUP_SIZE, form_groups
 from blindtune.schema.errors import InputError
 
-Group = tuple[int, ...]
-
-# Changes may raise the mean exposure to this multiple of 1 / (group size). For groups of 4 that
-# leaves 3 points below the limit of 33% for what fallback releases reveal.
+# Changes may raise the mean exposure to this multiple of 1 / (group size).
 MEAN_EXPOSURE_ALLOWANCE = 1.2
 # Replacing one member of a group of 4 gives the old and the new member an exposure of 4/7.
 MAX_SITE_EXPOSURE = 2 / 3
@@ -39,18 +35,9 @@ _SUFFICIENT_MEMBER_COUNT = 3
 _PROJECTION_TOLERANCE = 1e-9
 
 
-def list_groups(sites: Sequence[RosterSite]) -> list[Group]:
-    """Return the indices of the members of each current group."""
-    members: defaultdict[int, list[int]] = defaultdict(list)
-    for index, site in enumerate(sites):
-        if site.is_grouped:
-            members[site.group].append(index)
-    return [tuple(indices) for indices in members.values()]
-
-
 def list_all_groups(roster: Roster) -> list[Group]:
     """Return the groups of this and every earlier version."""
-    return [*roster.former_groups, *list_groups(roster.sites)]
+    return roster.datasets[0].list_all_groups()
 
 
 def compute_exposures(sites: Sequence[RosterSite], groups: Iterable[Group]) -> dict[str, float]:
@@ -113,34 +100,42 @@ def change_roster(
     *,
     added_keys: Mapping[str, bytes] | None = None,
     revoked_indices: Collection[int] = (),
+    regions: Mapping[str, str] | None = None,
+    dataset_members: Mapping[str, Collection[str]] | None = None,
     minimum_cohort_size: int | None = None,
     colluder_count: int | None = None,
     allow_isolation: bool = False,
 ) -> Roster:
     """Return the next version. K and c follow their defaults if they did, and otherwise stay.
 
+    `regions` and `dataset_members` refer to sites by name. A dataset that `dataset_members` omits
+    keeps its members; if it is the default dataset, the added sites join it.
     With `allow_isolation`, no site waits on standby, whatever its new group exposes.
     """
-    history = list_all_groups(roster)
-    broken_groups = {
-        roster.sites[index].group for index in revoked_indices if roster.sites[index].is_grouped
+    sites = _change_sites(roster, added_keys or {}, revoked_indices, regions or {})
+    member_names = {
+        dataset.name: {sites[index].name for index in dataset.member_sites}
+        for dataset in roster.datasets
     }
-    sites = [
-        msgspec.structs.replace(site, revoked=True, standby=False)
-        if index in revoked_indices
-        else msgspec.structs.replace(site, standby=True)
-        if site.is_grouped and site.group in broken_groups
-        else site
-        for index, site in enumerate(roster.sites)
-    ]
-    unassigned_group = max(site.group for site in sites) + 1
-    sites += [
-        RosterSite(name, key, unassigned_group, standby=True)
-        for name, key in (added_keys or {}).items()
-    ]
-    _activate_standby_sites(sites, history, allow_isolation)
+    member_names.get(DEFAULT_DATASET, set()).update(added_keys or ())
+    member_names |= {name: set(names) for name, names in (dataset_members or {}).items()}
+    previous = {dataset.name: dataset for dataset in roster.datasets}
+    datasets: tuple[Dataset, ...] = tuple(
+        _change_dataset(
+            previous.get(name, build_dataset(name, 0, [])), sites, names, allow_isolation
+        )
+        for name, names in member_names.items()
+    )
+    active_count = int(np.any([dataset.active_mask for dataset in datasets], axis=0).sum())
+    former_groups: tuple[Group, ...] = ()
+    if list(member_names) == [DEFAULT_DATASET]:
+        (default,), datasets = datasets, ()
+        former_groups = default.former_groups
+        sites = [
+            msgspec.structs.replace(site, group=label, standby=index in default.standby_sites)
+            for index, (site, label) in enumerate(zip(sites, default.group_labels, strict=True))
+        ]
 
-    active_count = int(select_active_sites(sites).sum())
     is_cohort_size_explicit = minimum_cohort_size is not None
     if minimum_cohort_size is None:
         minimum_cohort_size = roster.minimum_cohort_size
@@ -156,7 +151,8 @@ def change_roster(
         sites=tuple(sites),
         minimum_cohort_size=minimum_cohort_size,
         colluder_count=colluder_count,
-        former_groups=tuple(sorted(set(history) - set(list_groups(sites)))),
+        former_groups=former_groups,
+        named_datasets=datasets,
     )
     loses_tolerance = roster.tolerates_lying_coordinator and not changed.tolerates_lying_coordinator
     if loses_tolerance and not is_cohort_size_explicit:
@@ -168,48 +164,95 @@ def change_roster(
     return changed
 
 
-def _activate_standby_sites(
-    sites: list[RosterSite], history: Sequence[Group], allow_isolation: bool
-) -> None:
-    """Form new groups among the standby entries of `sites`, in place."""
+def _change_sites(
+    roster: Roster,
+    added_keys: Mapping[str, bytes],
+    revoked_indices: Collection[int],
+    regions: Mapping[str, str],
+) -> list[RosterSite]:
+    regions = {site.name: site.region for site in roster.sites} | dict(regions)
+    added = [RosterSite(name, key, group=0) for name, key in added_keys.items()]
+    return [
+        msgspec.structs.replace(
+            site,
+            revoked=site.revoked or index in revoked_indices,
+            region=regions.get(site.name, ""),
+        )
+        for index, site in enumerate([*roster.sites, *added])
+    ]
+
+
+def _change_dataset(
+    dataset: Dataset, sites: Sequence[RosterSite], member_names: set[str], allow_isolation: bool
+) -> Dataset:
+    """Dissolve the groups that lose a member, and form safe groups among the standby sites."""
+    members = {i for i, site in enumerate(sites) if site.name in member_names and not site.revoked}
+    history = dataset.list_all_groups()
+    kept_groups = [group for group in dataset.list_groups() if members.issuperset(group)]
+    new_groups = _form_safe_groups(
+        sites, members.difference(*kept_groups), history, allow_isolation
+    )
+    unassigned_label = max(dataset.group_labels, default=-1) + 1
+    labels = np.full(len(sites), unassigned_label)
+    labels[: len(dataset.group_labels)] = dataset.group_labels
+    for group in new_groups:
+        labels[list(group)] = labels.max() + 1
+    standby_sites = members.difference(*kept_groups, *new_groups)
+    return Dataset(
+        name=dataset.name,
+        group_labels=tuple(labels.tolist()),
+        grouped_sites=tuple(sorted(members - standby_sites)),
+        standby_sites=tuple(sorted(standby_sites)),
+        former_groups=tuple(sorted(set(history).difference(kept_groups, new_groups))),
+    )
+
+
+def _form_safe_groups(
+    sites: Sequence[RosterSite], standby: set[int], history: Sequence[Group], allow_isolation: bool
+) -> list[Group]:
+    """Return new groups, and remove their members from `standby`."""
+    if not history:
+        return form_groups(sorted(standby), regions=[site.region for site in sites])
     effective_size = compute_effective_group_size(sites, history)
     usual_size = median_low([len(group) for group in history if len(group) > 1] or [1])
     group_size = max(effective_size, min(usual_size, DEFAULT_GROUP_SIZE))
-    known_groups = list(history)
     already_isolated = find_isolated_names(sites, history)
-    for members in _propose_groups(sites, history, group_size, allow_isolation):
-        extended = [*known_groups, members]
+    groups: list[Group] = []
+    for members in _propose_groups(sites, standby, history, group_size, allow_isolation):
+        extended = [*history, *groups, members]
         if (group_size > 1 and not allow_isolation) and (
             compute_effective_group_size(sites, extended) < effective_size
             or find_isolated_names(sites, extended) - already_isolated
         ):
             continue
-        known_groups.append(members)
-        label = max(site.group for site in sites) + 1
-        for index in members:
-            sites[index] = msgspec.structs.replace(sites[index], group=label, standby=False)
+        groups.append(members)
+        standby.difference_update(members)
+    return groups
 
 
 def _propose_groups(
-    sites: Sequence[RosterSite], history: Sequence[Group], group_size: int, allow_small: bool
+    sites: Sequence[RosterSite],
+    standby: set[int],
+    history: Sequence[Group],
+    group_size: int,
+    allow_small: bool,
 ) -> Iterator[Group]:
-    """Yield candidate groups of the sites that are on standby when the candidate is requested.
+    """Yield candidate groups of the sites that are in `standby` when the candidate is requested.
 
     First come earlier groups whose members have new keys, which expose nothing new. Then come
     divisions of all standby sites, and last of those that were never in a group.
     """
-    waiting = {site.name: index for index, site in enumerate(sites) if site.standby}
+    indices_by_name = {sites[index].name: index for index in standby}
     for group in history:
-        indices = [waiting.get(sites[index].name) for index in group]
-        members = tuple(sorted(i for i in indices if i is not None and sites[i].standby))
-        if len(members) == len(group):
-            yield members
+        members = sorted(indices_by_name.get(sites[index].name, -1) for index in group)
+        if standby.issuperset(members):
+            yield tuple(members)
+    regions = [site.region for site in sites]
     grouped_names = {sites[index].name for group in history for index in group}
     for excluded_names in (set(), grouped_names):
-        pool = [i for name, i in waiting.items() if sites[i].standby and name not in excluded_names]
+        pool = sorted(index for index in standby if sites[index].name not in excluded_names)
         if len(pool) >= (1 if allow_small else group_size):
-            labels = np.array(assign_groups([1.0] * len(pool), min(group_size, len(pool))))
-            yield from (tuple(np.compress(labels == x, pool).tolist()) for x in np.unique(labels))
+            yield from form_groups(pool, min(group_size, len(pool)), regions=regions)
 
 
 def validate_successor(previous: Roster, current: Roster) -> None:
@@ -232,8 +275,14 @@ def validate_successor(previous: Roster, current: Roster) -> None:
                 f"roster version {current.version} drops, replaces or reinstates entry {index} "
                 f"({site.name!r}) of version {previous.version}"
             )
-    if not set(list_all_groups(current)).issuperset(list_all_groups(previous)):
-        raise InputError(
-            f"roster version {current.version} omits groups of version {previous.version} "
-            "from former_groups"
-        )
+    for index, dataset in enumerate(previous.datasets):
+        if [other.name for other in current.datasets[index : index + 1]] != [dataset.name]:
+            raise InputError(
+                f"roster version {current.version} drops or moves dataset {dataset.name!r} "
+                f"of version {previous.version}"
+            )
+        if not set(current.datasets[index].list_all_groups()).issuperset(dataset.list_all_groups()):
+            raise InputError(
+                f"roster version {current.version} omits groups of version {previous.version} "
+                f"from former_groups of dataset {dataset.name!r}"
+            )

@@ -33,12 +33,16 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unkno
     former_groups: tuple[Group, ...] = ()
 
     def __post_init__(self) -> None:
-        members = [*self.grouped_sites, *self.standby_sites]
+        members = self.member_sites
         if len(set(members)) != len(members):
             raise InputError(f"dataset {self.name!r} lists a member twice")
         indices = set(members).union(*self.former_groups)
         if invalid := indices.difference(range(len(self.group_labels))):
             raise InputError(f"dataset {self.name!r} lists the unknown site index {min(invalid)}")
+
+    @property
+    def member_sites(self) -> tuple[int, ...]:
+        return self.grouped_sites + self.standby_sites
 
     @property
     def has_groups(self) -> bool:

@@ -57,7 +57,10 @@ async def translate_errors(request: web.Request, handler: Handler) -> web.Stream
     try:
         return await handler(request)
     except web.HTTPError as error:
-        return _build_error_response(error.status, error.text or error.reason)
+        response = _build_error_response(error.status, error.text or error.reason)
+        if "Allow" in error.headers:
+            response.headers["Allow"] = error.headers["Allow"]
+        return response
     except tuple(_STATUSES_BY_ERROR_TYPE) as error:
         error_type = next(base for base in type(error).__mro__ if base in _STATUSES_BY_ERROR_TYPE)
         return _build_error_response(_STATUSES_BY_ERROR_TYPE[error_type], str(error))
