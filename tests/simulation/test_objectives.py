@@ -17,6 +17,11 @@ NAMES = [
     *("SmoothBowl", "FastSiteBias", "RidgeAndCliff"),
     *("FourBasins", "ConditionalOptimizers", "RuggedFunnel"),
 ]
+SLOW_SITE_NAMES = [
+    *("SlowStepBowl", "SlowCliffBowl", "SlowRegionBowl"),
+    *("SlowStepFunnel", "SlowCliffRidge", "SlowRegionFunnel"),
+]
+OUTLIER_NAMES = ["OutlierBowl", "OutlierBasins"]
 USER_MODULE = """
 import numpy as np
 
@@ -70,7 +75,7 @@ def user_directory(tmp_path, monkeypatch):
     sys.modules.pop("user_objectives", None)
 
 
-@pytest.mark.parametrize("name", NAMES)
+@pytest.mark.parametrize("name", NAMES + SLOW_SITE_NAMES + OUTLIER_NAMES)
 def test_scores_are_in_range_or_diverged_and_match_the_matrix(name):
     objective = load_built_in(name)
     params, epochs = sample_params(objective), np.resize([1, 3, 9, 27], 1000)
@@ -105,6 +110,31 @@ def test_fastest_quarter_prefers_other_settings():
     true_scores, fast_scores = scores.mean(axis=1), scores[:, fastest].mean(axis=1)
     best, fast_best = np.argsort(true_scores)[-20:], np.argsort(fast_scores)[-20:]
     assert true_scores[best].mean() - true_scores[fast_best].mean() > 0.015
+
+
+@pytest.mark.parametrize("name", SLOW_SITE_NAMES + OUTLIER_NAMES)
+def test_slowest_twentieth_is_5_to_8_times_slower_than_the_median(name):
+    costs = np.sort(compute_median_costs(load_built_in(name)))
+    assert costs[-4] < 5 * np.median(costs) <= costs[-3] <= costs[-1] <= 8 * np.median(costs)
+
+
+@pytest.mark.parametrize("name", SLOW_SITE_NAMES)
+def test_fast_sites_overrate_their_best_settings(name):
+    objective = load_built_in(name)
+    sign = 1 if objective.direction == "maximize" else -1
+    scores = sign * compute_site_scores(objective, SITE_COUNT, sample_params(objective, 5000), 27)
+    fast_scores = scores[:, np.argsort(compute_median_costs(objective))[:-5]].mean(axis=1)
+    best = np.argsort(fast_scores)[-50:]
+    assert fast_scores[best].mean() - scores[best].mean() > 0.01
+
+
+@pytest.mark.parametrize("name", OUTLIER_NAMES)
+def test_outliers_are_not_the_slowest_sites(name):
+    objective = load_built_in(name)
+    levels = compute_site_scores(objective, SITE_COUNT, sample_params(objective), 27).mean(axis=0)
+    costs = compute_median_costs(objective)
+    outlier_costs = costs[levels < np.median(levels) - 0.15]
+    assert len(outlier_costs) == 5 and outlier_costs.min() < np.median(costs)
 
 
 def test_best_score_of_a_built_in_objective_is_near_its_upper_bound():
