@@ -56,6 +56,9 @@ class LogStore(Protocol):
     async def wait_leadership_lost(self, term: int) -> None:
         """Return once this replica no longer leads `term`."""
 
+    async def confirm_leadership(self, term: int) -> None:
+        """Raise LeadershipLostError unless `term` was the latest term at some time in this call."""
+
     async def append(self, term: int, first_index: int, payloads: Sequence[bytes]) -> None:
         """Durably append `payloads` at `first_index`, which must follow the last entry.
 
@@ -65,3 +68,15 @@ class LogStore(Protocol):
 
     def get_leader_name(self) -> str | None:
         """Return the name of the replica believed to lead. A hint, never a guarantee."""
+
+    def set_priority(self, priority: int) -> None:
+        """Set this replica's priority, initially 0. Elections prefer a higher one."""
+
+    def is_outranked(self) -> bool:
+        """Return whether a replica with a higher priority appears able to lead."""
+
+    def list_peer_times(self) -> list[float]:
+        """Return the Unix time on the clock of each other replica that responds."""
+
+    def describe_problem(self) -> str | None:
+        """Return why this replica does not count towards the majority that commits entries."""

@@ -49,6 +49,11 @@ class SqliteLogStore:
     async def wait_leadership_lost(self, term: int) -> None:
         await self._signal.wait_until(lambda: self._leading_term != term)
 
+    async def confirm_leadership(self, term: int) -> None:
+        self._signal.raise_if_failed()
+        if term != self._leading_term:
+            raise LeadershipLostError(f"This replica does not lead term {term}")
+
     async def append(self, term: int, first_index: int, payloads: Sequence[bytes]) -> None:
         # The worker thread finishes a write whether or not the caller is cancelled, so the
         # bookkeeping that follows the write must run too.
@@ -57,13 +62,23 @@ class SqliteLogStore:
     def get_leader_name(self) -> str | None:
         return None if self._leading_term is None else self._replica_name
 
+    def set_priority(self, priority: int) -> None:
+        pass
+
+    def is_outranked(self) -> bool:
+        return False
+
+    def list_peer_times(self) -> list[float]:
+        return []
+
+    def describe_problem(self) -> str | None:
+        return None
+
     async def _append_payloads(
         self, term: int, first_index: int, payloads: Sequence[bytes]
     ) -> None:
         async with self._write_lock:
-            self._signal.raise_if_failed()
-            if term != self._leading_term:
-                raise LeadershipLostError(f"This replica does not lead term {term}")
+            await self.confirm_leadership(term)
             if first_index != self._log.last_index + 1:
                 self._set_leading_term(None)
                 raise LeadershipLostError(

@@ -1,45 +1,44 @@
-"""When a leader that cannot reach K sites lets another replica try (P4).
-
-The leader cannot tell whether the sites are down or only its own path to them is. So it resigns
-either way, but after ever longer terms, which makes a real outage of the sites cost few elections.
-"""
+"""When a leader hands over to a replica that reaches K sites where it does not (P4)."""
 
 import math
 
-# A resigned replica stays out of the next election for this long.
-ABSTENTION_SECONDS = 3.0
-_SHORTAGE_SECONDS = 2.0
-# The first value leaves the sites time to reconnect after a restart of all replicas.
-_TENURE_RANGE_SECONDS = (8.0, 60.0)
-_HEALTHY_SECONDS = 30.0
-# While a shortage lasts, one of five replicas leads again within this time.
-_MEMORY_SECONDS = 300.0
+from blindtune.protocol.roster import Roster
+from blindtune.schema.arrays import BoolArray
+
+# Replicas notice an outage of the sites, or its end, at slightly different times.
+_MIN_DELAY_SECONDS = 0.5
+_MAX_DELAY_SECONDS = 60.0
+
+
+def count_reachable_datasets(roster: Roster, sites: BoolArray) -> int:
+    """Return how many datasets have K of `sites`. It is a replica's priority in elections."""
+    return sum(
+        int((sites & dataset.active_mask).sum()) >= roster.minimum_cohort_size
+        for dataset in roster.datasets
+    )
 
 
 class ResignationPolicy:
-    """One replica's record across its terms. Times are in seconds."""
+    """One replica's state across its terms. Times are in seconds.
+
+    Sites that refuse every leader, such as those with an older roster, disconnect only from the
+    leader. So the delay doubles with each consecutive term in which no K sites synchronized.
+    """
 
     def __init__(self) -> None:
-        self._min_tenure = _TENURE_RANGE_SECONDS[0]
-        self._term_start = self._short_since = self._healthy_since = math.inf
-        self._resignation_time = -math.inf
+        self._delay = _MIN_DELAY_SECONDS
+        self._outranked_since = math.inf
 
-    def start_term(self, now: float) -> None:
+    def start_term(self) -> None:
         """Begin to observe a new term."""
-        if now > self._resignation_time + _MEMORY_SECONDS:
-            self._min_tenure = _TENURE_RANGE_SECONDS[0]
-        self._term_start, self._short_since, self._healthy_since = now, math.inf, math.inf
+        self._outranked_since = math.inf
 
-    def should_resign(self, lacks_sites: bool, now: float) -> bool:
+    def should_resign(self, is_outranked: bool, has_synchronized_quorum: bool, now: float) -> bool:
         """Observe one step. The caller ends the term if the result is True."""
-        if not lacks_sites:
-            self._short_since, self._healthy_since = math.inf, min(self._healthy_since, now)
-            if now >= self._healthy_since + _HEALTHY_SECONDS:
-                self._min_tenure = _TENURE_RANGE_SECONDS[0]
+        if has_synchronized_quorum:
+            self._delay = _MIN_DELAY_SECONDS
+        self._outranked_since = min(self._outranked_since, now) if is_outranked else math.inf
+        if now < self._outranked_since + self._delay:
             return False
-        self._short_since, self._healthy_since = min(self._short_since, now), math.inf
-        if now < max(self._short_since + _SHORTAGE_SECONDS, self._term_start + self._min_tenure):
-            return False
-        self._min_tenure = min(2 * self._min_tenure, _TENURE_RANGE_SECONDS[1])
-        self._resignation_time = now
+        self._delay = min(2 * self._delay, _MAX_DELAY_SECONDS)
         return True

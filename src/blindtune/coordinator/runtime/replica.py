@@ -10,15 +10,17 @@ import numpy as np
 
 from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.effects import LeaderEffects, ProposalRequest
+from blindtune.coordinator.leader.clock import TermClock, find_agreed_time
 from blindtune.coordinator.leader.commands import Command, NotLeaderError
 from blindtune.coordinator.leader.core import LeaderCore
-from blindtune.coordinator.leader.resignation import ABSTENTION_SECONDS, ResignationPolicy
+from blindtune.coordinator.leader.resignation import ResignationPolicy, count_reachable_datasets
 from blindtune.coordinator.runtime.gateway.hub import SiteGateway
 from blindtune.coordinator.runtime.proposal_pool import ProposalPool
 from blindtune.coordinator.runtime.state_loader import StateLoader
 from blindtune.coordinator.runtime.unmasking_pool import UnmaskingPool
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.deployment.kits import ReplicaKit
+from blindtune.protocol import records
 from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.messages import Ready, SiteMessage
 from blindtune.protocol.roster_changes import validate_successor
@@ -26,12 +28,13 @@ from blindtune.schema.api import UnavailableError
 from blindtune.schema.arrays import BoolArray
 from blindtune.schema.errors import BlindtuneError
 from blindtune.store.config import StoreConfig
-from blindtune.store.interface import Leadership, LeadershipLostError, LogStore
+from blindtune.store.interface import LeadershipLostError, LogStore
 
 logger = logging.getLogger(__name__)
 
 _MIN_STEP_SECONDS = 0.008
 _STATE_TIMEOUT_SECONDS = 5.0
+_PRIORITY_INTERVAL_SECONDS = 0.1
 
 
 class Replica:
@@ -51,8 +54,6 @@ class Replica:
         self._is_state_ahead = False
         self._core: LeaderCore | None = None
         self._resignation = ResignationPolicy()
-        self._candidacy_time = 0.0
-        self._clock_offset = 0.0
         self._has_events = asyncio.Event()
         self._commands: list[tuple[Command, asyncio.Future[None]]] = []
 
@@ -69,6 +70,17 @@ class Replica:
         if self._core is not None:
             return self._core.sites.is_synchronized.copy()
         return self.gateway.get_connected_mask()
+
+    def describe_problem(self) -> str | None:
+        """Return why this replica is not ready to stand in for another one, or None."""
+        return self.store.describe_problem()
+
+    async def confirm_leadership(self) -> None:
+        """Raise `NotLeaderError` unless no other replica has started a term before this call."""
+        if core := self._core:
+            with contextlib.suppress(LeadershipLostError):
+                return await self.store.confirm_leadership(core.term)
+        raise NotLeaderError(f"replica {self.name!r} is not the leader")
 
     @contextlib.asynccontextmanager
     async def read_state(self) -> AsyncIterator[CampaignState]:
@@ -95,7 +107,20 @@ class Replica:
         await future
 
     def _get_time(self) -> float:
-        return time.monotonic() + self._clock_offset
+        return self._clock.get_time(time.monotonic())
+
+    def _find_agreed_time(self) -> float | None:
+        local_time = time.time()
+        remote_times = self.store.list_peer_times() + self.gateway.list_site_times()
+        agreed_time = find_agreed_time(
+            local_time, remote_times, self.kit.roster.minimum_cohort_size
+        )
+        if agreed_time is not None and agreed_time != local_time:
+            logger.warning(
+                "ignoring this machine's clock: it is %+.0f s from most replicas and sites",
+                local_time - agreed_time,
+            )
+        return agreed_time
 
     def handle_connect(self, site_index: int) -> None:
         if self._core is not None:
@@ -115,17 +140,26 @@ class Replica:
     async def run(self) -> None:
         """Follow and lead in turn, until cancelled or until the store fails."""
         try:
-            while True:
-                await self._loader.reset_state()
-                self._is_state_ahead = False
-                term = await self._follow_until_elected()
-                logger.info("leading term %d from log index %d", term, self._loader.state.log_index)
-                with contextlib.suppress(LeadershipLostError):
-                    await self._lead_term(term)
-                logger.warning("lost the leadership of term %d", term)
+            await run_until_first_exit(self._follow_and_lead(), self._publish_priority())
         finally:
             self._unmasking.close()
             await self._loader.wait_for_snapshot()
+
+    async def _follow_and_lead(self) -> None:
+        while True:
+            await self._loader.reset_state()
+            self._is_state_ahead = False
+            term = await self._follow_until_elected()
+            logger.info("leading term %d from log index %d", term, self._loader.state.log_index)
+            with contextlib.suppress(LeadershipLostError):
+                await self._lead_term(term)
+            logger.warning("lost the leadership of term %d", term)
+
+    async def _publish_priority(self) -> None:
+        while True:
+            sites = self.gateway.get_responsive_mask()
+            self.store.set_priority(count_reachable_datasets(self.kit.roster, sites))
+            await asyncio.sleep(_PRIORITY_INTERVAL_SECONDS)
 
     async def _apply_next_entries(self) -> None:
         for entry in await self.store.read_entries(self._loader.state.log_index):
@@ -142,11 +176,7 @@ class Replica:
                 validate_successor(adopted_roster, self.kit.roster)
 
     async def _follow_until_elected(self) -> int:
-        async def acquire_leadership() -> Leadership:
-            await asyncio.sleep(self._candidacy_time - time.monotonic())
-            return await self.store.acquire_leadership()
-
-        election = asyncio.create_task(acquire_leadership())
+        election = asyncio.create_task(self.store.acquire_leadership())
 
         async def wait_for_election() -> None:
             await election
@@ -158,9 +188,6 @@ class Replica:
         return leadership.term
 
     async def _lead_term(self, term: int) -> None:
-        state = self._loader.state
-        # A step of the wall clock must not move deadlines, and log times must not decrease.
-        self._clock_offset = max(time.time(), state.time) - time.monotonic()
         try:
             await run_until_first_exit(self._run_steps(term), self.store.wait_leadership_lost(term))
         finally:
@@ -173,6 +200,7 @@ class Replica:
     async def _run_steps(self, term: int) -> None:
         async with self._state_lock:
             self._is_state_ahead = True
+            await self._start_clock(term)
             core = LeaderCore(self._loader.state, self.kit.roster, term, self._get_time())
             self._core = core
             for site_index in np.flatnonzero(self.gateway.get_connected_mask()).tolist():
@@ -180,10 +208,10 @@ class Replica:
             effects = await self._run_step(core)
         self._proposals.start_workers()
         self._unmasking.start_workers()
-        self._resignation.start_term(time.monotonic())
+        self._resignation.start_term()
         tasks: list[asyncio.Task[None]] = []
         try:
-            while not self._should_resign(core):
+            while not (reason := self._find_resignation_reason(core)):
                 calls = [self._remove_masks(core, removal) for removal in effects.mask_removals]
                 calls += [self._propose_trials(core, item) for item in effects.proposal_requests]
                 tasks += map(asyncio.create_task, calls)
@@ -200,8 +228,7 @@ class Replica:
         finally:
             for task in tasks:
                 task.cancel()
-        logger.warning("resigning term %d: fewer than K sites respond to this replica", term)
-        self._candidacy_time = time.monotonic() + ABSTENTION_SECONDS
+        logger.warning("resigning term %d: %s", term, reason)
         await self.store.resign_leadership()
 
     async def _propose_trials(self, core: LeaderCore, request: ProposalRequest) -> None:
@@ -211,13 +238,36 @@ class Replica:
         core.handle_totals(removal.round_id, await self._unmasking.compute_totals(removal))
         self._has_events.set()
 
-    def _should_resign(self, core: LeaderCore) -> bool:
-        has_peers = len(self.kit.replicas) > 1
-        return has_peers and self._resignation.should_resign(core.lacks_sites(), time.monotonic())
+    async def _start_clock(self, term: int) -> None:
+        state, agreed_time = self._loader.state, self._find_agreed_time()
+        self._clock = TermClock(state.time, time.time(), agreed_time, time.monotonic())
+        if (now := self._get_time()) < state.time:
+            logger.warning("moving the log's time back by %.0f s", state.time - now)
+            payload = records.encode_record(now, records.ClockCorrected(now - state.time))
+            state.apply_payload(payload)
+            await self.store.append(term, state.log_index, [payload])
+
+    def _adjust_clock(self) -> None:
+        if self._clock.is_confirmed:
+            return
+        if (agreed_time := self._find_agreed_time()) is not None:
+            self._clock.confirm_time(agreed_time, time.monotonic())
+        elif self._commands:
+            # A study's time limit must not count from a time in the past.
+            self._clock.advance_to(time.time(), time.monotonic())
+
+    def _find_resignation_reason(self, core: LeaderCore) -> str | None:
+        if self._clock.is_ahead:
+            return "the log's time is ahead of most replicas and sites"
+        has_quorum = count_reachable_datasets(self.kit.roster, core.sites.is_synchronized) > 0
+        if self._resignation.should_resign(self.store.is_outranked(), has_quorum, time.monotonic()):
+            return "fewer than K sites reach this replica, and they reach another"
+        return None
 
     async def _run_step(self, core: LeaderCore) -> LeaderEffects:
         """Run the core, append its records, and only then send its messages and answers."""
         self._is_state_ahead = True
+        self._adjust_clock()
         now = self._get_time()
         errors = [self._try_command(core, command, now) for command, _ in self._commands]
         effects = core.run_step(now)
@@ -225,6 +275,9 @@ class Replica:
         if effects.payloads:
             await self.store.append(core.term, effects.first_index, effects.payloads)
             self._loader.record_commit(effects.payloads)
+        elif errors:
+            # A command that logs nothing may have been judged on a deposed leader's state.
+            await self.store.confirm_leadership(core.term)
         self._is_state_ahead = False
         self.gateway.send_messages(messages)
         for error in errors:

@@ -1,6 +1,8 @@
 """An etcd client that sends each request to a member that has a Raft leader."""
 
 import asyncio
+import math
+import time
 from collections.abc import Sequence
 from typing import Any, NamedTuple
 
@@ -9,7 +11,7 @@ import grpc
 from blindtune.store.change_signal import ChangeSignal
 from blindtune.store.config import StoreConfig, format_address
 from blindtune.store.etcd.channels import TlsIdentity
-from blindtune.store.etcd.messages import STATUS, Message, Method
+from blindtune.store.etcd.messages import RANGE, STATUS, Message, Method
 from blindtune.store.interface import StorageError
 
 REQUEST_TIMEOUT_SECONDS = 3.0
@@ -25,14 +27,38 @@ class EtcdRequestError(Exception):
     """A request failed or timed out. A write may still commit."""
 
 
+class EtcdPermissionError(StorageError):
+    """etcd does not allow this user the request."""
+
+
 class Endpoint:
-    """One member's client port. `status` is None if the last probe failed."""
+    """One supervised member's client port.
+
+    Attributes:
+        status: The response to the last probe, or None if that failed.
+        raft_term: None unless the last probe found a voter that has a Raft leader.
+        no_space_time: The `time.monotonic()` of the last request that exceeded etcd's quota.
+    """
 
     def __init__(self, address: str, channel: grpc.aio.Channel) -> None:
         self.address = address
         self.channel = channel
         self.status: Message | None = None
+        self.raft_term: int | None = None
+        self.no_space_time = -math.inf
         self.last_error = "not probed yet"
+
+    async def probe_member(self) -> None:
+        """Update `status` and `raft_term`."""
+        try:
+            self.raft_term = await self._fetch_raft_term()
+        except EtcdRequestError as error:
+            self.status, self.raft_term, self.last_error = None, None, str(error)
+
+    async def _fetch_raft_term(self) -> int | None:
+        status = await self.send_request(STATUS, STATUS.request_class(), _PROBE_TIMEOUT_SECONDS)
+        self.status = status
+        return status.raft_term if status.leader and not status.is_learner else None
 
     async def send_request(self, method: Method, request: Message, timeout: float) -> Message:
         call = self.channel.unary_unary(
@@ -44,9 +70,23 @@ class Endpoint:
             return await call(request, timeout=timeout, metadata=metadata)
         except grpc.aio.AioRpcError as error:
             message = f"etcd at {self.address}: {error.details()}"
-            if error.code() in _ACCESS_ERRORS or "database space exceeded" in message:
-                raise StorageError(message) from error
+            if error.code() in _ACCESS_ERRORS:
+                raise EtcdPermissionError(message) from error
+            if "database space exceeded" in message:
+                self.no_space_time = time.monotonic()
             raise EtcdRequestError(message) from error
+
+
+class ExternalEndpoint(Endpoint):
+    """Probes with a read of `key`, because `Status` needs the root role in some etcd releases."""
+
+    def __init__(self, address: str, channel: grpc.aio.Channel, key: bytes) -> None:
+        super().__init__(address, channel)
+        self._probe = RANGE.request_class(key=key, serializable=True)
+
+    async def _fetch_raft_term(self) -> int | None:
+        response = await self.send_request(RANGE, self._probe, _PROBE_TIMEOUT_SECONDS)
+        return int(response.header.raft_term)
 
 
 class _Route(NamedTuple):
@@ -63,7 +103,10 @@ def create_endpoints(config: StoreConfig) -> list[Endpoint]:
     )
     if config.etcd_endpoints:
         return [
-            Endpoint(address, identity.open_channel(address)) for address in config.etcd_endpoints
+            ExternalEndpoint(
+                address, identity.open_channel(address), config.etcd_key_prefix.encode() + b"head"
+            )
+            for address in config.etcd_endpoints
         ]
     local_address = format_address(
         _LOOPBACK_HOSTS.get(config.bind_host, config.bind_host),
@@ -93,6 +136,10 @@ class EtcdClient:
     @property
     def is_available(self) -> bool:
         return self._route is not None
+
+    @property
+    def no_space_time(self) -> float:
+        return max(endpoint.no_space_time for endpoint in self.endpoints)
 
     def describe_endpoints(self) -> str:
         return "; ".join(
@@ -127,14 +174,9 @@ class EtcdClient:
         return task.result()
 
     async def probe_endpoint(self, endpoint: Endpoint) -> None:
-        """Keep `endpoint.status` current. Runs until it is cancelled."""
+        """Keep the state of `endpoint` current. Runs until it is cancelled."""
         while True:
-            try:
-                endpoint.status = await endpoint.send_request(
-                    STATUS, STATUS.request_class(), _PROBE_TIMEOUT_SECONDS
-                )
-            except EtcdRequestError as error:
-                endpoint.status, endpoint.last_error = None, str(error)
+            await endpoint.probe_member()
             self._select_route()
             await asyncio.sleep(_ACTIVE_PROBE_INTERVAL_SECONDS)
             if endpoint is not self.endpoints[0]:
@@ -145,9 +187,9 @@ class EtcdClient:
 
     def _select_route(self) -> None:
         routes = [
-            _Route(endpoint, endpoint.status.raft_term)
+            _Route(endpoint, endpoint.raft_term)
             for endpoint in self.endpoints
-            if endpoint.status and endpoint.status.leader and not endpoint.status.is_learner
+            if endpoint.raft_term is not None
         ]
         route = max(routes, key=lambda route: route.raft_term, default=None)
         if route == self._route:

@@ -5,6 +5,7 @@ No timeout here affects safety, which comes from the comparisons in each append.
 
 import asyncio
 import logging
+import math
 import secrets
 import time
 from contextlib import suppress
@@ -25,7 +26,10 @@ FAILURE_TIMEOUT_SECONDS = 0.9
 # its term, and is replaced even if it still responds on its archive port.
 STALL_TIMEOUT_SECONDS = 5.0
 _HEARTBEAT_TIMEOUT_SECONDS = 2.0
-_REPLAY_ENTRY_COUNT = 200
+# A replica that lacks more entries than this is catching up, not following.
+REPLAY_ENTRY_COUNT = 200
+# A replica leaves a vacant term for this long to the replicas with a higher priority.
+_PRIORITY_DELAY_SECONDS = 3.0
 
 
 class Election:
@@ -34,6 +38,7 @@ class Election:
     Attributes:
         own_record: The record of the term that this replica leads, if any.
         caller_time: The `time.monotonic()` at which the caller's event loop last ran.
+        priority: The value of `LogStore.set_priority`.
     """
 
     def __init__(
@@ -52,6 +57,7 @@ class Election:
         self._write_time = 0.0
         self.own_record: LeaderRecord | None = None
         self.caller_time = time.monotonic()
+        self.priority = 0
 
     @property
     def leading_term(self) -> int | None:
@@ -68,6 +74,25 @@ class Election:
             state.leader.name if state and is_recent and state.leader.name != self._name else None
         )
 
+    def is_outranked(self) -> bool:
+        """May be called from any thread."""
+        expiry_time = time.monotonic() - FAILURE_TIMEOUT_SECONDS
+        return any(
+            status.priority > self.priority
+            for peer in self._peers.values()
+            if (status := peer.status) and peer.status_time > expiry_time
+        )
+
+    def count_missing_entries(self) -> int:
+        """Return how far this replica's log is behind etcd's, as last observed."""
+        state = self._state
+        return max(state.head.index - self._log.head.index, 0) if state else 0
+
+    def can_lead(self) -> bool:
+        """Return whether this replica's caller runs, and has applied almost the whole log."""
+        backlog = self.count_missing_entries() + self._log.unread_entry_count
+        return not self._is_caller_stalled() and backlog <= REPLAY_ENTRY_COUNT
+
     def observe_state(self, state: TailState) -> None:
         if self._state is not None and state.version < self._state.version:
             return  # A read from a member that lags.
@@ -83,10 +108,15 @@ class Election:
 
     async def acquire_leadership(self) -> Leadership:
         self.end_term("a new term was requested")
+        vacant_since = math.inf
         while True:
             state = await self._wait_for_observation()
             # Only a replica that has the whole log is a candidate, so it can lead at once.
             if state.head != self._log.head or not self._is_vacant(state):
+                vacant_since = math.inf
+                continue
+            vacant_since = min(vacant_since, time.monotonic())
+            if self.is_outranked() and time.monotonic() < vacant_since + _PRIORITY_DELAY_SECONDS:
                 continue
             record = LeaderRecord(state.leader.term + 1, self._name, self._session)
             with suppress(EtcdRequestError):
@@ -147,7 +177,7 @@ class Election:
             return True
         now = time.monotonic()
         # A replica that is still replaying the log would be slow to serve, so it yields to others.
-        is_replaying = self._log.unread_entry_count > _REPLAY_ENTRY_COUNT
+        is_replaying = self._log.unread_entry_count > REPLAY_ENTRY_COUNT
         failure_timeout = FAILURE_TIMEOUT_SECONDS * (2 if is_replaying else 1)
         return (
             now - max(self._heartbeat_time, self._confirmation_time) > failure_timeout

@@ -19,11 +19,15 @@ FORMAT_VERSION = 1
 
 
 class MemberState(msgspec.Struct, frozen=True):
-    """`may_resume` is False when the data is known to be stale, or is of unknown origin."""
+    """`may_resume` is False when the data is known to be stale, or is of unknown origin.
+
+    `etcd_version` is the major and minor version of the program that last ran on the data.
+    """
 
     generation: int = 0
     may_resume: bool = False
     peer_url: str = ""
+    etcd_version: tuple[int, int] | None = None
 
 
 class _StateDocument(msgspec.Struct):
@@ -61,12 +65,14 @@ class MemberStateFile:
         for name, generation in generations.items():
             self.known_generations[name] = max(generation, self.known_generations.get(name, 0))
 
-    async def advance_generation(self, peer_url: str, known_generation: int) -> None:
+    async def advance_generation(
+        self, peer_url: str, etcd_version: tuple[int, int], known_generation: int
+    ) -> None:
         """Mark the data as current, with a generation above `known_generation`."""
         # The clock keeps generations increasing across a wiped disk that no reachable peer knew.
         clock = time.time_ns() // 1_000_000
         generation = max(self.member.generation + 1, known_generation + 1, clock)
-        await self._save_member(MemberState(generation, True, peer_url))
+        await self._save_member(MemberState(generation, True, peer_url, etcd_version))
 
     async def mark_stale(self) -> None:
         await self._save_member(msgspec.structs.replace(self.member, may_resume=False))

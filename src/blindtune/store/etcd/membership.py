@@ -2,7 +2,7 @@
 
 import time
 
-from blindtune.store.etcd.client import EtcdClient, EtcdRequestError
+from blindtune.store.etcd.client import REQUEST_TIMEOUT_SECONDS, EtcdClient, EtcdRequestError
 from blindtune.store.etcd.messages import (
     MEMBER_ADD,
     MEMBER_LIST,
@@ -17,6 +17,20 @@ _STALLED_LEARNER_TIMEOUT_SECONDS = 30.0
 async def count_voters(client: EtcdClient) -> int:
     members = (await client.send_request(MEMBER_LIST)).members
     return sum(not member.is_learner for member in members)
+
+
+async def is_voter_everywhere(client: EtcdClient, member_id: int) -> bool:
+    """Return whether each member that responds has applied the promotion of `member_id`.
+
+    One that has not would ask only the earlier voters for their votes.
+    """
+    for endpoint in client.endpoints:
+        if endpoint.status is not None:
+            request = MEMBER_LIST.request_class()
+            response = await endpoint.send_request(MEMBER_LIST, request, REQUEST_TIMEOUT_SECONDS)
+            if not any(each.id == member_id and not each.is_learner for each in response.members):
+                return False
+    return True
 
 
 class Membership:

@@ -13,7 +13,12 @@ Message = Any
 
 _FIELDS: dict[str, dict[str, tuple[int, str]]] = {
     "Empty": {},
-    "ResponseHeader": {"member_id": (2, "uint64"), "revision": (3, "int64")},
+    "ResponseHeader": {
+        "member_id": (2, "uint64"),
+        "revision": (3, "int64"),
+        "raft_term": (4, "uint64"),
+    },
+    "HeaderResponse": {"header": (1, "ResponseHeader")},
     "KeyValue": {"key": (1, "bytes"), "mod_revision": (3, "int64"), "value": (5, "bytes")},
     "RangeRequest": {
         "key": (1, "bytes"),
@@ -21,13 +26,12 @@ _FIELDS: dict[str, dict[str, tuple[int, str]]] = {
         "limit": (3, "int64"),
         "serializable": (7, "bool"),
     },
-    "RangeResponse": {"kvs": (2, "repeated KeyValue")},
+    "RangeResponse": {"header": (1, "ResponseHeader"), "kvs": (2, "repeated KeyValue")},
     "PutRequest": {"key": (1, "bytes"), "value": (2, "bytes")},
     "DeleteRangeRequest": {"key": (1, "bytes"), "range_end": (2, "bytes")},
     "RequestOp": {
         "request_range": (1, "RangeRequest"),
         "request_put": (2, "PutRequest"),
-        "request_delete_range": (3, "DeleteRangeRequest"),
     },
     "ResponseOp": {"response_range": (1, "RangeResponse")},
     "Compare": {
@@ -46,9 +50,13 @@ _FIELDS: dict[str, dict[str, tuple[int, str]]] = {
         "succeeded": (2, "bool"),
         "responses": (3, "repeated ResponseOp"),
     },
-    "CompactionRequest": {"revision": (1, "int64")},
+    "CompactionRequest": {"revision": (1, "int64"), "physical": (2, "bool")},
+    "AlarmRequest": {"action": (1, "int32"), "member_id": (2, "uint64"), "alarm": (3, "int32")},
+    "AlarmMember": {"member_id": (1, "uint64"), "alarm": (2, "int32")},
+    "AlarmResponse": {"alarms": (2, "repeated AlarmMember")},
     "StatusResponse": {
         "header": (1, "ResponseHeader"),
+        "version": (2, "string"),
         "db_size": (3, "int64"),
         "leader": (4, "uint64"),
         "raft_index": (5, "uint64"),
@@ -69,6 +77,8 @@ _FIELDS: dict[str, dict[str, tuple[int, str]]] = {
 }
 _COMPARE_MOD_REVISION = 2
 _COMPARE_VALUE = 3
+ALARM_DEACTIVATE = 2
+ALARM_NOSPACE = 1
 
 
 def _build_message_classes() -> dict[str, Any]:
@@ -104,8 +114,12 @@ def _define_method(path: str, request_name: str, response_name: str) -> Method:
 
 
 TXN = _define_method("KV/Txn", "TxnRequest", "TxnResponse")
+RANGE = _define_method("KV/Range", "RangeRequest", "RangeResponse")
+DELETE_RANGE = _define_method("KV/DeleteRange", "DeleteRangeRequest", "HeaderResponse")
 COMPACT = _define_method("KV/Compact", "CompactionRequest", "Empty")
 STATUS = _define_method("Maintenance/Status", "Empty", "StatusResponse")
+ALARM = _define_method("Maintenance/Alarm", "AlarmRequest", "AlarmResponse")
+DEFRAGMENT = _define_method("Maintenance/Defragment", "Empty", "Empty")
 MEMBER_LIST = _define_method("Cluster/MemberList", "Empty", "MemberListResponse")
 MEMBER_ADD = _define_method("Cluster/MemberAdd", "MemberAddRequest", "MemberAddResponse")
 MEMBER_REMOVE = _define_method("Cluster/MemberRemove", "MemberIdRequest", "Empty")
@@ -124,10 +138,6 @@ def compare_revision(key: bytes, revision: int) -> Message:
 
 def build_put(key: bytes, value: bytes) -> Message:
     return _CLASSES["RequestOp"](request_put={"key": key, "value": value})
-
-
-def build_delete(key: bytes, range_end: bytes) -> Message:
-    return _CLASSES["RequestOp"](request_delete_range={"key": key, "range_end": range_end})
 
 
 def build_range(

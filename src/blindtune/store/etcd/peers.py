@@ -32,6 +32,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
         leading_term: The term that it leads, if any.
         member: The state of its etcd member. None if it has no etcd data.
         known_generations: The highest `MemberState.generation` that it saw of each replica.
+        priority: Its priority in elections, or 0 while it cannot lead.
+        wall_time: The Unix time on its clock.
     """
 
     archive_head: Head
@@ -39,6 +41,8 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     leading_term: int | None
     member: MemberState | None
     known_generations: dict[str, int]
+    priority: int = 0
+    wall_time: float | None = None
 
 
 async def start_peer_server(
@@ -95,6 +99,13 @@ class Peer:
         self.status: ReplicaStatus | None = None
         self.status_time = 0.0
         self.last_error = "not contacted yet"
+
+    def get_wall_time(self) -> float | None:
+        """Return the current Unix time on its clock, if it responds."""
+        status = self.status
+        if status is None or status.wall_time is None:
+            return None
+        return status.wall_time + time.monotonic() - self.status_time
 
     async def fetch_status(self) -> ReplicaStatus | None:
         self.status = await self._call_method(

@@ -34,6 +34,32 @@ class EtcdProgram(NamedTuple):
     version: tuple[int, int]
 
 
+def parse_etcd_version(text: str) -> tuple[int, int] | None:
+    """Return the first major and minor version in `text`."""
+    match = re.search(r"(\d+)\.(\d+)", text)
+    return (int(match[1]), int(match[2])) if match else None
+
+
+def check_version_skew(
+    program: EtcdProgram, versions: Mapping[str, tuple[int, int] | None]
+) -> None:
+    """Raise StorageError unless `program` is within one minor version of each of `versions`.
+
+    etcd supports no larger difference in one cluster, or between a member and its data.
+    """
+    major, minor = program.version
+    conflicts = [
+        f"{name} has version {version[0]}.{version[1]}"
+        for name, version in versions.items()
+        if version and (version[0] != major or abs(version[1] - minor) > 1)
+    ]
+    if conflicts:
+        raise StorageError(
+            f"{program.path} is etcd {major}.{minor}, but {', and '.join(conflicts)}. "
+            "Change etcd by one minor version at a time, on every replica before the next step."
+        )
+
+
 def find_etcd_program() -> EtcdProgram:
     """Return the etcd on PATH. Raises StorageError, with installation advice, if there is none."""
     path = shutil.which("etcd")
@@ -42,8 +68,8 @@ def find_etcd_program() -> EtcdProgram:
             f"Several replicas need etcd, which is not on PATH. {_INSTALLATION_ADVICE}"
         )
     output = subprocess.run([path, "--version"], capture_output=True, text=True, env={}).stdout
-    match = re.search(r"etcd Version: (\d+)\.(\d+)", output)
-    if match is None or (version := (int(match[1]), int(match[2]))) < _MINIMUM_VERSION:
+    version = parse_etcd_version(output.partition("etcd Version:")[2])
+    if version is None or version < _MINIMUM_VERSION:
         raise StorageError(
             f"`{path} --version` printed {output[:40]!r}, expected version 3.4 or later. "
             + _INSTALLATION_ADVICE

@@ -2,8 +2,10 @@
 
 import asyncio
 import logging
-from collections.abc import Coroutine, Sequence
+import time
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import AsyncExitStack, suppress
+from functools import partial
 from typing import Any
 
 from blindtune.store.change_signal import ChangeSignal
@@ -16,7 +18,7 @@ from blindtune.store.etcd.client import (
     create_endpoints,
 )
 from blindtune.store.etcd.committed_log import CommittedLog
-from blindtune.store.etcd.election import Election
+from blindtune.store.etcd.election import REPLAY_ENTRY_COUNT, Election
 from blindtune.store.etcd.follower import Follower
 from blindtune.store.etcd.membership import count_voters
 from blindtune.store.etcd.peers import (
@@ -25,9 +27,10 @@ from blindtune.store.etcd.peers import (
     fetch_statuses,
     start_peer_server,
 )
+from blindtune.store.etcd.space import SpaceReclaimer
 from blindtune.store.etcd.supervisor import MemberSupervisor
 from blindtune.store.etcd.tail import EtcdTail, Head, LeaderRecord, split_into_batches
-from blindtune.store.interface import LeadershipLostError, LogEntry, StorageError
+from blindtune.store.interface import LeadershipLostError, StorageError
 from blindtune.store.local_log import LocalLog
 from blindtune.store.log_file import TERM_COUNTER, chain_payloads
 
@@ -66,6 +69,7 @@ class EtcdStore:
             for peer in self.peers:
                 resources.push_async_callback(peer.channel.close, None)
             self.tail = EtcdTail(self.client, config.etcd_key_prefix)
+            self._reclaimer = SpaceReclaimer(self.client)
             self.election = Election(
                 config.replica_name, self.tail, self.log, self.peers, self.signal
             )
@@ -86,38 +90,61 @@ class EtcdStore:
             self._tasks = []
         await self._resources.aclose()
 
+    async def confirm_leadership(self, term: int) -> None:
+        record = self._get_own_record(term)
+        await self._repeat_fenced(record, partial(self.tail.confirm_leader, record))
+
     async def append(self, term: int, first_index: int, payloads: Sequence[bytes]) -> None:
         async with self._append_lock:
             await self.log.wait_for_capacity()
-            record, head = self.election.own_record, self.log.head
-            if record is None or record.term != term:
-                raise LeadershipLostError(f"This replica does not lead term {term}")
+            record, head = self._get_own_record(term), self.log.head
             if first_index != head.index + 1:
                 reason = f"first_index is {first_index}, expected {head.index + 1}"
                 self.election.end_term(reason)
                 raise LeadershipLostError(reason)
             for batch in split_into_batches(chain_payloads(head.entry_hash, first_index, payloads)):
-                await self._commit_batch(record, head, batch)
+                await self._repeat_fenced(
+                    record, partial(self.tail.append_batch, record, head, batch)
+                )
+                self.election.record_write()
+                self.log.add_entries(batch)
                 head = Head(batch[-1].index, batch[-1].entry_hash)
 
-    async def _commit_batch(self, record: LeaderRecord, head: Head, batch: list[LogEntry]) -> None:
+    def _get_own_record(self, term: int) -> LeaderRecord:
+        record = self.election.own_record
+        if record is None or record.term != term:
+            raise LeadershipLostError(f"This replica does not lead term {term}")
+        return record
+
+    async def _repeat_fenced(
+        self, record: LeaderRecord, send_request: Callable[[], Awaitable[bool]]
+    ) -> None:
+        """Repeat a request until it succeeds. A result of False means that `record` is fenced."""
         while self.election.own_record == record:
             try:
-                is_committed = await self.tail.append_batch(record, head, batch)
+                if await send_request():
+                    return
+                self.election.end_term("another replica leads", record)
             except EtcdRequestError as error:
-                logger.info("Retrying the append at index %d: %s", batch[0].index, error)
+                logger.info("Retrying a request of term %d: %s", record.term, error)
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
-                continue
             except StorageError as error:
                 self._stop_with_error(error)
                 raise
-            if is_committed:
-                self.election.record_write()
-                self.log.add_entries(batch)
-                return
-            self.election.end_term("another replica leads", record)
         self.signal.raise_if_failed()
-        raise LeadershipLostError(f"Term {record.term} ended during the append")
+        raise LeadershipLostError(f"Term {record.term} ended during the request")
+
+    def describe_problem(self) -> str | None:
+        """May be called from any thread."""
+        if self.supervisor is not None and (problem := self.supervisor.describe_problem()):
+            return problem
+        if not self.client.is_available:
+            return f"etcd is unavailable: {self.client.describe_endpoints()}"
+        if time.monotonic() < self.client.no_space_time + TRIM_INTERVAL_SECONDS:
+            return "etcd has exceeded its space quota, and has raised a NOSPACE alarm"
+        if (missing_count := self.election.count_missing_entries()) > REPLAY_ENTRY_COUNT:
+            return f"its log lacks the last {missing_count} entries"
+        return None
 
     def _get_status(self) -> ReplicaStatus:
         member, known_generations = None, {}
@@ -126,8 +153,15 @@ class EtcdStore:
             member = self.supervisor.state_file.get_member_with_data()
             known_generations = self.supervisor.state_file.known_generations
         archive_head = Head(self.log.archive.last_index, self.log.archive.last_hash)
+        can_lead = self.client.is_available and self.election.can_lead()
         return ReplicaStatus(
-            archive_head, self.log.term, self.election.leading_term, member, known_generations
+            archive_head,
+            self.log.term,
+            self.election.leading_term,
+            member,
+            known_generations,
+            priority=self.election.priority if can_lead else 0,
+            wall_time=time.time(),
         )
 
     async def _initialize_tail(self) -> None:
@@ -145,17 +179,22 @@ class EtcdStore:
     async def _trim_tail(self) -> None:
         """As the leader, delete the entries that a majority had archived one interval ago.
 
-        The delay lets a healthy follower read every entry from etcd.
+        The delay lets a healthy follower read every entry from etcd. An etcd that is out of space
+        elects no leader, so any replica whose request it refused frees the space.
         """
         previous_index = 0
         while True:
+            start_time = time.monotonic()
             await asyncio.sleep(TRIM_INTERVAL_SECONDS)
             statuses = [self._get_status(), *(peer.status for peer in self.peers)]
             indices = sorted(status.archive_head.index if status else 0 for status in statuses)
             archived_index = indices[-self._config.quorum_size]
-            if record := self.election.own_record:
-                with suppress(EtcdRequestError):
-                    await self.tail.trim_entries(record, min(previous_index, archived_index))
+            last_index = min(previous_index, archived_index)
+            with suppress(EtcdRequestError):
+                if self.client.no_space_time > start_time:
+                    await self._reclaimer.clear_alarms(await self.tail.trim_entries(last_index))
+                elif self.election.own_record:
+                    await self._reclaimer.compact_history(await self.tail.trim_entries(last_index))
             previous_index = archived_index
 
     async def _report_problems(self) -> None:
@@ -164,10 +203,8 @@ class EtcdStore:
             for peer in self.peers:
                 if peer.status is None:
                     logger.warning("Replica %s does not respond: %s", peer.name, peer.last_error)
-            if self.supervisor is not None and self.supervisor.wait_reason:
-                logger.warning("The etcd member is not running: %s", self.supervisor.wait_reason)
-            elif not self.client.is_available:
-                logger.warning("etcd is unavailable: %s", self.client.describe_endpoints())
+            if problem := self.describe_problem():
+                logger.warning("This replica is not ready: %s", problem)
 
     def _start_tasks(self) -> None:
         follower = Follower(

@@ -10,14 +10,16 @@ from contextlib import suppress
 from blindtune.store.config import ETCD_DIRECTORY_NAME, StoreConfig
 from blindtune.store.etcd.client import EtcdClient, EtcdRequestError
 from blindtune.store.etcd.member_state import MemberStateFile
-from blindtune.store.etcd.membership import Membership
+from blindtune.store.etcd.membership import Membership, is_voter_everywhere
 from blindtune.store.etcd.peers import Peer, fetch_statuses
 from blindtune.store.etcd.process import (
     EtcdProcess,
     build_etcd_command,
+    check_version_skew,
     find_etcd_program,
     format_member_name,
     format_url,
+    parse_etcd_version,
 )
 from blindtune.store.etcd.start_policy import (
     StartAction,
@@ -64,6 +66,7 @@ class MemberSupervisor:
         self._peer_url = format_url(config.local_replica.host, config.local_replica.etcd_peer_port)
         self._membership = Membership(client, format_member_name(self._name), self._peer_url)
         self._failure_count = 0
+        self._voter_id: int | None = None
         self.state_file = MemberStateFile(config.data_directory / ETCD_DIRECTORY_NAME)
         self.process: EtcdProcess | None = None
         self.wait_reason: str | None = None
@@ -91,12 +94,23 @@ class MemberSupervisor:
         """Promote the member whenever it is a learner that has caught up. Runs until cancelled."""
         while True:
             status = self._client.endpoints[0].status
-            if status is not None and status.is_learner:
+            if status is not None and (member_id := status.header.member_id) != self._voter_id:
                 with suppress(EtcdRequestError):
-                    await self._membership.promote_if_caught_up(
-                        status.header.member_id, status.raft_applied_index
-                    )
+                    if status.is_learner:
+                        applied_index = status.raft_applied_index
+                        await self._membership.promote_if_caught_up(member_id, applied_index)
+                    elif await is_voter_everywhere(self._client, member_id):
+                        self._voter_id = member_id
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
+    def describe_problem(self) -> str | None:
+        """Return why the member has no vote. May be called from any thread."""
+        status = self._client.endpoints[0].status
+        if status is None:
+            return f"its etcd member is not running: {self.wait_reason or 'it is starting'}"
+        if status.header.member_id != self._voter_id:
+            return "its etcd member is a learner, and has no vote yet"
+        return None if status.leader else "its etcd member has no Raft leader"
 
     def record_peer_generations(self) -> None:
         self.state_file.record_generations(
@@ -125,6 +139,7 @@ class MemberSupervisor:
 
     async def _select_action(self) -> StartAction:
         statuses = await fetch_statuses(self._peers)
+        self._check_versions()
         names = [replica.name for replica in self._config.replicas]
         member = self.state_file.get_member_with_data()
         action = select_start_action(self._name, names, self._peer_url, member, statuses)
@@ -136,6 +151,20 @@ class MemberSupervisor:
             elif self._failure_count > 1 and self._client.is_available:
                 return StartAction.REJOIN  # etcd cannot run on its data, which may be corrupt.
         return action
+
+    def _check_versions(self) -> None:
+        """A member that is two minor versions ahead makes the others panic when it connects."""
+        members = {peer.name: peer.status.member for peer in self._peers if peer.status}
+        members[self._name] = self.state_file.get_member_with_data()
+        versions = {
+            f"the etcd data of {name}": member.etcd_version
+            for name, member in members.items()
+            if member and member.may_resume
+        }
+        for endpoint in self._client.endpoints[1:]:
+            if status := endpoint.status:
+                versions[f"etcd at {endpoint.address}"] = parse_etcd_version(status.version)
+        check_version_skew(self._program, versions)
 
     async def _apply_action(self, action: StartAction) -> dict[str, str] | None:
         own_entry = f"{format_member_name(self._name)}={self._peer_url}"
@@ -159,7 +188,9 @@ class MemberSupervisor:
         self.record_peer_generations()
         statuses = [peer.status for peer in self._peers if peer.status]
         known_generation = get_known_generation(self._name, statuses)
-        await self.state_file.advance_generation(self._peer_url, known_generation)
+        await self.state_file.advance_generation(
+            self._peer_url, self._program.version, known_generation
+        )
 
     async def _handle_exit(self, exit_status: int, lines: list[str]) -> None:
         if fatal_line := _find_line(lines, _FATAL_MESSAGES):

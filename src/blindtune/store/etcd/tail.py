@@ -5,7 +5,7 @@
     entry/<index>                 _EntryRecord: an entry's hash and its last chunk
     chunk/<index>/<term>/<n>      The earlier chunks of a large entry, written before its record
 
-Every write of a leader compares `leader` with its own record. An append also compares `head`.
+A heartbeat or an append compares `leader` with the writer's record. An append also compares `head`.
 Each method makes one attempt, may raise EtcdRequestError, and is safe to repeat.
 """
 
@@ -15,12 +15,12 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from blindtune.store.etcd.client import REQUEST_TIMEOUT_SECONDS, EtcdClient, EtcdRequestError
+from blindtune.store.etcd.client import EtcdClient, EtcdRequestError
 from blindtune.store.etcd.messages import (
-    COMPACT,
+    DELETE_RANGE,
+    RANGE,
     TXN,
     Message,
-    build_delete,
     build_put,
     build_range,
     compare_revision,
@@ -171,8 +171,13 @@ class EtcdTail:
         self, leader: LeaderRecord, replacement: LeaderRecord, timeout: float
     ) -> bool:
         """Write a heartbeat or a resignation. Return False if `leader` is fenced."""
-        put = build_put(self._leader_key, _encode(replacement))
-        return bool((await self._write_fenced(leader, [put], timeout)).succeeded)
+        response = await self._client.send_request(
+            TXN,
+            timeout,
+            compare=[compare_value(self._leader_key, _encode(leader))],
+            success=[build_put(self._leader_key, _encode(replacement))],
+        )
+        return bool(response.succeeded)
 
     async def append_batch(
         self, leader: LeaderRecord, head: Head, entries: Sequence[LogEntry]
@@ -214,23 +219,23 @@ class EtcdTail:
         values = [pair.value for pairs in _get_ranges(response) for pair in pairs]
         return values == [_encode(leader), new_head]
 
-    async def trim_entries(self, leader: LeaderRecord, last_index: int) -> None:
-        """Delete the entries up to `last_index`, and compact etcd's history to free the pages."""
-        deletes = [
-            build_delete(self._format_key(kind, 0), self._format_key(kind, last_index + 1))
-            for kind in (b"entry", b"chunk")
-        ]
-        response = await self._write_fenced(leader, deletes, REQUEST_TIMEOUT_SECONDS)
-        if response.succeeded:
-            await self._client.send_request(COMPACT, revision=response.header.revision)
+    async def confirm_leader(self, leader: LeaderRecord) -> bool:
+        """Return whether `leader` holds the term, by a linearizable read."""
+        response = await self._client.send_request(RANGE, key=self._leader_key)
+        return [pair.value for pair in response.kvs] == [_encode(leader)]
 
-    async def _write_fenced(
-        self, leader: LeaderRecord, operations: Sequence[Message], timeout: float
-    ) -> Message:
-        condition = compare_value(self._leader_key, _encode(leader))
-        return await self._client.send_request(
-            TXN, timeout, compare=[condition], success=operations
-        )
+    async def trim_entries(self, last_index: int) -> int:
+        """Delete the entries up to `last_index`, and return etcd's revision.
+
+        This is no transaction, because etcd 3.4 refuses those while it is over its quota.
+        """
+        for kind in (b"entry", b"chunk"):
+            response = await self._client.send_request(
+                DELETE_RANGE,
+                key=self._format_key(kind, 0),
+                range_end=self._format_key(kind, last_index + 1),
+            )
+        return int(response.header.revision)
 
     async def _assemble_entry(self, record: _EntryRecord) -> LogEntry:
         chunks = []

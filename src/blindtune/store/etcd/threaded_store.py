@@ -71,6 +71,9 @@ class ThreadedEtcdStore:
         election = self.store.election
         await run_in_store_loop(self.store.signal.wait_until(lambda: election.leading_term != term))
 
+    async def confirm_leadership(self, term: int) -> None:
+        await run_in_store_loop(self.store.confirm_leadership(term))
+
     async def append(self, term: int, first_index: int, payloads: Sequence[bytes]) -> None:
         # A cancelled append still finishes: otherwise the leader would not know the log's head.
         task = asyncio.create_task(
@@ -82,6 +85,18 @@ class ThreadedEtcdStore:
 
     def get_leader_name(self) -> str | None:
         return None if self._liveness_task is None else self.store.election.get_leader_name()
+
+    def set_priority(self, priority: int) -> None:
+        self.store.election.priority = priority
+
+    def is_outranked(self) -> bool:
+        return self.store.election.is_outranked()
+
+    def list_peer_times(self) -> list[float]:
+        return [time for peer in self.store.peers if (time := peer.get_wall_time()) is not None]
+
+    def describe_problem(self) -> str | None:
+        return self.store.describe_problem()
 
     async def _report_liveness(self) -> None:
         while True:

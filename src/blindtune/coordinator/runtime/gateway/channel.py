@@ -20,10 +20,18 @@ class _Item(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
 
 
 class Connected(_Item, frozen=True):
-    """An authenticated site has opened a connection."""
+    """An authenticated site has opened a connection. `site_time` is the Unix time of its clock."""
 
     connection_id: int
     site_index: int
+    site_time: float | None
+
+
+class LivenessChanged(_Item, frozen=True):
+    """A site has failed to answer a ping in time, or has sent a frame since."""
+
+    connection_id: int
+    is_responsive: bool
 
 
 class Received(_Item, frozen=True):
@@ -52,8 +60,16 @@ class Abort(_Item, frozen=True):
     connection_id: int
 
 
-WorkerEvent: TypeAlias = Connected | Received | Disconnected
-HubRequest: TypeAlias = Send | Abort
+class Close(_Item, frozen=True):
+    """Closes a connection with a WebSocket close frame."""
+
+    connection_id: int
+    code: int
+    reason: str
+
+
+WorkerEvent: TypeAlias = Connected | Received | LivenessChanged | Disconnected
+HubRequest: TypeAlias = Send | Abort | Close
 
 
 class Channel(Generic[Incoming, Outgoing]):

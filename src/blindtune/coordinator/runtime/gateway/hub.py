@@ -10,6 +10,7 @@ import logging
 import multiprocessing
 import os
 import socket
+import time
 from collections.abc import Callable
 from typing import NamedTuple, Protocol, TypeAlias
 
@@ -22,6 +23,7 @@ from blindtune.coordinator.runtime.gateway.worker import run_worker_process, ser
 from blindtune.deployment.kits import ReplicaKit
 from blindtune.protocol import messages
 from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.protocol.handshake import DISPLACED_CLOSE_CODE, DISPLACED_CLOSE_REASON
 from blindtune.schema.arrays import BoolArray
 from blindtune.schema.errors import BlindtuneError
 
@@ -64,6 +66,8 @@ class SiteGateway:
         self._kit = kit
         self._listener = listener
         self._connections: dict[int, _Connection] = {}
+        self._is_responsive = np.zeros(kit.roster.site_count, np.bool_)
+        self._clock_offsets: dict[int, float] = {}
         self._id_buckets = [TokenBucket("reports", *REPORTED_ID_LIMIT) for _ in kit.roster.sites]
 
     def get_connected_mask(self) -> BoolArray:
@@ -71,6 +75,14 @@ class SiteGateway:
         is_connected = np.zeros(self._kit.roster.site_count, np.bool_)
         is_connected[list(self._connections)] = True
         return is_connected
+
+    def get_responsive_mask(self) -> BoolArray:
+        """Return the connected sites that answer pings."""
+        return self._is_responsive.copy()
+
+    def list_site_times(self) -> list[float]:
+        """Return the Unix time on each connected site's clock."""
+        return [time.monotonic() + offset for offset in self._clock_offsets.values()]
 
     def bind_messages(
         self, addressed: list[tuple[list[int], messages.CoordinatorMessage]]
@@ -127,7 +139,7 @@ class SiteGateway:
                     connection = _Connection(worker, event.connection_id)
                     if isinstance(event, channel.Connected):
                         site_indices[event.connection_id] = event.site_index
-                        self._open_connection(event.site_index, connection)
+                        self._open_connection(event.site_index, event.site_time, connection)
                         continue
                     site_index = site_indices[event.connection_id]
                     is_current = self._connections.get(site_index) == connection
@@ -135,21 +147,37 @@ class SiteGateway:
                         del site_indices[event.connection_id]
                         if is_current:
                             self._close_connection(site_index)
-                    elif is_current:
+                    elif not is_current:
+                        continue
+                    elif isinstance(event, channel.LivenessChanged):
+                        self._is_responsive[site_index] = event.is_responsive
+                    else:
                         self._deliver_frame(site_index, event.frame)
                 await asyncio.sleep(0)
         raise BlindtuneError("a worker of the site gateway has ended")
 
-    def _open_connection(self, site_index: int, connection: _Connection) -> None:
+    def _open_connection(
+        self, site_index: int, site_time: float | None, connection: _Connection
+    ) -> None:
         if site_index in self._connections:
-            self._close_connection(site_index)
-        self._connections[site_index] = connection
+            worker, connection_id = self._remove_connection(site_index)
+            worker.send_item(
+                channel.Close(connection_id, DISPLACED_CLOSE_CODE, DISPLACED_CLOSE_REASON)
+            )
+        self._connections[site_index], self._is_responsive[site_index] = connection, True
+        if site_time is not None:
+            self._clock_offsets[site_index] = site_time - time.monotonic()
         self._listener.handle_connect(site_index)
 
     def _close_connection(self, site_index: int) -> None:
-        worker, connection_id = self._connections.pop(site_index)
+        worker, connection_id = self._remove_connection(site_index)
         worker.send_item(channel.Abort(connection_id))
+
+    def _remove_connection(self, site_index: int) -> _Connection:
+        self._is_responsive[site_index] = False
+        self._clock_offsets.pop(site_index, None)
         self._listener.handle_disconnect(site_index)
+        return self._connections.pop(site_index)
 
     def _deliver_frame(self, site_index: int, frame: bytes) -> None:
         try:

@@ -6,60 +6,30 @@ import logging
 import signal
 import socket
 import time
-from collections import deque
 from collections.abc import Callable
 from pathlib import Path
 
 import uvloop
-from aiohttp import WSMsgType, web
+from aiohttp import WSMsgType, hdrs, web
 
+from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.runtime.gateway import channel
+from blindtune.coordinator.runtime.gateway.connection import TICK_SECONDS, SiteConnection
 from blindtune.coordinator.runtime.gateway.rate_limit import TokenBucket
 from blindtune.deployment.kits import ReplicaKit, load_replica_kit
+from blindtune.protocol import version
 from blindtune.protocol.codec import RemoteProtocolError
-from blindtune.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES, MAX_SITE_MESSAGE_BYTES
+from blindtune.protocol.handshake import parse_clock_header
+from blindtune.protocol.messages import MAX_SITE_MESSAGE_BYTES
 
 logger = logging.getLogger(__name__)
 
 HEARTBEAT_SECONDS = 30.0
 LISTEN_BACKLOG = 4096
-# A site that falls this far behind on its link is disconnected. Its `Sync` is much smaller.
-MAX_QUEUE_SECONDS = 30.0
 # Per site and worker, across its connections: (rate per second, burst).
 CONNECTION_LIMIT = (1.0, 20.0)
 MESSAGE_LIMIT = (1000.0, 4000.0)
 BYTE_LIMIT = (4.0 * 2**20, 32.0 * 2**20)
-
-
-class _Connection:
-    """Queues outgoing frames, so that a slow site never blocks the others."""
-
-    def __init__(self, websocket: web.WebSocketResponse, transport: asyncio.Transport) -> None:
-        self._websocket = websocket
-        self.transport = transport
-        self._frames: deque[tuple[float, bytes]] = deque()
-        self._queued_bytes = 0
-        self._has_frames = asyncio.Event()
-
-    def enqueue_frame(self, frame: bytes, now: float) -> None:
-        is_behind = self._frames and now - self._frames[0][0] > MAX_QUEUE_SECONDS
-        if is_behind or self._queued_bytes > MAX_COORDINATOR_MESSAGE_BYTES:
-            self.transport.abort()
-            return
-        self._frames.append((now, frame))
-        self._queued_bytes += len(frame)
-        self._has_frames.set()
-
-    async def write_frames(self) -> None:
-        try:
-            while await self._has_frames.wait():
-                while self._frames:
-                    frame = self._frames.popleft()[1]
-                    self._queued_bytes -= len(frame)
-                    await self._websocket.send_bytes(frame)
-                self._has_frames.clear()
-        except ConnectionError:
-            self.transport.abort()
 
 
 class _Worker:
@@ -70,8 +40,9 @@ class _Worker:
     ) -> None:
         self._kit = kit
         self._hub = hub
-        self._connections: dict[int, _Connection] = {}
+        self._connections: dict[int, SiteConnection] = {}
         self._connection_ids = itertools.count()
+        self._version_problems: dict[int, str] = {}
         self._buckets = [
             (
                 TokenBucket("connections", *CONNECTION_LIMIT),
@@ -92,10 +63,23 @@ class _Worker:
                             if connection := self._connections.get(connection_id):
                                 connection.enqueue_frame(request.frame, now)
                     elif connection := self._connections.get(request.connection_id):
-                        connection.transport.abort()
+                        if isinstance(request, channel.Close):
+                            connection.start_close(request.code, request.reason, now)
+                        else:
+                            connection.transport.abort()
         finally:
             for connection in self._connections.values():
                 connection.transport.abort()
+
+    async def monitor_liveness(self) -> None:
+        """Tell the hub which sites answer pings, until cancelled."""
+        while True:
+            await asyncio.sleep(TICK_SECONDS)
+            now = time.monotonic()
+            for connection_id, connection in self._connections.items():
+                if connection.advance_tick(now):
+                    event = channel.LivenessChanged(connection_id, connection.is_responsive)
+                    self._hub.send_item(event)
 
     def _authenticate_site(self, transport: asyncio.Transport) -> int:
         certificate = transport.get_extra_info("ssl_object").getpeercert(binary_form=True)
@@ -117,16 +101,24 @@ class _Worker:
         if transport is None:
             raise web.HTTPBadRequest
         site_index = self._authenticate_site(transport)
+        problem = version.find_site_version_problem(request.headers)
+        if problem and hdrs.SEC_WEBSOCKET_PROTOCOL in request.headers:
+            return await self._refuse_version(request, site_index, problem)
+        self._version_problems.pop(site_index, None)
         websocket = web.WebSocketResponse(
+            protocols=[version.SUBPROTOCOL],
+            autoping=False,
             heartbeat=HEARTBEAT_SECONDS,
             compress=False,
             max_msg_size=MAX_SITE_MESSAGE_BYTES + 1,  # The bound is exclusive.
         )
         await websocket.prepare(request)
         connection_id = next(self._connection_ids)
-        connection = self._connections[connection_id] = _Connection(websocket, transport)
+        connection = self._connections[connection_id] = SiteConnection(websocket, transport)
         writer = asyncio.create_task(connection.write_frames())
-        self._hub.send_item(channel.Connected(connection_id, site_index))
+        self._hub.send_item(
+            channel.Connected(connection_id, site_index, parse_clock_header(request.headers))
+        )
         try:
             await self._forward_frames(site_index, connection_id, websocket)
         except (RemoteProtocolError, ConnectionError) as error:
@@ -139,18 +131,37 @@ class _Worker:
             self._hub.send_item(channel.Disconnected(connection_id))
         return websocket
 
+    async def _refuse_version(
+        self, request: web.Request, site_index: int, problem: str
+    ) -> web.StreamResponse:
+        if self._version_problems.get(site_index) != problem:
+            self._version_problems[site_index] = problem
+            logger.warning("refused site %r: %s", self._kit.roster.sites[site_index].name, problem)
+        if hdrs.SEC_WEBSOCKET_PROTOCOL in request.headers:
+            headers = {version.VERSION_HEADER: str(version.PROTOCOL_VERSION)}
+            raise web.HTTPUpgradeRequired(text=problem, headers=headers)
+        websocket = web.WebSocketResponse()
+        await websocket.prepare(request)
+        await websocket.close(code=version.VERSION_CLOSE_CODE, message=problem.encode())
+        return websocket
+
     async def _forward_frames(
         self, site_index: int, connection_id: int, websocket: web.WebSocketResponse
     ) -> None:
         _, message_bucket, byte_bucket = self._buckets[site_index]
+        connection = self._connections[connection_id]
         async for frame in websocket:
-            if frame.type != WSMsgType.BINARY:
+            if frame.type not in (WSMsgType.BINARY, WSMsgType.PING, WSMsgType.PONG):
                 detail = frame.data if frame.type == WSMsgType.ERROR else frame.type.name
                 raise RemoteProtocolError(f"expected a binary frame, got {detail}")
+            connection.record_frame()
             message_bucket.take_tokens(1)
             byte_bucket.take_tokens(len(frame.data))
-            self._hub.send_item(channel.Received(connection_id, frame.data))
-            await self._hub.wait_for_capacity()
+            if frame.type == WSMsgType.BINARY:
+                self._hub.send_item(channel.Received(connection_id, frame.data))
+                await self._hub.wait_for_capacity()
+            elif frame.type == WSMsgType.PING:
+                await websocket.pong(frame.data)
 
 
 async def serve_worker(kit: ReplicaKit, listener: socket.socket, hub_socket: socket.socket) -> None:
@@ -167,7 +178,9 @@ async def serve_worker(kit: ReplicaKit, listener: socket.socket, hub_socket: soc
         await web.SockSite(
             runner, listener, ssl_context=kit.create_site_ssl_context(), backlog=LISTEN_BACKLOG
         ).start()
-        await worker.execute_requests()
+        # Only elections use the liveness of the sites.
+        monitors = [worker.monitor_liveness()] if len(kit.replicas) > 1 else []
+        await run_until_first_exit(worker.execute_requests(), *monitors)
     finally:
         hub.close()
         await runner.cleanup()

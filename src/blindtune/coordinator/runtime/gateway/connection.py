@@ -1,0 +1,83 @@
+"""One site's WebSocket in a gateway worker: its queue of outgoing frames, and its liveness."""
+
+import asyncio
+from collections import deque
+
+from aiohttp import WSMsgType, web
+
+from blindtune.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES
+
+# A site that falls this far behind on its link is disconnected. Its `Sync` is much smaller.
+MAX_QUEUE_SECONDS = 30.0
+# Liveness is timed in ticks, so that a stall of the worker itself expires no site.
+TICK_SECONDS = 0.25
+# A site with recent traffic pings every 2 s, so only idle or unreachable sites are pinged.
+_IDLE_TICKS = 10
+_MIN_PONG_TIMEOUT_TICKS = 5
+_PONG_TIMEOUT_ROUND_TRIPS = 2
+_CLOSE_TIMEOUT_SECONDS = 5.0
+
+
+class SiteConnection:
+    """Queues outgoing frames, so that a slow site never blocks the others.
+
+    Attributes:
+        is_responsive: As of the last tick, no ping has timed out since the site's last frame.
+    """
+
+    def __init__(self, websocket: web.WebSocketResponse, transport: asyncio.Transport) -> None:
+        self._websocket = websocket
+        self.transport = transport
+        self.is_responsive = True
+        self._frames: deque[tuple[float, bytes, WSMsgType]] = deque()
+        self._queued_bytes = 0
+        self._has_frames = asyncio.Event()
+        self._silent_ticks = self._round_trip_ticks = 0
+
+    def enqueue_frame(self, frame: bytes, now: float, opcode: WSMsgType = WSMsgType.BINARY) -> None:
+        """Queue a frame, or abort the connection if the site is too far behind."""
+        is_behind = self._frames and now - self._frames[0][0] > MAX_QUEUE_SECONDS
+        if is_behind or self._queued_bytes > MAX_COORDINATOR_MESSAGE_BYTES:
+            self.transport.abort()
+            return
+        self._frames.append((now, frame, opcode))
+        self._queued_bytes += len(frame)
+        self._has_frames.set()
+
+    def start_close(self, code: int, reason: str, now: float) -> None:
+        """Replace the queue with a close frame, and abort unless the site answers it in time."""
+        self._frames.clear()
+        self._queued_bytes = 0
+        self.enqueue_frame(code.to_bytes(2) + reason.encode(), now, WSMsgType.CLOSE)
+        asyncio.get_running_loop().call_later(_CLOSE_TIMEOUT_SECONDS, self.transport.abort)
+
+    def record_frame(self) -> None:
+        """Any frame shows that the site is reachable. An outage at most doubles the timeout."""
+        if self._silent_ticks >= _IDLE_TICKS:
+            self._round_trip_ticks = min(self._silent_ticks - _IDLE_TICKS, self._timeout_ticks)
+        self._silent_ticks = 0
+
+    def advance_tick(self, now: float) -> bool:
+        """Ping the site if it has been idle. Return whether `is_responsive` has changed."""
+        self._silent_ticks += 1
+        if self._silent_ticks == _IDLE_TICKS:
+            self.enqueue_frame(b"", now, WSMsgType.PING)
+        was_responsive = self.is_responsive
+        self.is_responsive = self._silent_ticks < _IDLE_TICKS + self._timeout_ticks
+        return self.is_responsive != was_responsive
+
+    @property
+    def _timeout_ticks(self) -> int:
+        return max(_MIN_PONG_TIMEOUT_TICKS, _PONG_TIMEOUT_ROUND_TRIPS * self._round_trip_ticks)
+
+    async def write_frames(self) -> None:
+        """Send the queued frames until cancelled."""
+        try:
+            while await self._has_frames.wait():
+                while self._frames:
+                    _, frame, opcode = self._frames.popleft()
+                    self._queued_bytes -= len(frame)
+                    await self._websocket.send_frame(frame, opcode)
+                self._has_frames.clear()
+        except ConnectionError:
+            self.transport.abort()

@@ -1,0 +1,23 @@
+"""The header and the close code of a site's WebSocket that concern no protocol version."""
+
+import math
+import time
+from collections.abc import Mapping
+
+DISPLACED_CLOSE_CODE = 4009
+DISPLACED_CLOSE_REASON = "another connection uses this site's kit"
+CLOCK_HEADER = "Blindtune-Time"
+
+
+def create_clock_header() -> dict[str, str]:
+    """Return the header with the site's Unix time, against which a replica checks its own."""
+    return {CLOCK_HEADER: f"{time.time():.0f}"}
+
+
+def parse_clock_header(request_headers: Mapping[str, str]) -> float | None:
+    """Return the site's Unix time, or None if the header is absent or invalid."""
+    try:
+        site_time = float(request_headers.get(CLOCK_HEADER, ""))
+    except ValueError:
+        return None
+    return site_time if math.isfinite(site_time) else None
