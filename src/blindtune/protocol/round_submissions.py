@@ -9,7 +9,7 @@ from blindtune.crypto.shamir import (
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import encode_bitmap, split_rows
 from blindtune.protocol.codec import RemoteProtocolError
-from blindtune.protocol.plan import PlanCohorts, compute_submission_statement, select_whole_groups
+from blindtune.protocol.plan import PlanCohorts, compute_submission_statement
 from blindtune.protocol.records import RoundCommitted
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.round_preparation import RoundPreparation
@@ -37,10 +37,10 @@ class RoundSubmissions:
         """Keep a participant's first submission."""
         if not self.cohorts.participants[site_index] or self.has_submitted[site_index]:
             return
-        if len(submission.masked_values) != len(self.plan.evaluation_ids):
+        if len(submission.masked_values) != self.plan.value_count:
             raise RemoteProtocolError(
                 f"a submission has {len(submission.masked_values)} values, "
-                f"expected {len(self.plan.evaluation_ids)}"
+                f"expected {self.plan.value_count}"
             )
         split_rows(submission.pads, self._participant_count, SHARE_SIZE)
         public_key = self._roster.sites[site_index].identity_key
@@ -49,10 +49,6 @@ class RoundSubmissions:
             raise RemoteProtocolError("a submission has an invalid signature of the plan digest")
         self._submissions[site_index] = submission
         self.has_submitted[site_index] = True
-
-    def select_survivors(self, submitters: BoolArray) -> BoolArray:
-        """Return the survivors if `submitters` submit. A grouped plan takes only whole groups."""
-        return select_whole_groups(self._roster, submitters) if self.plan.is_grouped else submitters
 
     def create_collector(
         self, survivors: BoolArray, ignored: BoolArray, has_wrong_pads: BoolArray
@@ -66,7 +62,7 @@ class RoundSubmissions:
     def create_commit(self, survivors: BoolArray) -> RoundCommitted:
         """Sum the survivors' vectors. The other vectors are discarded."""
         submissions = [self._submissions[index] for index in np.flatnonzero(survivors).tolist()]
-        masked_sum = np.zeros(len(self.plan.evaluation_ids), np.uint64)
+        masked_sum = np.zeros(self.plan.value_count, np.uint64)
         for submission in submissions:
             masked_sum += submission.masked_values
         participants = np.flatnonzero(self.cohorts.participants).tolist()

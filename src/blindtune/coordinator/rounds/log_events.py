@@ -26,6 +26,6 @@ def log_release(
 ) -> None:
     """Log the totals and decisions of a committed round. Closed evaluations get neither."""
     is_open = state.trials.find_rows(plan.evaluation_ids) >= 0
-    evaluation_ids, totals = plan.evaluation_ids[is_open], totals[is_open]
+    evaluation_ids, totals = plan.evaluation_ids[is_open], totals[plan.select_values(is_open)]
     outcomes = decide_outcomes(state, state.compute_release(plan.round_id, evaluation_ids, totals))
     outbox.log_event(records.RoundReleased(plan.round_id, evaluation_ids, totals, outcomes), now)

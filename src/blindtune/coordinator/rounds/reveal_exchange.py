@@ -77,6 +77,10 @@ class RevealExchange:
         unmasking.has_confirmed &= ~sites | unmasking.has_revealed
         self._context.outbox.broadcast_message(sites & unmasking.participants, unmasking.request)
 
+    def handle_synchronized(self, sites: BoolArray) -> None:
+        """A site stores its shares across a restart, but not the plan."""
+        self.has_plan &= ~sites | self.select_table_members()
+
     def select_table_members(self) -> BoolArray:
         """Return the sites whose current session is in the round's session table."""
         members = np.array([session is not None for session in self._context.state.sessions])
@@ -87,8 +91,14 @@ class RevealExchange:
         """Return whether K sites have revealed their shares or may still hold them."""
         if not self._logged_round.restarted_indices:
             return True
-        holders = self.select_table_members() | self.unmasking.has_revealed
+        holders = self._select_possible_holders() | self.unmasking.has_revealed
         return bool(holders.sum() >= self._context.threshold)
+
+    def _select_possible_holders(self) -> BoolArray:
+        holders, round_id = self.select_table_members(), self.unmasking.plan.round_id
+        for site_index in self._logged_round.restarted_indices:
+            holders[site_index] = not self._context.sites.has_lost_shares(site_index, round_id)
+        return holders
 
     def send_due_requests(self, now: float) -> None:
         """Send reveal requests, late plans and retransmissions."""
@@ -101,18 +111,18 @@ class RevealExchange:
             self._send_late_plans()
 
     def _send_late_plans(self) -> None:
-        """Ask the other sites of the session table to confirm and reveal."""
+        """Ask the other sites of the session table, and those that restarted, to confirm and reveal."""
         unmasking, preparation, outbox = self.unmasking, self._preparation, self._context.outbox
         receivers = self._context.sites.is_synchronized & ~self.has_plan & ~unmasking.has_confirmed
         if not receivers.any():
             return
-        receivers &= self.select_table_members()
+        receivers &= self._select_possible_holders()
         self.has_plan |= receivers
         outbox.send_messages(
             (
                 site_index,
                 preparation.create_late_plan(site_index, unmasking.plan)
-                if preparation
+                if preparation and site_index not in self._logged_round.restarted_indices
                 else messages.LatePlan(unmasking.plan, None, None),
             )
             for site_index in np.flatnonzero(receivers).tolist()

@@ -154,12 +154,12 @@ class RoundEngine:
         is_expired = now >= timer.sent_time + timing.hard_timeout + submitting.max_lag
         if not is_expired and not timing.has_timed_out(timer, awaited, now, submitting.max_lag):
             return
-        survivors = submissions.select_survivors(submissions.has_submitted.copy())
+        survivors = submissions.cohorts.select_survivors(submissions.has_submitted)
         meets_floors = submissions.cohorts.meets_floors(survivors)
         missing = awaited & ~timer.has_responded
         if not meets_floors and not is_expired and missing.any():
             # Late submissions are cheaper than a retry, so wait for as long as some still arrive.
-            possible = submissions.select_survivors(submissions.has_submitted | missing)
+            possible = submissions.cohorts.select_survivors(submissions.has_submitted | missing)
             is_quiet = (
                 timer.reference_time is not None
                 and now >= timer.last_response_time + _QUIET_SECONDS + timing.queueing_delay

@@ -39,6 +39,7 @@ class SiteDirectory:
         self.needs_lead = np.zeros(site_count, np.bool_)
         self.pending_hellos: dict[int, Hello] = {}
         self._rejected_sessions: dict[int, Session | None] = {}
+        self._held_round_ids: dict[int, frozenset[int]] = {}
         self._lead_times: dict[int, float] = {}
         self._last_message_times = np.zeros(site_count)
 
@@ -94,6 +95,12 @@ class SiteDirectory:
             raise RemoteProtocolError(f"the site declared an invalid budget: {budget}")
         self.timing.record_handshake(site_index, now - self._lead_times.pop(site_index))
         self.pending_hellos[site_index] = hello
+        self._held_round_ids[site_index] = frozenset(hello.held_round_ids)
+
+    def has_lost_shares(self, site_index: int, round_id: int) -> bool:
+        """Return whether a site that restarted during a round has reported that it lacks it."""
+        held_round_ids = self._held_round_ids.get(site_index)
+        return held_round_ids is not None and round_id not in held_round_ids
 
     def record_message(self, site_index: int, now: float) -> None:
         """Any message shows that the site is alive."""

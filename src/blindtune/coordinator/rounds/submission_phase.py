@@ -38,7 +38,7 @@ class SubmissionPhase(PhaseHandler):
         is_expired = now >= self._start_time + sites.timing.hard_timeout + max_lag
         if not is_expired and not sites.timing.has_timed_out(timer, awaited, now, max_lag):
             return None
-        survivors = submissions.select_survivors(submissions.has_submitted.copy())
+        survivors = submissions.cohorts.select_survivors(submissions.has_submitted)
         meets_floors = submissions.cohorts.meets_floors(survivors)
         if not meets_floors and not is_expired and self._may_meet_floors(awaited, now):
             return None
@@ -56,7 +56,7 @@ class SubmissionPhase(PhaseHandler):
         if timer.reference_time is not None and now >= timer.last_response_time + timeout:
             return False
         possible = submissions.has_submitted | awaited & ~timer.has_responded
-        return submissions.cohorts.meets_floors(submissions.select_survivors(possible))
+        return submissions.cohorts.meets_floors(submissions.cohorts.select_survivors(possible))
 
     def _log_commit(self, survivors: BoolArray, now: float) -> None:
         context, data = self._context, self._data

@@ -31,6 +31,9 @@ class _SeedRecoveryPhase(PhaseHandler):
     def handle_handshakes(self, sites: BoolArray) -> None:
         self._data.exchange.handle_handshakes(sites)
 
+    def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
+        self._data.exchange.handle_synchronized(sites)
+
     def _complete_phase(self, mask_removal: MaskRemoval) -> RoundEvent:
         self._data.mask_removal = mask_removal
         return RoundEvent.COMPLETED
