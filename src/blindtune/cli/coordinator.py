@@ -1,6 +1,7 @@
 """`blindtune coordinator`: runs one replica."""
 
 import os
+import socket
 from pathlib import Path
 from typing import Annotated
 
@@ -9,13 +10,16 @@ import typer
 from blindtune.cli.logs import configure_logging
 
 
-def _choose_listen_host(kit_host: str) -> str:
+def choose_listen_host(kit_host: str) -> str:
     """A kit for one machine listens on loopback only. Another host may be behind a NAT."""
     if kit_host == "localhost":
         return "127.0.0.1"
     if kit_host.startswith("127.") or kit_host == "::1":
         return kit_host
-    return "::" if ":" in kit_host else "0.0.0.0"
+    # A host name may resolve to either address family, and "::" covers both.
+    is_ipv4_address = kit_host.replace(".", "").isdigit()
+    may_be_ipv6 = ":" in kit_host or (not is_ipv4_address and socket.has_dualstack_ipv6())
+    return "::" if may_be_ipv6 else "0.0.0.0"
 
 
 def run_coordinator(
@@ -63,7 +67,7 @@ def run_coordinator(
         ca_path=kit.ca_path,
         certificate_path=kit.certificate_path,
         key_path=kit.key_path,
-        bind_host=listen_host or _choose_listen_host(kit.address.host),
+        bind_host=listen_host or choose_listen_host(kit.address.host),
         etcd_endpoints=tuple(etcd_endpoint or ()),
         etcd_key_prefix=etcd_key_prefix,
         etcd_ca_path=etcd_ca,

@@ -111,7 +111,7 @@ class RevealExchange:
             self._send_late_plans()
 
     def _send_late_plans(self) -> None:
-        """Ask the other sites of the session table, and those that restarted, to confirm and reveal."""
+        """Ask the other sites that may hold shares to confirm and reveal."""
         unmasking, preparation, outbox = self.unmasking, self._preparation, self._context.outbox
         receivers = self._context.sites.is_synchronized & ~self.has_plan & ~unmasking.has_confirmed
         if not receivers.any():
