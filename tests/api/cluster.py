@@ -28,6 +28,8 @@ class MockReplica:
         self.state = CampaignState()
         self.is_replicating = True
         self.fails_after_commit = False
+        self.is_deposed = False
+        self.problem = None
 
     @property
     def is_leader(self):
@@ -35,6 +37,13 @@ class MockReplica:
 
     def get_leader_name(self):
         return self.cluster.leader_name
+
+    def describe_problem(self):
+        return self.problem
+
+    async def confirm_leadership(self):
+        if self.is_deposed:
+            raise NotLeaderError("another replica leads")
 
     def get_connected_mask(self):
         return self.cluster.connected_mask

@@ -4,9 +4,11 @@ import io
 import msgspec
 import optuna
 import pytest
+from optuna.storages.journal import JournalFileBackend, JournalStorage
 from optuna.trial import TrialState
 
 from blindtune.client import StudyExport
+from tests.api.campaign import build_spec
 from tests.api.names import MARKUP_NAME
 
 
@@ -75,3 +77,27 @@ def test_optuna_plots_have_data(campaign, client):
     ]:
         assert getattr(optuna.visualization, f"plot_{name}")(study).data, name
     assert optuna.visualization.plot_contour(study, ["learning_rate", "batch_size"]).data
+
+
+@pytest.mark.filterwarnings("ignore:Choices for a categorical")
+def test_exports_keep_exact_values_and_types(campaign, client, tmp_path):
+    space = {
+        "fraction": {"type": "float", "low": 0, "high": 1, "step": 1 / 3},
+        "shift": {"type": "float", "low": -0.9, "high": 0.9, "step": 0.3},
+        "mixed": {"type": "categorical", "choices": [True, 1, 1.0, None, ["é", 2]]},
+    }
+    campaign.add_study(build_spec("exact", search_space=space), 1, 60, open_count=1)
+    export, path = client.export_study("exact"), tmp_path / "journal.log"
+
+    path.write_bytes(export.encode_optuna_journal())
+
+    storage = JournalStorage(JournalFileBackend(str(path)))
+    loaded, built = (
+        optuna.load_study(study_name="exact", storage=storage),
+        export.build_optuna_study(),
+    )
+    assert (loaded.trials, loaded.user_attrs) == (built.trials, built.user_attrs)
+    for study in (loaded, built):
+        assert repr([trial.params for trial in study.trials]) == repr(campaign.params["exact"])
+    rows = csv.DictReader(io.StringIO(export.encode_csv().decode()))
+    assert {row["params_mixed"] for row in rows} == {"True", "1", "1.0", "null", '["é",2]'}

@@ -178,3 +178,27 @@ async def test_metrics_report_the_campaign(cluster, campaign, send_request):
         ("blindtune_site_connected", "hospital-1"): 1,
     }
     assert {key: samples[key] for key in expected} == expected
+
+
+async def test_unsupported_method_gets_the_allowed_ones(cluster):
+    context = cluster.kits["viewer"].create_ssl_context()
+    async with aiohttp.ClientSession() as session:
+        response = await session.delete(cluster.urls[0] + "/api/v1/studies", ssl=context)
+
+    assert (response.status, response.headers["Allow"]) == (405, "GET,HEAD,POST")
+
+
+async def test_replica_with_a_problem_is_not_ready(cluster, send_request):
+    cluster.replicas[0].problem = "it does not vote yet"
+
+    status, body = await send_request("GET", "/readyz")
+
+    assert status == 503
+    assert b"does not vote yet" in body
+
+
+@pytest.mark.parametrize("index", [0, 2], ids=["follower", "leader"])
+async def test_deposed_leader_vouches_for_no_read(cluster, send_request, index):
+    cluster.replicas[2].is_deposed = True
+
+    assert (await send_request("GET", "/api/v1/studies", index=index))[0] == 503

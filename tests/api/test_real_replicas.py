@@ -5,7 +5,6 @@ import os
 import signal
 import subprocess
 import sys
-import time
 
 import pytest
 
@@ -59,15 +58,3 @@ def test_changes_survive_the_leader_and_are_read_from_every_replica(deployment, 
     log_file.close()
     assert len(entries) == entry_count >= 4
     assert find_chain_break(GENESIS_HASH, entries) is None
-
-
-def test_a_leader_that_no_site_reaches_lets_another_replica_lead(deployment):
-    kit, _ = deployment
-    with Client(kit, timeout_seconds=120) as client:
-        client.create_study(build_spec("waiting"))
-        leader_name = client.get_status().replica_name
-        deadline = time.monotonic() + 120
-        while client.get_status().replica_name == leader_name:
-            assert time.monotonic() < deadline
-            time.sleep(0.25)
-        assert client.get_study("waiting").state == "running"

@@ -30,6 +30,7 @@ _COORDINATOR_EXTRA_MODULES = (
     "scipy",
     "threadpoolctl",
 )
+_POSIX_MODULES = ("fcntl", "resource", "uvloop")
 # These commands end within seconds, so they can keep their cyclic garbage.
 _SHORT_COMMANDS = ("audit", "consortium", "kit")
 _SHORT_COMMAND_GC_THRESHOLD = 1_000_000
@@ -85,9 +86,11 @@ def main() -> None:
         print(f"error: {error}", file=sys.stderr)
         sys.exit(2)
     except ModuleNotFoundError as error:
-        if (error.name or "").partition(".")[0] not in _COORDINATOR_EXTRA_MODULES:
+        package = (error.name or "").partition(".")[0]
+        if package not in _COORDINATOR_EXTRA_MODULES + _POSIX_MODULES:
             raise
-        print(f"error: {error}; this command needs 'blindtune[coordinator]'", file=sys.stderr)
+        requirement = "Linux" if package in _POSIX_MODULES else "'blindtune[coordinator]'"
+        print(f"error: {error}; this command needs {requirement}", file=sys.stderr)
         sys.exit(2)
     finally:
         gc.freeze()  # Otherwise the interpreter's exit traverses every imported object.

@@ -31,7 +31,7 @@ def show_status(
         if sites is not None:
             console.print("", build_site_list(sites))
     has_quorum = leader is not None and leader.connected_site_count >= leader.minimum_cohort_size
-    if len(statuses) < len(replicas) or not has_quorum:
+    if sum(not status.problem for status in statuses) < len(replicas) or not has_quorum:
         raise typer.Exit(1)
 
 

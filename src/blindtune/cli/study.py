@@ -2,7 +2,6 @@
 
 import enum
 import sys
-import tempfile
 import time
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any
@@ -15,7 +14,7 @@ from blindtune.schema.errors import InputError
 from blindtune.schema.files import load_toml_file, write_file_atomically
 
 if TYPE_CHECKING:
-    from blindtune.client import Client, StudyExport
+    from blindtune.client import Client
     from blindtune.schema.api import Study
 
 WATCH_INTERVAL_SECONDS = 1.0
@@ -147,7 +146,7 @@ def export_study(
         case ExportFormat.JSON:
             data = export.encode_json()
         case ExportFormat.OPTUNA:
-            data = _encode_optuna_journal(export)
+            data = export.encode_optuna_journal()
     if output is None:
         sys.stdout.buffer.write(data)
         return
@@ -165,18 +164,6 @@ def _choose_export_format(output: Path | None) -> ExportFormat:
     if suffix not in ("", ".csv", ".json"):
         raise InputError(f"--output {output} must end in .csv or .json, unless --format is given")
     return ExportFormat.JSON if suffix == ".json" else ExportFormat.CSV
-
-
-def _encode_optuna_journal(export: "StudyExport") -> bytes:
-    from blindtune.client.export import require_package
-
-    require_package("optuna")
-    from optuna.storages.journal import JournalFileBackend, JournalStorage
-
-    with tempfile.TemporaryDirectory() as directory:
-        path = Path(directory) / "journal.log"
-        export.build_optuna_study(JournalStorage(JournalFileBackend(str(path))))
-        return path.read_bytes()
 
 
 def _print_study(study: "Study", as_json: bool) -> None:

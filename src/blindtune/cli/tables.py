@@ -101,7 +101,7 @@ def build_status_view(replicas: Sequence[ReplicaHealth]) -> RenderableType:
         f"{status.closed_evaluation_count:,} closed, {status.release_count:,} released "
         f"({status.fallback_release_count:,} as fallbacks)",
     ]
-    notices = []
+    notices = [f"{s.replica_name} is not ready: {s.problem}" for s in statuses if s.problem]
     if not status.is_leader:
         notices.append(
             "No leader. A new cluster needs all its replicas to start, and later a majority."

@@ -24,6 +24,7 @@ from blindtune.schema.api import (
     Study,
     StudyAnalysis,
 )
+from blindtune.schema.definitions import convert_to_builtins
 from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.evaluations import EvaluationColumns
 from blindtune.schema.study import StudySpec
@@ -37,8 +38,7 @@ DEFAULT_ATTEMPT_TIMEOUT_SECONDS = 5.0
 class AsyncClient:
     """A connection to a consortium's coordinator.
 
-    A read reflects every write that completed before it, whichever replica serves it. The
-    exception is a leader that has been cut off from the others and has not noticed yet.
+    A read reflects every write that completed before it, whichever replica serves it.
 
     Args:
         kit: A user kit, or the directory that holds it.
@@ -103,7 +103,7 @@ class AsyncClient:
 
     async def enqueue_trials(self, name: str, params: Sequence[Mapping[str, Any]]) -> Study:
         """Run the configurations in `params` before further proposals."""
-        request = EnqueueRequest([dict(configuration) for configuration in params])
+        request = EnqueueRequest([convert_to_builtins(configuration) for configuration in params])
         return await self._request_json("POST", _build_study_path(name) + "/queue", Study, request)
 
     async def wait_for_study(self, name: str, poll_interval_seconds: float = 1.0) -> Study:

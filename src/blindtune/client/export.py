@@ -3,6 +3,7 @@
 import csv
 import importlib.util
 import io
+import operator
 from typing import TYPE_CHECKING, Any
 
 import msgspec
@@ -18,6 +19,7 @@ if TYPE_CHECKING:
 EXPORT_FORMAT_VERSION = 1
 
 _SCALAR_FIELDS = tuple(name for name in Evaluation.__struct_fields__ if name != "params")
+_get_scalar_values = operator.attrgetter(*_SCALAR_FIELDS)
 _TIME_FIELDS = ("opened_time", "deadline_time", "closed_time")
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
 
@@ -37,12 +39,13 @@ class StudyExport(msgspec.Struct, frozen=True):
     def encode_csv(self) -> bytes:
         """Return UTF-8 CSV with a row per evaluation and a `params_NAME` column per setting.
 
+        A choice that is a list, a table or None is JSON, and an inactive setting is empty.
         Text that a spreadsheet would evaluate as a formula gets a leading apostrophe.
         """
         buffer = io.StringIO()
         writer = csv.writer(buffer, quoting=csv.QUOTE_NONNUMERIC)
         writer.writerow(self._list_column_names())
-        writer.writerows(map(escape_formula, row) for row in self._list_rows())
+        writer.writerows(map(_format_cell, row) for row in self._list_rows(null_choice="null"))
         return buffer.getvalue().encode()
 
     def build_dataframe(self) -> "pandas.DataFrame":
@@ -65,21 +68,37 @@ class StudyExport(msgspec.Struct, frozen=True):
 
         return build_optuna_study(self.study, self.evaluations, storage)
 
+    def encode_optuna_journal(self) -> bytes:
+        """Return the study of `build_optuna_study` as a file for Optuna's `JournalFileBackend`."""
+        require_package("optuna")
+        from blindtune.client.optuna_export import encode_optuna_journal
+
+        return encode_optuna_journal(self.study, self.evaluations)
+
     def _list_column_names(self) -> list[str]:
         return [*_SCALAR_FIELDS, *(f"params_{name}" for name in self.study.spec.search_space)]
 
-    def _list_rows(self) -> list[list[Any]]:
-        return [
-            [getattr(evaluation, name) for name in _SCALAR_FIELDS]
-            + [evaluation.params.get(name) for name in self.study.spec.search_space]
-            for evaluation in self.evaluations
-        ]
+    def _list_rows(self, null_choice: str | None = None) -> list[list[Any]]:
+        names = self.study.spec.search_space
+        rows = []
+        for evaluation in self.evaluations:
+            params = dict.fromkeys(names)
+            for name, value in evaluation.params.items():
+                params[name] = null_choice if value is None else value
+            rows.append([*_get_scalar_values(evaluation), *params.values()])
+        return rows
 
 
 def require_package(name: str) -> None:
     """Raise an error that says how to install the optional package `name`, if it is missing."""
     if importlib.util.find_spec(name) is None:
         raise BlindtuneError(f"this export needs {name}; install blindtune's `export` extra")
+
+
+def _format_cell(value: object) -> object:
+    if isinstance(value, (list, dict)):
+        return msgspec.json.encode(value).decode()
+    return escape_formula(value)
 
 
 def escape_formula(value: object) -> object:

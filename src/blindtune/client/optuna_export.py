@@ -1,16 +1,19 @@
 """Conversion of a study's evaluations to Optuna trials."""
 
 import itertools
-from collections.abc import Sequence
+import warnings
+from collections.abc import Iterator, Sequence
 from datetime import datetime
+from typing import Any
 
-import numpy as np
+import msgspec
 import optuna
 from optuna.distributions import (
     BaseDistribution,
     CategoricalDistribution,
     FloatDistribution,
     IntDistribution,
+    distribution_to_json,
 )
 from optuna.trial import FrozenTrial, TrialState
 
@@ -21,12 +24,25 @@ from blindtune.schema.space import SearchSpace
 
 _STATES_BY_OUTCOME = {
     "open": TrialState.RUNNING,
+    "waiting": TrialState.RUNNING,
     "promoted": TrialState.RUNNING,
     "pruned": TrialState.PRUNED,
     "completed": TrialState.COMPLETE,
     "abandoned": TrialState.FAIL,
     "cancelled": TrialState.FAIL,
 }
+_TRIAL_ATTRIBUTES = ("outcome", "noise_sd")
+# The operation codes of Optuna's journal format.
+_CREATE_STUDY, _SET_STUDY_USER_ATTRIBUTE, _CREATE_TRIAL = 0, 2, 4
+
+
+class _TrialTemplate(FrozenTrial):
+    """A trial that is used once, so the storage's copy can share its attributes."""
+
+    def __deepcopy__(self, memo: object) -> FrozenTrial:
+        trial = object.__new__(FrozenTrial)
+        vars(trial).update(vars(self))
+        return trial
 
 
 def build_optuna_study(
@@ -39,40 +55,85 @@ def build_optuna_study(
     Optuna's `best_trial` has the best noisy mean. The user attribute `recommended_trial` has the
     number of the trial that blindtune recommends.
     """
-    settings = SearchSpace(study.spec.search_space).settings
-    distributions = {setting.name: _build_distribution(setting) for setting in settings}
     result = optuna.create_study(
         storage=storage, study_name=study.name, direction=study.spec.direction
     )
-    for _, rows in itertools.groupby(evaluations, key=lambda evaluation: evaluation.trial):
-        result.add_trial(_build_trial(list(rows), distributions))
+    result.add_trials(_iterate_trials(SearchSpace(study.spec.search_space), evaluations))
     if study.recommendation is not None:
         result.set_user_attr("recommended_trial", study.recommendation.trial)
     return result
 
 
+def encode_optuna_journal(study: Study, evaluations: Sequence[Evaluation]) -> bytes:
+    """Return the study of `build_optuna_study` as a file for Optuna's `JournalFileBackend`.
+
+    Optuna's own writer synchronizes the file for each trial, and confuses the choices 1 and True.
+    """
+    space = SearchSpace(study.spec.search_space)
+    distributions = {s.name: distribution_to_json(_build_distribution(s)) for s in space.settings}
+    categories = {s.name: s for s in space.settings if isinstance(s, CategoricalSetting)}
+    lines = []
+
+    def append_record(op_code: int, **fields: Any) -> None:
+        lines.append(msgspec.json.encode({"op_code": op_code, "worker_id": "blindtune", **fields}))
+
+    direction = optuna.study.StudyDirection[study.spec.direction.upper()]
+    append_record(_CREATE_STUDY, study_name=study.name, directions=[direction])
+    if study.recommendation is not None:
+        attribute = {"recommended_trial": study.recommendation.trial}
+        append_record(_SET_STUDY_USER_ATTRIBUTE, study_id=0, user_attr=attribute)
+    for trial in _iterate_trials(space, evaluations):
+        times = {
+            "datetime_start": trial.datetime_start,
+            "datetime_complete": trial.datetime_complete,
+        }
+        append_record(
+            _CREATE_TRIAL,
+            study_id=0,
+            state=trial.state,
+            value=trial.value,
+            distributions={name: distributions[name] for name in trial.params},
+            params={
+                name: categories[name].encode_value(value) if name in categories else value
+                for name, value in trial.params.items()
+            },
+            user_attrs=trial.user_attrs,
+            intermediate_values=trial.intermediate_values,
+            **{key: time.astimezone().isoformat() for key, time in times.items() if time},
+        )
+    return b"\n".join([*lines, b""])
+
+
 def _build_distribution(setting: Setting) -> BaseDistribution:
-    if isinstance(setting, CategoricalSetting):
-        return CategoricalDistribution(setting.choices.tolist())
-    # Optuna requires `high` to lie on a step.
-    low, high = setting.decode_column(np.array(setting.code_bounds, dtype=np.float64)).tolist()
-    if setting.is_integer:
-        return IntDistribution(low, high, log=setting.is_log, step=int(setting.step or 1))
-    return FloatDistribution(low, high, log=setting.is_log, step=setting.step)
+    # Optuna warns about list choices and inexact steps.
+    with warnings.catch_warnings(action="ignore", category=UserWarning):
+        if isinstance(setting, CategoricalSetting):
+            return CategoricalDistribution(setting.choices.tolist())
+        low, high, is_log = setting.low, setting.high, setting.is_log
+        if setting.is_integer:
+            return IntDistribution(int(low), int(high), log=is_log, step=int(setting.step or 1))
+        distribution = FloatDistribution(low, high, log=is_log, step=setting.step)
+    # With a step such as 1/3, Optuna lowers `high` and would reject the last value.
+    return distribution if distribution.high == high else FloatDistribution(low, high)
 
 
-def _build_trial(rows: list[Evaluation], distributions: dict[str, BaseDistribution]) -> FrozenTrial:
-    last_row = rows[-1]
-    state = _STATES_BY_OUTCOME[last_row.outcome]
-    trial = optuna.trial.create_trial(
-        state=state,
-        value=last_row.mean if state in (TrialState.COMPLETE, TrialState.PRUNED) else None,
-        params=last_row.params,
-        distributions={name: distributions[name] for name in last_row.params},
-        intermediate_values={row.epochs: row.mean for row in rows if row.mean is not None},
-        user_attrs={"outcome": last_row.outcome, "noise_sd": last_row.noise_sd},
-    )
-    trial.datetime_start = datetime.fromtimestamp(rows[0].opened_time)
-    if state.is_finished() and last_row.closed_time is not None:
-        trial.datetime_complete = datetime.fromtimestamp(last_row.closed_time)
-    return trial
+def _iterate_trials(space: SearchSpace, evaluations: Sequence[Evaluation]) -> Iterator[FrozenTrial]:
+    distributions = {setting.name: _build_distribution(setting) for setting in space.settings}
+    for number, group in itertools.groupby(evaluations, key=lambda evaluation: evaluation.trial):
+        rows = list(group)
+        last_row = rows[-1]
+        state = _STATES_BY_OUTCOME[last_row.outcome]
+        end_time = last_row.closed_time if state.is_finished() else None
+        yield _TrialTemplate(
+            number=number,
+            trial_id=number,
+            state=state,
+            value=last_row.mean if state in (TrialState.COMPLETE, TrialState.PRUNED) else None,
+            datetime_start=datetime.fromtimestamp(rows[0].opened_time),
+            datetime_complete=None if end_time is None else datetime.fromtimestamp(end_time),
+            params=dict(last_row.params),
+            distributions={name: distributions[name] for name in last_row.params},
+            intermediate_values={row.epochs: row.mean for row in rows if row.mean is not None},
+            user_attrs={name: getattr(last_row, name) for name in _TRIAL_ATTRIBUTES},
+            system_attrs={},
+        )

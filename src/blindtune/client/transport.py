@@ -9,6 +9,7 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from blindtune.client.proxy import find_proxy
 from blindtune.schema.api import (
     ALLOW_STALE_HEADER,
     API_PREFIX,
@@ -37,6 +38,7 @@ class FailoverTransport:
         allow_stale: bool,
     ) -> None:
         self.replica_urls = dict(replica_urls)
+        self._proxies = {name: find_proxy(url) for name, url in replica_urls.items()}
         self._token = token
         self._allow_stale = allow_stale
         self._ssl_context = ssl_context
@@ -84,13 +86,18 @@ class FailoverTransport:
         headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
         if allow_stale:
             headers[ALLOW_STALE_HEADER] = "true"
+        proxy = self._proxies[replica_name]
         try:
             async with self._session.request(
-                method, url, data=body, headers=headers, allow_redirects=False
+                method, url, data=body, headers=headers, allow_redirects=False, proxy=proxy
             ) as response:
                 if response.status >= 300:
                     raise await _read_error(response)
                 return await response.read()
+        except aiohttp.ClientHttpProxyError as error:
+            raise UnavailableError(
+                f"the proxy answered {error.status} {error.message}; check HTTPS_PROXY and NO_PROXY"
+            ) from None
         except (aiohttp.ClientError, TimeoutError) as error:
             raise UnavailableError(str(error) or type(error).__name__) from error
 

@@ -128,6 +128,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     closed_evaluation_count: int
     release_count: int
     fallback_release_count: int
+    problem: str | None = None
 
 
 class ReplicaHealth(msgspec.Struct, frozen=True, kw_only=True):

@@ -3,6 +3,7 @@
 import os
 import re
 import reprlib
+import sys
 import tempfile
 import tomllib
 from collections.abc import Mapping
@@ -98,7 +99,7 @@ def write_file_atomically(path: Path, data: bytes, mode: int = 0o600) -> None:
     temporary_path = Path(temporary_name)
     try:
         with os.fdopen(descriptor, "wb") as file:
-            os.fchmod(descriptor, mode)
+            temporary_path.chmod(mode)
             file.write(data)
             file.flush()
             os.fsync(descriptor)
@@ -110,6 +111,8 @@ def write_file_atomically(path: Path, data: bytes, mode: int = 0o600) -> None:
 
 def sync_path(path: Path | str) -> None:
     """Flush a file's content, or a directory's entries, to disk."""
+    if sys.platform == "win32":  # It cannot open a directory, or flush a read-only descriptor.
+        return
     descriptor = os.open(path, os.O_RDONLY)
     try:
         os.fsync(descriptor)

@@ -13,6 +13,7 @@ from blindtune.schema.api import (
     ReplicaHealth,
     ReplicaStatus,
     SiteStatus,
+    UnavailableError,
 )
 
 
@@ -65,5 +66,7 @@ async def check_liveness(context: ApiContext) -> HealthResponse:
 
 
 async def check_readiness(context: ApiContext) -> HealthResponse:
-    """Succeed while this replica leads, or has applied the leader's last entry."""
+    """Succeed while this replica votes, and leads or has applied the leader's last entry."""
+    if problem := context.replica.describe_problem():
+        raise UnavailableError(f"{context.replica.name} is not ready: {problem}")
     return HealthResponse()

@@ -30,6 +30,12 @@ class ReplicaInterface(Protocol):
 
     def get_leader_name(self) -> str | None: ...
 
+    def describe_problem(self) -> str | None:
+        """Return why this replica does not count as healthy, if it does not."""
+
+    async def confirm_leadership(self) -> None:
+        """Raise `NotLeaderError` unless this replica still leads."""
+
     def get_connected_mask(self) -> BoolArray:
         """Return, by index in the kit's roster, whether each site is connected to this replica."""
 

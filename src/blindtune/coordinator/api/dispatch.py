@@ -106,6 +106,8 @@ class Dispatcher:
             if route.server is Server.LEADER:
                 return await self._forward_request(route, request, leader_name, token)
             await self._wait_for_entry(await self._peers.fetch_log_index(leader_name, token))
+        elif answers_as_leader and route.access is not Access.WRITE:
+            await self._replica.confirm_leadership()
         response = await self._call_handler(route, request, token)
         if route.access is Access.WRITE:
             logger.info("user %r: %s %s", user_name, route.method, request.rel_url.raw_path)

@@ -80,6 +80,7 @@ def build_status(replica: ReplicaInterface, state: CampaignState) -> api.Replica
         replica_name=replica.name,
         leader_name=replica.get_leader_name(),
         is_leader=replica.is_leader,
+        problem=replica.describe_problem(),
         time=time.time(),
         log_index=state.log_index,
         site_count=roster.active_count,
