@@ -1,10 +1,9 @@
-from benchmarks import audit
-from blindtune.audit.verification import audit_log
+import re
 
 
-def test_generated_campaign_passes_the_audit(tmp_path):
-    audit.generate_campaign(tmp_path, site_count=48, release_count=1200)
-    report = audit_log(tmp_path / "log.sqlite", tmp_path / "ledger.sqlite")
-    assert report.findings == []
-    assert report.release_count == 1200
-    assert report.witnessed_index == report.record_count
+def test_generated_campaign_passes_the_audit(run_python):
+    arguments = ("--site-count=48", "--release-count=1200", "--repeat-count=1")
+    process = run_python("-m", "benchmarks.audit", *arguments)
+    assert process.returncode == 0, process.stderr
+    assert re.search(r"releases +1200,", process.stdout)
+    assert re.search(r"records +(\d+), witnessed by the ledger up to \1\n", process.stdout)

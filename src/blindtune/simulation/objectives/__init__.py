@@ -20,7 +20,11 @@ from blindtune.simulation.objectives.slow_sites import (
     SlowStepBowl,
     SlowStepFunnel,
 )
-from blindtune.simulation.objectives.truth import compute_site_scores, compute_true_scores
+from blindtune.simulation.objectives.truth import (
+    compute_site_costs,
+    compute_site_scores,
+    compute_true_scores,
+)
 
 __all__ = [
     "ConditionalOptimizers",
@@ -39,6 +43,7 @@ __all__ = [
     "SlowStepBowl",
     "SlowStepFunnel",
     "SmoothBowl",
+    "compute_site_costs",
     "compute_site_scores",
     "compute_true_scores",
     "estimate_best_score",

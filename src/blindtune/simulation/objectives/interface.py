@@ -35,6 +35,13 @@ class MatrixObjective(Protocol):
         """Return `compute_scores` of every site, with shape (configurations, sites)."""
 
 
+@runtime_checkable
+class SeparableCostObjective(Protocol):
+    """An optional extension of `Objective`: each site's epoch costs are proportional to these."""
+
+    site_costs: FloatArray
+
+
 def load_objective(
     reference: str, search_directory: Path | None, site_count: int, seed: int
 ) -> Objective:
