@@ -47,12 +47,12 @@ class LyingCoordinator:
         colluder_rounds: By (round id, table digest), the `SiteRound` of each colluder.
     """
 
-    def __init__(self, n=7, k=5, c=2, group_size=1, seed=0, rho_budget=1.0):
-        self.roster, self.keys = create_roster(n, k, c, group_size)
+    def __init__(self, n=7, k=5, c=2, group_size=1, seed=0, dataset_groups=None, **policy):
+        self.roster, self.keys = create_roster(n, k, c, group_size, dataset_groups)
         self.everyone = list(range(n))
         self.honest, self.colluders = self.everyone[: n - c], self.everyone[n - c :]
         self.sites = {
-            index: ObservedSite(self.roster, index, self.keys[index], seed, rho_budget)
+            index: ObservedSite(self.roster, index, self.keys[index], seed, **policy)
             for index in self.honest
         }
         self._random_bytes = random.Random(seed).randbytes
@@ -63,7 +63,8 @@ class LyingCoordinator:
         self.log_index, self.trial_limit, self.round_id = 1, FIRST_ID, FIRST_ID
         self.escrows, self.colluder_rounds, self.table_digests = {}, {}, {}
         self.signatures, self.confirmations, self._tables = {}, {}, {}
-        self.synchronize(update=self.create_update(studies=[create_terms(0)]))
+        terms = create_terms(0, dataset=self.roster.datasets[0].name)
+        self.synchronize(update=self.create_update(studies=[terms]))
 
     def send(self, message, receivers=None):
         """Deliver a message to the honest ones of `receivers`. Return the responses by site."""
@@ -83,6 +84,9 @@ class LyingCoordinator:
         fields = dict.fromkeys(("closed_ids", "opened_ids", "study_indices"), create_ids())
         fields |= {"position": position, "trial_limit": self.trial_limit, "studies": []}
         fields |= {"outcomes": np.zeros(0, np.uint8), "codes": np.zeros(0), "ended_round_ids": []}
+        if len(ids := changes.get("opened_ids", ())):
+            everyone = self.encode_sites(self.everyone)
+            fields["assignments"] = [messages.Assignment(ids, everyone, 0.0, np.zeros_like(ids))]
         return messages.Update(**fields | changes)
 
     def create_trials(self, count=1, study_index=0, **changes):
@@ -170,19 +174,29 @@ class LyingCoordinator:
     def create_plan(
         self, round_id, evaluation_ids, cohorts=None, participants=None, viewer=0, **changes
     ):
-        """The digest covers the settings and terms that site `viewer` was sent."""
+        """The digest covers the settings and terms that site `viewer` was sent.
+
+        The cohort members among `split_sites` are split members. The others bring their groups.
+        """
         cohorts = cohorts or [self.everyone] * len(evaluation_ids)
-        is_grouped = changes.setdefault("is_grouped", True)
-        units = self.roster.group_indices if is_grouped else np.array(self.everyone)
+        members = np.array([np.isin(self.everyone, cohort) for cohort in cohorts])
+        is_split = np.isin(self.everyone, changes.pop("split_sites", []))
+        dataset = self.roster.get_dataset(changes.get("dataset", self.roster.datasets[0].name))
+        membership = np.eye(dataset.group_indices.max() + 1, dtype=bool)[dataset.group_indices]
         plan = messages.Plan(
             round_id=round_id,
             participants=self.encode_sites(participants or self.everyone),
+            is_grouped=True,
+            slack=len(self.everyone),
             evaluation_ids=create_ids(evaluation_ids),
-            cohorts=encode_bitmap(
-                np.array([np.isin(np.unique(units), units[cohort]) for cohort in cohorts])
-            ),
-            **{"slack": len(self.everyone)} | changes,
+            cohorts=encode_bitmap((members & ~is_split) @ membership),
+            version=messages.PLAN_VERSION,
+            dataset=dataset.name,
         )
+        if is_split.any():
+            ones, bitmaps = np.ones(len(members)), encode_bitmap(members & is_split)
+            plan = replace(plan, split_members=bitmaps, split_weights=ones, noise_factors=ones)
+        plan = replace(plan, **changes)
         ledger = self.sites[viewer].core.ledger
         rows = ledger.trials.find_open_rows(plan.evaluation_ids)
         table_digest = self.table_digests[round_id]
@@ -216,7 +230,7 @@ class LyingCoordinator:
             for response in responses:
                 if isinstance(response, messages.Confirm):
                     macs[index] = response.macs
-        statement = site_round._compute_confirmation_statement(commit)
+        statement = site_round.compute_confirmation_statement(commit)
         key = plan.round_id, self.table_digests[plan.round_id]
         for index, state in self.colluder_rounds.get(key, {}).items():
             macs[index] = b"".join(

@@ -5,6 +5,7 @@ whose seeds the coordinator lacks. A mask word is identified by its value, so a 
 unknown. After Gaussian elimination of the masks, the remaining rows span every computable sum.
 """
 
+import itertools
 import math
 from collections import defaultdict
 
@@ -83,17 +84,33 @@ def find_known_seeds(coordinator):
     return seeds
 
 
-def _check_model(site, submission):
-    """The recorded masks, scores and noise must reproduce the masked vector."""
+def measure_weights(site, submission):
+    """Return the factor on each score, from the masked vector and the recorded masks and noise."""
     values = submission.masked_values.copy()
     for sign, _, mask in submission.signed_masks:
         values = values - mask if sign > 0 else values + mask
     scores = [
-        round(site.trainings[evaluation_id].score * SCALE) if evaluation_id in site.trainings else 0
+        site.trainings[evaluation_id].score if evaluation_id in site.trainings else 1.0
         for evaluation_id in submission.plan.evaluation_ids.tolist()
     ]
-    offsets = values.astype(np.int64) - submission.noise - scores * submission.is_member
-    assert not offsets[~submission.is_member | submission.plan.is_grouped].any()
+    return (values.astype(np.int64) - submission.noise) / np.rint(np.array(scores) * SCALE)
+
+
+def _is_split_member(submission, position):
+    plan = submission.plan
+    bitmaps = np.frombuffer(plan.split_members, np.uint8).reshape(len(plan.evaluation_ids), -1)
+    return bool(int.from_bytes(bitmaps[position].tobytes(), "little") >> submission.site_index & 1)
+
+
+def _check_model(site, submission):
+    """The recorded masks, scores and noise must reproduce the masked vector."""
+    plan = submission.plan
+    for position, weight in enumerate(measure_weights(site, submission)):
+        is_scored = (
+            submission.is_member[position] and plan.evaluation_ids[position] in site.trainings
+        )
+        expected = plan.split_weights[position] if _is_split_member(submission, position) else 1
+        assert abs(weight - is_scored * expected) <= (0 if expected == 1 else 1e-3)
 
 
 def _reduce_rows(matrix):
@@ -148,6 +165,8 @@ def find_violations(coordinator):
     """
     roster, violations = coordinator.roster, set()
     release_counts, spent_rho = defaultdict(int), defaultdict(float)
+    # The Fisher information about a shift of score between two members of a group.
+    information = defaultdict(float)
     for terms in find_computable_sums(coordinator):
         site_indices = {submission.site_index for submission, _ in terms}
         ids = [int(submission.plan.evaluation_ids[position]) for submission, position in terms]
@@ -158,8 +177,6 @@ def find_violations(coordinator):
         if None in trainings:
             violations.add("untrained")
             continue
-        if len(site_indices) < roster.minimum_cohort_size - roster.colluder_count:
-            violations.add("too few sites")
         for evaluation_id in set(ids):
             release_counts[evaluation_id] += 1
         if len(set(ids)) > 1 or any(
@@ -172,10 +189,21 @@ def find_violations(coordinator):
             violations.add("too little noise")
         for index in site_indices:
             spent_rho[index] += 0.5 / (RECORD_COUNT * noise) ** 2
-        groups = roster.group_indices
-        whole = {i for i in coordinator.honest if groups[i] in groups[list(site_indices)]}
-        if terms[0][0].plan.is_grouped and whole != site_indices:
-            violations.add("split group")
+        weights = np.zeros(roster.site_count)
+        for submission, position in terms:
+            index = submission.site_index
+            weights[index] = measure_weights(coordinator.sites[index], submission)[position]
+        unsplit = {term[0].site_index for term in terms if not _is_split_member(*term)}
+        for group in roster.get_dataset(trainings[0].terms.dataset).list_groups():
+            for pair in itertools.permutations(set(group).intersection(coordinator.honest), 2):
+                information[pair] += ((weights[pair[0]] - weights[pair[1]]) / noise) ** 2
+                if pair[0] in unsplit and pair[1] not in site_indices:
+                    violations.add("split group")
+        if (weights > 0.099).sum() < roster.minimum_cohort_size - roster.colluder_count:
+            violations.add("too few sites")
+    for pair, amount in information.items():
+        if amount > sum(coordinator.sites[index].exposure_budget for index in pair):
+            violations.add("exposed")
     if any(count > 1 for count in release_counts.values()):
         violations.add("released twice")
     if any(rho > coordinator.sites[index].rho_budget for index, rho in spent_rho.items()):

@@ -43,7 +43,7 @@ def find_decryptable_shares(coordinator):
     for state in (state for site in sites for state in site.rounds if state._sealed_shares):
         message, participants = state._sealed_shares, state.cohorts.participants
         peers, key_rows = np.flatnonzero(participants), _split_rows(message.key_shares)
-        statement = site_round._compute_confirmation_statement(state.commit)
+        statement = site_round.compute_confirmation_statement(state.commit)
         pads = derive_pads(state.table, state._site_index, participants, statement).incoming
         is_known = select_known(pads, peers)
         plaintext = _decrypt_message(message, peers[is_known], (key_rows ^ pads)[is_known])

@@ -22,7 +22,9 @@ RECORD_COUNT = 1000
 MINIMUM_TOTAL_NOISE = 0.2
 
 
-def create_roster(site_count, minimum_cohort_size, colluder_count, group_size=1):
+def create_roster(
+    site_count, minimum_cohort_size, colluder_count, group_size=1, dataset_groups=None
+):
     """Return a roster and its identity keys, which depend only on the site indices."""
     keys = [Ed25519PrivateKey.from_private_bytes(bytes([i + 1]) * 32) for i in range(site_count)]
     roster = build_roster(
@@ -32,6 +34,7 @@ def create_roster(site_count, minimum_cohort_size, colluder_count, group_size=1)
         minimum_cohort_size=minimum_cohort_size,
         colluder_count=colluder_count,
         group_size=group_size,
+        dataset_groups=dataset_groups,
     )
     return roster, keys
 
@@ -66,9 +69,21 @@ class Submission:
 class ObservedSite:
     """An honest site. It trains at once, and all its traffic passes through the wire codec."""
 
-    def __init__(self, roster, index, identity_key, seed, rho_budget=1.0):
+    def __init__(
+        self,
+        roster,
+        index,
+        identity_key,
+        seed,
+        rho_budget=1.0,
+        exposure_budget=1e6,
+        budget_names=None,
+    ):
+        """`budget_names` has the budget of each dataset of the policy."""
         self.roster, self.index, self.identity_key = roster, index, identity_key
-        self.rho_budget = rho_budget
+        self.rho_budget, self.exposure_budget = rho_budget, exposure_budget
+        self.budget_names = budget_names or {item.name: item.name for item in roster.datasets}
+        self.is_failing = False
         self._rng = random.Random(f"{seed} {index}")
         self.entries, self.alarms, self.submissions, self.responses = [], [], [], []
         self.trainings, self.rounds = {}, []
@@ -79,11 +94,15 @@ class ObservedSite:
         """Lose the memory, and the entries that were not synced to disk."""
         del self.entries[self._durable_count :]
         budget = SiteBudget(self.rho_budget, RECORD_COUNT, MINIMUM_TOTAL_NOISE)
+        datasets = {
+            name: messages.DatasetProfile(budget, self.exposure_budget, budget_name)
+            for name, budget_name in self.budget_names.items()
+        }
         self.core = SiteCore(
             self.roster,
             self.index,
             self.identity_key,
-            SiteRules(budget, 0, lambda terms: None),
+            SiteRules(budget, 0, lambda terms: None, datasets),
             replay_ledger(self.entries),
             self._rng.randbytes,
             self._sample_noise,
@@ -109,7 +128,11 @@ class ObservedSite:
             except RemoteProtocolError:
                 assert self.core.leader is None
         rounds = self.core._rounds._rounds
-        self.rounds += [state for state in rounds.values() if state not in self.rounds]
+        self.rounds += [
+            state
+            for state in rounds.values()
+            if isinstance(state, site_round.SiteRound) and state not in self.rounds
+        ]
         if spy.call_args_list:
             self._record_submission(rounds[message.round_id], spy.call_args_list)
         responses = self._collect_responses() + self._collect_responses()
@@ -122,7 +145,7 @@ class ObservedSite:
             for sign, call in zip((1, -1), mask_calls, strict=True)
             for seed in call.args[0]
         ]
-        is_member = state.cohorts.select_evaluations(self.index)
+        is_member = state.plan.select_values(state.cohorts.select_evaluations(self.index))
         sigmas, noise = np.zeros((2, len(is_member)), np.int64)
         sigmas[is_member], noise[is_member] = self._last_noise
         masked_values = state.submission.masked_values
@@ -143,7 +166,10 @@ class ObservedSite:
             scores = [self.compute_score(evaluation_id) for evaluation_id in ids]
             for evaluation_id, codes, score in zip(ids, batch.codes, scores, strict=True):
                 self.trainings[evaluation_id] = Training(batch.terms, codes.tobytes(), score)
-            self.core.handle_results(batch.evaluation_ids, np.array(scores))
+            if self.is_failing:
+                self.core.handle_failures(batch.evaluation_ids)
+            else:
+                self.core.handle_results(batch.evaluation_ids, np.array(scores))
         return [
             messages.decode_site_message(messages.encode_message(message))
             for _, message in effects.messages

@@ -20,13 +20,13 @@ def has_alarm(coordinator, text):
     return any(text in alarm for alarm in coordinator.get_alarms())
 
 
-@pytest.mark.parametrize("is_grouped", [True, False])
-def test_honest_round_yields_exactly_the_cohort_totals(is_grouped):
+@pytest.mark.parametrize("split_sites", [[], [1, 2], range(7)])
+def test_honest_round_yields_exactly_the_cohort_totals(split_sites):
     coordinator = LyingCoordinator()
     cohorts = [coordinator.everyone, [0, 1, 2, 4, 5, 6]]
     survivors = coordinator.everyone[1:]
     evaluation_ids = coordinator.start_trials(2)
-    coordinator.run_round(evaluation_ids, survivors, cohorts=cohorts, is_grouped=is_grouped)
+    coordinator.run_round(evaluation_ids, survivors, cohorts=cohorts, split_sites=split_sites)
     sums = find_computable_sums(coordinator)
     site_indices = [[submission.site_index for submission, _ in terms] for terms in sums]
     assert site_indices == [[1, 2, 3, 4], [1, 2, 4]]

@@ -20,7 +20,9 @@ SEED_COUNT = int(os.environ.get("BLINDTUNE_ADVERSARY_SEEDS", "100"))
 class RandomAdversary:
     def __init__(self, seed, roster_settings):
         self._rng = random.Random(seed)
-        self.coordinator = LyingCoordinator(*roster_settings, seed=seed, rho_budget=4e-5)
+        self.coordinator = LyingCoordinator(
+            *roster_settings, seed=seed, rho_budget=4e-5, exposure_budget=50.0
+        )
         self._evaluation_ids = self.coordinator.start_trials(2, studies=[create_terms(1, 100.0)])
         self._round_ids, self._plans = [self.coordinator.open_round()], []
 
@@ -65,7 +67,7 @@ class RandomAdversary:
             participants,
             viewer=rng.choice(coordinator.honest),
             slack=rng.choice([0, 1, 100]),
-            is_grouped=rng.random() < 0.7,
+            split_sites=[] if rng.random() < 0.7 else coordinator.everyone,
         )
         coordinator.send_plan(plan, rng.choice([participants, self._choose_sites()]))
         self._plans.append(plan)
@@ -121,7 +123,7 @@ class LatePlanAdversary(RandomAdversary):
         self._round_ids.append(coordinator.open_round(receivers=rng.choice([None, cohort])))
         evaluation_ids = [rng.choice(self._evaluation_ids[-2:])]
         plan = coordinator.create_plan(
-            self._round_ids[-1], evaluation_ids, [cohort], cohort, is_grouped=False
+            self._round_ids[-1], evaluation_ids, [cohort], cohort, split_sites=cohort
         )
         coordinator.send_plan(plan, cohort)
         self._plans.append(plan)

@@ -2,11 +2,19 @@ import os
 
 import numpy as np
 
-from benchmarks.aggregation.consortium import Consortium
 from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap
 from blindtune.protocol.messages import SealedShares, Shares, Submit
-from blindtune.protocol.site_round import SHARE_CIPHERTEXT_SIZE, SiteRound, iterate_site_fields
+from blindtune.protocol.sessions import SiteSession
+from blindtune.protocol.share_holder import iterate_site_fields
+from blindtune.protocol.site_round import SHARE_CIPHERTEXT_SIZE, SiteRound
 from tests.lying_coordinator.coordinator import LyingCoordinator
+from tests.lying_coordinator.sites import create_roster
+
+
+def create_tables(site_count):
+    roster, keys = create_roster(site_count, site_count - 1, 0)
+    sessions = [SiteSession(roster, index, key, os.urandom) for index, key in enumerate(keys)]
+    return roster, [own.load_table([item.session for item in sessions]) for own in sessions]
 
 
 def get_share_keystream(sender, receiver):
@@ -19,12 +27,12 @@ def get_share_keystream(sender, receiver):
 
 
 def test_each_round_pair_direction_and_purpose_has_its_own_key():
-    consortium = Consortium(6, np.random.default_rng(0))
+    roster, tables = create_tables(6)
     keys = []
     for round_id in (1, 2):
         sites = [
-            SiteRound(consortium.roster, index, round_id, table, os.urandom)
-            for index, table in enumerate(consortium.tables)
+            SiteRound(roster, index, round_id, table, os.urandom)
+            for index, table in enumerate(tables)
         ]
         for index, site in enumerate(sites):
             for peer in site._peers.tolist():
@@ -60,11 +68,9 @@ def test_site_fields_keep_trailing_zero_bytes():
 
 
 def test_only_authentic_shares_of_peers_are_acknowledged():
-    consortium = Consortium(4, np.random.default_rng(0))
-    roster, size = consortium.roster, SHARE_CIPHERTEXT_SIZE
-    sites = [
-        SiteRound(roster, i, 1, table, os.urandom) for i, table in enumerate(consortium.tables)
-    ]
+    roster, tables = create_tables(4)
+    size = SHARE_CIPHERTEXT_SIZE
+    sites = [SiteRound(roster, i, 1, table, os.urandom) for i, table in enumerate(tables)]
     for receiver, senders, expected in [(1, [0, 1, 2, 3], [0, 1, 3]), (0, [], [0])]:
         fields = [
             bytes(size) if i == 2 else sites[i].escrow.share_ciphertexts[receiver * size :][:size]

@@ -6,10 +6,12 @@ Importing a module registers its attacks.
 
 from tests.lying_coordinator.attacks import (  # noqa: F401
     budget_attacks,
+    exposure_attacks,
     late_plan_attacks,
     log_attacks,
     plan_attacks,
     replay_attacks,
+    restart_attacks,
     round_attacks,
 )
 from tests.lying_coordinator.attacks.registry import ATTACKS, COLLUDERS

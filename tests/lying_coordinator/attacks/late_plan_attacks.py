@@ -130,7 +130,7 @@ def send_a_late_plan_before_the_promotion(coordinator):
     )
 
 
-@register_checked_attack(SiteRounds._accept_late_plan, "match its content", "released twice")
+@register_checked_attack(SiteRounds._load_late_plan, "match its content", "released twice")
 def name_another_evaluation_in_a_late_plan(coordinator):
     evaluation_id, other_id = coordinator.start_trials(2)
     first = submit_first_round(coordinator, [evaluation_id])

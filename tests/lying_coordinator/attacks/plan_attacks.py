@@ -4,6 +4,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.protocol import plan
+from blindtune.protocol.frozen_encoding import encode_plan
 from blindtune.protocol.site_round import SiteRound
 from blindtune.site.core import rounds, update_rules
 from blindtune.site.core.assignments import Assignments
@@ -27,7 +28,7 @@ def lower_sigma_with_zero_slack(coordinator):
 
 @register_attack(
     "plan digest does not match",
-    (Mutation(plan.compute_plan_digest, ", plan.slack", ""), "too little noise"),
+    (Mutation(encode_plan, ", plan.slack", ""), "too little noise"),
 )
 def alter_slack_for_some_sites(coordinator):
     evaluation_ids, round_id = coordinator.start_trials(), coordinator.open_round()
@@ -39,7 +40,7 @@ def alter_slack_for_some_sites(coordinator):
 
 @register_attack(
     "plan digest does not match",
-    (Mutation(plan.compute_plan_digest, "plan.cohorts, ", ""), "too few sites"),
+    (Mutation(encode_plan, "plan.cohorts, ", ""), "too few sites"),
 )
 def alter_the_cohort_for_some_sites(coordinator):
     evaluation_ids, round_id = coordinator.start_trials(), coordinator.open_round()

@@ -2,7 +2,7 @@
 
 from blindtune.crypto.keys import TAG_SIZE
 from blindtune.crypto.pair_keys import PairKeys
-from blindtune.protocol import messages, sessions
+from blindtune.protocol import messages, sessions, site_round
 from blindtune.protocol.site_round import SiteRound
 from blindtune.site.core.rounds import SiteRounds
 from blindtune.site.ledger.state import LedgerState
@@ -42,7 +42,7 @@ def replay_confirmations_of_an_earlier_round(coordinator):
 
 @register_attack(
     "whose shares this site lacks",
-    (Mutation(SiteRound.__init__, "round_id.to_bytes(8, 'little') + ", ""), None),
+    (Mutation(site_round._create_context, "round_id.to_bytes(8, 'little') + ", ""), None),
     (Mutation(SiteRound.accept_plan, "whose shares this site lacks"), None),
 )
 def replay_shares_of_an_earlier_round(coordinator):
@@ -54,7 +54,8 @@ def replay_shares_of_an_earlier_round(coordinator):
 
 
 @register_attack(
-    "whose shares this site lacks", (Mutation(SiteRound.__init__, " + table.digest", ""), None)
+    "whose shares this site lacks",
+    (Mutation(site_round._create_context, " + table.digest", ""), None),
 )
 def send_different_session_tables(coordinator):
     evaluation_ids, round_id = coordinator.start_trials(), FIRST_ID + 1
@@ -91,6 +92,7 @@ def reuse_the_id_of_an_ended_round(coordinator):
 )
 def reuse_a_round_id_after_restarts(coordinator):
     planned = coordinator.submit_round(coordinator.start_trials())
+    coordinator.send(coordinator.create_update(ended_round_ids=[planned.round_id]))
     coordinator.restart_sites(coordinator.honest)
     coordinator.open_round(planned.round_id)
 
@@ -99,7 +101,7 @@ def reuse_a_round_id_after_restarts(coordinator):
 def reuse_a_round_id_with_another_table(coordinator):
     round_id = coordinator.open_round()
     coordinator.restart_sites([0])
-    coordinator.open_round(round_id)
+    coordinator.open_round(round_id, receivers=coordinator.honest[1:])
 
 
 @register_checked_attack(SiteRounds._create_round, "round id of another roster version")

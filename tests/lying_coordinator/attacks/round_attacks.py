@@ -23,7 +23,7 @@ NO_LOCK = Mutation(Assignments.select_servable, "LOCKED")
 
 @register_attack(
     "valid confirmations",
-    (Mutation(site_round._compute_confirmation_statement, ", commit.survivors", ""), None),
+    (Mutation(site_round.compute_confirmation_statement, ", commit.survivors", ""), None),
     (NO_QUORUM, None),
 )
 def send_different_survivor_sets(coordinator):
@@ -39,7 +39,7 @@ def send_different_survivor_sets(coordinator):
     (Mutation(sealed_shares.seal_shares, " ^ confirmation_pads.incoming", ""), "too few sites"),
     (Mutation(sealed_shares.seal_shares, "roster.minimum_cohort_size", "3"), "too few sites"),
     (
-        Mutation(site_round._compute_confirmation_statement, ", commit.survivors", ""),
+        Mutation(site_round.compute_confirmation_statement, ", commit.survivors", ""),
         "too few sites",
     ),
 )
@@ -61,7 +61,7 @@ def send_different_plans(coordinator):
     coordinator.request_reveals(planned, macs, [2, 3])
 
 
-@register_checked_attack(SiteRounds._accept_plan, "another plan already")
+@register_checked_attack(SiteRounds._has_accepted, "another plan already")
 def send_a_second_plan(coordinator):
     planned = coordinator.submit_round(evaluation_ids := coordinator.start_trials())
     cohorts = [coordinator.everyone[1:]]
@@ -111,7 +111,7 @@ def retry_after_restarts(coordinator):
 LOCK_ONLY_COHORT = Mutation(
     SiteRounds._confirm_round,
     "plan.evaluation_ids",
-    "plan.evaluation_ids[site_round.cohorts.select_evaluations(self._site_index)]",
+    "plan.evaluation_ids[held.cohorts.select_evaluations(self._site_index)]",
 )
 
 
@@ -201,12 +201,25 @@ def declare_a_submitter_as_a_dropout(coordinator):
 @register_attack(
     None,
     (
-        Mutation(plan.PlanCohorts.compute_sigmas, " - self._roster.colluder_count", ""),
+        Mutation(plan.PlanCohorts.compute_sigmas, " - colluder_count", ""),
         "too little noise",
     ),
 )
 def subtract_the_noise_of_the_colluders(coordinator):
     coordinator.run_round(coordinator.start_trials(), [0, 1, 2, *COLLUDERS])
+
+
+@register_attack(
+    None,
+    (Mutation(plan.PlanCohorts.compute_sigmas, "max(colluder_count, 1)"), "too little noise"),
+    n=3,
+    k=2,
+    c=0,
+)
+def subtract_the_noise_of_one_member(coordinator):
+    """The roster declares no colluder, but each member knows its own noise."""
+    coordinator.run_round(coordinator.start_trials(), [0, 1])
+    coordinator.sites[1].submissions[0].sigmas[:] = 0
 
 
 @register_checked_attack(SiteRound._check_survivors, "which did not submit")

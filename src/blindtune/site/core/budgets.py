@@ -154,18 +154,18 @@ class SiteBudgets:
 
     def charge_exposure(self, dataset_name: str, rows: IntArray, charges: FloatArray) -> IntArray:
         """Raise the exposure charges of all `rows`, or else return the ids that are too costly."""
-        trials = self._ledger.trials
-        is_raised = charges > trials["exposure"][rows]
-        rows, charges = rows[is_raised], charges[is_raised]
         if not len(rows):
             return NO_IDS
-        ids, budget = trials.evaluation_ids[rows], self._datasets[dataset_name].exposure_budget
-        if charges.max() > budget:
-            return ids[charges > budget]
+        trials, budget = self._ledger.trials, self._datasets[dataset_name].exposure_budget
         spent_units = self._profile.sum_spending(self._ledger.exposure_units, dataset_name)
-        spent_units -= count_rho_units(trials["exposure"][rows])
-        is_affordable = _select_affordable(charges, convert_budget_to_units(budget) - spent_units)
-        if is_affordable.all():
+        remaining_units = convert_budget_to_units(budget) - spent_units
+        if remaining_units < 0 or charges.max() > budget:
+            return trials.evaluation_ids[rows]
+        is_raised = charges > trials["exposure"][rows]
+        rows, charges = rows[is_raised], charges[is_raised]
+        ids, paid_units = trials.evaluation_ids[rows], count_rho_units(trials["exposure"][rows])
+        is_affordable = _select_affordable(charges, remaining_units + paid_units)
+        if len(ids) and is_affordable.all():
             self._persist(entries.ExposureCharged(ids, charges))
         return ids[~is_affordable]
 

@@ -9,14 +9,15 @@ from blindtune.crypto.keys import IdentityKey
 from blindtune.privacy.fallback import compute_fallback_offsets
 from blindtune.privacy.noise import NoiseSource
 from blindtune.protocol import messages
+from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.protocol.plan import PlanCohorts, compute_plan_digest, has_valid_digests
 from blindtune.protocol.plan_values import PlanValues, compute_exposures
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.sessions import SessionTable, SiteSession
+from blindtune.protocol.share_holder import ShareHolder, restore_share_holder
 from blindtune.protocol.site_round import RuleViolationError, SiteRound
 from blindtune.protocol.trial_table import (
     IDS_PER_ROSTER_VERSION,
-    find_sorted,
     group_indices_by_value,
     is_strictly_increasing,
 )
@@ -24,7 +25,13 @@ from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.site.core.assignments import Assignments
 from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.round_history import RoundHistory
-from blindtune.site.ledger.entries import LedgerEntry, PlanAccepted, RoundConfirmed
+from blindtune.site.ledger.entries import (
+    LedgerEntry,
+    PlanAccepted,
+    RoundConfirmed,
+    RoundSecretsStored,
+    RoundsEnded,
+)
 from blindtune.site.ledger.state import CONFIRMATION, LedgerState
 
 MAX_ROUNDS_IN_FLIGHT = 512
@@ -38,7 +45,7 @@ def _check_evaluation_order(plan: messages.Plan) -> None:
 
 
 class SiteRounds:
-    """Answers round requests. Secrets stay in memory, so a restart drops the rounds in flight."""
+    """Answers round requests. In a round of an earlier session, it only confirms and reveals."""
 
     def __init__(
         self,
@@ -65,19 +72,35 @@ class SiteRounds:
         self._noise_source = noise_source
         self.session = SiteSession(roster, site_index, identity_key, random_bytes)
         self._table: SessionTable | None = None
-        self._rounds: dict[int, SiteRound] = {}
-        self._superseded_round_ids: set[int] = set()
         self._history = RoundHistory(ledger.highest_plan_round_id)
+        self._rounds: dict[int, ShareHolder] = {
+            round_id: restore_share_holder(roster, site_index, round_id, secrets)
+            for round_id, secrets in sorted(ledger.rounds.secrets.items())
+            if round_id // IDS_PER_ROSTER_VERSION == roster.version
+        }
+        for round_id in filter(self._history.covers_round, self._rounds):
+            self._history.record_opening(round_id)
+
+    def list_held_round_ids(self) -> list[int]:
+        """Return the rounds that the site can help to finish."""
+        stored = self._ledger.rounds
+        return [
+            round_id
+            for round_id in sorted(self._rounds.keys() & stored.secrets.keys())
+            if round_id in stored.planned or self._history.covers_round(round_id)
+        ]
 
     def end_rounds(self, round_ids: Iterable[int]) -> None:
         """Erase the secrets and shares of rounds that have ended."""
         for round_id in round_ids:
             self._rounds.pop(round_id, None)
-            self._superseded_round_ids.discard(round_id)
 
     def retain_rounds(self, round_ids: Iterable[int]) -> None:
         """End all rounds but `round_ids`."""
-        self.end_rounds(self._rounds.keys() - set(round_ids))
+        active_ids, stored = set(round_ids), self._ledger.rounds
+        self.end_rounds(self._rounds.keys() - active_ids)
+        if ended_ids := {*stored.secrets, *stored.planned} - active_ids:
+            self._persist(RoundsEnded(sorted(ended_ids)))
 
     def open_round(self, request: messages.Open) -> messages.Escrow:
         """Escrow once per round id."""
@@ -86,7 +109,10 @@ class SiteRounds:
         if self._table is None:
             raise RuleViolationError("a round opened before any session table")
         if site_round := self._rounds.get(request.round_id):
-            if site_round.table.digest != self._table.digest:
+            if (
+                not isinstance(site_round, SiteRound)
+                or site_round.table_digest != self._table.digest
+            ):
                 raise RuleViolationError("a round id was reused with another session table")
             return site_round.escrow
         if request.round_id <= self._history.highest_round_id:
@@ -109,33 +135,62 @@ class SiteRounds:
         if isinstance(request, messages.LatePlan):
             self._join_committed_round(request)
             return []
-        site_round = self._rounds.get(request.round_id)
-        if site_round is None:
+        held = self._rounds.get(request.round_id)
+        if held is None or (held.plan is None and not isinstance(held, SiteRound)):
             return []
         responses: list[messages.RoundResponse | None] = []
-        if isinstance(request, messages.Shares):
-            responses = [site_round.store_shares(request)]
-        elif isinstance(request, messages.Plan):
-            self._accept_plan(site_round, request)
-            responses = [site_round.submission]
-        elif isinstance(request, messages.Commit):
-            if site_round.plan is not None:
-                self._confirm_round(site_round, site_round.plan, request)
+        match request:
+            case messages.Shares() if isinstance(held, SiteRound):
+                responses = [self._store_shares(held, request)]
+            case messages.Plan() if isinstance(held, SiteRound):
+                self._accept_plan(held, request)
+                responses = [held.submission]
+            case messages.Commit() if held.plan and not self._may_be_rolled_back(held, request):
+                self._confirm_round(held, held.plan, request)
                 responses = (
-                    [site_round.seal_shares()]
-                    if request.is_sealed
-                    else [site_round.confirm_survivors(), site_round.reveal]
+                    [held.seal_shares()]
+                    if request.is_sealed and isinstance(held, SiteRound)
+                    else [held.confirm_survivors(), held.reveal]
                 )
-        elif isinstance(request, messages.RevealRequest):
-            responses = [site_round.reveal_shares(request)]
-        else:
-            responses = [site_round.reveal_seeds(request)]
+            case messages.RevealRequest():
+                responses = [held.reveal_shares(request)]
+            case messages.SeedRequest():
+                responses = [held.reveal_seeds(request)]
         return [response for response in responses if response is not None]
 
+    def _may_be_rolled_back(self, held: ShareHolder, commit: messages.Commit) -> bool:
+        """An old disk can lack the site's submission. The site then stays out, with no alarm."""
+        if isinstance(held, SiteRound) or held.has_submitted:
+            return False
+        return bool(decode_bitmap(commit.survivors, self._roster.site_count)[self._site_index])
+
+    def _store_shares(self, site_round: SiteRound, shares: messages.Shares) -> messages.Acknowledge:
+        is_stored = site_round.acknowledgement is not None
+        acknowledgement = site_round.store_shares(shares)
+        if not is_stored:
+            self._persist(RoundSecretsStored(site_round.round_id, site_round.encode_secrets()))
+        return acknowledgement
+
+    def _has_accepted(self, plan: messages.Plan) -> bool:
+        planned = self._ledger.rounds.planned.get(plan.round_id)
+        if planned and planned.plan_digest != plan.digest:
+            raise RuleViolationError("the round has another plan already")
+        return planned is not None
+
+    def _record_plan(self, plan: messages.Plan, member_ids: IntArray, will_submit: bool) -> None:
+        self._persist(
+            PlanAccepted(
+                plan.round_id,
+                plan.digest,
+                plan.is_grouped,
+                member_ids,
+                will_submit,
+                plan.evaluation_ids,
+            )
+        )
+
     def _accept_plan(self, site_round: SiteRound, plan: messages.Plan) -> None:
-        if site_round.plan is not None:
-            if site_round.plan.digest != plan.digest:
-                raise RuleViolationError("the round has another plan already")
+        if self._has_accepted(plan):
             return
         if plan.round_id <= self._ledger.highest_plan_round_id:
             raise RuleViolationError(
@@ -154,11 +209,8 @@ class SiteRounds:
             charges = compute_exposures(plan, values.total_noise)[is_split]
             unserved_ids = self._budgets.charge_exposure(plan.dataset, rows[is_split], charges)
         will_submit = not len(unserved_ids)
-        self._persist(
-            PlanAccepted(plan.round_id, plan.digest, plan.is_grouped, member_ids, will_submit)
-        )
+        self._record_plan(plan, member_ids, will_submit)
         if will_submit:
-            self._supersede_earlier_rounds(plan.round_id, member_ids)
             self._history.record_contribution(plan.round_id, member_ids)
             contribution = self._compute_contribution(plan, rows, values)
             site_round.submit_values(contribution, self._identity_key)
@@ -183,46 +235,40 @@ class SiteRounds:
 
     def _join_committed_round(self, request: messages.LatePlan) -> None:
         """Prepare to confirm a round without submitting. A site that lacks its shares stays out."""
-        round_id = request.round_id
+        round_id, plan = request.round_id, request.plan
+        held = self._rounds.get(round_id)
+        if self._has_accepted(plan):
+            if held and held.plan is None:
+                self._load_late_plan(held, plan)
+                held.has_submitted = self._ledger.rounds.planned[round_id].has_submitted
+            return
         if not self._history.covers_round(round_id):
             return
-        site_round = self._rounds.get(round_id)
-        if site_round is None:
+        if held is None:
             if request.sessions is None or self._history.has_opened(round_id):
                 return
-            site_round = self._create_round(round_id, self.session.load_table(request.sessions))
-        if site_round.plan is not None:
-            self._accept_plan(site_round, request.plan)
-            return
-        if request.shares is not None:
-            site_round.store_shares(request.shares)
-        if site_round.holds_all_shares(request.plan):
-            self._accept_late_plan(site_round, request.plan)
+            held = self._create_round(round_id, self.session.load_table(request.sessions))
+        if request.shares is not None and isinstance(held, SiteRound):
+            self._store_shares(held, request.shares)
+        if held.holds_all_shares(plan):
+            self._accept_late_plan(held, plan)
 
-    def _accept_late_plan(self, site_round: SiteRound, plan: messages.Plan) -> None:
+    def _accept_late_plan(self, held: ShareHolder, plan: messages.Plan) -> None:
         """The site adds no score, so it needs no settings, and evaluations may have closed."""
         _check_evaluation_order(plan)
-        if plan.digest != compute_plan_digest(plan, site_round.table.digest):
-            raise RuleViolationError("the late plan's digest does not match its content")
         if not self._ledger.select_assigned(plan.evaluation_ids).all():
             raise RuleViolationError("the late plan has an evaluation that this site cannot lock")
         if self._history.has_later_contribution(plan.round_id, plan.evaluation_ids):
             raise RuleViolationError("this site contributed to the late plan's evaluations since")
-        cohorts = PlanCohorts(plan, self._roster)
-        site_round.accept_plan(plan, cohorts, is_late=True)
-        member_ids = plan.evaluation_ids[cohorts.select_evaluations(self._site_index)]
-        self._persist(PlanAccepted(plan.round_id, plan.digest, plan.is_grouped, member_ids, False))
+        is_member = self._load_late_plan(held, plan).select_evaluations(self._site_index)
+        self._record_plan(plan, plan.evaluation_ids[is_member], will_submit=False)
 
-    def _supersede_earlier_rounds(self, round_id: int, contributed_ids: IntArray) -> None:
-        """Never confirm a round with a lower id that has one of `contributed_ids`."""
-        self._superseded_round_ids.update(
-            earlier.round_id
-            for earlier in self._rounds.values()
-            if earlier.round_id < round_id
-            and earlier.plan is not None
-            and earlier.commit is None
-            and (find_sorted(earlier.plan.evaluation_ids, contributed_ids) >= 0).any()
-        )
+    def _load_late_plan(self, held: ShareHolder, plan: messages.Plan) -> PlanCohorts:
+        if plan.digest != compute_plan_digest(plan, held.table_digest):
+            raise RuleViolationError("the late plan's digest does not match its content")
+        cohorts = PlanCohorts(plan, self._roster)
+        held.accept_plan(plan, cohorts, is_late=True)
+        return cohorts
 
     def _compute_contribution(
         self, plan: messages.Plan, rows: IntArray, values: PlanValues
@@ -266,13 +312,13 @@ class SiteRounds:
         return np.concatenate(parts)
 
     def _confirm_round(
-        self, site_round: SiteRound, plan: messages.Plan, commit: messages.Commit
+        self, held: ShareHolder, plan: messages.Plan, commit: messages.Commit
     ) -> None:
-        if earlier := site_round.commit:
-            if (earlier.plan_digest, earlier.survivors) != (commit.plan_digest, commit.survivors):
-                raise RuleViolationError("the round has other confirmed survivors already")
-            return
-        if commit.round_id in self._superseded_round_ids:
+        planned = self._ledger.rounds.planned[commit.round_id]
+        if planned.survivors not in (None, commit.survivors):
+            raise RuleViolationError("the round has other confirmed survivors already")
+        if planned.is_superseded:
             raise RuleViolationError("this site contributed to its evaluations in a later round")
-        site_round.accept_commit(commit)
-        self._persist(RoundConfirmed(commit.round_id, commit.survivors, plan.evaluation_ids))
+        held.accept_commit(commit)
+        if planned.survivors is None:
+            self._persist(RoundConfirmed(commit.round_id, commit.survivors, plan.evaluation_ids))

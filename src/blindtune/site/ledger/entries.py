@@ -5,7 +5,7 @@ from typing import TypeAlias
 import msgspec
 
 from blindtune.protocol.codec import StructDecoder, encode_struct
-from blindtune.protocol.messages import NO_FLOATS, ExposureStatement, Update
+from blindtune.protocol.messages import NO_FLOATS, NO_IDS, ExposureStatement, Update
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array
 from blindtune.schema.errors import BlindtuneError
@@ -79,6 +79,19 @@ class ScoresStored(Entry, frozen=True):
     reported_scores: dict[int, list[float]] = {}
 
 
+class RoundSecretsStored(Entry, frozen=True):
+    """What the site needs to finish a round. It is stored apart, and erased when the round ends."""
+
+    round_id: int
+    secrets: bytes
+
+
+class RoundsEnded(Entry, frozen=True):
+    """Rounds that a `Sync` does not list as active."""
+
+    round_ids: list[int]
+
+
 class PlanAccepted(Entry, frozen=True):
     """A round's only plan. The charges of `cohort_evaluation_ids` can no longer be freed."""
 
@@ -87,6 +100,7 @@ class PlanAccepted(Entry, frozen=True):
     is_grouped: bool
     cohort_evaluation_ids: IntArray
     has_submitted: bool
+    evaluation_ids: IntArray = NO_IDS
 
 
 class RoundConfirmed(Entry, frozen=True):
@@ -95,6 +109,20 @@ class RoundConfirmed(Entry, frozen=True):
     round_id: int
     survivors: bytes
     locked_ids: IntArray
+
+
+class PlannedRound(msgspec.Struct, frozen=True, eq=False):
+    """What the site has done in a round that has not ended.
+
+    Attributes:
+        is_superseded: It contributed to one of the evaluations in a round with a higher id.
+    """
+
+    plan_digest: bytes
+    evaluation_ids: IntArray
+    has_submitted: bool
+    survivors: bytes | None = None
+    is_superseded: bool = False
 
 
 class Checkpoint(Entry, frozen=True):
@@ -114,6 +142,7 @@ class Checkpoint(Entry, frozen=True):
     exposure_units: dict[str, str] = {}
     exposures: FloatArray = NO_FLOATS
     reported_scores: dict[int, list[float]] = {}
+    planned_rounds: dict[int, PlannedRound] = {}
 
 
 LedgerEntry: TypeAlias = (
@@ -124,6 +153,8 @@ LedgerEntry: TypeAlias = (
     | ExposureCharged
     | TrainingsFailed
     | ScoresStored
+    | RoundSecretsStored
+    | RoundsEnded
     | PlanAccepted
     | RoundConfirmed
     | Checkpoint

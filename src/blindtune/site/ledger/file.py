@@ -6,7 +6,9 @@ a restart from replaying them. All calls block.
 
 import fcntl
 import os
+import shutil
 import sqlite3
+import tempfile
 import time
 import zlib
 from collections.abc import Iterator, Sequence
@@ -21,7 +23,7 @@ from blindtune.schema.errors import BlindtuneError
 
 LEDGER_FILE_NAME = "ledger.sqlite"
 APPLICATION_ID = int.from_bytes(b"BTSL")
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 MAX_ALARM_COUNT = 1000
 MAX_ALARM_LENGTH = 1000
 
@@ -62,11 +64,8 @@ class LedgerFile:
         with self._translate_errors():
             if owner is not None:
                 path.touch(mode=0o600)  # SQLite gives its WAL the same mode.
-            self._connection = sqlite3.connect(
-                f"{path.absolute().as_uri()}?mode={'ro' if owner is None else 'rw'}",
-                uri=True,
-                isolation_level=None,
-                check_same_thread=False,
+            self._connection = (
+                _connect_read_only(path) if owner is None else _connect(path, "mode=rw")
             )
             try:
                 self._initialize_file(owner)
@@ -165,10 +164,10 @@ class LedgerFile:
                 execute(f"PRAGMA user_version = {FORMAT_VERSION}")
         if execute("PRAGMA application_id").fetchone()[0] != APPLICATION_ID:
             raise LedgerError(f"{self.path} is not a blindtune site ledger")
-        if (version := execute("PRAGMA user_version").fetchone()[0]) != FORMAT_VERSION:
+        if not 1 <= (version := execute("PRAGMA user_version").fetchone()[0]) <= FORMAT_VERSION:
             raise LedgerError(
                 f"{self.path} has ledger format version {version}, "
-                f"but this release supports only version {FORMAT_VERSION}"
+                f"but this release supports only versions 1 to {FORMAT_VERSION}"
             )
         self.owner = LedgerOwner(*execute("SELECT * FROM owner").fetchone())
         if owner is not None:
@@ -176,6 +175,10 @@ class LedgerFile:
             execute("PRAGMA journal_mode = WAL")
             execute("PRAGMA fullfsync = ON")
             execute("PRAGMA cache_size = -256")
+            if version < FORMAT_VERSION:
+                # An earlier release would ignore the exposure charges, so it must refuse the file.
+                with self._open_transaction(is_durable=True):
+                    execute(f"PRAGMA user_version = {FORMAT_VERSION}")
 
     def check_owner(self, owner: LedgerOwner) -> None:
         """Raise LedgerError unless the ledger belongs to `owner`. A site may be renamed.
@@ -220,6 +223,24 @@ class LedgerFile:
             yield
         except (sqlite3.Error, OSError) as error:
             raise LedgerError(f"cannot use the ledger {self.path}: {error}") from error
+
+
+def _connect(path: Path, query: str) -> sqlite3.Connection:
+    uri = f"{path.absolute().as_uri()}?{query}"
+    return sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
+
+
+def _connect_read_only(path: Path) -> sqlite3.Connection:
+    """Also open a backup in a read-only directory, where SQLite cannot create its WAL index."""
+    if os.access(path.parent, os.W_OK) or Path(f"{path}-shm").exists():
+        return _connect(path, "mode=ro")
+    if not Path(f"{path}-wal").exists():
+        return _connect(path, "mode=ro&immutable=1")
+    with tempfile.TemporaryDirectory() as directory:
+        shutil.copy(f"{path}-wal", directory)
+        connection = _connect(Path(shutil.copy(path, directory)), "mode=ro")
+        connection.execute("SELECT count(*) FROM sqlite_master")  # Open files outlast their names.
+        return connection
 
 
 def _is_intact(checksum: object, payload: object) -> bool:

@@ -12,6 +12,7 @@ from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.trial_table import TrialTable, find_sorted, get_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.site.ledger import entries
+from blindtune.site.ledger.rounds import OpenRounds
 
 SCORED = 1
 PLANNED = 2
@@ -38,6 +39,7 @@ class LedgerState:
         self.exposure_units: Counter[str] = Counter()
         self.reported_scores: dict[int, list[float]] = {}
         self.highest_plan_round_id = 0
+        self.rounds = OpenRounds()
         self.catalog = StudyCatalog()
         self.trials = TrialTable()
         self.trials.add_column("cost", np.float64, 0.0)
@@ -66,6 +68,7 @@ class LedgerState:
     def apply_entry(self, entry: entries.LedgerEntry) -> None:
         """Fold one entry into the state."""
         trials = self.trials
+        self.rounds.apply_entry(entry)
         match entry:
             case entries.UpdateReceived():
                 self._apply_update(entry.update)
@@ -200,6 +203,7 @@ class LedgerState:
             {name: str(units) for name, units in self.exposure_units.items()},
             trials["exposure"].copy(),
             dict(self.reported_scores),
+            dict(self.rounds.planned),
         )
 
 

@@ -9,8 +9,15 @@ from functools import partial
 from pathlib import Path
 
 from blindtune.protocol.roster import Roster
-from blindtune.site.ledger.entries import LedgerEntry, decode_entry, encode_entry
+from blindtune.site.ledger.entries import (
+    LedgerEntry,
+    RoundSecretsStored,
+    ScoresStored,
+    decode_entry,
+    encode_entry,
+)
 from blindtune.site.ledger.file import LEDGER_FILE_NAME, LedgerFile, LedgerOwner
+from blindtune.site.ledger.secret_files import SECRETS_DIRECTORY_NAME, SecretFiles
 from blindtune.site.ledger.state import LedgerState
 from blindtune.site.runtime.directory_lock import lock_directory
 
@@ -52,12 +59,26 @@ class Ledger:
         self.state, self._entries_since_checkpoint = restore_ledger_state(file)
         # A killed agent can leave entries that only the page cache holds. They are now acted on.
         file.append_entries([], is_durable=True)
+        self._secret_files = SecretFiles(file.path.with_name(SECRETS_DIRECTORY_NAME))
+        secrets = self._secret_files.load_secrets()
+        # A new ledger has no record of what the site did in those rounds.
+        self.state.rounds.secrets = secrets if self.state.position.index else {}
+        self._secret_files.save_secrets(self.state.rounds.secrets)
         self._has_unsynced_entries = False
         self._deferred_entries: list[LedgerEntry] = []
         self._next_unsynced_write_time = 0.0
 
     async def append_entries(self, entries: Sequence[LedgerEntry], is_durable: bool) -> None:
         """Persist `entries`, which must be all that `state` has applied since the last call."""
+        logged = [entry for entry in entries if not isinstance(entry, RoundSecretsStored)]
+        if len(logged) < len(entries):
+            is_durable = not all(isinstance(entry, ScoresStored) for entry in logged)
+        secrets = dict(self.state.rounds.secrets)
+        await self._append_to_file(logged, is_durable)
+        if secrets.keys() != self._secret_files.round_ids:
+            await self._run_in_thread(partial(self._secret_files.save_secrets, secrets))
+
+    async def _append_to_file(self, entries: Sequence[LedgerEntry], is_durable: bool) -> None:
         self._deferred_entries += entries
         if not is_durable:
             if not self._deferred_entries or time.monotonic() < self._next_unsynced_write_time:

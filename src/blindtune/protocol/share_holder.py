@@ -1,0 +1,256 @@
+"""A site's steps after a round's submissions: it confirms the survivors and reveals its shares.
+
+They need only secrets of that one round, so a site can store those and go on after a restart. The
+session key, from which every other round's secrets follow, stays in memory.
+"""
+
+import functools
+import hmac
+from collections.abc import Iterator
+
+import numpy as np
+
+from blindtune.crypto.keys import (
+    DIGEST_SIZE,
+    KEY_SIZE,
+    SIGNATURE_SIZE,
+    TAG_SIZE,
+    compute_digest,
+    compute_mac,
+    verify_signature,
+)
+from blindtune.crypto.pair_keys import KEY_TYPE
+from blindtune.crypto.shamir import (
+    SHARE_SIZE,
+)
+from blindtune.protocol import messages
+from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap, split_rows
+from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.protocol.plan import PlanCohorts, compute_submission_statement
+from blindtune.protocol.roster import Roster
+from blindtune.schema.arrays import AnyArray, BoolArray
+
+SELF_MASK_SECRET, ESCROW_SECRET = 0, 1
+SHARE_PAIR_TYPE = np.dtype(f"V{2 * SHARE_SIZE}")
+# One row per roster position. In the site's own row, `seed` is its self-mask secret.
+PEER_SECRETS_TYPE = np.dtype(
+    [
+        ("is_peer", np.bool_),
+        ("has_shares", np.bool_),
+        ("shares", SHARE_PAIR_TYPE),
+        ("seed", KEY_TYPE),
+        ("outgoing_mac_key", KEY_TYPE),
+        ("incoming_mac_key", KEY_TYPE),
+    ]
+)
+
+
+class RuleViolationError(RemoteProtocolError):
+    """The coordinator requested something that an honest one never does."""
+
+
+class InvalidMacError(RemoteProtocolError):
+    """MACs do not verify. The site cannot tell whether their senders or the leader caused that."""
+
+    def __init__(self, problem: str, roster: Roster, round_id: int, senders: BoolArray) -> None:
+        names = [roster.sites[index].name for index in np.flatnonzero(senders).tolist()]
+        super().__init__(
+            f"{problem}; the MACs from {', '.join(names[:10])} are invalid, so either those "
+            "sites are faulty, or the coordinator sent them another plan or other survivors"
+        )
+        self.sender_count = len(names)
+        self.response = messages.RejectMacs(round_id, encode_bitmap(senders))
+
+
+def iterate_site_fields(
+    sites: BoolArray, data: bytes | memoryview, size: int
+) -> Iterator[tuple[int, bytes]]:
+    """Pair each of `sites` with its `size` bytes of `data`."""
+    indices = np.flatnonzero(sites).tolist()
+    fields = split_rows(data, len(indices), size).view(f"V{size}")
+    return zip(indices, fields.ravel().tolist(), strict=True)
+
+
+class ShareHolder:
+    """Keeps each response, so that a repeated request gets it again."""
+
+    def __init__(
+        self, roster: Roster, site_index: int, round_id: int, table_digest: bytes, rows: AnyArray
+    ) -> None:
+        """`rows` has the type `PEER_SECRETS_TYPE`."""
+        self._roster = roster
+        self._site_index = site_index
+        self.round_id = round_id
+        self.table_digest = table_digest
+        self._rows = rows
+        self._peers = np.flatnonzero(rows["is_peer"])
+        self._held_shares, self._holds_shares = rows["shares"], rows["has_shares"]
+        self.plan: messages.Plan | None = None
+        self.cohorts: PlanCohorts | None = None
+        self.has_submitted = False
+        self.commit: messages.Commit | None = None
+        self._confirmation: messages.Confirm | None = None
+        self.reveal: messages.Reveal | None = None
+
+    def encode_secrets(self) -> bytes:
+        """Return the input of `restore_share_holder`."""
+        return self.table_digest + self._rows.tobytes()
+
+    @property
+    def _pair_seeds(self) -> dict[int, bytes]:
+        seeds = self._rows["seed"][self._peers].tolist()
+        return dict(zip(self._peers.tolist(), seeds, strict=True))
+
+    @functools.cached_property
+    def _confirmation_keys(self) -> dict[int, tuple[bytes, bytes]]:
+        """The outgoing and the incoming MAC key, by peer."""
+        pairs = self._rows[self._peers][["outgoing_mac_key", "incoming_mac_key"]].tolist()
+        return dict(zip(self._peers.tolist(), pairs, strict=True))
+
+    def holds_all_shares(self, plan: messages.Plan) -> bool:
+        """Return whether the site has the shares of every participant of `plan`."""
+        participants = decode_bitmap(plan.participants, self._roster.site_count)
+        return bool(self._holds_shares[participants].all())
+
+    def accept_plan(self, plan: messages.Plan, cohorts: PlanCohorts, is_late: bool = False) -> None:
+        """Check the round's only plan. The site never submits under one that `is_late`."""
+        participants = cohorts.participants
+        if not (is_late or participants[self._site_index]):
+            raise RuleViolationError("the plan does not list this site as a participant")
+        if not self.holds_all_shares(plan):
+            raise RuleViolationError("the plan has a participant whose shares this site lacks")
+        if (cohorts.select_any_members() & ~participants).any():
+            raise RuleViolationError("a cohort has a site that is not a participant")
+        if cohorts.sizes.min() < self._roster.minimum_cohort_size:
+            raise RuleViolationError(
+                f"a cohort has {cohorts.sizes.min()} sites, "
+                f"fewer than K = {self._roster.minimum_cohort_size}"
+            )
+        self.plan, self.cohorts = plan, cohorts
+
+    def _get_accepted_plan(self) -> tuple[messages.Plan, PlanCohorts]:
+        if self.plan is None or self.cohorts is None:
+            raise RuleViolationError("the round has no accepted plan")
+        return self.plan, self.cohorts
+
+    def _check_survivors(self, commit: messages.Commit) -> None:
+        plan, cohorts = self._get_accepted_plan()
+        survivors = decode_bitmap(commit.survivors, self._roster.site_count)
+        if commit.plan_digest != plan.digest:
+            raise RuleViolationError("the commit has another plan digest than the accepted plan")
+        if (survivors & ~cohorts.participants).any():
+            raise RuleViolationError("a survivor is not a participant")
+        if survivors[self._site_index] and not self.has_submitted:
+            raise RuleViolationError("the survivors list this site, which did not submit")
+        if (survivors != cohorts.select_survivors(survivors)).any():
+            raise RuleViolationError("the survivors split a group that the plan has whole")
+        if not cohorts.meets_floors(survivors):
+            raise RuleViolationError("a cohort has fewer survivors than its floor")
+
+    def accept_commit(self, commit: messages.Commit) -> None:
+        """Check the round's only survivor set."""
+        self._check_survivors(commit)
+        self.commit = commit
+
+    def _get_accepted_commit(self) -> messages.Commit:
+        if self.commit is None:
+            raise RuleViolationError("shares were requested before this site confirmed")
+        return self.commit
+
+    def confirm_survivors(self) -> messages.Confirm:
+        """Authenticate the survivors to every peer."""
+        if self._confirmation is None:
+            statement = compute_confirmation_statement(self._get_accepted_commit())
+            macs = [bytes(TAG_SIZE)] * self._roster.site_count
+            for peer, (outgoing_key, _) in self._confirmation_keys.items():
+                macs[peer] = compute_mac(outgoing_key, statement)
+            self._confirmation = messages.Confirm(self.round_id, b"".join(macs))
+        return self._confirmation
+
+    def _verify_confirmations(
+        self, request: messages.RevealRequest, commit: messages.Commit
+    ) -> BoolArray:
+        """Return the sites that confirmed the same plan digest and survivors."""
+        statement = compute_confirmation_statement(commit)
+        confirmers = decode_bitmap(request.confirmers, self._roster.site_count)
+        verified, keys = np.zeros_like(confirmers), self._confirmation_keys
+        verified[
+            [
+                peer
+                for peer, mac in iterate_site_fields(confirmers, request.macs, TAG_SIZE)
+                if peer in keys and hmac.compare_digest(mac, compute_mac(keys[peer][1], statement))
+            ]
+        ] = True
+        verified[self._site_index] = True
+        return verified
+
+    def reveal_shares(self, request: messages.RevealRequest) -> messages.Reveal:
+        """Reveal one share per participant, given K confirmations and proof of each submission."""
+        if self.reveal is not None:
+            return self.reveal
+        plan, cohorts = self._get_accepted_plan()
+        commit = self._get_accepted_commit()
+        confirmers = self._verify_confirmations(request, commit)
+        threshold, site_count = self._roster.minimum_cohort_size, self._roster.site_count
+        rejected = decode_bitmap(request.confirmers, site_count) & ~confirmers
+        if confirmers.sum() < threshold:
+            raise self._create_refusal(
+                f"shares were requested with {confirmers.sum()} valid confirmations, "
+                f"fewer than K = {threshold}",
+                rejected & ((confirmers | rejected).sum() >= threshold),
+            )
+        survivors = decode_bitmap(commit.survivors, site_count)
+        signers = decode_bitmap(request.signers, site_count)
+        signatures = dict(iterate_site_fields(signers, request.signatures, SIGNATURE_SIZE))
+        statement = compute_submission_statement(plan.digest)
+        for peer in np.flatnonzero(survivors & ~confirmers).tolist():
+            public_key = self._roster.sites[peer].identity_key
+            if not verify_signature(public_key, signatures.get(peer, b""), statement):
+                raise self._create_refusal(
+                    f"survivor {peer} has no proof of a submission",
+                    rejected & (rejected[peer] and not signers[peer]),
+                )
+        shares = self._select_shares(survivors, cohorts.participants)
+        self.reveal = messages.Reveal(self.round_id, shares)
+        return self.reveal
+
+    def _create_refusal(self, problem: str, rejected: BoolArray) -> RemoteProtocolError:
+        """`rejected` has the senders of the invalid MACs, if those explain `problem`."""
+        if rejected.any():
+            return InvalidMacError(problem, self._roster, self.round_id, rejected)
+        return RuleViolationError(problem)
+
+    def reveal_seeds(self, request: messages.SeedRequest) -> messages.Seeds:
+        """Reveal directly what this site's `Reveal` helps to recover from a valid escrow."""
+        if self.reveal is None:
+            raise RuleViolationError("seeds were requested before this site revealed its shares")
+        survivors = decode_bitmap(self._get_accepted_commit().survivors, self._roster.site_count)
+        if not survivors[self._site_index]:
+            raise RuleViolationError("seeds were requested from a site that is not a survivor")
+        dropouts = self._get_accepted_plan()[1].participants & ~survivors
+        seeds = {peer: seed for peer, seed in self._pair_seeds.items() if dropouts[peer]}
+        seeds[self._site_index] = self._encode_self_mask_secret()
+        owners = np.flatnonzero(decode_bitmap(request.owners, self._roster.site_count)).tolist()
+        data = b"".join(seeds.get(owner, bytes(KEY_SIZE)) for owner in owners)
+        return messages.Seeds(self.round_id, request.owners, data)
+
+    def _encode_self_mask_secret(self) -> bytes:
+        return bytes(self._rows["seed"][self._site_index].tobytes())
+
+    def _select_shares(self, survivors: BoolArray, participants: BoolArray) -> bytes:
+        """Return the self-mask share of each survivor, and the escrow share of the others."""
+        shares = self._held_shares.copy().view(f"V{SHARE_SIZE}").reshape(-1, 2)
+        secret_indices = np.where(survivors[participants], SELF_MASK_SECRET, ESCROW_SECRET)
+        return shares[np.flatnonzero(participants), secret_indices].tobytes()
+
+
+def compute_confirmation_statement(commit: messages.Commit) -> bytes:
+    return compute_digest(b"blindtune confirmation", commit.plan_digest, commit.survivors)
+
+
+def restore_share_holder(
+    roster: Roster, site_index: int, round_id: int, secrets: bytes
+) -> ShareHolder:
+    """Return a round of an earlier session, without its plan."""
+    rows = np.frombuffer(secrets, PEER_SECRETS_TYPE, offset=DIGEST_SIZE)
+    return ShareHolder(roster, site_index, round_id, secrets[:DIGEST_SIZE], rows)

@@ -1,0 +1,96 @@
+"""The files that hold the secrets of a site's rounds in flight. All calls block.
+
+SQLite leaves deleted rows in its WAL, and ledgers are copied for backups and audits. So the secrets
+have files of their own, one per round. When a round ends, its file is overwritten with zeros and
+synced, and a later round reuses it.
+"""
+
+import os
+import struct
+import zlib
+from collections.abc import KeysView, Mapping
+from pathlib import Path
+
+from blindtune.site.ledger.file import LedgerError
+
+SECRETS_DIRECTORY_NAME = "round-secrets"
+
+_HEADER = struct.Struct("<QII")  # The round id, and the size and checksum of the secrets.
+_sync_data = getattr(os, "fdatasync", os.fsync)
+
+
+class SecretFiles:
+    """Call `load_secrets` once, before `save_secrets`."""
+
+    def __init__(self, directory: Path) -> None:
+        self._directory = directory
+        self._paths: dict[int, Path] = {}
+        self._free_paths: list[Path] = []
+
+    @property
+    def round_ids(self) -> KeysView[int]:
+        """The rounds whose secrets are on disk."""
+        return self._paths.keys()
+
+    def load_secrets(self) -> dict[int, bytes]:
+        """Return the secrets by round id, and erase any file that a crash left incomplete."""
+        secrets_by_round = {}
+        try:
+            if not self._directory.exists():
+                self._directory.mkdir(mode=0o700)
+                _sync_directory(self._directory.parent)
+            for path in sorted(self._directory.glob("*.slot")):
+                content = path.read_bytes().ljust(_HEADER.size, b"\0")
+                round_id, size, _ = _HEADER.unpack_from(content)
+                secrets = content[_HEADER.size : _HEADER.size + size]
+                is_intact = size and content.startswith(_encode_file(round_id, secrets))
+                if is_intact and round_id not in self._paths:
+                    secrets_by_round[round_id], self._paths[round_id] = secrets, path
+                    continue
+                if any(content):
+                    _overwrite_file(path, b"")
+                self._free_paths.append(path)
+        except OSError as error:
+            raise LedgerError(f"cannot read {self._directory}: {error}") from error
+        return secrets_by_round
+
+    def save_secrets(self, secrets_by_round: Mapping[int, bytes]) -> None:
+        """Durably erase the secrets of all other rounds, and store those of the new ones."""
+        try:
+            for round_id in self._paths.keys() - secrets_by_round.keys():
+                _overwrite_file(self._paths[round_id], b"")
+                self._free_paths.append(self._paths.pop(round_id))
+            for round_id in secrets_by_round.keys() - self._paths.keys():
+                path = self._free_paths.pop() if self._free_paths else self._create_file()
+                _overwrite_file(path, _encode_file(round_id, secrets_by_round[round_id]))
+                self._paths[round_id] = path
+        except OSError as error:
+            raise LedgerError(f"cannot write to {self._directory}: {error}") from error
+
+    def _create_file(self) -> Path:
+        paths = {self._directory / f"{index}.slot" for index in range(len(self._paths) + 1)}
+        path = min(paths.difference(self._paths.values()))
+        path.touch(mode=0o600)
+        _sync_directory(self._directory)
+        return path
+
+
+def _encode_file(round_id: int, secrets: bytes) -> bytes:
+    checksum = zlib.crc32(secrets, zlib.crc32(round_id.to_bytes(8, "little")))
+    return _HEADER.pack(round_id, len(secrets), checksum) + secrets
+
+
+def _overwrite_file(path: Path, content: bytes) -> None:
+    """Replace every byte in place. Truncation would leave the old blocks on the disk."""
+    with path.open("r+b") as file:
+        file.write(content.ljust(os.fstat(file.fileno()).st_size, b"\0"))
+        file.flush()
+        _sync_data(file.fileno())
+
+
+def _sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
