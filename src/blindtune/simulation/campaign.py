@@ -1,5 +1,6 @@
 """What a scenario asks for: its studies with their objectives, and each site's budget."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -8,6 +9,7 @@ import numpy as np
 
 from blindtune.privacy.accounting import compute_rho_budget
 from blindtune.privacy.planner import SiteBudget
+from blindtune.protocol.messages import StudyTerms
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import convert_mapping
@@ -15,6 +17,7 @@ from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import StudySpec
 from blindtune.simulation.objectives import Objective, load_objective
 from blindtune.simulation.scenario import Scenario, StudiesTable
+from blindtune.site.core.effects import SiteRules
 
 SPEED_PROBE_COUNT = 16
 
@@ -97,6 +100,21 @@ def build_site_budget(scenario: Scenario, site_index: int) -> SiteBudget:
 def build_site_budgets(scenario: Scenario) -> list[SiteBudget]:
     """Return every site's budget, in roster order."""
     return [build_site_budget(scenario, index) for index in range(scenario.sites.count)]
+
+
+def build_site_rules(
+    scenario: Scenario, studies_by_name: Mapping[str, SimulatedStudy], site_index: int
+) -> SiteRules:
+    """Return the policy of a simulated site: its budget, and the studies that enrolled it."""
+
+    def check_study(terms: StudyTerms) -> str | None:
+        study = studies_by_name.get(terms.name)
+        if study is None or site_index not in study.enrolled_sites:
+            return f"the scenario does not enroll site {site_index} in it"
+        return None
+
+    budget = build_site_budget(scenario, site_index)
+    return SiteRules(budget, scenario.sites.get_training_slots(site_index), check_study)
 
 
 def measure_site_speeds(scenario: Scenario, studies: list[SimulatedStudy]) -> FloatArray:

@@ -15,7 +15,7 @@ _ROUND_STEPS = {
     messages.Reveal: 2,
     messages.SealedShares: 2,
 }
-_STEP_COUNT = 3
+ROUND_STEP_COUNT = 3
 
 
 def hash_to_uniform(key: np.uint64, values: IntArray) -> FloatArray:
@@ -52,7 +52,9 @@ class DropoutFilter:
         if message.round_id not in self._first_silent_steps:
             draw = hash_to_uniform(self._round_key, np.array([message.round_id]))[0]
             self._first_silent_steps[message.round_id] = (
-                int(_STEP_COUNT * draw / probability) if draw < probability else _STEP_COUNT
+                int(ROUND_STEP_COUNT * draw / probability)
+                if draw < probability
+                else ROUND_STEP_COUNT
             )
         return _ROUND_STEPS[type(message)] >= self._first_silent_steps[message.round_id]
 

@@ -7,8 +7,7 @@ import time
 from collections.abc import Mapping, MutableSequence, Sequence
 
 from blindtune.deployment.kits import load_site_kit
-from blindtune.protocol.messages import StudyTerms
-from blindtune.simulation.campaign import SimulatedStudy, build_site_budget, build_studies
+from blindtune.simulation.campaign import SimulatedStudy, build_site_rules, build_studies
 from blindtune.simulation.clock import CampaignClock
 from blindtune.simulation.conditions import compute_training_conditions
 from blindtune.simulation.layout import RunLayout, get_site_name
@@ -21,7 +20,6 @@ from blindtune.simulation.sites.trainer import SyntheticTrainer
 from blindtune.simulation.trace.events import Stalled, Traffic
 from blindtune.simulation.trace.files import TraceWriter
 from blindtune.simulation.trace.recorder import TraceRecorder
-from blindtune.site.core.effects import SiteRules
 from blindtune.site.runtime.agent import SiteAgent
 from blindtune.site.runtime.connection import Endpoint
 from blindtune.site.runtime.result_batcher import compute_report_interval
@@ -29,21 +27,6 @@ from blindtune.site.runtime.result_batcher import compute_report_interval
 STATUS_INTERVAL_SECONDS = 0.5
 MIN_STALL_SECONDS = 2.0
 SITE_NICENESS = 10
-
-
-def build_site_rules(
-    scenario: Scenario, studies_by_name: Mapping[str, SimulatedStudy], site_index: int
-) -> SiteRules:
-    """Return the policy of a simulated site: its budget, and the studies that enrolled it."""
-
-    def check_study(terms: StudyTerms) -> str | None:
-        study = studies_by_name.get(terms.name)
-        if study is None or site_index not in study.enrolled_sites:
-            return f"the scenario does not enroll site {site_index} in it"
-        return None
-
-    budget = build_site_budget(scenario, site_index)
-    return SiteRules(budget, scenario.sites.get_training_slots(site_index), check_study)
 
 
 async def run_sites(
