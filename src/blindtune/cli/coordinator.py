@@ -2,12 +2,17 @@
 
 import os
 import socket
+from dataclasses import replace
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from blindtune.cli.logs import configure_logging
+
+if TYPE_CHECKING:
+    from blindtune.deployment.kits import ReplicaKit
+    from blindtune.store.config import StoreConfig
 
 
 def choose_listen_host(kit_host: str) -> str:
@@ -20,6 +25,30 @@ def choose_listen_host(kit_host: str) -> str:
     is_ipv4_address = kit_host.replace(".", "").isdigit()
     may_be_ipv6 = ":" in kit_host or (not is_ipv4_address and socket.has_dualstack_ipv6())
     return "::" if may_be_ipv6 else "0.0.0.0"
+
+
+def create_store_config(kit: "ReplicaKit", data_directory: Path) -> "StoreConfig":
+    """Return the settings of a replica that runs without further options."""
+    from blindtune.store.config import StoreConfig, StoreReplica
+
+    return StoreConfig(
+        replica_name=kit.name,
+        data_directory=data_directory,
+        replicas=tuple(
+            StoreReplica(
+                address.name,
+                address.host,
+                address.etcd_client_port,
+                address.etcd_peer_port,
+                address.archive_port,
+            )
+            for address in kit.replicas
+        ),
+        ca_path=kit.ca_path,
+        certificate_path=kit.certificate_path,
+        key_path=kit.key_path,
+        bind_host=choose_listen_host(kit.address.host),
+    )
 
 
 def run_coordinator(
@@ -46,28 +75,14 @@ def run_coordinator(
     from blindtune.coordinator.runtime.process import serve_replica
     from blindtune.coordinator.runtime.proposal_pool import count_default_workers
     from blindtune.deployment.kits import load_replica_kit
-    from blindtune.store.config import StoreConfig, StoreReplica
 
     configure_logging()
     os.umask(0o077)
     kit = load_replica_kit(kit_directory)
-    config = StoreConfig(
-        replica_name=kit.name,
-        data_directory=data_directory,
-        replicas=tuple(
-            StoreReplica(
-                address.name,
-                address.host,
-                address.etcd_client_port,
-                address.etcd_peer_port,
-                address.archive_port,
-            )
-            for address in kit.replicas
-        ),
-        ca_path=kit.ca_path,
-        certificate_path=kit.certificate_path,
-        key_path=kit.key_path,
-        bind_host=listen_host or choose_listen_host(kit.address.host),
+    config = create_store_config(kit, data_directory)
+    config = replace(
+        config,
+        bind_host=listen_host or config.bind_host,
         etcd_endpoints=tuple(etcd_endpoint or ()),
         etcd_key_prefix=etcd_key_prefix,
         etcd_ca_path=etcd_ca,

@@ -1,8 +1,8 @@
 """Append latency, failover time, memory and disk of the log store, on one machine.
 
-    uv run python -m benchmarks.store load --seconds 600
-    uv run python -m benchmarks.store failover --repeats 8
-    uv run python -m benchmarks.store faults --repeats 30
+    uv run python -m tests.store.soak load --seconds 600
+    uv run python -m tests.store.soak failover --repeats 8
+    uv run python -m tests.store.soak faults --repeats 30
 
 The leader appends 20 to 150 KB ten times a second, and 1 to 3 MB at every 50th append. Each run
 ends by checking every acknowledged append against every replica's archive.

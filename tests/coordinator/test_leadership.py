@@ -1,0 +1,104 @@
+"""Which of three real replicas leads, and what a deposed one may still answer."""
+
+import asyncio
+
+import numpy as np
+import pytest
+
+from blindtune.coordinator.leader.commands import CreateStudy, NotLeaderError, SetStudyState
+from blindtune.coordinator.leader.resignation import ResignationPolicy
+from blindtune.coordinator.runtime.gateway import worker
+from blindtune.schema.study import StudyState
+from blindtune.store.etcd.tail import LeaderRecord
+from blindtune.store.etcd.threaded_store import run_in_store_loop
+from tests.coordinator.replicas import RunningReplicas, wait_until_closed
+from tests.deterministic.scenario import build_study_spec
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+async def running(tmp_path):
+    async with RunningReplicas(tmp_path, replica_count=3) as running:
+        for index in range(3):
+            await running.start_replica(index)
+        yield running
+
+
+async def connect_quorum(running, replica_index):
+    """Return the tasks that answer the pings of K new connections."""
+    connections = [await running.connect_site(index, replica_index) for index in range(3)]
+    tasks = [asyncio.create_task(wait_until_closed(connection)) for connection in connections]
+    for task, connection in zip(tasks, connections, strict=True):
+        running.callback(lambda task=task, _open_until_exit=connection: task.cancel())
+    return tasks
+
+
+async def test_the_leadership_follows_the_sites(running, monkeypatch):
+    monkeypatch.setattr(worker, "TICK_SECONDS", 0.1)
+    first = await running.wait_for_leader()
+    second, third = (first + 1) % 3, (first + 2) % 3
+    log = running.replicas[third].store.store.log
+    first_term = running.replicas[first].store.store.log.term
+
+    readers = await connect_quorum(running, second)
+    await wait_until(lambda: running.list_leaders() == [second])
+    await connect_quorum(running, third)
+    readers[0].cancel()  # The connection stays open, as it does when a firewall drops its packets.
+    await wait_until(lambda: running.list_leaders() == [third])
+
+    assert running.replicas[second].gateway.get_connected_mask().sum() == 3
+    assert log.term == first_term + 2
+
+
+async def depose_without_notice(store, patch):
+    """Start another term in etcd, while the leader's heartbeats stall as in a paused process."""
+    replace_leader, record = store.tail.replace_leader, store.election.own_record
+    heartbeats = []
+
+    async def skip_heartbeat(*arguments):
+        heartbeats.append(arguments)
+        return True
+
+    patch.setattr(store.tail, "replace_leader", skip_heartbeat)
+    await wait_until(lambda: heartbeats)
+    assert await run_in_store_loop(replace_leader(record, LeaderRecord(record.term + 1), 10.0))
+
+
+async def test_a_deposed_leader_acknowledges_nothing(running, monkeypatch):
+    pause = SetStudyState("study", StudyState.PAUSED)
+    leader = running.replicas[await running.wait_for_leader()]
+    for command in (CreateStudy(build_study_spec("study")), pause, pause):
+        await leader.execute_command(command)
+    await leader.confirm_leadership()
+    for send_request in (
+        lambda replica: replica.execute_command(pause),
+        lambda replica: replica.execute_command(SetStudyState("unknown", StudyState.PAUSED)),
+        lambda replica: replica.confirm_leadership(),
+    ):
+        leader = running.replicas[await running.wait_for_leader()]
+        with monkeypatch.context() as patch:
+            await depose_without_notice(leader.store.store, patch)
+            with pytest.raises(NotLeaderError):
+                await send_request(leader)
+        await wait_until(
+            lambda: all(
+                running.replicas[index].store.store.election.own_record
+                for index in running.list_leaders()
+            )
+        )
+
+
+def measure_term(policy, outranked_time, has_quorum):
+    policy.start_term()
+    for now in np.arange(0, 1000, 0.5):
+        if policy.should_resign(now >= outranked_time, has_quorum and now < outranked_time, now):
+            return now
+    return None
+
+
+def test_a_leader_resigns_at_once_unless_the_sites_refuse_every_leader():
+    policy = ResignationPolicy()
+    assert measure_term(policy, np.inf, has_quorum=False) is None
+    terms = [measure_term(policy, 0, has_quorum=False) for _ in range(9)]
+    assert terms == [0.5, 1, 2, 4, 8, 16, 32, 60, 60]
+    assert measure_term(policy, 100, has_quorum=True) == 100.5

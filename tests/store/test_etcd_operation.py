@@ -1,0 +1,131 @@
+"""What operators do to etcd: replace disks, change versions, restrict users and fill it up."""
+
+import asyncio
+import os
+import shutil
+
+import grpc
+import pytest
+
+from blindtune.store.etcd import store as etcd_store
+from blindtune.store.etcd import supervisor
+from blindtune.store.etcd.channels import TlsIdentity
+from blindtune.store.etcd.messages import ALARM, COMPACT, DEFRAGMENT, STATUS
+from blindtune.store.interface import LeadershipLostError, StorageError
+from tests.store.cluster import HOST, Cluster, read_payloads, wait_until
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with Cluster(tmp_path, 3) as cluster:
+        yield cluster
+
+
+async def wait_until_ready(cluster):
+    await wait_until(lambda: not any(store.describe_problem() for store in cluster.stores.values()))
+
+
+async def test_each_disk_can_be_replaced_as_soon_as_all_replicas_are_ready(cluster):
+    await cluster.start()
+    term, _ = await cluster.acquire_leadership(0)
+    await cluster.stores[0].append(term, 1, [b"entry"])
+    for index in range(3):
+        await wait_until_ready(cluster)
+        await cluster.stop(index)
+        cluster.wipe_disk(index)
+        await cluster.start(index)
+        assert "its etcd member" in cluster.stores[index].describe_problem()
+    assert (await cluster.acquire_leadership(2)).last_index == 1
+    assert await read_payloads(cluster.stores[2], 1) == [b"entry"]
+
+
+async def test_a_replica_refuses_an_etcd_two_minor_versions_ahead(cluster, tmp_path, monkeypatch):
+    await cluster.start()
+    await wait_until_ready(cluster)
+    major, minor = supervisor.find_etcd_program().version
+    program = tmp_path / "etcd"
+    program.write_text(
+        f'#!/bin/sh\n[ "$1" = --version ] && echo "etcd Version: {major}.{minor + 2}.0" && exit\n'
+        f': > "{tmp_path}/started"\n'
+    )
+    program.chmod(0o700)
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    expected = rf"is etcd {major}\.{minor + 2}, but .* r0 has version {major}\.{minor}"
+    for has_data in (True, False):
+        await cluster.stop(2)
+        if not has_data:
+            shutil.rmtree(cluster.configs[2].data_directory)
+        await cluster.start(2)
+        with pytest.raises(StorageError, match=expected):
+            await cluster.stores[2].read_entries(0)
+    assert not (tmp_path / "started").exists()
+
+
+async def test_a_full_etcd_is_writable_again_without_an_operator(cluster, monkeypatch):
+    build_command = supervisor.build_etcd_command
+    quota_flag = f"--quota-backend-bytes={4 * 2**20}"
+    monkeypatch.setattr(
+        supervisor, "build_etcd_command", lambda *args: [*build_command(*args), quota_flag]
+    )
+    monkeypatch.setattr(etcd_store, "TRIM_INTERVAL_SECONDS", 3600)
+    await cluster.start()
+    term, _ = await cluster.acquire_leadership(0)
+    payloads = []
+
+    async def fill_etcd():
+        with pytest.raises((LeadershipLostError, StorageError)):
+            while True:
+                payload = os.urandom(200_000)
+                await cluster.stores[0].append(term, len(payloads) + 1, [payload])
+                payloads.append(payload)
+
+    writer = asyncio.create_task(fill_etcd())
+    await wait_until(lambda: "NOSPACE" in (cluster.stores[0].describe_problem() or ""))
+    await cluster.stop(0, 1, 2)
+    await writer
+
+    monkeypatch.setattr(etcd_store, "TRIM_INTERVAL_SECONDS", 0.3)
+    await cluster.start()
+    term, last_index = await cluster.acquire_leadership(1)
+    await cluster.stores[1].append(term, last_index + 1, [os.urandom(1_000_000)])
+    assert (await read_payloads(cluster.stores[2], last_index + 1))[: len(payloads)] == payloads
+    await wait_until_ready(cluster)
+
+
+async def test_an_external_etcd_needs_no_root_role(cluster, tmp_path, monkeypatch, caplog):
+    """Refuses the requests that etcd 3.5.28 reserves for root. Earlier releases allow some."""
+    await cluster.start()
+    await wait_until_ready(cluster)
+    open_channel = TlsIdentity.open_channel
+    root_paths = {method.path for method in (ALARM, COMPACT, DEFRAGMENT, STATUS)}
+
+    async def deny_request(request, **options):
+        metadata = grpc.aio.Metadata()
+        code, details = grpc.StatusCode.PERMISSION_DENIED, "etcdserver: permission denied"
+        raise grpc.aio.AioRpcError(code, metadata, metadata, details)
+
+    def open_restricted_channel(*arguments):
+        channel = open_channel(*arguments)
+        get_call = channel.unary_unary
+        channel.unary_unary = lambda path, *codecs: (
+            deny_request if path in root_paths else get_call(path, *codecs)
+        )
+        return channel
+
+    monkeypatch.setattr(TlsIdentity, "open_channel", open_restricted_channel)
+    monkeypatch.setattr(etcd_store, "TRIM_INTERVAL_SECONDS", 0.2)
+    config = cluster.configs[0]
+    async with Cluster(
+        tmp_path / "external",
+        1,
+        etcd_endpoints=tuple(f"{HOST}:{replica.etcd_client_port}" for replica in config.replicas),
+        etcd_key_prefix="other/",
+        etcd_ca_path=config.ca_path,
+        etcd_certificate_path=config.certificate_path,
+        etcd_key_path=config.key_path,
+    ) as external:
+        await external.start()
+        term, _ = await external.acquire_leadership(0)
+        await wait_until(lambda: "--auto-compaction-retention" in caplog.text)
+        await external.stores[0].append(term, 1, [b"entry"])
+        assert external.stores[0].describe_problem() is None
