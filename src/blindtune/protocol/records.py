@@ -1,19 +1,30 @@
 """The records of the coordinator's log. Each log entry's payload is one `LogRecord`."""
 
+import enum
+import math
 from typing import Literal, TypeAlias
 
 import msgspec
 
 from blindtune.protocol.codec import StructDecoder, encode_struct
-from blindtune.protocol.messages import Plan, Session, SiteProfile, StudyTerms
+from blindtune.protocol.messages import NO_BYTES, NO_FLOATS, NO_IDS, Plan, Session, SiteProfile, StudyTerms
 from blindtune.protocol.roster import Roster
+from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array, UInt64Array
 from blindtune.schema.errors import BlindtuneError
-from blindtune.schema.study import Outcome, Recommendation, StudySpec, StudyState
+from blindtune.schema.study import EndReason, Outcome, Recommendation, StudySpec, StudyState
 
 
 class LogFormatError(BlindtuneError):
     """A log entry is not a record of a supported format version."""
+
+
+class EvaluationKind(enum.IntEnum):
+    """Which groups an evaluation waits for. A confirmation is complete, and a trial of its own."""
+
+    PARTIAL = 0
+    COMPLETE = 1
+    CONFIRMATION = 2
 
 
 class Event(msgspec.Struct, frozen=True, eq=False, tag=True):
@@ -39,13 +50,20 @@ class StudyCreated(Event, frozen=True):
 
     Attributes:
         total_noise: The planned noise of each rung.
-        max_charged_trials: The number of trials, abandoned ones included, that the study's
-            share of the budget pays for. None when `spec.total_noise` bypassed the planner.
+        max_charged_trials: The budget in format 1: the first rungs that the study's share pays for.
+        precision_budget: The sum of 1 / noise**2 that the study's share of the budgets pays for.
+        site_weights: None in format 1, where sites applied `spec.record_cap` themselves.
+        owner: The user who created the study. Format 1 has none.
     """
 
     spec: StudySpec
     total_noise: tuple[float, ...]
-    max_charged_trials: int | None
+    max_charged_trials: int | None = None
+    precision_budget: float = math.inf
+    reported_noise: tuple[float, ...] = ()
+    site_weights: tuple[float, ...] | None = None
+    dataset: str = DEFAULT_DATASET
+    owner: str | None = None
 
     def create_terms(self, index: int) -> StudyTerms:
         """Return what the sites are told about the study, which has `index`."""
@@ -59,16 +77,34 @@ class StudyCreated(Event, frozen=True):
             score_range=(float(spec.score_range[0]), float(spec.score_range[1])),
             rung_epochs=spec.rung_epochs,
             total_noise=tuple(map(float, self.total_noise)),
-            record_cap=spec.record_cap,
+            record_cap=spec.record_cap if self.site_weights is None else None,
+            dataset=self.dataset,
+            metric=spec.metric,
+            reported_metrics=spec.reported_metrics,
+            reported_noise=self.reported_noise,
+            site_weights=self.site_weights or (),
         )
 
 
 class StudyStateChanged(Event, frozen=True):
-    """A study is paused, resumed or ended. `reason` says why it ended before its last trial."""
+    """A study is paused, resumed or ended. `detail` puts an early `end_reason` in words."""
 
     study_index: int
     state: StudyState
-    reason: str = ""
+    detail: str = msgspec.field(default="", name="reason")
+    end_reason: EndReason | None = None
+
+
+class StudyExtended(Event, frozen=True):
+    """A study gets these limits and this budget, at the same noise. An ended one runs again."""
+
+    study_index: int
+    trial_count: int
+    budget_fraction: float
+    precision_budget: float
+    max_seconds: float | None
+    max_epochs: int | None
+    plateau_trials: int | None
 
 
 class TrialsEnqueued(Event, frozen=True):
@@ -79,14 +115,35 @@ class TrialsEnqueued(Event, frozen=True):
 
 
 class TrialsStarted(Event, frozen=True):
-    """Trials with consecutive ids open their first rung.
+    """Trials with consecutive ids open their first rung or, as confirmations, their last.
 
-    Each study's trials come from its enqueued configurations until none is left.
+    Format 1 has neither `kinds` nor `enqueued_indices`: its trials are partial, and come from their
+    study's enqueued configurations until none is left.
+
+    Attributes:
+        enqueued_indices: Each trial's position among those configurations, or -1.
     """
 
     first_trial_id: int
     study_indices: IntArray
     codes: FloatArray
+    kinds: UInt8Array = NO_BYTES
+    enqueued_indices: IntArray = NO_IDS
+
+
+class TrialsDecided(Event, frozen=True):
+    """Waiting evaluations are promoted or pruned. `kinds` describes each promotion's next rung."""
+
+    evaluation_ids: IntArray
+    outcomes: UInt8Array
+    kinds: UInt8Array = NO_BYTES
+
+
+class EvaluationsAssigned(Event, frozen=True):
+    """`sites` train these open evaluations, and replace any earlier set."""
+
+    evaluation_ids: IntArray
+    sites: bytes
 
 
 class RoundOpened(Event, frozen=True):
@@ -103,7 +160,7 @@ class RoundPlanned(Event, frozen=True):
     """
 
     plan: Plan
-    cohort_slowness: FloatArray
+    cohort_slowness: FloatArray = NO_FLOATS
 
 
 class RoundCommitted(Event, frozen=True):
@@ -124,7 +181,7 @@ class RoundCommitted(Event, frozen=True):
 
 
 class RoundReleased(Event, frozen=True):
-    """The totals and decisions of a round's evaluations that were still open. Ends the round."""
+    """The totals and outcomes of a round's evaluations that were still open. Ends the round."""
 
     round_id: int
     evaluation_ids: IntArray
@@ -139,10 +196,15 @@ class RoundsAborted(Event, frozen=True):
 
 
 class EvaluationsClosed(Event, frozen=True):
-    """Evaluations are abandoned or cancelled, which ends their trials."""
+    """Evaluations are abandoned or cancelled, which ends their trials.
+
+    Attributes:
+        has_failed: The cause is that the sites' trainers failed.
+    """
 
     evaluation_ids: IntArray
     outcome: Outcome
+    has_failed: bool = False
 
 
 class RecommendationChanged(Event, frozen=True):
@@ -158,7 +220,10 @@ LogEvent: TypeAlias = (
     | StudyCreated
     | StudyStateChanged
     | TrialsEnqueued
+    | StudyExtended
     | TrialsStarted
+    | TrialsDecided
+    | EvaluationsAssigned
     | RoundOpened
     | RoundPlanned
     | RoundCommitted
@@ -172,14 +237,14 @@ LogEvent: TypeAlias = (
 class LogRecord(msgspec.Struct, frozen=True, eq=False):
     """An event and its Unix time. Times never decrease along the log."""
 
-    format_version: Literal[1]
+    format_version: Literal[1, 2]
     time: float
     event: LogEvent
 
 
 def encode_record(time: float, event: LogEvent) -> bytes:
     """Return the log payload of `event`."""
-    return encode_struct(LogRecord(1, time, event))
+    return encode_struct(LogRecord(2, time, event))
 
 
 decode_record = StructDecoder[LogRecord](LogRecord, LogFormatError, "log record").decode

@@ -1,11 +1,15 @@
 """The coordinator's replicated state: a fold over the log. It does no I/O and runs no search."""
 
+import bisect
+import itertools
 from collections.abc import Iterator
 
 import msgspec
 import numpy as np
 
-from blindtune.coordinator.state.columns import GrowingTable
+from blindtune.coordinator.state.exposure import ExposureMirror
+from blindtune.coordinator.state.tables import EvaluationTable, History
+from blindtune.protocol.costs import SURCHARGE_INDEX, compute_evaluation_costs
 from blindtune.coordinator.state.release import Release, decode_release
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.crypto.hash_chain import GENESIS_HASH, compute_entry_hash
@@ -18,6 +22,7 @@ from blindtune.protocol.messages import (
     Plan,
     Session,
     SiteProfile,
+    StudyEnd,
 )
 from blindtune.protocol.plan import PlanCohorts, StudyCatalog
 from blindtune.protocol.roster import Roster
@@ -28,12 +33,8 @@ from blindtune.protocol.trial_table import (
     get_trial_ids,
     group_indices_by_value,
 )
-from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array, UInt64Array
-from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
-
-_OPEN_FLOAT_COLUMNS = ("opened_time", "deadline", "slowness")
-_OPEN_INT_COLUMNS = ("round_id", "plan_index", "plan_count")
-OPEN_COLUMNS = (*_OPEN_FLOAT_COLUMNS, *_OPEN_INT_COLUMNS, "charged")
+from blindtune.schema.arrays import AnyArray, FloatArray, IntArray, UInt8Array, UInt64Array
+from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, StudyState
 
 
 class LoggedRound(msgspec.Struct):
@@ -52,12 +53,12 @@ class CampaignState:
     """Everything that a replica knows from the log.
 
     Attributes:
-        trials: The open evaluations, with `OPEN_COLUMNS`. `round_id` is 0 outside a round,
-            `charged` is the bitmap of the sites that any plan charged, and `plan_index` is the
-            log index of the latest plan.
-        history: One row per closed evaluation, in the order of closing. Rows never change.
+        trials: The open evaluations.
+        waiting: The released evaluations whose trials are neither promoted nor pruned yet.
+        study_change_index: The log index at which a study was last created or changed its state.
+        study_ends: The log index and the study index of each end of a study.
         roster_indices: The log index at which each roster version came into force.
-        spent_rho: Per site, the log's estimate of its charges. Its ledger is the authority.
+        spent_rho: By dataset, the log's mirror of each site's charges. Its ledger is the authority.
     """
 
     def __init__(self) -> None:
@@ -67,7 +68,9 @@ class CampaignState:
         self.roster_indices: list[tuple[int, int]] = []
         self.sessions: list[Session | None] = []
         self.profiles: list[SiteProfile | None] = []
-        self.spent_rho: FloatArray = np.zeros(0)
+        self.spent_rho: dict[str, FloatArray] = {}
+        self.exposure = ExposureMirror()
+        self._site_costs: dict[int, tuple[list[SiteProfile | None], FloatArray]] = {}
         self.site_release_counts: IntArray = np.zeros(0, np.int64)
         self.release_count = 0
         self.fallback_release_count = 0
@@ -76,24 +79,11 @@ class CampaignState:
         self.catalog = StudyCatalog()
         self.rounds: dict[int, LoggedRound] = {}
         self.highest_round_id = 0
-        self.trials = TrialTable()
-        for name in _OPEN_FLOAT_COLUMNS:
-            self.trials.add_column(name, np.float64, 0.0)
-        for name in _OPEN_INT_COLUMNS:
-            self.trials.add_column(name, np.int64, 0)
-        self.trials.add_column("charged", np.uint8, 0, (0,))
-        self.history = GrowingTable(
-            {
-                **{
-                    name: np.zeros(0, np.int64)
-                    for name in ("evaluation_id", "plan_index", "closed_index")
-                },
-                "study_index": np.zeros(0, np.int32),
-                **{name: np.zeros(0) for name in ("opened_time", "deadline", "closed_time")},
-                **{name: np.zeros((0, 0), np.uint8) for name in ("cohort", "charged")},
-                "is_fallback": np.zeros(0, np.bool_),
-            }
-        )
+        self.trials = EvaluationTable()
+        self.waiting = EvaluationTable()
+        self.history = History()
+        self.study_change_index = 0
+        self.study_ends: list[tuple[int, int]] = []
 
     @property
     def log_index(self) -> int:
@@ -119,12 +109,21 @@ class CampaignState:
         """Return the position of the last applied entry."""
         return LogPosition(self.log_index, self.get_entry_hash(self.log_index), self.roster.version)
 
-    def iterate_studies(self, rows: IntArray) -> Iterator[tuple[Study, IntArray, IntArray]]:
-        """Yield each study of `rows`, its positions in `rows`, and its trial numbers."""
-        trial_ids = get_trial_ids(self.trials.evaluation_ids[rows])
-        for study_index, positions in group_indices_by_value(self.trials.study_indices[rows]):
+    def list_study_ends(self, after_index: int) -> list[StudyEnd]:
+        """Return the studies that ended above the log index `after_index`, and remain so."""
+        start = bisect.bisect_right(self.study_ends, after_index, key=lambda end: end[0])
+        studies = {index: self.studies[index] for _, index in self.study_ends[start:]}.values()
+        return [study.create_end() for study in studies if study.progress.state.is_terminal]
+
+    def _update_studies(
+        self, table: EvaluationTable, rows: IntArray
+    ) -> Iterator[tuple[Study, IntArray, IntArray, IntArray]]:
+        """Yield each study of `rows` with its positions in `rows`, trial numbers and rungs."""
+        numbers, rungs = table.trial_number[rows], get_rungs(table.evaluation_ids[rows])
+        for study_index, positions in group_indices_by_value(table.study_indices[rows]):
             study = self.studies[study_index]
-            yield study, positions, study.find_trial_numbers(trial_ids[positions])
+            study.trials.changed_index[numbers[positions]] = self.log_index
+            yield study, positions, numbers[positions], rungs[positions]
 
     def apply_payload(self, payload: bytes) -> None:
         """Fold the next log entry into the state."""
@@ -143,12 +142,24 @@ class CampaignState:
                 for position, site_index in enumerate(event.site_indices):
                     self.sessions[site_index] = event.sessions[position]
                     self.profiles[site_index] = event.profiles[position]
+                    self.exposure.record_profile(site_index, event.profiles[position])
             case records.StudyCreated():
-                self.add_study(Study(len(self.studies), event, StudyProgress(self.time)))
+                progress = StudyProgress(self.time)
+                self.add_study(Study(len(self.studies), event, progress, self.roster))
+                self.study_change_index = self.log_index
             case records.StudyStateChanged():
-                progress = self.studies[event.study_index].progress
-                progress.state, progress.end_reason = event.state, event.reason
-                progress.ended_time = self.time if event.state.is_terminal else None
+                self._change_study_state(event)
+            case records.StudyExtended():
+                study = self.studies[event.study_index]
+                study.extend_limits(event)
+                if study.progress.state.is_terminal:
+                    restart = records.StudyStateChanged(study.index, StudyState.RUNNING)
+                    self._change_study_state(restart)
+            case records.TrialsDecided():
+                self._decide_trials(event)
+            case records.EvaluationsAssigned():
+                rows = self.trials.find_open_rows(event.evaluation_ids)
+                self.trials.assigned[rows] = np.frombuffer(event.sites, np.uint8)
             case records.TrialsEnqueued():
                 study = self.studies[event.study_index]
                 codes = event.codes.reshape(-1, len(study.space.names))
@@ -159,7 +170,7 @@ class CampaignState:
                 self.rounds[event.round_id] = LoggedRound()
                 self.highest_round_id = event.round_id
             case records.RoundPlanned():
-                self._plan_round(event.plan, event.cohort_slowness)
+                self._plan_round(event.plan)
             case records.RoundCommitted():
                 self.rounds[event.round_id].commit = event
             case records.RoundReleased():
@@ -185,13 +196,34 @@ class CampaignState:
         self.roster_indices.append((roster.version, self.log_index))
         self.sessions = [None] * roster.site_count
         self.profiles += [None] * added_count
-        self.spent_rho = np.pad(self.spent_rho, (0, added_count))
+        for dataset in roster.datasets:
+            spent = self.spent_rho.get(dataset.name, np.zeros(0))
+            self.spent_rho[dataset.name] = np.pad(spent, (0, roster.site_count - len(spent)))
+        self.exposure.adopt_roster(roster)
+        self._site_costs.clear()
         self.site_release_counts = np.pad(self.site_release_counts, (0, added_count))
         self.trials.trial_limit = self.highest_round_id = roster.version * IDS_PER_ROSTER_VERSION
-        bitmap_size = count_bitmap_bytes(roster.site_count)
-        self.trials.add_column("charged", np.uint8, 0, (bitmap_size,))
+        self.size_bitmaps()
+        for study in self.studies:
+            study.adopt_roster(roster)
+
+    def size_bitmaps(self) -> None:
+        """Fit the tables to the roster. No evaluation may be open or waiting."""
+        bitmap_size = count_bitmap_bytes(self.roster.site_count)
+        self.trials.reset_columns(bitmap_size)
+        self.waiting.reset_columns(bitmap_size)
         for name in ("cohort", "charged"):
             self.history.widen_column(name, bitmap_size)
+
+    def _change_study_state(self, event: records.StudyStateChanged) -> None:
+        progress = self.studies[event.study_index].progress
+        progress.state = event.state
+        progress.end_reason, progress.end_detail = event.end_reason, event.detail
+        progress.ended_time = self.time if event.state.is_terminal else None
+        self.study_change_index = self.log_index
+        if event.state.is_terminal:
+            self._site_costs.pop(event.study_index, None)
+            self.study_ends.append((self.log_index, event.study_index))
 
     def _record_restarts(self, event: records.SitesJoined) -> None:
         restarted = {
@@ -203,51 +235,107 @@ class CampaignState:
             logged.restarted_indices = tuple(sorted(restarted.union(logged.restarted_indices)))
 
     def _start_trials(self, event: records.TrialsStarted) -> None:
-        trials = self.trials
-        trial_ids = event.first_trial_id + np.arange(len(event.study_indices))
-        rows = len(trials) + np.arange(len(trial_ids))
+        trials, count = self.trials, len(event.study_indices)
+        kinds = event.kinds if len(event.kinds) else np.zeros(count, np.uint8)
+        is_confirmation = kinds == records.EvaluationKind.CONFIRMATION.value
+        rungs = is_confirmation * (self.catalog.rung_counts[event.study_indices] - 1)
+        trial_ids, rows = event.first_trial_id + np.arange(count), len(trials) + np.arange(count)
+        evaluation_ids = trial_ids * MAX_RUNG_COUNT + rungs
         trials.add_trials(
-            trial_ids * MAX_RUNG_COUNT,
-            event.study_indices,
-            event.codes,
-            self.catalog.setting_counts,
+            evaluation_ids, event.study_indices, event.codes, self.catalog.setting_counts
         )
-        trials.trial_limit = event.first_trial_id + len(trial_ids)
+        trials.trial_limit = event.first_trial_id + count
         for study_index, positions in group_indices_by_value(event.study_indices):
             study = self.studies[study_index]
-            codes = trials.codes[rows[positions], : len(study.space.names)]
-            study.start_trials(trial_ids[positions], codes)
-        self._set_deadlines(rows)
+            if len(event.enqueued_indices):
+                enqueued_indices = event.enqueued_indices[positions]
+            else:
+                unstarted = study.find_unstarted_enqueued_indices()
+                enqueued_indices = np.append(unstarted, np.full(len(positions), -1))
+            trials.trial_number[rows[positions]] = len(study.trials) + np.arange(len(positions))
+            study.trials.append_rows(
+                len(positions),
+                trial_id=trial_ids[positions],
+                codes=trials.codes[rows[positions], : len(study.space.names)],
+                enqueued_index=enqueued_indices[: len(positions)],
+            )
+        self._open_evaluations(rows, kinds)
 
-    def _set_deadlines(self, rows: IntArray) -> None:
+    def _open_evaluations(self, rows: IntArray, kinds: UInt8Array) -> None:
         trials = self.trials
-        rungs = get_rungs(trials.evaluation_ids[rows])
-        trials["opened_time"][rows] = self.time
-        for study_index, positions in group_indices_by_value(trials.study_indices[rows]):
-            seconds = self.studies[study_index].deadline_seconds[rungs[positions]]
-            trials["deadline"][rows[positions]] = self.time + seconds
+        trials.opened_time[rows] = self.time
+        trials.is_complete[rows] = kinds != records.EvaluationKind.PARTIAL.value
+        trials.is_confirmation[rows] = kinds == records.EvaluationKind.CONFIRMATION.value
+        for study, positions, numbers, rungs in self._update_studies(trials, rows):
+            study.open_evaluations(numbers, rungs, kinds[positions])
+            epochs = study.count_epochs(rungs, study.trials.is_confirmation[numbers])
+            trials.deadline[rows[positions]] = self.time + study.compute_deadline_seconds(epochs)
+
+    def _copy_trials(
+        self, source: EvaluationTable, rows: IntArray, target: EvaluationTable, ids: IntArray
+    ) -> None:
+        setting_counts = self.catalog.setting_counts
+        codes = source.concatenate_codes(rows, setting_counts)
+        target.insert_evaluations(
+            ids,
+            source.study_indices[rows],
+            codes,
+            setting_counts,
+            trial_number=source.trial_number[rows],
+            checkpoint_sites=source.checkpoint_sites[rows],
+        )
+
+    def _decide_trials(self, event: records.TrialsDecided) -> None:
+        rows = self.waiting.find_rows(event.evaluation_ids)
+        if (rows < 0).any():
+            raise records.LogFormatError("a decision is for an evaluation that does not wait")
+        for study, positions, numbers, rungs in self._update_studies(self.waiting, rows):
+            study.apply_decisions(numbers, rungs, event.outcomes[positions])
+        if (is_promoted := event.outcomes == Outcome.PROMOTED.value).any():
+            next_ids = event.evaluation_ids[is_promoted] + 1
+            self._copy_trials(self.waiting, rows[is_promoted], self.trials, next_ids)
+            self._open_evaluations(self.trials.find_rows(next_ids), event.kinds)
+        self.waiting.close_evaluations(event.evaluation_ids, NO_IDS)
 
     def _get_record_counts(self) -> IntArray:
         return np.array(
             [profile.budget.validation_records if profile else 1 for profile in self.profiles]
         )
 
-    def _plan_round(self, plan: Plan, cohort_slowness: FloatArray) -> None:
-        trials, catalog = self.trials, self.catalog
+    def _plan_round(self, plan: Plan) -> None:
+        trials = self.trials
         self.rounds[plan.round_id].plan = plan
         rows = trials.find_rows(plan.evaluation_ids)
         cohorts = pack_rows(PlanCohorts(plan, self.roster).expand_to_sites())
-        is_new_charge = unpack_rows(cohorts & ~trials["charged"][rows], self.roster.site_count)
-        trials["charged"][rows] |= cohorts
-        trials["round_id"][rows] = plan.round_id
-        trials["plan_index"][rows] = self.log_index
-        trials["plan_count"][rows] += 1
-        trials["slowness"][rows] = cohort_slowness
-        study_indices = trials.study_indices[rows]
-        precisions = catalog.get_total_noise(study_indices, plan.evaluation_ids) ** -2.0
-        for record_cap, positions in group_indices_by_value(catalog.record_caps[study_indices]):
-            unit_costs = 0.5 / np.maximum(self._get_record_counts(), float(record_cap)) ** 2
-            self.spent_rho += precisions[positions] @ is_new_charge[positions] * unit_costs
+        is_new_charge = unpack_rows(cohorts & ~trials.charged[rows], self.roster.site_count)
+        trials.charged[rows] |= cohorts
+        trials.round_id[rows] = plan.round_id
+        trials.plan_index[rows] = self.log_index
+        trials.plan_count[rows] += 1
+        self.exposure.charge_plan(plan, self.roster, self.catalog, trials)
+        # One row per evaluation selects its entries of `compute_evaluation_costs`.
+        selectors = np.eye(SURCHARGE_INDEX + 1, dtype=np.float32)[get_rungs(plan.evaluation_ids)]
+        selectors[:, SURCHARGE_INDEX] = trials.is_confirmation[rows]
+        for study_index, positions in group_indices_by_value(trials.study_indices[rows]):
+            study = self.studies[study_index]
+            counts = is_new_charge[positions].T @ selectors[positions]
+            costs = (counts * self._get_site_costs(study)).sum(axis=1)
+            self.spent_rho[plan.dataset] = self.spent_rho[plan.dataset] + costs
+
+    def _get_site_costs(self, study: Study) -> FloatArray:
+        """Return `compute_evaluation_costs` per site, recomputed where a profile has changed."""
+        site_count = self.roster.site_count
+        if study.index not in self._site_costs:
+            self._site_costs[study.index] = [], np.zeros((site_count, SURCHARGE_INDEX + 1))
+        profiles, costs = self._site_costs[study.index]
+        if profiles != self.profiles:
+            for index, (old, new) in enumerate(itertools.zip_longest(profiles, self.profiles)):
+                if new and new != old and (dataset := new.datasets.get(study.terms.dataset)):
+                    weight = study.population.weights[index] or 1.0
+                    site_costs = compute_evaluation_costs(study.terms, dataset.budget, weight)
+                    costs[index] = np.fmax(site_costs, 0)
+            profiles[:] = self.profiles
+        return costs
 
     def compute_release(
         self, round_id: int, evaluation_ids: IntArray, totals: UInt64Array
@@ -268,42 +356,53 @@ class CampaignState:
         )
 
     def _release_round(self, event: records.RoundReleased) -> None:
+        trials = self.trials
         release = self.compute_release(event.round_id, event.evaluation_ids, event.totals)
-        rungs = get_rungs(event.evaluation_ids)
-        for study, positions, numbers in self.iterate_studies(release.rows):
-            study.store_release(numbers, rungs[positions], release, positions)
-            study.apply_decisions(numbers, rungs[positions], event.outcomes[positions])
-        self.release_count += len(rungs)
-        self.fallback_release_count += len(rungs) * release.is_fallback
+        for study, positions, numbers, rungs in self._update_studies(trials, release.rows):
+            study.store_release(numbers, rungs, release, positions)
+            study.apply_decisions(numbers, rungs, event.outcomes[positions])
+        self.release_count += len(release.rows)
+        self.fallback_release_count += int(release.is_split.sum())
         self.site_release_counts += release.cohorts.sum(axis=0)
-        self._append_history(release.rows, pack_rows(release.cohorts), release.is_fallback)
-        promoted_ids = event.evaluation_ids[event.outcomes == Outcome.PROMOTED.value] + 1
-        self.trials.close_evaluations(event.evaluation_ids, promoted_ids)
-        self._set_deadlines(self.trials.find_rows(promoted_ids))
+        self._append_history(
+            release.rows,
+            cohort=pack_rows(release.cohorts),
+            is_fallback=release.is_split,
+            effective_size=release.effective_sizes,
+        )
+        # In log format 1, a release also promotes.
+        is_promoted = event.outcomes == Outcome.PROMOTED.value
+        rows = release.rows[is_promoted | (event.outcomes == Outcome.WAITING.value)]
+        trials.checkpoint_sites[rows] = trials.assigned[rows]
+        self._copy_trials(trials, rows, self.waiting, trials.evaluation_ids[rows])
+        trials.close_evaluations(event.evaluation_ids, NO_IDS)
+        if is_promoted.any():
+            ids, outcomes = event.evaluation_ids[is_promoted], event.outcomes[is_promoted]
+            self._decide_trials(records.TrialsDecided(ids, outcomes, np.zeros_like(outcomes)))
         del self.rounds[event.round_id]
 
     def _close_without_release(self, event: records.EvaluationsClosed) -> None:
         rows = self.trials.find_rows(event.evaluation_ids)
-        rungs = get_rungs(event.evaluation_ids)
-        is_uncharged = (rungs == 0) & (self.trials["plan_count"][rows] == 0)
-        for study, positions, numbers in self.iterate_studies(rows):
-            uncharged_count = int(is_uncharged[positions].sum())
-            study.end_trials(numbers, rungs[positions], event.outcome, uncharged_count)
-        self._append_history(rows, 0, is_fallback=False)
+        is_refunded = (self.trials.plan_count[rows] == 0) & (not event.has_failed)
+        for study, positions, numbers, rungs in self._update_studies(self.trials, rows):
+            study.end_trials(numbers, rungs, event.outcome, is_refunded[positions])
+            if event.has_failed:
+                study.record_failures(numbers, rungs)
+        self._append_history(rows)
         self.trials.close_evaluations(event.evaluation_ids, NO_IDS)
 
-    def _append_history(self, rows: IntArray, cohorts: UInt8Array | int, is_fallback: bool) -> None:
+    def _append_history(self, rows: IntArray, **release_columns: AnyArray) -> None:
         trials = self.trials
         self.history.append_rows(
             len(rows),
             evaluation_id=trials.evaluation_ids[rows],
             study_index=trials.study_indices[rows],
+            opened_time=trials.opened_time[rows],
+            deadline=trials.deadline[rows],
+            plan_index=trials.plan_index[rows],
+            charged=trials.charged[rows],
+            is_confirmation=trials.is_confirmation[rows],
             closed_time=self.time,
             closed_index=self.log_index,
-            cohort=cohorts,
-            is_fallback=is_fallback,
-            **{
-                name: trials[name][rows]
-                for name in ("opened_time", "deadline", "plan_index", "charged")
-            },
+            **release_columns,
         )

@@ -1,19 +1,48 @@
-"""A table of NumPy columns that grows at its end."""
+"""Typed NumPy columns, and a table of them that grows at its end."""
 
 from collections.abc import Mapping
-from typing import Any
+from typing import Any, Generic, Protocol, TypeVar
 
 import numpy as np
+from numpy.typing import NDArray
 
 from blindtune.schema.arrays import AnyArray
+
+Element = TypeVar("Element", bound=np.generic)
+
+
+class _Table(Protocol):
+    def __getitem__(self, name: str) -> AnyArray: ...
+
+
+class Column(Generic[Element]):
+    """Declares a column as a class attribute. Reading the attribute returns a view of it."""
+
+    def __init__(self, dtype: type[Element], default: float = 0) -> None:
+        self.dtype = dtype
+        self.default = default
+
+    def __set_name__(self, owner: type, name: str) -> None:
+        self.name = name
+
+    def __get__(self, table: _Table, owner: type) -> NDArray[Element]:
+        return table[self.name]
+
+
+def list_columns(table_type: type) -> list[Column[Any]]:
+    """Return the columns that a class declares."""
+    return [value for value in vars(table_type).values() if isinstance(value, Column)]
 
 
 class GrowingTable:
     """Appending is amortized O(1) per row, and never changes a view of earlier rows."""
 
-    def __init__(self, columns: Mapping[str, AnyArray]) -> None:
-        self._buffers = dict(columns)
-        self._row_count = len(next(iter(columns.values())))
+    def __init__(self, row_shapes: Mapping[str, tuple[int, ...]]) -> None:
+        self._buffers: dict[str, AnyArray] = {
+            column.name: np.zeros((0, *row_shapes.get(column.name, ())), column.dtype)
+            for column in list_columns(type(self))
+        }
+        self._row_count = 0
 
     def __len__(self) -> int:
         return self._row_count
@@ -26,17 +55,20 @@ class GrowingTable:
         return {name: self[name] for name in self._buffers}
 
     def append_rows(self, row_count: int, **values: Any) -> None:
-        """Append rows. Each column needs an array, or one value for all of the rows."""
+        """Append rows. A column takes an array, one value for all of the rows, or its default."""
         end = self._row_count + row_count
-        for name, buffer in self._buffers.items():
+        for column in list_columns(type(self)):
+            buffer = self._buffers[column.name]
             if end > len(buffer):
                 grown = np.empty((2 * end, *buffer.shape[1:]), buffer.dtype)
-                grown[: self._row_count] = self[name]
-                buffer = self._buffers[name] = grown
-            buffer[self._row_count : end] = values[name]
+                grown[: self._row_count] = self[column.name]
+                buffer = self._buffers[column.name] = grown
+            buffer[self._row_count : end] = values.get(column.name, column.default)
         self._row_count = end
 
     def widen_column(self, name: str, width: int) -> None:
-        """Pad a two-dimensional column with zeros."""
+        """Pad the last axis of a column with zeros."""
         column = self._buffers[name]
-        self._buffers[name] = np.pad(column, ((0, 0), (0, width - column.shape[1])))
+        if width > column.shape[-1]:
+            padding = [(0, 0)] * (column.ndim - 1) + [(0, width - column.shape[-1])]
+            self._buffers[name] = np.pad(column, padding)

@@ -1,133 +1,216 @@
 """The replicated state of one study."""
 
+import math
+
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 
-from blindtune.coordinator.state.columns import GrowingTable
 from blindtune.coordinator.state.release import Release
-from blindtune.protocol.records import StudyCreated
-from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array
+from blindtune.coordinator.state.tables import StudyTrials
+from blindtune.privacy.planner import compute_evaluation_counts
+from blindtune.protocol.bitmaps import count_bitmap_bytes, pack_rows
+from blindtune.protocol.messages import StudyEnd
+from blindtune.protocol.plan_values import compute_usual_weights
+from blindtune.protocol.records import EvaluationKind, StudyCreated, StudyExtended
+from blindtune.protocol.roster import Roster
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.schema.space import SearchSpace
-from blindtune.schema.study import Outcome, Recommendation, StudyState
-from blindtune.search.results import StudyResults
-
-_RELEASE_COLUMNS = ("means", "noise_sds", "cohort_slowness", "offset_sds")
+from blindtune.schema.study import MAX_RUNG_COUNT, EndReason, Outcome, Recommendation, StudyState
+from blindtune.search.results import Population, StudyResults
 
 
 class StudyProgress(msgspec.Struct):
     """A study's scalar state.
 
     Attributes:
-        finished_count: Trials that were pruned or completed.
-        charged_count: Trials that are open, or that a plan has charged.
-        started_enqueued_count: How many of the enqueued configurations have started.
+        end_reason: None in a study that ended under log format 1, which has only `end_detail`.
+        open_count: Open evaluations, confirmations included.
+        started_count: Trials other than confirmations that were neither abandoned nor cancelled.
+        finished_count: Those of them that were pruned or completed.
+        failure_streak: Evaluations at which the trainers failed since the last release.
+        promotion_failure_streak: The same, counting only trials that resumed from a checkpoint.
+        charged_counts: The evaluations that are open or cost budget: per rung, then confirmations.
         recommendations: Each recommended trial with its first Unix time and its latest estimate.
+        reported: By confirmation trial, each reported metric's mean and its noise.
     """
 
     created_time: float
     ended_time: float | None = None
     state: StudyState = StudyState.RUNNING
-    end_reason: str = ""
+    end_reason: EndReason | None = msgspec.field(default=None, name="end_reason_code")
+    end_detail: str = msgspec.field(default="", name="end_reason")
     open_count: int = 0
+    waiting_count: int = 0
+    started_count: int = 0
     finished_count: int = 0
-    charged_count: int = 0
     release_count: int = 0
+    failure_streak: int = 0
+    promotion_failure_streak: int = 0
     assigned_epochs: int = 0
-    started_enqueued_count: int = 0
+    charged_counts: list[int] = msgspec.field(default_factory=lambda: [0] * (MAX_RUNG_COUNT + 1))
+    extension: StudyExtended | None = None
     recommendations: list[tuple[float, Recommendation]] = []
+    reported: dict[int, list[tuple[float, float]]] = {}
 
 
 class Study:
-    """`trials` has one row per trial number: the columns of `StudyResults`, and `trial_id`.
+    """A study's definition, trials and progress.
 
     Attributes:
-        forecasts: The surrogate's advice to the leader's scheduler. It is not replicated.
+        spec: The definition's, with the limits of the latest extension.
+        precision_budget: The sum of 1 / noise**2 over the values that the study may release.
+        search_error: Why the leader's latest request to the search failed. It is not replicated.
     """
 
-    def __init__(self, index: int, definition: StudyCreated, progress: StudyProgress) -> None:
+    def __init__(
+        self, index: int, definition: StudyCreated, progress: StudyProgress, roster: Roster
+    ) -> None:
         self.index = index
         self.definition = definition
         self.spec = spec = definition.spec
         self.progress = progress
-        self.forecasts: FloatArray | None = None
+        self.search_error: str | None = None
         self.space = SearchSpace(spec.search_space)
         self.terms = definition.create_terms(index)
         self.enqueued_codes = self.space.encode_params(spec.enqueued)
-        self._added_epochs = np.diff(spec.rung_epochs, prepend=0)
-        rung_count = len(spec.rung_epochs)
-        self.deadline_seconds = np.array(
-            [spec.compute_deadline_seconds(rung) for rung in range(rung_count)]
+        self.added_epochs: IntArray = np.diff(spec.rung_epochs, prepend=0)
+        self.deadline_seconds = self.compute_deadline_seconds(self.added_epochs)
+        self.rung_precisions: FloatArray = np.array(definition.total_noise) ** -2.0
+        self.confirmation_precision = float(
+            self.rung_precisions[-1] + sum(noise**-2 for noise in definition.reported_noise)
         )
-        self.trials = GrowingTable(
-            {
-                "trial_id": np.zeros(0, np.int64),
-                "codes": np.zeros((0, len(self.space.names))),
-                **{name: np.zeros((0, rung_count)) for name in _RELEASE_COLUMNS},
-                "outcomes": np.zeros((0, rung_count), np.uint8),
-            }
-        )
+        self.precision_budget = definition.precision_budget
+        if definition.max_charged_trials is not None:
+            counts = [definition.max_charged_trials, *compute_evaluation_counts(spec)[1:]]
+            self.precision_budget = float(self.rung_precisions @ counts)
+        self.trials = StudyTrials(spec)
+        self.adopt_roster(roster)
+        if progress.extension:
+            self.extend_limits(progress.extension)
+
+    def adopt_roster(self, roster: Roster) -> None:
+        """Take the dataset's members and groups from `roster`."""
+        self.dataset = dataset = roster.get_dataset(self.terms.dataset)
+        weights = compute_usual_weights(self.terms, dataset) * dataset.active_mask
+        self.population = Population(weights, dataset.group_indices)
+        self.trials.widen_column("cohorts", count_bitmap_bytes(roster.site_count))
+
+    def extend_limits(self, extension: StudyExtended) -> None:
+        """Replace the limits of `spec`, and the budget."""
+        self.progress.extension = extension
+        self.precision_budget = extension.precision_budget
+        names = ("trial_count", "budget_fraction", "max_seconds", "max_epochs", "plateau_trials")
+        self.spec = replace(self.spec, **{name: getattr(extension, name) for name in names})
+
+    @property
+    def spent_precision(self) -> float:
+        counts = self.progress.charged_counts
+        rung_total = self.rung_precisions @ counts[: len(self.rung_precisions)]
+        return float(rung_total + self.confirmation_precision * counts[-1])
+
+    @property
+    def reserved_fraction(self) -> float:
+        """The study's share of the sites' budgets. An ended study keeps only what it used."""
+        if not 0 < self.precision_budget < math.inf:
+            return 0.0
+        if not self.progress.state.is_terminal:
+            return self.spec.budget_fraction
+        return self.spec.budget_fraction * min(self.spent_precision / self.precision_budget, 1.0)
+
+    @property
+    def recommendation(self) -> Recommendation | None:
+        history = self.progress.recommendations
+        return history[-1][1] if history else None
 
     def get_results(self) -> StudyResults:
         """Return views that change with the state."""
-        views = {name: self.trials[name] for name in ("codes", "outcomes", *_RELEASE_COLUMNS)}
-        return StudyResults(**views, forecasts=self.forecasts)
+        return self.trials.get_results(self.population)
 
-    def copy_results(self) -> StudyResults:
-        """Return results that do not change with the state."""
-        copies = {name: self.trials[name].copy() for name in ("outcomes", *_RELEASE_COLUMNS)}
-        return StudyResults(codes=self.trials["codes"], **copies)
+    def create_end(self) -> StudyEnd:
+        """Return the message that names the confirmed winner, if there is one."""
+        if (winner := self.recommendation) and winner.confirmation_count:
+            return StudyEnd(self.index, winner.trial, self.trials.codes[winner.trial])
+        return StudyEnd(self.index)
 
-    def get_waiting_enqueued_codes(self) -> FloatArray:
-        """Return the enqueued configurations that have not started."""
-        return self.enqueued_codes[self.progress.started_enqueued_count :]
+    def count_epochs(self, rungs: IntArray, is_confirmation: BoolArray) -> IntArray:
+        """Return the epochs that each evaluation adds to its trial."""
+        return np.where(is_confirmation, self.spec.rung_epochs[-1], self.added_epochs[rungs])
 
-    def find_trial_numbers(self, trial_ids: IntArray) -> IntArray:
-        """Return the numbers within the study of its trials."""
-        return self.trials["trial_id"].searchsorted(trial_ids)
+    def compute_deadline_seconds(self, added_epochs: IntArray) -> FloatArray:
+        """Return the time from the opening of each evaluation to its deadline."""
+        spec = self.spec
+        training_seconds = spec.seconds_per_epoch * added_epochs.astype(np.float64)
+        return spec.deadline_base_seconds + spec.deadline_cost_factor * training_seconds
 
-    def start_trials(self, trial_ids: IntArray, codes: FloatArray) -> None:
-        """Open the first rung of new trials."""
-        count, progress = len(trial_ids), self.progress
-        outcomes = np.zeros(len(self._added_epochs), np.uint8)
-        outcomes[0] = Outcome.OPEN
-        self.trials.append_rows(
-            count,
-            trial_id=trial_ids,
-            codes=codes,
-            outcomes=outcomes,
-            **dict.fromkeys(_RELEASE_COLUMNS, np.nan),
-        )
-        progress.started_enqueued_count += min(count, len(self.get_waiting_enqueued_codes()))
-        progress.open_count += count
-        progress.charged_count += count
-        progress.assigned_epochs += count * int(self._added_epochs[0])
+    def find_unstarted_enqueued_indices(self) -> IntArray:
+        """Return the positions in `enqueued_codes` of the configurations that have not started."""
+        if not len(self.enqueued_codes):
+            return np.zeros(0, np.int64)
+        return np.setdiff1d(np.arange(len(self.enqueued_codes)), self.trials.enqueued_index)
+
+    def open_evaluations(self, numbers: IntArray, rungs: IntArray, kinds: UInt8Array) -> None:
+        """Open and charge a rung of trials that are new or promoted."""
+        is_confirmation = kinds == EvaluationKind.CONFIRMATION.value
+        self.trials.is_confirmation[numbers] = is_confirmation
+        self.trials.outcomes[numbers, rungs] = Outcome.OPEN.value
+        self.trials.is_complete[numbers, rungs] = kinds != EvaluationKind.PARTIAL.value
+        self.progress.open_count += len(numbers)
+        self.progress.started_count += int(((rungs == 0) & ~is_confirmation).sum())
+        self.progress.assigned_epochs += int(self.count_epochs(rungs, is_confirmation).sum())
+        self._add_charges(numbers, rungs, 1)
+
+    def _add_charges(self, numbers: IntArray, rungs: IntArray, sign: int) -> None:
+        indices = np.where(self.trials.is_confirmation[numbers], MAX_RUNG_COUNT, rungs)
+        counts = sign * np.bincount(indices, minlength=MAX_RUNG_COUNT + 1)
+        self.progress.charged_counts = (self.progress.charged_counts + counts).tolist()
 
     def store_release(
         self, numbers: IntArray, rungs: IntArray, release: Release, positions: IntArray
     ) -> None:
-        """Store the values at `positions` of `release`."""
-        for name in _RELEASE_COLUMNS:
-            self.trials[name][numbers, rungs] = getattr(release, name)[positions]
+        """Store the values at `positions` of `release`. The evaluations then wait."""
+        trials, progress = self.trials, self.progress
+        trials.means[numbers, rungs] = release.means[positions]
+        trials.noise_sds[numbers, rungs] = release.noise_sds[positions]
+        trials.split_weights[numbers, rungs] = release.split_weights[positions]
+        trials.cohorts[numbers, rungs] = pack_rows(release.cohorts[positions])
+        trials.outcomes[numbers, rungs] = Outcome.WAITING.value
+        for position, (means, noise_sds) in release.reported.items():
+            for number in numbers[positions == position].tolist():
+                progress.reported[number] = [*zip(means.tolist(), noise_sds.tolist(), strict=True)]
+        progress.release_count += len(numbers)
+        progress.open_count -= len(numbers)
+        progress.waiting_count += len(numbers)
+        progress.failure_streak = 0
+        if self._count_resumed(numbers, rungs):
+            progress.promotion_failure_streak = 0
+
+    def _count_resumed(self, numbers: IntArray, rungs: IntArray) -> int:
+        return int(((rungs > 0) & ~self.trials.is_confirmation[numbers]).sum())
 
     def apply_decisions(self, numbers: IntArray, rungs: IntArray, outcomes: UInt8Array) -> None:
-        """Record the outcomes of releases, and open the next rung of each promoted trial."""
-        is_promoted = outcomes == Outcome.PROMOTED.value
-        next_rungs = rungs[is_promoted] + 1
-        self.trials["outcomes"][numbers, rungs] = outcomes
-        self.trials["outcomes"][numbers[is_promoted], next_rungs] = Outcome.OPEN.value
-        progress = self.progress
-        progress.release_count += len(numbers)
-        progress.open_count -= len(numbers) - len(next_rungs)
-        progress.finished_count += len(numbers) - len(next_rungs)
-        progress.assigned_epochs += int(self._added_epochs[next_rungs].sum())
+        """Record the outcomes of released evaluations. With `WAITING`, nothing changes."""
+        self.trials.outcomes[numbers, rungs] = outcomes
+        is_decided = outcomes != Outcome.WAITING.value
+        is_finished = is_decided & (outcomes != Outcome.PROMOTED.value)
+        is_finished &= ~self.trials.is_confirmation[numbers]
+        self.progress.waiting_count -= int(is_decided.sum())
+        self.progress.finished_count += int(is_finished.sum())
 
     def end_trials(
-        self, numbers: IntArray, rungs: IntArray, outcome: Outcome, uncharged_count: int
+        self, numbers: IntArray, rungs: IntArray, outcome: Outcome, is_refunded: BoolArray
     ) -> None:
         """Record evaluations that closed without a release."""
-        self.trials["outcomes"][numbers, rungs] = outcome.value
+        self.trials.outcomes[numbers, rungs] = outcome.value
         self.progress.open_count -= len(numbers)
-        self.progress.charged_count -= uncharged_count
+        self.progress.started_count -= int((~self.trials.is_confirmation[numbers]).sum())
+        self._add_charges(numbers[is_refunded], rungs[is_refunded], -1)
+
+    def record_failures(self, numbers: IntArray, rungs: IntArray) -> None:
+        """Record that the sites' trainers failed at these evaluations."""
+        self.trials.has_failed[numbers, rungs] = True
+        self.progress.failure_streak += len(numbers)
+        self.progress.promotion_failure_streak += self._count_resumed(numbers, rungs)
 
     def set_recommendation(self, time: float, recommendation: Recommendation) -> None:
         """Append a new recommended trial, or update the estimate of the current one."""

@@ -1,0 +1,133 @@
+"""The tables of the replicated state. Sets of sites are bitmaps over roster positions."""
+
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+
+from blindtune.coordinator.state.columns import Column, GrowingTable, list_columns
+from blindtune.protocol.trial_table import TrialTable
+from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.study import StudySpec
+from blindtune.search.results import Population, StudyResults
+
+
+class EvaluationTable(TrialTable):
+    """Evaluations that are open, or else those that wait for their decision.
+
+    Attributes:
+        round_id: 0 outside a round.
+        plan_index: The log index of the latest plan.
+        charged: The sites that any plan charged.
+        checkpoint_sites: The sites that the trial's previous rung was assigned to.
+    """
+
+    trial_number = Column(np.int64)
+    opened_time = Column(np.float64)
+    deadline = Column(np.float64)
+    is_complete = Column(np.bool_)
+    is_confirmation = Column(np.bool_)
+    round_id = Column(np.int64)
+    plan_index = Column(np.int64)
+    plan_count = Column(np.int64)
+    charged = Column(np.uint8)
+    assigned = Column(np.uint8)
+    checkpoint_sites = Column(np.uint8)
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.reset_columns(0)
+
+    def reset_columns(self, bitmap_size: int) -> None:
+        """Give every declared column its default, with bitmaps of `bitmap_size` bytes."""
+        for column in list_columns(EvaluationTable):
+            shape = (bitmap_size,) if column.dtype is np.uint8 else ()
+            self.add_column(column.name, column.dtype, column.default, shape)
+
+    def insert_evaluations(
+        self,
+        evaluation_ids: IntArray,
+        study_indices: IntArray,
+        codes: FloatArray,
+        setting_counts: Sequence[int],
+        **values: Any,
+    ) -> None:
+        """Add rows with the given column values, and keep the table in the order of ids."""
+        if not len(evaluation_ids):
+            return
+        old_count = len(self)
+        start = int(self.evaluation_ids.searchsorted(evaluation_ids.min()))
+        self.add_trials(evaluation_ids, study_indices, codes, setting_counts)
+        for name, value in values.items():
+            self[name][old_count:] = value
+        order = start + self.evaluation_ids[start:].argsort(kind="stable")
+        for array in (self.evaluation_ids, self.study_indices, self.codes, *self._columns.values()):
+            array[start : len(self)] = array.take(order, axis=0)
+
+
+class History(GrowingTable):
+    """One row per evaluation that is no longer open, in the order of closing. Rows never change.
+
+    Attributes:
+        is_fallback: The release splits a group.
+        effective_size: The size of a cohort of equal weights that averages as much.
+    """
+
+    evaluation_id = Column(np.int64)
+    study_index = Column(np.int32)
+    plan_index = Column(np.int64)
+    closed_index = Column(np.int64)
+    opened_time = Column(np.float64)
+    deadline = Column(np.float64)
+    closed_time = Column(np.float64)
+    cohort = Column(np.uint8)
+    charged = Column(np.uint8)
+    is_confirmation = Column(np.bool_)
+    is_fallback = Column(np.bool_)
+    effective_size = Column(np.float32, np.nan)
+
+    def __init__(self) -> None:
+        super().__init__({"cohort": (0,), "charged": (0,)})
+
+
+class StudyTrials(GrowingTable):
+    """One row per trial number, with the columns of `StudyResults`.
+
+    Attributes:
+        enqueued_index: The trial's position among the enqueued configurations, or -1.
+        changed_index: The log index of the row's latest change.
+    """
+
+    trial_id = Column(np.int64)
+    enqueued_index = Column(np.int32, -1)
+    changed_index = Column(np.int64)
+    is_confirmation = Column(np.bool_)
+    codes = Column(np.float64)
+    outcomes = Column(np.uint8)
+    means = Column(np.float64, np.nan)
+    noise_sds = Column(np.float64, np.nan)
+    split_weights = Column(np.float64, 1)
+    is_complete = Column(np.bool_)
+    has_failed = Column(np.bool_)
+    cohorts = Column(np.uint8)
+
+    def __init__(self, spec: StudySpec) -> None:
+        rung_count = len(spec.rung_epochs)
+        names = ("outcomes", "means", "noise_sds", "split_weights", "is_complete", "has_failed")
+        shapes: dict[str, tuple[int, ...]] = dict.fromkeys(names, (rung_count,))
+        super().__init__(shapes | {"codes": (len(spec.search_space),), "cohorts": (rung_count, 0)})
+
+    def get_results(self, population: Population) -> StudyResults:
+        """Return views that change with the table."""
+        return StudyResults(
+            codes=self.codes,
+            means=self.means,
+            noise_sds=self.noise_sds,
+            outcomes=self.outcomes,
+            cohorts=self.cohorts,
+            split_weights=self.split_weights,
+            is_complete=self.is_complete,
+            has_failed=self.has_failed,
+            is_confirmation=self.is_confirmation,
+            population=population,
+        )
