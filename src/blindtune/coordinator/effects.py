@@ -9,36 +9,48 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.messages import CoordinatorMessage
 from blindtune.protocol.records import LogEvent, encode_record
-from blindtune.schema.arrays import BoolArray, FloatArray
+from blindtune.schema.arrays import AnyArray, BoolArray, IntArray
 from blindtune.schema.study import Recommendation, StudySpec
-from blindtune.search.results import StudyResults
+from blindtune.search.advice import Advice, SearchLimits
+from blindtune.search.results import Population, StudyResults
+
+
+@dataclass(frozen=True)
+class SearchSetup:
+    """What a worker needs once per study. `sources` are the studies of `spec.warm_start`."""
+
+    spec: StudySpec
+    population: Population
+    sources: list[tuple[StudySpec, StudyResults]]
 
 
 @dataclass(frozen=True)
 class ProposalRequest:
-    """Asks for `count` proposals and a recommendation. A study has one request at a time.
+    """Asks for the search's advice.
 
     Attributes:
-        warm_start: Present until the study's first `ProposalResult` in this term.
+        setup: Present if the worker starts afresh, in which case `base_log_index` is 0.
+        changed_rows: By column, the rows `changed_numbers` of the study's trials at `log_index`.
+            No other row has changed since `base_log_index`.
     """
 
     study_index: int
-    spec: StudySpec
-    results: StudyResults
-    count: int
-    queued: FloatArray
-    warm_start: tuple[StudySpec, StudyResults] | None
-    unfinished_study_indices: frozenset[int]
+    setup: SearchSetup | None
+    base_log_index: int
+    log_index: int
+    changed_numbers: IntArray
+    changed_rows: dict[str, AnyArray]
+    limits: SearchLimits
+    active_study_indices: frozenset[int]
 
 
 @dataclass(frozen=True)
 class ProposalResult:
-    """The answer to a `ProposalRequest`."""
+    """The answer to a `ProposalRequest`. Without `advice`, the next request needs a `setup`."""
 
     study_index: int
-    codes: FloatArray
-    recommendation: Recommendation | None
-    forecasts: FloatArray | None = None
+    advice: Advice | None
+    error: str | None = None
 
 
 @dataclass

@@ -7,6 +7,7 @@ the study. It disregards outliers, which would multiply every other site's noise
 until their budgets run out. journal/budget-planner.md has the measurements.
 """
 
+import itertools
 import math
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -14,10 +15,15 @@ from typing import NamedTuple
 import msgspec
 import numpy as np
 
+from blindtune.crypto.fixed_point import SCALE
+from blindtune.metrics.catalog import count_effective_records, parse_metric
+from blindtune.metrics.weights import equalize_weights, plan_site_weights
 from blindtune.privacy.accounting import compute_evaluation_rho, compute_site_weight
-from blindtune.schema.arrays import BoolArray, FloatArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import MAX_TOTAL_NOISE, StudySpec
 
+# Format 1 logs state a study's budget in terms of these bounds, so they cannot change.
+PROMOTION_RATE_BOUNDS = (1 / 4, 1 / 2)
 # A rung's share of the budget is proportional to its evaluation count to this power.
 RUNG_SHARE_EXPONENT = 0.5
 # Trials that replace abandoned ones cost budget too. The plan covers this fraction of the trials,
@@ -39,11 +45,14 @@ class SiteBudget(msgspec.Struct, frozen=True):
     Attributes:
         rho_budget: The zCDP budget that all studies share.
         minimum_total_noise: The site declines a study with less noise on any total.
+        positive_records: A public count for the metrics that need one, as is `negative_records`.
     """
 
     rho_budget: float
     validation_records: int
     minimum_total_noise: float
+    positive_records: int = 0
+    negative_records: int = 0
 
 
 class StudyPlan(NamedTuple):
@@ -51,43 +60,88 @@ class StudyPlan(NamedTuple):
 
     Attributes:
         total_noise: The standard deviation of a total at each rung, as a fraction of the range.
-        max_charged_trials: The trials, abandoned ones included, that the share pays for. None
-            when `StudySpec.total_noise` bypasses the planner.
+        precision_budget: The sum of precisions that the share pays for. It is infinite when
+            `StudySpec.total_noise` bypasses the planner.
+        reported_noise: The same as `total_noise`, for each of `StudySpec.reported_metrics`.
+        site_weights: By roster position, or empty for equal weights.
     """
 
     total_noise: tuple[float, ...]
-    max_charged_trials: int | None
+    precision_budget: float
+    reported_noise: tuple[float, ...] = ()
+    site_weights: tuple[float, ...] = ()
 
 
-def plan_study(
-    spec: StudySpec,
-    evaluation_counts: Sequence[int],
-    budgets: Sequence[SiteBudget],
-    minimum_cohort_size: int,
-    scale: int,
-) -> StudyPlan:
-    """Plan for `evaluation_counts` per rung, and for trials that replace abandoned ones."""
-    if spec.total_noise is not None:
-        return StudyPlan((spec.total_noise,) * len(evaluation_counts), None)
-    counts = np.array(evaluation_counts, dtype=np.float64)
+def compute_evaluation_counts(spec: StudySpec) -> list[int]:
+    """Return the evaluations per rung under successive halving. The search may depart from them."""
+    counts, (lowest, highest) = [spec.trial_count], PROMOTION_RATE_BOUNDS
+    for epochs, next_epochs in itertools.pairwise(spec.rung_epochs):
+        counts.append(math.ceil(counts[-1] * min(max(epochs / next_epochs, lowest), highest)))
+    return counts
+
+
+def count_confirmations(spec: StudySpec) -> int:
+    """Return how many confirmations a study ends with, its baseline's included."""
+    candidate_count = 1 if spec.trial_count <= 50 else 2 if spec.trial_count < 1000 else 4
+    return candidate_count + (spec.baseline is not None)
+
+
+def count_planned_values(spec: StudySpec) -> FloatArray:
+    """Return the released values per rung that a plan pays for."""
+    counts = np.array(compute_evaluation_counts(spec), np.float64)
     counts[0] += max(
         math.ceil(REPLACEMENT_FRACTION * spec.trial_count),
         COVERED_OUTAGE_COUNT * min(spec.concurrent_trials, spec.trial_count),
     )
-    noise, capacity = plan_rungs(
-        budgets, counts, spec.budget_fraction, spec.record_cap, minimum_cohort_size, scale
-    )
-    spare_count = max(capacity - counts @ noise**-2.0, 0) * noise[0] ** 2
-    return StudyPlan(tuple(noise.tolist()), int(min(counts[0] + spare_count, _MAX_CHARGED_TRIALS)))
+    counts[-1] += count_confirmations(spec) * (1 + len(spec.reported_metrics))
+    return counts
 
 
-def compute_used_fraction(
-    plan: StudyPlan, evaluation_counts: Sequence[int], used_counts: Sequence[int]
-) -> float:
-    """Return the part of its share, at most 1, that a planned study spent on `used_counts`."""
-    precisions = np.array(plan.total_noise) ** -2.0
-    capacity = precisions @ np.array([plan.max_charged_trials, *evaluation_counts[1:]])
-    return min(float(precisions @ np.array(used_counts) / capacity), 1.0)
+def plan_study(
+    spec: StudySpec,
+    budgets: Sequence[SiteBudget | None],
+    group_indices: IntArray,
+    minimum_cohort_size: int,
+) -> StudyPlan:
+    """Plan a study. `budgets` is by roster position, with None for a site that cannot serve it."""
+    record_counts = _count_records(spec.metric, budgets)
+    is_serving = record_counts > 0
+
+    def plan_with_weights(site_weights: tuple[float, ...]) -> StudyPlan:
+        if spec.total_noise is not None:
+            return StudyPlan((spec.total_noise,) * len(spec.rung_epochs), math.inf, (), site_weights)
+        # A site with weight w has the sensitivity of one with 1 / w times as many records.
+        counts = record_counts / equalize_weights(site_weights, group_indices, is_serving)
+        weighted = [
+            msgspec.structs.replace(budget, validation_records=int(count))
+            for budget, count in zip(budgets, counts, strict=True)
+            if budget
+        ]
+        noise, capacity = plan_rungs(
+            weighted, count_planned_values(spec), spec.budget_fraction, None, minimum_cohort_size, SCALE
+        )
+        return StudyPlan(tuple(noise.tolist()), capacity, (), site_weights)
+
+    if spec.record_cap is not None:
+        capped = np.where(is_serving, record_counts / spec.record_cap, 1).tolist()
+        plan = plan_with_weights(tuple(equalize_weights(capped, group_indices, is_serving).tolist()))
+    else:
+        plan = plan_with_weights(())
+        if spec.metric and parse_metric(spec.metric).needs_class_counts and not spec.total_noise:
+            floor = max([1 / SCALE, *(budget.minimum_total_noise for budget in budgets if budget)])
+            max_gain = plan.total_noise[-1] / floor
+            plan = plan_with_weights(plan_site_weights(record_counts, group_indices, max_gain))
+
+    def plan_reported_noise(metric: str) -> float:
+        """With this noise, the value costs no site more than a last rung does."""
+        ratios = record_counts / np.maximum(_count_records(metric, budgets), 1)
+        return min(plan.total_noise[-1] * float(ratios.max(initial=1)), MAX_TOTAL_NOISE)
+
+    return plan._replace(reported_noise=tuple(map(plan_reported_noise, spec.reported_metrics)))
+
+
+def _count_records(metric: str | None, budgets: Sequence[SiteBudget | None]) -> IntArray:
+    return np.array([count_effective_records(metric, each) if each else 0 for each in budgets])
 
 
 def plan_rungs(

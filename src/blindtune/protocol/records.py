@@ -214,6 +214,12 @@ class RecommendationChanged(Event, frozen=True):
     recommendation: Recommendation
 
 
+class ClockCorrected(Event, frozen=True):
+    """A leader's clock was ahead. Times after this record's own move by `seconds`, below 0."""
+
+    seconds: float
+
+
 LogEvent: TypeAlias = (
     RosterAdopted
     | SitesJoined
@@ -231,11 +237,12 @@ LogEvent: TypeAlias = (
     | RoundsAborted
     | EvaluationsClosed
     | RecommendationChanged
+    | ClockCorrected
 )
 
 
 class LogRecord(msgspec.Struct, frozen=True, eq=False):
-    """An event and its Unix time. Times never decrease along the log."""
+    """An event and its Unix time. Times decrease only at a `ClockCorrected`."""
 
     format_version: Literal[1, 2]
     time: float

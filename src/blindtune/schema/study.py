@@ -6,6 +6,10 @@ from typing import Annotated, Any, Literal
 import msgspec
 from msgspec import Meta
 
+from msgspec.structs import force_setattr
+
+from blindtune.metrics.catalog import parse_metric
+from blindtune.schema.definitions import convert_to_builtins, normalize_definitions
 from blindtune.schema.errors import InputError
 from blindtune.schema.space import SearchSpace
 
@@ -95,6 +99,9 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         record_cap: Weights each site by `min(validation_records, record_cap) / record_cap`.
             By default sites have equal weights.
         enqueued: Configurations that run before any proposal.
+        metric: A built-in metric that the sites compute from their trainer's predictions. It
+            sets `direction` and `score_range`. Without one, the trainer returns the score.
+        reported_metrics: Further built-in metrics, which only the confirmation releases.
         baseline: The settings in use. The result gives the winner's gain over them.
         warm_start: The names of earlier studies whose releases inform the surrogate.
         dataset: A dataset of the roster. By default, the one that offers `trainer`.
@@ -107,7 +114,7 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
 
     name: Name
     trainer: Name
-    search_space: dict[str, dict[str, Any]]
+    search_space: dict[str, Any]
     direction: Literal["maximize", "minimize"] = "maximize"
     score_range: tuple[ScoreBound, ScoreBound] = (0.0, 1.0)
     trial_count: Annotated[int, Meta(ge=1, le=1_000_000)] = 100
@@ -130,8 +137,14 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     priority: Annotated[float, Meta(ge=0.01, le=100)] = 1.0
     plateau_trials: Annotated[int, Meta(ge=1, le=1_000_000)] | None = None
     allow_high_noise: bool = False
+    metric: Name | None = None
+    reported_metrics: Annotated[tuple[Name, ...], Meta(max_length=6)] = ()
 
     def __post_init__(self) -> None:
+        force_setattr(self, "search_space", normalize_definitions(self.search_space))
+        force_setattr(self, "enqueued", tuple(map(convert_to_builtins, self.enqueued)))
+        force_setattr(self, "baseline", convert_to_builtins(self.baseline))
+        self._apply_metric()
         epochs = list(self.rung_epochs)
         if not 1 <= len(epochs) <= MAX_RUNG_COUNT or epochs != sorted(set(epochs)):
             raise InputError(
@@ -147,7 +160,7 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         if len(self.warm_start_names) > MAX_WARM_START_COUNT:
             raise InputError(f"warm_start names more than {MAX_WARM_START_COUNT} studies")
         space = SearchSpace(self.search_space)
-        space.encode_params(self.enqueued)
+        space.complete_params(self.enqueued, self.seed)
         if self.baseline is not None:
             try:
                 space.encode_params([self.baseline])
@@ -158,11 +171,21 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     def warm_start_names(self) -> tuple[str, ...]:
         return (self.warm_start,) if isinstance(self.warm_start, str) else self.warm_start or ()
 
-    def compute_deadline_seconds(self, rung: int) -> float:
-        """Return the time from the assignment of `rung` to its deadline."""
-        added_epochs = self.rung_epochs[rung] - (self.rung_epochs[rung - 1] if rung else 0)
-        training_seconds = self.seconds_per_epoch * added_epochs
-        return self.deadline_base_seconds + self.deadline_cost_factor * training_seconds
+    def _apply_metric(self) -> None:
+        if self.metric is None:
+            if self.reported_metrics:
+                raise InputError("reported_metrics needs metric to be set")
+            return
+        metric, *_ = map(parse_metric, (self.metric, *self.reported_metrics))
+        direction = "maximize" if metric.maximize else "minimize"
+        is_range_valid = self.score_range in ((0, 1), metric.score_range)
+        if self.direction not in ("maximize", direction) or not is_range_valid:
+            raise InputError(
+                f"metric = {self.metric!r} has direction = {direction!r} and "
+                f"score_range = {list(metric.score_range)}; omit both keys"
+            )
+        force_setattr(self, "direction", direction)
+        force_setattr(self, "score_range", metric.score_range)
 
 
 class Estimate(msgspec.Struct, frozen=True):

@@ -4,7 +4,9 @@ from dataclasses import dataclass
 from typing import Any, TypeAlias
 
 import numpy as np
+from msgspec.structs import replace
 
+from blindtune.coordinator.leader.study_creation import create_study, plan_extension
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.crypto.fixed_point import SCALE
@@ -12,7 +14,7 @@ from blindtune.privacy.planner import StudyPlan, compute_used_fraction, plan_stu
 from blindtune.protocol import records
 from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
-from blindtune.schema.study import MAX_STUDY_COUNT, StudySpec, StudyState
+from blindtune.schema.study import EndReason, StudySpec, StudyState
 from blindtune.search.scheduler import compute_evaluation_counts
 
 
@@ -25,11 +27,12 @@ class CreateStudy:
     """Creates a study. Repeating it with the same `spec` changes nothing."""
 
     spec: StudySpec
+    owner: str | None = None
 
 
 @dataclass(frozen=True)
 class SetStudyState:
-    """Pauses, resumes or cancels a study. A paused study finishes its open trials."""
+    """Pauses, resumes or cancels a study. A paused study finishes its open evaluations."""
 
     name: str
     state: StudyState
@@ -43,7 +46,17 @@ class EnqueueTrials:
     params: list[dict[str, Any]]
 
 
-Command: TypeAlias = CreateStudy | SetStudyState | EnqueueTrials
+@dataclass(frozen=True)
+class ExtendStudy:
+    """Replaces a study's limits, and runs it again if it has ended. None keeps a limit."""
+
+    name: str
+    trial_count: int | None = None
+    max_seconds: float | None = None
+    max_epochs: int | None = None
+
+
+Command: TypeAlias = ExtendStudy | CreateStudy | SetStudyState | EnqueueTrials
 
 
 def find_study(state: CampaignState, name: str) -> Study:
@@ -56,8 +69,10 @@ def find_study(state: CampaignState, name: str) -> Study:
 def convert_command(state: CampaignState, command: Command) -> records.LogEvent | None:
     """Validate `command`, and return the event to log, if it changes anything."""
     if isinstance(command, CreateStudy):
-        return _create_study(state, command.spec)
+        return create_study(state, command.spec, command.owner)
     study = find_study(state, command.name)
+    if isinstance(command, ExtendStudy):
+        return _extend_study(state, study, command)
     if isinstance(command, SetStudyState) and command.state == study.progress.state:
         return None
     if study.progress.state.is_terminal:
@@ -65,71 +80,45 @@ def convert_command(state: CampaignState, command: Command) -> records.LogEvent 
             f"study {command.name!r} has ended with state {study.progress.state.value!r}"
         )
     if isinstance(command, SetStudyState):
-        return records.StudyStateChanged(study.index, command.state)
+        reason = EndReason.CANCELLED if command.state == StudyState.CANCELLED else None
+        return records.StudyStateChanged(study.index, command.state, end_reason=reason)
     return _enqueue_trials(study, command.params)
 
 
-def _create_study(state: CampaignState, spec: StudySpec) -> records.StudyCreated | None:
-    if existing := state.studies_by_name.get(spec.name):
-        if existing.spec != spec:
-            raise StudyConflictError(f"study {spec.name!r} exists with a different definition")
+def _extend_study(
+    state: CampaignState, study: Study, command: ExtendStudy
+) -> records.StudyExtended | None:
+    old, progress = study.spec, study.progress
+    spec = replace(
+        old,
+        trial_count=command.trial_count or old.trial_count,
+        max_seconds=command.max_seconds or old.max_seconds,
+        max_epochs=command.max_epochs or old.max_epochs,
+    )
+    if spec == old:
         return None
-    if len(state.studies) >= MAX_STUDY_COUNT:
-        raise StudyConflictError(f"the campaign has reached its limit of {MAX_STUDY_COUNT} studies")
-    if spec.warm_start is not None:
-        source = state.studies_by_name.get(spec.warm_start)
-        if source is None:
-            raise InputError(f"warm_start = {spec.warm_start!r} is not the name of a study")
-        if set(source.spec.search_space) != set(spec.search_space):
-            raise InputError(f"warm_start = {spec.warm_start!r} is a study with other settings")
-    if spec.total_noise is not None:
-        return records.StudyCreated(spec, (spec.total_noise,) * len(spec.rung_epochs), None)
-    return _plan_study(state, spec)
-
-
-def _plan_study(state: CampaignState, spec: StudySpec) -> records.StudyCreated:
-    roster = state.roster
-    budgets = [
-        profile.budget
-        for profile, is_active in zip(state.profiles, roster.active_mask, strict=True)
-        if profile and is_active
-    ]
-    if len(budgets) < roster.minimum_cohort_size:
-        raise UnavailableError(
-            f"{len(budgets)} sites have connected and declared their budgets; "
-            f"planning a study's noise needs at least K = {roster.minimum_cohort_size}"
-        )
-    free_fraction = 1 - sum(map(_compute_reserved_fraction, state.studies))
-    if spec.budget_fraction > free_fraction + 1e-9:
-        raise StudyConflictError(
-            f"budget_fraction = {spec.budget_fraction:g} is more than the "
-            f"{max(free_fraction, 0):.4g} that other studies have left"
-        )
-    counts = compute_evaluation_counts(spec)
-    plan = plan_study(spec, counts, budgets, roster.minimum_cohort_size, SCALE)
-    return records.StudyCreated(spec, *plan)
-
-
-def _compute_reserved_fraction(study: Study) -> float:
-    """Return a planned study's share of the budgets. An ended study keeps only what it used."""
-    if study.definition.max_charged_trials is None:
-        return 0.0
-    if not study.progress.state.is_terminal:
-        return study.spec.budget_fraction
-    plan = StudyPlan(study.definition.total_noise, study.definition.max_charged_trials)
-    used_counts = np.count_nonzero(study.trials["outcomes"], axis=0).tolist()
-    used_counts[0] = study.progress.charged_count
-    counts = compute_evaluation_counts(study.spec)
-    return study.spec.budget_fraction * compute_used_fraction(plan, counts, used_counts)
+    if progress.state == StudyState.CANCELLED:
+        raise StudyConflictError(f"study {old.name!r} was cancelled; use it as a warm_start")
+    elapsed_seconds = state.time - progress.created_time
+    for name, limit, used in (
+        ("trial_count", spec.trial_count, max(progress.started_count, len(study.enqueued_codes))),
+        ("max_seconds", spec.max_seconds, elapsed_seconds),
+        ("max_epochs", spec.max_epochs, progress.assigned_epochs),
+    ):
+        if limit is not None and limit <= used:
+            raise InputError(f"{name} = {limit:g} must be above the {used:.0f} that are used")
+    if progress.end_reason == EndReason.PLATEAU:
+        spec = replace(spec, plateau_trials=None)
+    return plan_extension(state, study, spec)
 
 
 def _enqueue_trials(study: Study, params: list[dict[str, Any]]) -> records.TrialsEnqueued | None:
     known = {row.tobytes() for row in study.enqueued_codes}
-    rows = {row.tobytes(): row for row in study.space.encode_params(params)}
+    rows = {row.tobytes(): row for row in study.space.complete_params(params, study.spec.seed)}
     added = [row for key, row in rows.items() if key not in known]
     progress = study.progress
-    free_count = study.spec.trial_count - progress.open_count - progress.finished_count
-    free_count -= len(study.get_waiting_enqueued_codes())
+    free_count = study.spec.trial_count - progress.started_count
+    free_count -= len(study.find_unstarted_enqueued_indices())
     if added and len(added) > free_count:
         raise StudyConflictError(
             f"study {study.spec.name!r} has {free_count} trials left, "

@@ -1,27 +1,25 @@
-"""Turns a release into promote, prune and complete decisions."""
+"""Logs the prunes of waiting trials."""
 
 import numpy as np
 
-from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.coordinator.state.release import Release
-from blindtune.protocol.trial_table import get_rungs
-from blindtune.schema.arrays import UInt8Array
+from blindtune.coordinator.effects import Outbox
+from blindtune.coordinator.state.study import Study
+from blindtune.protocol import records
+from blindtune.schema.arrays import IntArray
 from blindtune.schema.study import Outcome
-from blindtune.search.scheduler import decide_promotions
 
 
-def decide_outcomes(state: CampaignState, release: Release) -> UInt8Array:
-    """Return each evaluation's `Outcome`. The caller must log the release in the same step."""
-    rungs = get_rungs(state.trials.evaluation_ids[release.rows])
-    outcomes = np.full(len(rungs), Outcome.COMPLETED, np.uint8)
-    for study, positions, numbers in state.iterate_studies(release.rows):
-        study_rungs = rungs[positions]
-        study.store_release(numbers, study_rungs, release, positions)
-        results = study.get_results()
-        for rung in sorted(set(study_rungs.tolist()) - {len(study.spec.rung_epochs) - 1}):
-            is_at_rung = study_rungs == rung
-            is_promoted = decide_promotions(study.spec, results, rung, numbers[is_at_rung])
-            outcomes[positions[is_at_rung]] = np.where(
-                is_promoted, Outcome.PROMOTED.value, Outcome.PRUNED.value
-            )
-    return outcomes
+def prune_trials(outbox: Outbox, study: Study, numbers: IntArray, now: float) -> None:
+    """Prune those of the study's trials `numbers` that wait."""
+    numbers = np.unique(numbers).astype(np.int64)
+    indices, rungs = np.nonzero(study.trials.outcomes[numbers] == Outcome.WAITING.value)
+    if len(indices):
+        ids = study.get_evaluation_ids(numbers[indices], rungs)
+        outcomes = np.full(len(ids), Outcome.PRUNED, np.uint8)
+        outbox.log_event(records.TrialsDecided(ids, outcomes), now)
+
+
+def prune_waiting_trials(outbox: Outbox, study: Study, now: float) -> None:
+    """Prune every waiting trial of the study."""
+    if study.progress.waiting_count:
+        prune_trials(outbox, study, np.arange(len(study.trials)), now)

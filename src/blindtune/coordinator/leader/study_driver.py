@@ -1,198 +1,263 @@
-"""Drives one study in the leader: its proposal requests, its demand for trials, and its end."""
+"""Drives one study in the leader: it consults the search, queues its steps, and ends the study."""
+
+import math
 
 import numpy as np
 
-from blindtune.coordinator.effects import Outbox, ProposalRequest, ProposalResult
-from blindtune.coordinator.scheduling.overdue_trainings import OverdueStreak
+from blindtune.coordinator.effects import Outbox, ProposalRequest, ProposalResult, SearchSetup
+from blindtune.coordinator.leader.decisions import prune_trials, prune_waiting_trials
+from blindtune.coordinator.leader.study_end import (
+    Ending,
+    OverdueStreak,
+    find_site_shortage,
+    find_trainer_fault,
+)
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol import records
-from blindtune.protocol.messages import DeclineReason
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
-from blindtune.schema.study import Recommendation, StudyState
-from blindtune.search.scheduler import count_startable_trials
+from blindtune.schema.study import EndReason, Outcome, Recommendation, StudyState
+from blindtune.search.advice import NEW_TRIAL, Advice, SearchLimits, Steps
 
-_MAX_PROPOSALS_PER_REQUEST = 1000
-_RECOMMENDATION_AGE_FRACTION = 0.02
-_RECOMMENDATION_INTERVAL_RANGE = (1.0, 10.0)
-_TOP_UP_SECONDS = 0.7
+_MAX_STEPS_PER_REQUEST = 1000
+# Without demand for steps, new results reach the search after this fraction of the study's age.
+_REFRESH_AGE_FRACTION = 0.02
+_MIN_REFRESH_SECONDS, _MAX_REFRESH_SECONDS = 0.5, 10.0
 _ESTIMATE_INTERVAL_SECONDS = 5.0
-# This fraction of the evaluations in planned rounds is expected to free a slot, so that many
-# proposals are computed ahead. A study with few open trials waits for its latest results instead.
-_PREFETCH_FRACTION = 0.6
-_MIN_FAILED_TRIAL_LIMIT = 20
-OVERDUE_REASON = "too few sites finished training before the deadline"
+_RETRY_SECONDS = 2.0
+
+
+def _select_regular_starts(steps: Steps) -> BoolArray:
+    return np.asarray((steps.trials == NEW_TRIAL) & ~steps.is_confirmation)
 
 
 class StudyDriver:
-    """The leader's volatile state for one study that has not ended."""
+    """The leader's volatile state for one study. It has one request to the search at a time."""
 
     def __init__(self, state: CampaignState, study: Study, outbox: Outbox) -> None:
         self._state = state
         self.study = study
         self._outbox = outbox
-        self._proposals: FloatArray = np.zeros((0, len(study.space.names)))
-        self._has_result = self._is_requesting = False
-        self._requested_release_count = self._recommended_release_count = 0
-        self._request_time = self._logged_time = -np.inf
+        self.active_study_indices = frozenset([study.index])
+        self._queue = Steps.create_empty(len(study.space.names))
+        self._enqueued_indices: IntArray = np.zeros(0, np.int64)
+        self._overdue_streak = OverdueStreak(study)
+        self._obstacle: Ending | None = None
+        self._request: ProposalRequest | None = None
+        self._result: ProposalResult | None = None
+        self._requested_enqueued_indices = self._enqueued_indices
+        self._requested_version: tuple[object, ...] = ()
+        self._worker_log_index = 0
+        self._request_time = self._retry_time = self._logged_time = -math.inf
+        self._has_all_steps = False
+        self._search_end_reason: EndReason | None = None
         self._recommendation: Recommendation | None = None
-        self._failed_count = self._release_count_at_failure = 0
-        self._overdue_streak = OverdueStreak(study.progress.release_count)
-
-    def record_failures(self, count: int) -> None:
-        """Count evaluations that were abandoned because too many sites declined them."""
-        if self._release_count_at_failure != self.study.progress.release_count:
-            self._failed_count = 0
-        self._release_count_at_failure = self.study.progress.release_count
-        self._failed_count += count
 
     def record_overdue_trainings(self, opened_times: FloatArray, now: float) -> None:
         """Count evaluations that available sites are still training shortly before the deadline."""
-        self._refresh_overdue_streak().add_evaluations(opened_times, now)
+        self._overdue_streak.add_evaluations(opened_times, now)
 
-    def _refresh_overdue_streak(self) -> OverdueStreak:
-        if self._overdue_streak.release_count != self.study.progress.release_count:
-            self._overdue_streak = OverdueStreak(self.study.progress.release_count)
-        return self._overdue_streak
-
-    def _count_remaining_trials(self, now: float) -> int:
-        spec, progress = self.study.spec, self.study.progress
-        if spec.max_seconds is not None and now >= progress.created_time + spec.max_seconds:
+    def count_demand(self, now: float, planned_count: int = 0) -> int:
+        """Return how many evaluations may open once `planned_count` open ones are released."""
+        if self._obstacle or self.study.progress.state != StudyState.RUNNING:
             return 0
-        remaining_count = spec.trial_count - progress.finished_count - progress.open_count
-        if spec.max_epochs is not None:
-            remaining_epochs = max(spec.max_epochs - progress.assigned_epochs, 0)
-            remaining_count = min(remaining_count, remaining_epochs // spec.rung_epochs[0])
-        return remaining_count
+        free_count = self.study.spec.concurrent_trials - self.study.progress.open_count
+        # Half of the steps wait for the planned results, and all do if only one is planned.
+        return max(free_count + planned_count // 2, 0)
 
-    def _count_affordable_trials(self) -> int:
-        limit = self.study.definition.max_charged_trials
-        if limit is None:
-            return self.study.spec.trial_count
-        return limit - self.study.progress.charged_count
+    def get_steps(self, now: float) -> Steps:
+        """Return the queued steps that may open now, best first."""
+        if self._get_time_fraction(now) >= 1:
+            self._keep_steps(self._queue.is_confirmation)
+        return self._queue[: self.count_demand(now)]
 
-    def _find_early_end(self, declines: IntArray) -> records.StudyStateChanged | None:
-        """Return the end of the study, if something keeps it from ever starting more trials."""
-        roster, study = self._state.roster, self.study
-        spare_count = roster.active_count - roster.minimum_cohort_size
-        declined_count = np.count_nonzero(declines)
-        policy_count = np.count_nonzero(declines == DeclineReason.POLICY.value)
-        budget_count = declined_count - policy_count
-        shortage = f"which leaves fewer than K = {roster.minimum_cohort_size}"
-        if policy_count > spare_count:
-            state = StudyState.INSUFFICIENT_SITES
-            reason = f"the policies of {policy_count} sites decline the study, {shortage}"
-        elif declined_count > spare_count >= budget_count and not study.progress.release_count:
-            # The declines that arrive first end the study, so more policies may decline it.
-            state = StudyState.INSUFFICIENT_SITES
-            reason = (
-                f"the policies of {policy_count} sites and the budgets of {budget_count} "
-                f"decline the study, {shortage}"
-            )
-        elif declined_count > spare_count:
-            state = StudyState.BUDGET_EXHAUSTED
-            reason = f"{budget_count} sites have spent their budgets, {shortage}"
-        elif self._count_affordable_trials() <= 0:
-            state = StudyState.BUDGET_EXHAUSTED
-            reason = "abandoned trials have used up the study's budget_fraction"
-        elif self._failed_count >= max(_MIN_FAILED_TRIAL_LIMIT, 2 * study.spec.concurrent_trials):
-            state = StudyState.INSUFFICIENT_SITES
-            reason = f"the sites' trainers failed in {self._failed_count} trials in a row"
-        elif (streak := self._refresh_overdue_streak()).is_conclusive:
-            state = StudyState.INSUFFICIENT_SITES
-            reason = f"{OVERDUE_REASON} in {streak.trial_count} trials in a row"
-        else:
-            return None
-        return records.StudyStateChanged(study.index, state, reason)
+    def get_waiting_ids(self, steps: Steps) -> IntArray:
+        """Return the id of the waiting evaluation that each step promotes, or -1."""
+        ids, is_promotion = np.full(len(steps), -1), steps.trials != NEW_TRIAL
+        numbers, rungs = steps.trials[is_promotion], steps.rungs[is_promotion]
+        ids[is_promotion] = self.study.get_evaluation_ids(numbers, rungs - 1)
+        return ids
 
-    def count_demand(
-        self, declines: IntArray, responding: BoolArray, now: float, freed_count: int = 0
-    ) -> int:
-        """Return how many trials the study could start once `freed_count` open ones end."""
-        study = self.study
-        remaining_count = min(self._count_remaining_trials(now), self._count_affordable_trials())
-        if (
-            remaining_count <= 0
-            or study.progress.state != StudyState.RUNNING
-            or self._find_early_end(declines)
-            or (responding & (declines == 0)).sum() < self._state.roster.minimum_cohort_size
-        ):
-            return 0
-        open_count = study.progress.open_count - freed_count
-        startable_count = count_startable_trials(study.spec, study.get_results(), open_count)
-        return max(min(remaining_count, startable_count), 0)
+    def get_waiting_rows(self, steps: Steps) -> IntArray:
+        """Return each step's row in `CampaignState.waiting`, or -1 for a new trial."""
+        return self._state.waiting.find_rows(self.get_waiting_ids(steps))
 
-    def count_startable(self) -> int:
-        """Return the number of configurations at hand."""
-        return len(self.study.get_waiting_enqueued_codes()) + len(self._proposals)
+    def take_steps(self, indices: IntArray) -> tuple[Steps, IntArray]:
+        """Dequeue steps of `get_steps`. Also return their `TrialsStarted.enqueued_indices`."""
+        taken = self._queue[indices], self._enqueued_indices[indices]
+        self._keep_steps(np.isin(np.arange(len(self._queue)), indices, invert=True))
+        return taken
 
-    def take_codes(self, count: int) -> FloatArray:
-        """Return the next configurations, enqueued ones first."""
-        enqueued = self.study.get_waiting_enqueued_codes()[:count]
-        proposed, self._proposals = np.split(self._proposals, [count - len(enqueued)])
-        return np.concatenate([enqueued, proposed])
-
-    @staticmethod
-    def count_prefetched(planned_count: int) -> int:
-        """Return how many slots the study's planned evaluations are expected to free."""
-        return int(_PREFETCH_FRACTION * planned_count)
-
-    def request_proposals(
-        self, demand: int, unfinished_study_indices: frozenset[int], now: float
-    ) -> None:
-        """Request the missing proposals, or a new recommendation if results have changed."""
-        study = self.study
-        count = min(max(demand - self.count_startable(), 0), _MAX_PROPOSALS_PER_REQUEST)
-        # A request copies the study's results, so small top-ups wait while proposals are at hand.
-        if count < self.count_startable() and now < self._request_time + _TOP_UP_SECONDS:
-            return
-        has_news = study.progress.release_count > self._requested_release_count
-        interval = _RECOMMENDATION_AGE_FRACTION * (now - study.progress.created_time)
-        is_due = now >= self._request_time + np.clip(interval, *_RECOMMENDATION_INTERVAL_RANGE)
-        if self._is_requesting or not (
-            count or (has_news and (is_due or not study.progress.open_count))
-        ):
-            return
-        source = (
-            None
-            if self._has_result
-            else self._state.studies_by_name.get(study.spec.warm_start or "")
-        )
-        self._is_requesting, self._request_time = True, now
-        self._requested_release_count = study.progress.release_count
-        self._outbox.effects.proposal_requests.append(
-            ProposalRequest(
-                study_index=study.index,
-                spec=study.spec,
-                results=study.copy_results(),
-                count=count,
-                queued=np.concatenate([study.get_waiting_enqueued_codes(), self._proposals]),
-                warm_start=(source.spec, source.copy_results()) if source else None,
-                unfinished_study_indices=unfinished_study_indices,
-            )
-        )
+    def _keep_steps(self, is_kept: BoolArray) -> None:
+        self._queue, self._enqueued_indices = self._queue[is_kept], self._enqueued_indices[is_kept]
 
     def add_result(self, result: ProposalResult) -> None:
-        """Take the answer to the study's request."""
-        self._has_result, self._is_requesting = True, False
-        self._proposals = np.concatenate([self._proposals, result.codes])
-        self._recommendation = result.recommendation
-        self.study.forecasts = result.forecasts
-        self._recommended_release_count = self._requested_release_count
+        """Keep the answer to the study's request for the next `apply_result`."""
+        self._result = result
 
-    def log_progress(self, declines: IntArray, now: float) -> None:
-        """Log a changed recommendation, and the study's end once that recommendation is final."""
+    @property
+    def is_requesting(self) -> bool:
+        return self._request is not None
+
+    def apply_result(self, now: float) -> None:
+        """Log the prunes of an answer that has arrived, and queue its steps."""
+        request, result = self._request, self._result
+        if request is None or result is None:
+            return
+        self._request = self._result = None
+        self.study.search_error = result.error
+        if result.advice is None:
+            self._worker_log_index, self._requested_version = 0, ()
+            self._retry_time = now + (_RETRY_SECONDS if result.error else 0)
+            return
+        self._recommendation = result.advice.recommendation
+        self._search_end_reason = result.advice.end_reason
+        self._has_all_steps = len(result.advice.steps) < request.limits.step_count
+        if not self.study.progress.state.is_terminal:
+            self._follow_advice(result.advice, request.limits, now)
+
+    def _follow_advice(self, advice: Advice, limits: SearchLimits, now: float) -> None:
+        prune_trials(self._outbox, self.study, advice.pruned_trials, now)
+        is_affordable = np.cumsum(self._get_precisions(advice.steps)) <= limits.precision
+        if not is_affordable.all():
+            self._has_all_steps, self._search_end_reason = True, EndReason.STUDY_BUDGET
+        steps = advice.steps[is_affordable]
+        indices, pending = np.full(len(steps), -1), self._requested_enqueued_indices
+        starts = np.flatnonzero(_select_regular_starts(steps))[: len(pending)]
+        indices[starts] = pending[: len(starts)]
+        self._queue += steps
+        self._enqueued_indices = np.append(self._enqueued_indices, indices)
+        is_waiting = self.get_waiting_rows(self._queue) >= 0
+        self._keep_steps(is_waiting | (self._queue.trials == NEW_TRIAL))
+
+    def _get_precisions(self, steps: Steps) -> FloatArray:
+        regular = self.study.rung_precisions[steps.rungs]
+        return np.where(steps.is_confirmation, self.study.confirmation_precision, regular)
+
+    def _get_time_fraction(self, now: float) -> float:
+        return (now - self.study.progress.created_time) / (self.study.spec.max_seconds or math.inf)
+
+    def _get_version(self, now: float) -> tuple[object, ...]:
+        """Return a value that changes whenever the search may answer differently."""
         study, progress = self.study, self.study.progress
-        end = None
-        if not progress.open_count and self._recommended_release_count == progress.release_count:
-            is_complete = self._count_remaining_trials(now) <= 0
-            completion = records.StudyStateChanged(study.index, StudyState.COMPLETED)
-            end = completion if is_complete else self._find_early_end(declines)
-        logged = progress.recommendations[-1][1] if progress.recommendations else None
-        if (latest := self._recommendation) and latest != logged:
+        unreleased_count = len(study.trials) - progress.started_count
+        time_percent = min(int(100 * self._get_time_fraction(now)), 100)
+        counts = progress.release_count, unreleased_count, len(study.enqueued_codes)
+        return *counts, progress.open_count == 0, progress.extension, time_percent
+
+    def drive(self, demand: int, declines: IntArray, now: float) -> None:
+        """Log the study's progress, and ask for the steps that `demand` evaluations need.
+
+        `declines` has, per site, the `DeclineReason` for which it serves no more of the study.
+        """
+        study, cohort_size = self.study, self._state.roster.minimum_cohort_size
+        self.apply_result(now)
+        if study.progress.state.is_terminal:
+            return
+        self._obstacle = (
+            find_site_shortage(study, declines, cohort_size)
+            or find_trainer_fault(study)
+            or self._overdue_streak.find_ending()
+        )
+        is_current = self._get_version(now) == self._requested_version
+        is_settled = (is_current or study.search_error) and not self.is_requesting
+        ending = self._find_ending(now) if is_settled and not study.progress.open_count else None
+        self.log_recommendation(now, is_final=ending is not None)
+        if ending:
+            prune_waiting_trials(self._outbox, study, now)
+            reason, detail = ending
+            event = records.StudyStateChanged(study.index, reason.state, detail, reason)
+            self._outbox.log_event(event, now)
+        elif not self.is_requesting and now >= self._retry_time:
+            self._consult_search(demand, is_current, now)
+
+    def _find_ending(self, now: float) -> Ending | None:
+        study = self.study
+        if self._obstacle or study.search_error:
+            return self._obstacle
+        if len(self._queue) or not self._has_all_steps:
+            # Confirmations that cannot open get the time that one may take, after `max_seconds`.
+            seconds = float(study.compute_deadline_seconds(np.array(study.spec.rung_epochs))[-1])
+            is_late = self._get_time_fraction(now - seconds) >= 1
+            is_blocked = now >= self._request_time + seconds
+            return Ending(EndReason.MAX_SECONDS) if is_late and is_blocked else None
+        if fault := find_trainer_fault(study, is_final=True):
+            return fault
+        missing_count = study.spec.trial_count - study.progress.started_count
+        reason = self._search_end_reason
+        if missing_count > 0 and self._get_time_fraction(now) >= 1:
+            return Ending(EndReason.MAX_SECONDS)
+        if reason == EndReason.STUDY_BUDGET:
+            if missing_count > study.trials.has_failed.sum():
+                return Ending(reason, "abandoned trials have used up the study's budget_fraction")
+        elif reason and missing_count > 0:
+            return Ending(reason)
+        return Ending(EndReason.TRIAL_COUNT)
+
+    def log_recommendation(self, now: float, is_final: bool) -> None:
+        """Log another recommended trial at once, and a mere change of its estimate rarely."""
+        latest, logged = self._recommendation, self.study.recommendation
+        if latest and latest != logged:
             is_new_trial = logged is None or logged.trial != latest.trial
-            if is_new_trial or end or now >= self._logged_time + _ESTIMATE_INTERVAL_SECONDS:
-                self._outbox.log_event(records.RecommendationChanged(study.index, latest), now)
+            if is_new_trial or is_final or now >= self._logged_time + _ESTIMATE_INTERVAL_SECONDS:
+                self._outbox.log_event(records.RecommendationChanged(self.study.index, latest), now)
                 self._logged_time = now
-        if end:
-            self._outbox.log_event(end, now)
+
+    def _consult_search(self, demand: int, is_current: bool, now: float) -> None:
+        study, progress = self.study, self.study.progress
+        enqueued = study.find_unstarted_enqueued_indices()
+        if len(enqueued):
+            enqueued = np.setdiff1d(enqueued, self._enqueued_indices)
+        if len(enqueued):
+            self._keep_steps(~_select_regular_starts(self._queue) | (self._enqueued_indices >= 0))
+        # An idle study asks for a step even without a free slot, to learn whether it has ended.
+        missing_count = max(demand, int(not progress.open_count)) - len(self._queue)
+        step_count = min(max(missing_count, 0), _MAX_STEPS_PER_REQUEST)
+        if is_current and (self._has_all_steps or not step_count):
+            return
+        interval = 0 if step_count else _REFRESH_AGE_FRACTION * (now - progress.created_time)
+        interval = min(max(interval, _MIN_REFRESH_SECONDS), _MAX_REFRESH_SECONDS)
+        is_urgent = step_count > len(self._queue) or not progress.open_count
+        if is_urgent or now >= self._request_time + interval:
+            self._requested_enqueued_indices = enqueued
+            self._send_request(self._compute_limits(step_count, enqueued, now), now)
+
+    def _compute_limits(self, step_count: int, enqueued: IntArray, now: float) -> SearchLimits:
+        study, progress, queue = self.study, self.study.progress, self._queue
+        started_count = progress.started_count + int(_select_regular_starts(queue).sum())
+        spent_precision = study.spent_precision + float(self._get_precisions(queue).sum())
+        queued_epochs = int(study.count_epochs(queue.rungs, queue.is_confirmation).sum())
+        return SearchLimits(
+            step_count=step_count,
+            queued=queue,
+            enqueued=study.enqueued_codes[enqueued],
+            trial_count=max(study.spec.trial_count - started_count, 0),
+            precision=max(study.precision_budget - spent_precision, 0),
+            rung_precisions=study.rung_precisions,
+            confirmation_precision=study.confirmation_precision,
+            epochs=(study.spec.max_epochs or math.inf) - progress.assigned_epochs - queued_epochs,
+            time_fraction=self._get_time_fraction(now),
+        )
+
+    def _send_request(self, limits: SearchLimits, now: float) -> None:
+        study, setup = self.study, None
+        if self._requested_version[-2:-1] != (study.progress.extension,):
+            self._worker_log_index = 0
+        if not self._worker_log_index:
+            sources = [self._state.studies_by_name[name] for name in study.spec.warm_start_names]
+            copies = [(source.spec, source.copy_results()) for source in sources]
+            setup = SearchSetup(study.spec, study.population, copies)
+        numbers = np.flatnonzero(study.trials.changed_index > self._worker_log_index)
+        self._request = ProposalRequest(
+            study_index=study.index,
+            setup=setup,
+            base_log_index=self._worker_log_index,
+            log_index=self._state.log_index,
+            changed_numbers=numbers,
+            changed_rows={name: rows[numbers] for name, rows in study.trials.get_columns().items()},
+            limits=limits,
+            active_study_indices=self.active_study_indices,
+        )
+        self._outbox.effects.proposal_requests.append(self._request)
+        self._request_time, self._requested_version = now, self._get_version(now)
+        self._worker_log_index = self._state.log_index

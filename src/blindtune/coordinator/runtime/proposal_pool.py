@@ -41,10 +41,13 @@ class ProposalPool:
             worker.start()
 
     async def answer_request(self, request: ProposalRequest) -> ProposalResult:
-        """Return the result, and retry for as long as the worker fails."""
+        """Return the result. A failure of the search or its process becomes the `error`."""
         worker = self._workers[request.study_index % len(self._workers)]
-        description = f"the proposals for study {request.spec.name!r}"
-        return await worker.call_function(_answer_request, request, description)
+        description = f"the search of study number {request.study_index + 1}"
+        try:
+            return await worker.call_function_once(_answer_request, request, description)
+        except Exception as error:
+            return ProposalResult(request.study_index, None, repr(error))
 
     def close(self) -> None:
         """Stop the workers."""

@@ -1,30 +1,42 @@
-"""Answers proposal requests. It keeps each study's surrogate between requests."""
+"""Answers proposal requests. It keeps each study's trials and surrogate between requests."""
 
-import numpy as np
+from blindtune.coordinator.effects import ProposalRequest, ProposalResult, SearchSetup
+from blindtune.coordinator.state.tables import StudyTrials
+from blindtune.search.advice import Advice
+from blindtune.search.search import Search
 
-from blindtune.coordinator.effects import ProposalRequest, ProposalResult
-from blindtune.search.proposer import Proposer, create_proposer
+
+
+class _StudySearch:
+    def __init__(self, setup: SearchSetup) -> None:
+        self._search = Search(setup.spec, setup.sources)
+        self._population = setup.population
+        self._trials = StudyTrials(setup.spec)
+        self.log_index = 0
+
+    def answer_request(self, request: ProposalRequest) -> Advice:
+        trials, numbers = self._trials, request.changed_numbers
+        trials.widen_column("cohorts", request.changed_rows["cohorts"].shape[-1])
+        trials.append_rows(int((numbers >= len(trials)).sum()))
+        for name, rows in request.changed_rows.items():
+            trials[name][numbers] = rows
+        self.log_index = request.log_index
+        return self._search.advise(trials.get_results(self._population), request.limits)
 
 
 class ProposalWorker:
-    """Holds the proposers of the studies that are assigned to one worker."""
+    """Holds the searches of the studies that are assigned to one worker."""
 
     def __init__(self) -> None:
-        self._proposers: dict[int, Proposer] = {}
+        self._searches: dict[int, _StudySearch] = {}
 
     def answer_request(self, request: ProposalRequest) -> ProposalResult:
-        """Propose and recommend. Frees the surrogates of the studies that have ended."""
-        for study_index in self._proposers.keys() - request.unfinished_study_indices:
-            del self._proposers[study_index]
-        if request.study_index not in self._proposers:
-            self._proposers[request.study_index] = create_proposer(request.spec, request.warm_start)
-        proposer = self._proposers[request.study_index]
-        codes = np.zeros((0, len(request.spec.search_space)))
-        if request.count:
-            codes = proposer.propose_trials(request.results, request.count, request.queued)
-        return ProposalResult(
-            request.study_index,
-            codes,
-            proposer.recommend_trial(request.results),
-            proposer.forecast_scores(request.results),
-        )
+        """Return the search's advice. Frees the searches of studies that are no longer active."""
+        for study_index in self._searches.keys() - request.active_study_indices:
+            del self._searches[study_index]
+        if request.setup:
+            self._searches[request.study_index] = _StudySearch(request.setup)
+        search = self._searches.get(request.study_index)
+        if search is None or search.log_index != request.base_log_index:
+            return ProposalResult(request.study_index, None)
+        return ProposalResult(request.study_index, search.answer_request(request))

@@ -12,11 +12,15 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from blindtune.coordinator.state.campaign import OPEN_COLUMNS, CampaignState, LoggedRound
-from blindtune.coordinator.state.columns import GrowingTable
+from blindtune.coordinator.state.campaign import CampaignState, LoggedRound
+from blindtune.coordinator.runtime.snapshot_migration import complete_version_1_state
+from blindtune.coordinator.state.exposure import ExposureMirror
+from blindtune.coordinator.state.tables import EvaluationTable
+from blindtune.protocol.roster_datasets import DEFAULT_DATASET
+from blindtune.coordinator.state.columns import GrowingTable, list_columns
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.protocol.codec import StructDecoder, encode_struct
-from blindtune.protocol.messages import Session, SiteProfile
+from blindtune.protocol.messages import NO_FLOATS, Session, SiteProfile
 from blindtune.protocol.records import StudyCreated
 from blindtune.protocol.roster import Roster
 from blindtune.schema.arrays import AnyArray, FloatArray, IntArray
@@ -27,27 +31,31 @@ class SnapshotError(BlindtuneError):
     """The snapshot is damaged or has another format version. The log can replace it."""
 
 
-class _Header(msgspec.Struct):
-    """Besides the version and the studies, each field is the state's attribute of that name."""
+class _Header(msgspec.Struct, kw_only=True):
+    """From `entry_hashes` on, each field is the state's attribute of that name."""
 
-    format_version: Literal[1]
+    format_version: Literal[1, 2]
     study_headers: list[tuple[StudyCreated, StudyProgress]]
     trial_limit: int
+    version_1_rho: FloatArray = msgspec.field(default=NO_FLOATS, name="spent_rho")
     entry_hashes: bytearray
     time: float
     adopted_roster: Roster
     roster_indices: list[tuple[int, int]]
     sessions: list[Session | None]
     profiles: list[SiteProfile | None]
-    spent_rho: FloatArray
+    spent_rho: dict[str, FloatArray] = msgspec.field(default={}, name="dataset_rho")
     site_release_counts: IntArray
     release_count: int
     fallback_release_count: int
     rounds: dict[int, LoggedRound]
     highest_round_id: int
+    exposure: ExposureMirror = msgspec.field(default_factory=ExposureMirror)
+    study_change_index: int = 0
+    study_ends: list[tuple[int, int]] = []
 
 
-_STATE_FIELDS = _Header.__struct_fields__[3:]
+_STATE_FIELDS = _Header.__struct_fields__[4:]
 # Damaged flags make zipfile expect encryption (RuntimeError) or compression (zlib.error).
 _DAMAGE_ERRORS = (
     OSError,
@@ -65,20 +73,22 @@ _decode_header = StructDecoder[_Header](_Header, SnapshotError, "snapshot header
 def capture_snapshot(state: CampaignState) -> dict[str, AnyArray]:
     """Return arrays that later changes of `state` do not affect. Immutable rows are not copied."""
     header = _Header(
-        1,
-        [(study.definition, study.progress) for study in state.studies],
-        state.trials.trial_limit,
-        *(getattr(state, name) for name in _STATE_FIELDS),
+        format_version=2,
+        study_headers=[(study.definition, study.progress) for study in state.studies],
+        trial_limit=state.trials.trial_limit,
+        **{name: getattr(state, name) for name in _STATE_FIELDS},
     )
     arrays: dict[str, AnyArray] = {"header": np.frombuffer(encode_struct(header), np.uint8)}
-    arrays |= {f"open/{name}": getattr(state.trials, name).copy() for name in _TRIAL_FIELDS}
-    arrays |= {f"open/{name}": state.trials[name].copy() for name in OPEN_COLUMNS}
+    for prefix, table in (("open", state.trials), ("waiting", state.waiting)):
+        for name in (*_TRIAL_FIELDS, *(column.name for column in list_columns(EvaluationTable))):
+            arrays[f"{prefix}/{name}"] = getattr(table, name).copy()
     arrays |= {f"history/{name}": array for name, array in state.history.get_columns().items()}
     for study in state.studies:
-        arrays[f"enqueued/{study.index}"] = study.enqueued_codes
-        for name, array in study.trials.get_columns().items():
+        if len(study.enqueued_codes):
+            arrays[f"enqueued/{study.index}"] = study.enqueued_codes
+        for name, array in study.trials.get_columns().items() if len(study.trials) else ():
             is_immutable = name in ("trial_id", "codes") or (
-                study.progress.state.is_terminal and not study.progress.open_count
+                study.progress.state.is_terminal and not study.progress.open_count and not study.progress.waiting_count
             )
             arrays[f"{study.index}/{name}"] = array if is_immutable else array.copy()
     return arrays
@@ -111,26 +121,38 @@ def read_snapshot(path: Path) -> CampaignState:
 
 def restore_snapshot(arrays: dict[str, AnyArray]) -> CampaignState:
     """Return the state of `capture_snapshot`. It takes over `arrays`."""
-
-    def restore_table(prefix: str, template: GrowingTable) -> GrowingTable:
-        return GrowingTable({name: arrays[f"{prefix}/{name}"] for name in template.get_columns()})
-
     header = _decode_header(arrays["header"].tobytes())
     state = CampaignState()
     for name in _STATE_FIELDS:
         value = getattr(header, name)
         setattr(state, name, value.copy() if isinstance(value, np.ndarray) else value)  # Writable.
+    state.size_bitmaps()
     for index, (definition, progress) in enumerate(header.study_headers):
-        study = Study(index, definition, progress)
-        study.enqueued_codes = arrays[f"enqueued/{index}"]
-        study.trials = restore_table(str(index), study.trials)
+        study = Study(index, definition, progress, state.roster)
+        study.enqueued_codes = arrays.get(f"enqueued/{index}", study.enqueued_codes)
+        _restore_table(study.trials, str(index), arrays)
         state.add_study(study)
-    state.history = restore_table("history", state.history)
+    _restore_table(state.history, "history", arrays)
+    _restore_evaluations(state.trials, "open", arrays)
     state.trials.trial_limit = header.trial_limit
-    for name in _TRIAL_FIELDS:
-        setattr(state.trials, name, arrays[f"open/{name}"])
-    for name in OPEN_COLUMNS:
-        column = arrays[f"open/{name}"]
-        state.trials.add_column(name, column.dtype, 0, column.shape[1:])
-        state.trials[name][:] = column
+    if header.format_version == 1:
+        state.spent_rho = {DEFAULT_DATASET: header.version_1_rho}
+        complete_version_1_state(state, arrays["header"].tobytes())
+    else:
+        _restore_evaluations(state.waiting, "waiting", arrays)
     return state
+
+
+def _restore_table(table: GrowingTable, prefix: str, arrays: dict[str, AnyArray]) -> None:
+    """A study without trials has no arrays, and format version 1 lacks some columns."""
+    keys = {name: f"{prefix}/{name}" for name in table.get_columns()}
+    if columns := {name: arrays[key] for name, key in keys.items() if key in arrays}:
+        table.append_rows(len(next(iter(columns.values()))), **columns)
+
+
+def _restore_evaluations(table: EvaluationTable, prefix: str, arrays: dict[str, AnyArray]) -> None:
+    for name in _TRIAL_FIELDS:
+        setattr(table, name, arrays[f"{prefix}/{name}"])
+    for column in list_columns(EvaluationTable):
+        table.add_column(column.name, column.dtype, column.default, table[column.name].shape[1:])
+        table[column.name][:] = arrays.get(f"{prefix}/{column.name}", column.default)

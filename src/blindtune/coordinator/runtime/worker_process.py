@@ -53,14 +53,22 @@ class WorkerProcess:
     ) -> Result:
         """Return `function(argument)`, and retry for as long as the call or the process fails."""
         while True:
-            executor = self._executor
-            try:
-                return await asyncio.wrap_future(executor.submit(function, argument))
-            except Exception as error:
-                logger.exception("a worker process failed in %s", description)
-                if isinstance(error, BrokenProcessPool) and self._executor is executor:
-                    self._executor = self._create_executor()
+            with contextlib.suppress(Exception):
+                return await self.call_function_once(function, argument, description)
             await asyncio.sleep(self._retry_seconds)
+
+    async def call_function_once(
+        self, function: Callable[[Argument], Result], argument: Argument, description: str
+    ) -> Result:
+        """Return `function(argument)`, or log and raise the failure of the call or the process."""
+        executor = self._executor
+        try:
+            return await asyncio.wrap_future(executor.submit(function, argument))
+        except Exception as error:
+            logger.exception("a worker process failed in %s", description)
+            if isinstance(error, BrokenProcessPool) and self._executor is executor:
+                self._executor = self._create_executor()
+            raise
 
     def close(self) -> None:
         """Stop the process."""

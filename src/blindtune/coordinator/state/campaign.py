@@ -155,6 +155,8 @@ class CampaignState:
                 if study.progress.state.is_terminal:
                     restart = records.StudyStateChanged(study.index, StudyState.RUNNING)
                     self._change_study_state(restart)
+            case records.ClockCorrected():
+                self._correct_times(event.seconds)
             case records.TrialsDecided():
                 self._decide_trials(event)
             case records.EvaluationsAssigned():
@@ -354,6 +356,27 @@ class CampaignState:
             trials=self.trials,
             record_counts=self._get_record_counts(),
         )
+
+    def get_release_outcomes(self, evaluation_ids: IntArray) -> UInt8Array:
+        """Return `RoundReleased.outcomes`: a last rung completes its trial, and others wait."""
+        study_indices = self.trials.study_indices[self.trials.find_rows(evaluation_ids)]
+        is_last = get_rungs(evaluation_ids) == self.catalog.rung_counts[study_indices] - 1
+        return np.where(is_last, Outcome.COMPLETED, Outcome.WAITING).astype(np.uint8)
+
+    def _correct_times(self, seconds: float) -> None:
+        """Shift the stored times that lie after `self.time`."""
+        is_ahead = self.trials.opened_time > self.time
+        self.trials.opened_time[is_ahead] += seconds
+        self.trials.deadline[is_ahead] += seconds
+
+        def correct_time(time: float) -> float:
+            return time + seconds if time > self.time else time
+
+        for progress in (study.progress for study in self.studies):
+            progress.created_time = correct_time(progress.created_time)
+            progress.ended_time = progress.ended_time and correct_time(progress.ended_time)
+            history = progress.recommendations
+            history[:] = [(correct_time(time), item) for time, item in history]
 
     def _release_round(self, event: records.RoundReleased) -> None:
         trials = self.trials

@@ -1,5 +1,6 @@
 """The replicated state of one study."""
 
+import copy
 import math
 
 import msgspec
@@ -73,7 +74,7 @@ class Study:
         self.search_error: str | None = None
         self.space = SearchSpace(spec.search_space)
         self.terms = definition.create_terms(index)
-        self.enqueued_codes = self.space.encode_params(spec.enqueued)
+        self.enqueued_codes = self.space.complete_params(spec.enqueued, spec.seed)
         self.added_epochs: IntArray = np.diff(spec.rung_epochs, prepend=0)
         self.deadline_seconds = self.compute_deadline_seconds(self.added_epochs)
         self.rung_precisions: FloatArray = np.array(definition.total_noise) ** -2.0
@@ -126,6 +127,14 @@ class Study:
     def get_results(self) -> StudyResults:
         """Return views that change with the state."""
         return self.trials.get_results(self.population)
+
+    def copy_results(self) -> StudyResults:
+        """Return results that do not change with the state."""
+        return copy.deepcopy(self.get_results())
+
+    def get_evaluation_ids(self, numbers: IntArray, rungs: IntArray) -> IntArray:
+        """Return the ids of these trials' evaluations at `rungs`."""
+        return self.trials.trial_id[numbers] * MAX_RUNG_COUNT + rungs
 
     def create_end(self) -> StudyEnd:
         """Return the message that names the confirmed winner, if there is one."""

@@ -1,0 +1,99 @@
+"""The drivers of the active studies. Studies that only wait for their turn cost nothing."""
+
+from collections import Counter
+from collections.abc import Sequence
+
+import numpy as np
+
+from blindtune.coordinator.effects import Outbox, ProposalResult
+from blindtune.coordinator.leader.decisions import prune_waiting_trials
+from blindtune.coordinator.leader.study_driver import StudyDriver
+from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.protocol import records
+from blindtune.schema.arrays import IntArray, UInt8Array
+from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, StudyState
+from blindtune.search.advice import NEW_TRIAL, Steps
+
+# Per dataset. Further studies start, by priority and then by age, as these end.
+MAX_ACTIVE_STUDY_COUNT = 64
+
+
+def _get_kinds(steps: Steps) -> UInt8Array:
+    kinds = np.where(steps.is_confirmation, records.EvaluationKind.CONFIRMATION, steps.is_complete)
+    return kinds.astype(np.uint8)
+
+
+class StudyDrivers:
+    """Creates and removes drivers as studies change state, and logs the steps that they open."""
+
+    def __init__(self, state: CampaignState, outbox: Outbox) -> None:
+        self._state = state
+        self._outbox = outbox
+        self._drivers: dict[int, StudyDriver] = {}
+        self._study_change_index = -1
+
+    def add_result(self, result: ProposalResult) -> None:
+        """Pass a worker's result to its study."""
+        if driver := self._drivers.get(result.study_index):
+            driver.add_result(result)
+
+    def list_drivers(self, now: float) -> list[StudyDriver]:
+        """Apply the results that have arrived, and return the drivers of unfinished studies."""
+        if self._study_change_index != self._state.study_change_index:
+            self._study_change_index = self._state.study_change_index
+            self._add_drivers()
+        for index, driver in list(self._drivers.items()):
+            driver.apply_result(now)
+            progress = driver.study.progress
+            if progress.state.is_terminal:
+                prune_waiting_trials(self._outbox, driver.study, now)
+            is_busy = progress.open_count or driver.is_requesting
+            if progress.state != StudyState.RUNNING and not is_busy:
+                driver.log_recommendation(now, is_final=True)
+                del self._drivers[index]
+        return [each for each in self._drivers.values() if each.study.progress.ended_time is None]
+
+    def _add_drivers(self) -> None:
+        drivers = self._drivers
+        counts = Counter(
+            each.study.terms.dataset
+            for each in drivers.values()
+            if each.study.progress.state == StudyState.RUNNING
+        )
+        for study in sorted(self._state.studies, key=lambda study: -study.spec.priority):
+            progress, dataset = study.progress, study.terms.dataset
+            may_run = progress.state == StudyState.RUNNING
+            may_run &= counts[dataset] < MAX_ACTIVE_STUDY_COUNT
+            must_prune = progress.waiting_count and progress.state.is_terminal
+            if study.index not in drivers and (may_run or progress.open_count or must_prune):
+                drivers[study.index] = StudyDriver(self._state, study, self._outbox)
+                counts[dataset] += may_run
+        indices = frozenset(drivers)
+        for driver in drivers.values():
+            driver.active_study_indices = indices
+
+    def open_steps(
+        self, selections: Sequence[tuple[StudyDriver, IntArray]], now: float
+    ) -> list[IntArray]:
+        """Open these indices of each driver's `get_steps`, and return their evaluation ids."""
+        trial_limit = first_trial_id = self._state.trials.trial_limit
+        opened_ids, promotions, starts = [], [], []
+        for driver, indices in selections:
+            steps, enqueued_indices = driver.take_steps(indices)
+            is_new, kinds = steps.trials == NEW_TRIAL, _get_kinds(steps)
+            trial_ids = trial_limit + np.arange(np.count_nonzero(is_new))
+            trial_limit += len(trial_ids)
+            ids = driver.get_waiting_ids(steps) + 1
+            ids[is_new] = trial_ids * MAX_RUNG_COUNT + steps.rungs[is_new]
+            opened_ids.append(ids)
+            promotions.append((ids[~is_new] - 1, kinds[~is_new]))
+            studies, codes = np.full(len(trial_ids), driver.study.index), steps.codes[is_new]
+            starts.append((studies, codes.ravel(), kinds[is_new], enqueued_indices[is_new]))
+        if any(len(ids) for ids, _ in promotions):
+            ids, kinds = map(np.concatenate, zip(*promotions, strict=True))
+            outcomes = np.full(len(ids), Outcome.PROMOTED, np.uint8)
+            self._outbox.log_event(records.TrialsDecided(ids, outcomes, kinds), now)
+        if trial_limit > first_trial_id:
+            columns = map(np.concatenate, zip(*starts, strict=True))
+            self._outbox.log_event(records.TrialsStarted(first_trial_id, *columns), now)
+        return opened_ids

@@ -1,0 +1,95 @@
+"""Detects what keeps a study from ever making progress, as opposed to an outage that will pass."""
+
+import math
+from typing import NamedTuple
+
+import numpy as np
+
+from blindtune.coordinator.state.study import Study
+from blindtune.protocol.messages import DeclineReason
+from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.study import EndReason
+
+# Some settings fail or train longer than others, so fewer such trials in a row prove nothing.
+_MIN_STREAK = 20
+_MIN_PROMOTION_STREAK = 4
+# If f evaluations fail per release, a streak of this times f has a probability of about 5e-5.
+_STREAK_FACTOR = 10
+# One disturbance can delay two successive trials. A study with a release has shown that its
+# deadlines can be met, so it waits much longer for slow sites to recover.
+_MIN_PERIOD_COUNT, _MIN_PERIOD_COUNT_AFTER_RELEASE = 3, 20
+
+
+class Ending(NamedTuple):
+    """Why a study ends, and the same in words if its reason alone does not say enough."""
+
+    reason: EndReason
+    detail: str = ""
+
+
+def find_site_shortage(study: Study, declines: IntArray, cohort_size: int) -> Ending | None:
+    """Return an ending if fewer than `cohort_size` sites are left that have not declined."""
+    spare_count = study.dataset.active_count - cohort_size
+    if (declined_count := np.count_nonzero(declines)) <= spare_count:
+        return None
+    policy_count = np.count_nonzero(declines == DeclineReason.POLICY.value)
+    budget_count = declined_count - policy_count
+    shortage = f"which leaves fewer than K = {cohort_size}"
+    if policy_count > spare_count:
+        causes = f"the policies of {policy_count} sites"
+    elif budget_count <= spare_count and not study.progress.release_count:
+        # The declines that arrive first end the study, so more policies may decline it.
+        causes = f"the policies of {policy_count} sites and the budgets of {budget_count}"
+    else:
+        detail = f"{budget_count} sites have spent their budgets, {shortage}"
+        return Ending(EndReason.SITE_BUDGETS, detail)
+    return Ending(EndReason.SITE_POLICIES, f"{causes} decline the study, {shortage}")
+
+
+def find_trainer_fault(study: Study, is_final: bool = False) -> Ending | None:
+    """Return an ending if failures do not look like those of some settings only.
+
+    With `is_final` the study has no more trials, so no further evidence will come.
+    """
+    progress, trials = study.progress, study.trials
+    if (streak := progress.failure_streak) >= _MIN_STREAK or (is_final and streak):
+        failure_ratio = (trials.has_failed.sum() - streak) / max(progress.release_count, 1)
+        limit = max(_MIN_STREAK, 2 * study.spec.concurrent_trials) + _STREAK_FACTOR * failure_ratio
+        if streak >= limit or (is_final and not progress.release_count):
+            detail = f"the sites' trainers failed in {streak} trials in a row"
+            return Ending(EndReason.TRAINER_FAILURES, detail)
+    if (streak := progress.promotion_failure_streak) >= (1 if is_final else _MIN_PROMOTION_STREAK):
+        has_resumed = not np.isnan(trials.means[~trials.is_confirmation, 1]).all()
+        if streak >= _MIN_STREAK or not has_resumed:
+            detail = f"the sites' trainers failed to resume {streak} checkpoints in a row"
+            return Ending(EndReason.CHECKPOINT_FAILURES, detail)
+    return None
+
+
+class OverdueStreak:
+    """The evaluations, since a study's last release, that sites were training at their deadline."""
+
+    def __init__(self, study: Study) -> None:
+        self._progress = study.progress
+        self._release_count = self._trial_count = self._period_count = 0
+        self._period_end_time = -math.inf
+
+    def add_evaluations(self, opened_times: FloatArray, now: float) -> None:
+        """Count them. A period is over once an evaluation has opened after its end."""
+        if self._release_count != self._progress.release_count:
+            self._release_count = self._progress.release_count
+            self._trial_count = self._period_count = 0
+        self._trial_count += len(opened_times)
+        if opened_times.max() > self._period_end_time:
+            self._period_count, self._period_end_time = self._period_count + 1, now
+
+    def find_ending(self) -> Ending | None:
+        """Return an ending if the streak shows that the deadlines are too short."""
+        limit = _MIN_PERIOD_COUNT_AFTER_RELEASE if self._release_count else _MIN_PERIOD_COUNT
+        is_current = self._release_count == self._progress.release_count
+        if not is_current or self._trial_count < _MIN_STREAK or self._period_count < limit:
+            return None
+        detail = "too few sites finished training before the deadline"
+        return Ending(
+            EndReason.DEADLINE_TOO_SHORT, f"{detail} in {self._trial_count} trials in a row"
+        )
