@@ -10,7 +10,7 @@ from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.messages import CoordinatorMessage
 from blindtune.protocol.records import LogEvent, encode_record
 from blindtune.schema.arrays import AnyArray, BoolArray, IntArray
-from blindtune.schema.study import Recommendation, StudySpec
+from blindtune.schema.study import StudySpec
 from blindtune.search.advice import Advice, SearchLimits
 from blindtune.search.results import Population, StudyResults
 

@@ -188,7 +188,9 @@ class CampaignForecaster:
 
     def _forecast_rungs(self, spec: StudySpec) -> list[RungForecast]:
         counts = self._count_evaluations(spec)
-        plan = plan_study(spec, counts, self._budgets, self._minimum_cohort_size, self._scale)
+        plan = plan_study(
+            spec, self._budgets, np.arange(len(self._budgets)), self._minimum_cohort_size
+        )
         weights = compute_site_weights(self._budgets, spec.record_cap)
         regular, fallback = self._cohorts.regular, self._cohorts.fallback
         offset_variance = compute_fallback_variances(weights**2, 1).mean() / fallback.site_count

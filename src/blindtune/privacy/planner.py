@@ -109,7 +109,9 @@ def plan_study(
 
     def plan_with_weights(site_weights: tuple[float, ...]) -> StudyPlan:
         if spec.total_noise is not None:
-            return StudyPlan((spec.total_noise,) * len(spec.rung_epochs), math.inf, (), site_weights)
+            return StudyPlan(
+                (spec.total_noise,) * len(spec.rung_epochs), math.inf, (), site_weights
+            )
         # A site with weight w has the sensitivity of one with 1 / w times as many records.
         counts = record_counts / equalize_weights(site_weights, group_indices, is_serving)
         weighted = [
@@ -118,13 +120,20 @@ def plan_study(
             if budget
         ]
         noise, capacity = plan_rungs(
-            weighted, count_planned_values(spec), spec.budget_fraction, None, minimum_cohort_size, SCALE
+            weighted,
+            count_planned_values(spec),
+            spec.budget_fraction,
+            None,
+            minimum_cohort_size,
+            SCALE,
         )
         return StudyPlan(tuple(noise.tolist()), capacity, (), site_weights)
 
     if spec.record_cap is not None:
         capped = np.where(is_serving, record_counts / spec.record_cap, 1).tolist()
-        plan = plan_with_weights(tuple(equalize_weights(capped, group_indices, is_serving).tolist()))
+        plan = plan_with_weights(
+            tuple(equalize_weights(capped, group_indices, is_serving).tolist())
+        )
     else:
         plan = plan_with_weights(())
         if spec.metric and parse_metric(spec.metric).needs_class_counts and not spec.total_noise:

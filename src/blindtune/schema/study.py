@@ -5,7 +5,6 @@ from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta
-
 from msgspec.structs import force_setattr
 
 from blindtune.metrics.catalog import parse_metric

@@ -1,28 +1,27 @@
 """Tells a researcher why a study makes no progress, or ended before its `trial_count`."""
 
 from blindtune.coordinator.api.context import ReplicaInterface
-from blindtune.coordinator.leader.study_driver import OVERDUE_REASON
 from blindtune.coordinator.state.study import Study
-from blindtune.schema.study import StudyState
+from blindtune.schema.study import EndReason, StudyState
 
 
 def build_notice(replica: ReplicaInterface, study: Study, abandoned_count: int) -> str | None:
     """Return the cause and the remedy, or None for a study that proceeds normally."""
     spec, progress = study.spec, study.progress
     match progress.state:
-        case StudyState.INSUFFICIENT_SITES if progress.end_reason.startswith(OVERDUE_REASON):
+        case StudyState.INSUFFICIENT_SITES if progress.end_reason == EndReason.DEADLINE_TOO_SHORT:
             return (
-                f"The study ended because {progress.end_reason}. The first rung's deadline is "
+                f"The study ended because {progress.end_detail}. The first rung's deadline is "
                 f"{study.deadline_seconds[0]:g} s. Create the study again, under a new name, with "
                 f"more than seconds_per_epoch = {spec.seconds_per_epoch:g}."
             )
         case StudyState.INSUFFICIENT_SITES:
             return (
-                f"The study ended because {progress.end_reason}. Each site's log has the details. "
+                f"The study ended because {progress.end_detail}. Each site's log has the details. "
                 f"The study must fit the policy and the code of trainer {spec.trainer!r}."
             )
         case StudyState.BUDGET_EXHAUSTED:
-            return f"The study ended because {progress.end_reason}. See `blindtune status --sites`."
+            return f"The study ended because {progress.end_detail}. See `blindtune status --sites`."
         case StudyState.COMPLETED if progress.finished_count < spec.trial_count:
             limits = {"max_seconds": spec.max_seconds, "max_epochs": spec.max_epochs}
             names = [f"{name} = {limit:g}" for name, limit in limits.items() if limit is not None]

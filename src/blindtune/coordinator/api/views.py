@@ -97,7 +97,10 @@ def build_status(replica: ReplicaInterface, state: CampaignState) -> api.Replica
 
 def build_sites(replica: ReplicaInterface, state: CampaignState) -> list[api.SiteStatus]:
     is_connected = replica.get_connected_mask().tolist()
-    release_counts, spent_rho = state.site_release_counts.tolist(), state.spent_rho.tolist()
+    release_counts, spent_rho = (
+        state.site_release_counts.tolist(),
+        state.spent_rho[state.roster.datasets[0].name].tolist(),
+    )
     is_active = replica.kit.roster.active_mask.tolist()
     sites = []
     for index, site in enumerate(replica.kit.roster.sites):

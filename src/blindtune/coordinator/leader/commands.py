@@ -9,13 +9,10 @@ from msgspec.structs import replace
 from blindtune.coordinator.leader.study_creation import create_study, plan_extension
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
-from blindtune.crypto.fixed_point import SCALE
-from blindtune.privacy.planner import StudyPlan, compute_used_fraction, plan_study
 from blindtune.protocol import records
 from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import EndReason, StudySpec, StudyState
-from blindtune.search.scheduler import compute_evaluation_counts
 
 
 class NotLeaderError(UnavailableError):

@@ -16,7 +16,7 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol import records
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
-from blindtune.schema.study import EndReason, Outcome, Recommendation, StudyState
+from blindtune.schema.study import EndReason, Recommendation, StudyState
 from blindtune.search.advice import NEW_TRIAL, Advice, SearchLimits, Steps
 
 _MAX_STEPS_PER_REQUEST = 1000

@@ -3,7 +3,6 @@
 import numpy as np
 
 from blindtune.coordinator.effects import Outbox
-from blindtune.coordinator.leader.decisions import decide_outcomes
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import records
 from blindtune.protocol.messages import Plan
@@ -27,5 +26,5 @@ def log_release(
     """Log the totals and decisions of a committed round. Closed evaluations get neither."""
     is_open = state.trials.find_rows(plan.evaluation_ids) >= 0
     evaluation_ids, totals = plan.evaluation_ids[is_open], totals[plan.select_values(is_open)]
-    outcomes = decide_outcomes(state, state.compute_release(plan.round_id, evaluation_ids, totals))
+    outcomes = state.get_release_outcomes(evaluation_ids)
     outbox.log_event(records.RoundReleased(plan.round_id, evaluation_ids, totals, outcomes), now)

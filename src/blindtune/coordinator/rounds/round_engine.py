@@ -8,7 +8,6 @@ from dataclasses import dataclass
 import numpy as np
 
 from blindtune.coordinator.effects import Outbox
-from blindtune.coordinator.leader.decisions import decide_outcomes
 from blindtune.coordinator.rounds.committed_round import CommittedRound, UnmaskingResponse
 from blindtune.coordinator.rounds.link_timing import StepTimer
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
@@ -218,8 +217,7 @@ class RoundEngine:
         """Log the totals and decisions. Closed evaluations get neither."""
         is_open = self._state.trials.find_rows(plan.evaluation_ids) >= 0
         evaluation_ids, totals = plan.evaluation_ids[is_open], totals[is_open]
-        release = self._state.compute_release(plan.round_id, evaluation_ids, totals)
-        outcomes = decide_outcomes(self._state, release)
+        outcomes = self._state.get_release_outcomes(evaluation_ids)
         self._outbox.log_event(
             records.RoundReleased(plan.round_id, evaluation_ids, totals, outcomes), now
         )

@@ -6,7 +6,6 @@ from blindtune.search.advice import Advice
 from blindtune.search.search import Search
 
 
-
 class _StudySearch:
     def __init__(self, setup: SearchSetup) -> None:
         self._search = Search(setup.spec, setup.sources)

@@ -12,17 +12,17 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from blindtune.coordinator.state.campaign import CampaignState, LoggedRound
 from blindtune.coordinator.runtime.snapshot_migration import complete_version_1_state
-from blindtune.coordinator.state.exposure import ExposureMirror
-from blindtune.coordinator.state.tables import EvaluationTable
-from blindtune.protocol.roster_datasets import DEFAULT_DATASET
+from blindtune.coordinator.state.campaign import CampaignState, LoggedRound
 from blindtune.coordinator.state.columns import GrowingTable, list_columns
+from blindtune.coordinator.state.exposure import ExposureMirror
 from blindtune.coordinator.state.study import Study, StudyProgress
+from blindtune.coordinator.state.tables import EvaluationTable
 from blindtune.protocol.codec import StructDecoder, encode_struct
 from blindtune.protocol.messages import NO_FLOATS, Session, SiteProfile
 from blindtune.protocol.records import StudyCreated
 from blindtune.protocol.roster import Roster
+from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import AnyArray, FloatArray, IntArray
 from blindtune.schema.errors import BlindtuneError
 
@@ -88,7 +88,9 @@ def capture_snapshot(state: CampaignState) -> dict[str, AnyArray]:
             arrays[f"enqueued/{study.index}"] = study.enqueued_codes
         for name, array in study.trials.get_columns().items() if len(study.trials) else ():
             is_immutable = name in ("trial_id", "codes") or (
-                study.progress.state.is_terminal and not study.progress.open_count and not study.progress.waiting_count
+                study.progress.state.is_terminal
+                and not study.progress.open_count
+                and not study.progress.waiting_count
             )
             arrays[f"{study.index}/{name}"] = array if is_immutable else array.copy()
     return arrays

@@ -8,13 +8,13 @@ import msgspec
 import numpy as np
 
 from blindtune.coordinator.state.exposure import ExposureMirror
-from blindtune.coordinator.state.tables import EvaluationTable, History
-from blindtune.protocol.costs import SURCHARGE_INDEX, compute_evaluation_costs
 from blindtune.coordinator.state.release import Release, decode_release
 from blindtune.coordinator.state.study import Study, StudyProgress
+from blindtune.coordinator.state.tables import EvaluationTable, History
 from blindtune.crypto.hash_chain import GENESIS_HASH, compute_entry_hash
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import count_bitmap_bytes, decode_bitmap, pack_rows, unpack_rows
+from blindtune.protocol.costs import SURCHARGE_INDEX, compute_evaluation_costs
 from blindtune.protocol.messages import (
     HASH_PREFIX_SIZE,
     NO_IDS,
@@ -28,9 +28,7 @@ from blindtune.protocol.plan import PlanCohorts, StudyCatalog
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.trial_table import (
     IDS_PER_ROSTER_VERSION,
-    TrialTable,
     get_rungs,
-    get_trial_ids,
     group_indices_by_value,
 )
 from blindtune.schema.arrays import AnyArray, FloatArray, IntArray, UInt8Array, UInt64Array
