@@ -34,6 +34,8 @@ COVERED_OUTAGE_COUNT = 2
 # have is not held against a site, up to `MAX_RECORD_RATIO` times fewer.
 OUTLIER_NOISE_RATIO = 4.0
 MAX_RECORD_RATIO = 8.0
+# A last-rung mean with more noise, as a fraction of the score range, cannot rank good trials.
+MAX_USEFUL_NOISE = 0.1
 
 _ROUNDING_MARGIN = 1e-6
 _MAX_CHARGED_TRIALS = 10**12

@@ -10,16 +10,13 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.metrics.catalog import parse_metric
 from blindtune.metrics.weights import equalize_weights
-from blindtune.privacy.planner import count_planned_values, plan_study
+from blindtune.privacy.planner import MAX_USEFUL_NOISE, count_planned_values, plan_study
 from blindtune.protocol import records
 from blindtune.protocol.messages import SiteProfile
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.api import StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import MAX_STUDY_COUNT, StudySpec
-
-# A last-rung mean with more noise, as a fraction of the score range, cannot rank good trials.
-MAX_USEFUL_NOISE = 0.1
 
 
 def create_study(
