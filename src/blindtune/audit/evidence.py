@@ -16,16 +16,19 @@ class SiteEvidence:
     """The fold of all ledger entries, without the checkpoint.
 
     Attributes:
+        rho_history: `LedgerState.rho_units` after each charge.
         updates: The position and the hash prefixes of each update.
         costs: The rho that the site charged, by evaluation id, also where it later freed it.
+        exposures: The exposure charges, by evaluation id.
         outcomes: The decisions that the site was sent, by evaluation id.
         discarded_count: Updates from a history that a restore from a backup replaced.
     """
 
     state: LedgerState = field(default_factory=LedgerState)
-    peak_spent_units: int = 0
+    rho_history: list[dict[str, int]] = field(default_factory=list)
     updates: list[tuple[LogPosition, bytes]] = field(default_factory=list)
     costs: dict[int, float] = field(default_factory=dict)
+    exposures: dict[int, float] = field(default_factory=dict)
     outcomes: dict[int, int] = field(default_factory=dict)
     plans: dict[int, entries.PlanAccepted] = field(default_factory=dict)
     survivors: dict[int, bytes] = field(default_factory=dict)
@@ -56,8 +59,12 @@ def collect_evidence(file: LedgerFile, hashes: Sequence[bytes]) -> SiteEvidence:
             case entries.EvaluationsCharged() | entries.ChargesRestored():
                 costs = zip(entry.evaluation_ids.tolist(), entry.costs.tolist(), strict=True)
                 evidence.costs.update(costs)
-                spent_units = evidence.state.spent_units
-                evidence.peak_spent_units = max(evidence.peak_spent_units, spent_units)
+                evidence.rho_history.append(dict(evidence.state.rho_units))
+            case (entries.ExposureCharged() as charged) | entries.ExposureRestored(charged):
+                trials = evidence.state.trials
+                rows = trials.find_open_rows(charged.evaluation_ids)
+                ids, charges = trials.evaluation_ids[rows], trials["exposure"][rows]
+                evidence.exposures.update(zip(ids.tolist(), charges.tolist(), strict=True))
             case entries.PlanAccepted():
                 evidence.plans[entry.round_id] = entry
             case entries.RoundConfirmed():

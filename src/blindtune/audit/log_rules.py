@@ -1,4 +1,4 @@
-"""The rules of P1 and P3 over the log alone. It shares no state code with the coordinator."""
+"""The rules of P0, P1 and P3 over the log alone. It shares no state with the coordinator."""
 
 from dataclasses import dataclass
 
@@ -15,11 +15,11 @@ from blindtune.protocol.plan import (
     StudyCatalog,
     compute_submission_statement,
     has_valid_digests,
-    select_whole_groups,
 )
+from blindtune.protocol.plan_values import PlanValues
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.sessions import compute_table_digest
-from blindtune.protocol.site_round import iterate_site_fields
+from blindtune.protocol.share_holder import iterate_site_fields
 from blindtune.protocol.trial_table import (
     TrialTable,
     find_sorted,
@@ -47,10 +47,12 @@ class LogRules:
     def __init__(self) -> None:
         self.catalog = StudyCatalog()
         self.trials = TrialTable()
-        self.trials.add_column("is_committed", np.bool_, False)
+        for name in ("is_committed", "is_waiting", "is_confirmation"):
+            self.trials.add_column(name, np.bool_, False)
         self._rounds: dict[int, AuditedRound] = {}
         self._sessions: list[Session | None] = []
         self._highest_round_id = 0
+        self._plan_version = 1
 
     def apply_event(self, event: records.LogEvent) -> None:
         if not self._sessions and not isinstance(event, records.RosterAdopted):
@@ -65,6 +67,8 @@ class LogRules:
                 self.catalog.add_study(event.create_terms(len(self.catalog.terms)))
             case records.TrialsStarted():
                 self._start_trials(event)
+            case records.TrialsDecided():
+                self._decide_trials(event)
             case records.RoundOpened():
                 if event.round_id <= self._highest_round_id:
                     raise RecordError("P1", f"round id {event.round_id} is used again")
@@ -107,11 +111,13 @@ class LogRules:
             raise RecordError("P1", f"round {round_id} was never opened, or has ended already")
         return self._rounds[round_id]
 
-    def _find_open_rows(self, evaluation_ids: IntArray) -> IntArray:
+    def _find_open_rows(self, evaluation_ids: IntArray, is_waiting: bool = False) -> IntArray:
         rows = self.trials.find_rows(evaluation_ids)
-        if (rows < 0).any():
-            name = describe_evaluation(evaluation_ids[rows < 0][0])
-            raise RecordError("P3", f"{name} is not open: it has closed, or was never assigned")
+        is_valid = rows >= 0
+        is_valid[is_valid] = self.trials["is_waiting"][rows[is_valid]] == is_waiting
+        if not is_valid.all():
+            name = describe_evaluation(evaluation_ids[~is_valid][0])
+            raise RecordError("P3", f"{name} is not {'waiting' if is_waiting else 'open'}")
         if len(np.unique(rows)) < len(rows):
             raise RecordError("P1", "an evaluation is listed twice")
         return rows
@@ -128,9 +134,19 @@ class LogRules:
             raise RecordError("P3", f"trial id {event.first_trial_id} starts again")
         self.trials.trial_limit = event.first_trial_id + len(event.study_indices)
         evaluation_ids = np.arange(event.first_trial_id, self.trials.trial_limit) * MAX_RUNG_COUNT
+        positions = np.flatnonzero(event.kinds == records.EvaluationKind.CONFIRMATION.value)
+        evaluation_ids[positions] += self.catalog.rung_counts[event.study_indices[positions]] - 1
         self.trials.add_trials(
             evaluation_ids, event.study_indices, event.codes, self.catalog.setting_counts
         )
+        self.trials["is_confirmation"][self.trials.find_rows(evaluation_ids[positions])] = True
+
+    def _decide_trials(self, event: records.TrialsDecided) -> None:
+        ids, outcomes = event.evaluation_ids, event.outcomes
+        self._find_open_rows(ids, is_waiting=True)
+        if not np.isin(outcomes, (Outcome.PROMOTED, Outcome.PRUNED)).all():
+            raise RecordError("P3", "a waiting trial is neither promoted nor pruned")
+        self.trials.close_evaluations(ids, ids[outcomes == Outcome.PROMOTED.value] + 1)
 
     def _plan_round(self, plan: Plan) -> None:
         audited = self._get_round(plan.round_id)
@@ -138,7 +154,12 @@ class LogRules:
             raise RecordError("P1", f"round {plan.round_id} has a second or an unordered plan")
         rows = self._find_open_rows(plan.evaluation_ids)
         self._require_uncommitted(rows)
-        smallest_size = PlanCohorts(plan, self.roster).sizes.min()
+        if plan.version < self._plan_version or not (plan.is_grouped or plan.version == 1):
+            raise RecordError("P0", "the plan has an earlier form, which charges no exposure")
+        self._plan_version = plan.version
+        cohorts = PlanCohorts(plan, self.roster)
+        PlanValues(plan, cohorts, self.catalog, self.trials.study_indices[rows])
+        smallest_size = cohorts.sizes.min()
         if smallest_size < self.roster.minimum_cohort_size:
             raise RecordError("P1", f"a cohort has {smallest_size} sites, fewer than K")
         if not has_valid_digests(plan, audited.table_digest, self.trials, rows, self.catalog):
@@ -157,10 +178,11 @@ class LogRules:
         rows = self.trials.find_open_rows(plan.evaluation_ids)
         self._require_uncommitted(rows)
         survivors = decode_bitmap(event.survivors, roster.site_count)
-        if not PlanCohorts(plan, roster).meets_floors(survivors):
+        cohorts = PlanCohorts(plan, roster)
+        if not cohorts.meets_floors(survivors):
             raise RecordError("P1", "a cohort has fewer survivors than K, or than its floor")
-        if plan.is_grouped and (select_whole_groups(roster, survivors) != survivors).any():
-            raise RecordError("P1", "the survivors of a grouped round are not whole groups")
+        if (cohorts.select_survivors(survivors) != survivors).any():
+            raise RecordError("P0", "the survivors split a group that the plan has whole")
         statement = compute_submission_statement(plan.digest)
         signatures = list(iterate_site_fields(survivors, event.signatures, SIGNATURE_SIZE))
         invalid_index = find_invalid_signature(
@@ -178,18 +200,22 @@ class LogRules:
     def _release_round(self, event: records.RoundReleased) -> None:
         self.get_released_cohorts(event)
         ids, outcomes = event.evaluation_ids, event.outcomes
-        if not len(ids) == len(outcomes) == len(event.totals):
+        plan = self.get_plan(event.round_id)
+        value_count = plan.select_values(np.isin(plan.evaluation_ids, ids)).sum()
+        if (len(outcomes), len(event.totals)) != (len(ids), value_count):
             raise RecordError("format", "the numbers of evaluations, totals and outcomes differ")
         rung_counts = self.catalog.rung_counts[self.trials.study_indices[self._find_open_rows(ids)]]
         is_valid = np.where(
             get_rungs(ids) == rung_counts - 1,
             outcomes == Outcome.COMPLETED.value,
-            np.isin(outcomes, (Outcome.PROMOTED, Outcome.PRUNED)),
+            np.isin(outcomes, (Outcome.PROMOTED, Outcome.PRUNED, Outcome.WAITING)),
         )
         if not is_valid.all():
             name = describe_evaluation(ids[~is_valid][0])
             raise RecordError("P3", f"{name} has an outcome that its rung does not allow")
-        self.trials.close_evaluations(ids, ids[outcomes == Outcome.PROMOTED.value] + 1)
+        is_waiting = outcomes == Outcome.WAITING.value
+        self.trials["is_waiting"][self.trials.find_rows(ids[is_waiting])] = True
+        self.trials.close_evaluations(ids[~is_waiting], ids[outcomes == Outcome.PROMOTED.value] + 1)
         del self._rounds[event.round_id]
 
 

@@ -1,4 +1,4 @@
-"""Runs an audit: the hash chain, the site's witnessed hashes, P1 to P3, and the site's spending."""
+"""Runs an audit: the hash chain, the site's witnessed hashes, P0 to P3, and the site's spending."""
 
 import itertools
 from pathlib import Path
@@ -7,7 +7,7 @@ from blindtune.audit.chain import is_in_log, locate_rewrite, verify_chain
 from blindtune.audit.evidence import SiteEvidence, collect_evidence
 from blindtune.audit.report import AuditReport, Finding, RecordError
 from blindtune.audit.site_rules import SiteLogRules
-from blindtune.privacy.accounting import convert_budget_to_units
+from blindtune.protocol.messages import SiteProfile
 from blindtune.protocol.records import decode_record
 from blindtune.schema.errors import BlindtuneError
 from blindtune.site.ledger.file import LedgerFile
@@ -19,26 +19,27 @@ def audit_log(
     log_path: Path,
     ledger_path: Path,
     *,
-    rho_budget: float | None = None,
+    profile: SiteProfile | None = None,
     allow_older_log: bool = False,
 ) -> AuditReport:
     """Verify a log file against a site's ledger. Neither file is changed.
 
     Args:
-        rho_budget: The site's budget; by default the largest that it declared in the log.
+        profile: The site's budgets; by default the largest that it declared in the log.
         allow_older_log: Accept a log that ends before the last record that the site has seen.
     """
     with LedgerFile(ledger_path) as file, file.open_snapshot():
-        report = AuditReport(site_name=file.owner.site_name, rho_budget=rho_budget)
+        report = AuditReport(site_name=file.owner.site_name)
         hashes = verify_chain(log_path, report)
         evidence = collect_evidence(file, hashes)
-        if restore_ledger_state(file)[0].spent_units != evidence.state.spent_units:
+        cached, state = restore_ledger_state(file)[0], evidence.state
+        if (cached.rho_units, cached.exposure_units) != (state.rho_units, state.exposure_units):
             message = "the ledger's checkpoint and its entries give different sums of charges"
             report.findings.append(Finding("P2", None, None, message))
     _compare_hashes(evidence, hashes, report, allow_older_log)
     rules = SiteLogRules(file.owner, evidence, report)
     _verify_records(log_path, rules, report)
-    _verify_spending(evidence, rules, report)
+    rules.spending.verify_budgets([profile] if profile else rules.declared_profiles, report)
     return report
 
 
@@ -79,21 +80,3 @@ def _verify_records(log_path: Path, rules: SiteLogRules, report: AuditReport) ->
             check = error.check if isinstance(error, RecordError) else "format"
             report.findings.append(Finding(check, index, index, f"{name}: {error}"))
             return
-
-
-def _verify_spending(evidence: SiteEvidence, rules: SiteLogRules, report: AuditReport) -> None:
-    units_per_rho = convert_budget_to_units(1.0)
-    report.ledger_rho = evidence.state.spent_units / units_per_rho
-    report.log_rho = rules.charged_units / units_per_rho
-    if report.rho_budget is None:
-        budgets = (budget.rho_budget for budget in rules.declared_budgets)
-        report.rho_budget = max(budgets, default=None)
-    if report.rho_budget is None:
-        return
-    for source, units in (("ledger", evidence.peak_spent_units), ("log", rules.charged_units)):
-        if units / units_per_rho > report.rho_budget:
-            message = (
-                f"the {source} charges rho {units / units_per_rho:.6g}, "
-                f"above the budget of {report.rho_budget:.6g}"
-            )
-            report.findings.append(Finding("P2", None, None, message))

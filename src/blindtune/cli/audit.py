@@ -19,7 +19,7 @@ def run_audit(
     data_directory: DataOption,
     policy_path: Annotated[
         Path | None,
-        typer.Option("--policy", help="Take the budget from this policy, and not from the log."),
+        typer.Option("--policy", help="Take the budgets from this policy, and not from the log."),
     ] = None,
     allow_older_log: Annotated[
         bool,
@@ -27,7 +27,7 @@ def run_audit(
     ] = False,
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
 ) -> None:
-    """Verify a log's hash chain, P1 to P3 and this site's spending. Exits 1 on a finding."""
+    """Verify a log's hash chain, P0 to P3 and this site's spending. Exits 1 on a finding."""
     import msgspec
 
     from blindtune.audit.verification import audit_log
@@ -37,7 +37,7 @@ def run_audit(
     report = audit_log(
         log_path,
         get_ledger_path(data_directory),
-        rho_budget=load_policy(policy_path).budget.rho_budget if policy_path else None,
+        profile=load_policy(policy_path).create_rules().profile if policy_path else None,
         allow_older_log=allow_older_log,
     )
     typer.echo(msgspec.json.encode(report) if as_json else format_report(report))
@@ -45,20 +45,23 @@ def run_audit(
 
 
 def format_report(report: "AuditReport") -> str:
-    budget = "an unknown budget" if report.rho_budget is None else f"{report.rho_budget:.6g}"
     lines = [
         f"site      {report.site_name}",
         f"records   {report.record_count}, witnessed by the ledger up to {report.witnessed_index}",
         f"releases  {report.release_count}, smallest cohort {report.smallest_cohort_size}; "
         f"{report.site_release_count} with this site, "
-        f"{report.fallback_release_count} of them in fallback rounds",
-        f"spending  rho {report.ledger_rho:.6g} in the ledger and {report.log_rho:.6g} in the log, "
-        f"of {budget}",
+        f"{report.split_release_count} of them outside a whole group",
+        *(
+            f"{unit:9} {use.ledger:.6g} in the ledger and {use.log:.6g} in the log, "
+            f"of {use.budget:.6g} (dataset {name})"
+            for unit, uses in (("rho", report.rho), ("exposure", report.exposure))
+            for name, use in uses.items()
+        ),
         *(f"note      {note}" for note in report.notes),
         *(f"FAILED    {_format_finding(finding)}" for finding in report.findings),
     ]
     if not report.findings:
-        lines.append("passed    hash chain, P1, P2 and P3")
+        lines.append("passed    hash chain, P0, P1, P2 and P3")
     return "\n".join(lines)
 
 
