@@ -86,14 +86,11 @@ def find_known_seeds(coordinator):
 
 def measure_weights(site, submission):
     """Return the factor on each score, from the masked vector and the recorded masks and noise."""
-    values = submission.masked_values.copy()
-    for sign, _, mask in submission.signed_masks:
-        values = values - mask if sign > 0 else values + mask
     scores = [
         site.trainings[evaluation_id].score if evaluation_id in site.trainings else 1.0
         for evaluation_id in submission.plan.evaluation_ids.tolist()
     ]
-    return (values.astype(np.int64) - submission.noise) / np.rint(np.array(scores) * SCALE)
+    return (submission.remove_masks() - submission.noise) / np.rint(np.array(scores) * SCALE)
 
 
 def _is_split_member(submission, position):

@@ -65,6 +65,13 @@ class Submission:
     sigmas: np.ndarray
     noise: np.ndarray
 
+    def remove_masks(self):
+        """Return the weighted scores plus the noise."""
+        values = self.masked_values.copy()
+        for sign, _, mask in self.signed_masks:
+            values = values - mask if sign > 0 else values + mask
+        return values.astype(np.int64)
+
 
 class ObservedSite:
     """An honest site. It trains at once, and all its traffic passes through the wire codec."""

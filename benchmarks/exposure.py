@@ -1,0 +1,73 @@
+"""The error of released means while sites are offline: `uv run python -m benchmarks.exposure`.
+
+The leader's own functions choose the split members and the noise. Each case runs once per split
+weight, so the table compares a lower weight with more noise at equal exposure budgets.
+"""
+
+import numpy as np
+import typer
+
+from blindtune.privacy.exposure import (
+    DEFAULT_EXPOSURE_BUDGET,
+    ExposureBalances,
+    compute_noise_factors,
+)
+from blindtune.protocol.plan_builder import add_split_members
+from blindtune.protocol.roster import DEFAULT_GROUP_SIZE
+from blindtune.protocol.roster_datasets import build_dataset
+
+# Sites, K, offline sites, total noise, releases.
+CASES = [
+    (8, 6, 0, 0.2, 300),
+    (8, 6, 1, 0.2, 300),
+    (8, 6, 1, 0.2, 3000),
+    (12, 8, 1, 0.2, 300),
+    (12, 8, 2, 0.2, 300),
+    (24, 16, 3, 0.2, 300),
+    (24, 16, 3, 0.2, 3000),
+    (240, 160, 24, 0.5, 30_000),
+    (240, 160, 24, 0.5, 296_000),
+    (240, 160, 24, 2.9, 296_000),
+]
+SPLIT_WEIGHTS = (1.0, 0.3, 0.1)
+ROUND_COUNT = 300
+
+
+def measure_case(case, split_weight, dropout_probability, seed):
+    """Return the split fraction, the median and RMS noise, and the mean effective cohort size."""
+    site_count, cohort_size, offline_count, total_noise, release_count = case
+    rng = np.random.default_rng(seed)
+    groups = np.arange(site_count).reshape(-1, DEFAULT_GROUP_SIZE)
+    dataset = build_dataset("default", site_count, groups)
+    is_online = rng.permutation(site_count) >= offline_count
+    balances = ExposureBalances(*np.full((2, site_count), DEFAULT_EXPOSURE_BUDGET))
+    columns = []
+    for _ in range(ROUND_COUNT):
+        shape = release_count // ROUND_COUNT, site_count
+        ready = is_online & (rng.random(shape) >= dropout_probability)
+        ready = ready[ready.sum(axis=1) >= cohort_size]
+        whole_groups, members = add_split_members(dataset, ready, cohort_size, balances)
+        charges = np.full(len(ready), (split_weight / total_noise) ** 2)
+        factors = compute_noise_factors(charges, members, balances)
+        balances.remaining[:] -= charges / factors**2 @ members
+        weights = whole_groups[:, dataset.group_indices] + split_weight * members
+        totals = weights.sum(axis=1)
+        sizes = totals**2 / (weights**2).sum(axis=1)
+        columns.append([members.any(axis=1), total_noise * factors / totals, sizes])
+    is_split, noise, sizes = np.concatenate(columns, axis=1)
+    return is_split.mean(), np.median(noise), np.sqrt(np.mean(noise**2)), sizes.mean()
+
+
+def print_table(seed_count: int = 5, dropout_probability: float = 0.05):
+    """Print the median over seeds of each figure."""
+    print("| Sites | K | Offline | Noise | Releases | Weight | Split | Median | RMS | Size |")
+    print("|---" * 10 + "|")
+    for case in CASES:
+        for weight in SPLIT_WEIGHTS:
+            runs = [measure_case(case, weight, dropout_probability, seed) for seed in range(seed_count)]
+            figures = map(format, np.median(runs, axis=0), (".0%", ".3g", ".3g", ".1f"))
+            print("|", " | ".join(map(str, [*case, weight, *figures])), "|", flush=True)
+
+
+if __name__ == "__main__":
+    typer.run(print_table)

@@ -1,1 +1,0 @@
-"""Measures what a whole campaign reveals about each site. See `__main__` for the commands."""
