@@ -9,6 +9,8 @@ import typer
 
 from blindtune.privacy.exposure import (
     DEFAULT_EXPOSURE_BUDGET,
+    MIN_SPLIT_WEIGHT,
+    REFERENCE_NOISE,
     ExposureBalances,
     compute_noise_factors,
 )
@@ -31,41 +33,56 @@ CASES = [
 ]
 SPLIT_WEIGHTS = (1.0, 0.3, 0.1)
 ROUND_COUNT = 300
+MAX_CHARGE = (MIN_SPLIT_WEIGHT / REFERENCE_NOISE) ** 2
 
 
-def measure_case(case, split_weight, dropout_probability, seed):
-    """Return the split fraction, the median and RMS noise, and the mean effective cohort size."""
+def measure_case(case, split_weight, dropout_probability, is_paced, seed):
+    """Return the split fraction, the median and RMS noise, the effective size and lowest balance."""
     site_count, cohort_size, offline_count, total_noise, release_count = case
     rng = np.random.default_rng(seed)
     groups = np.arange(site_count).reshape(-1, DEFAULT_GROUP_SIZE)
     dataset = build_dataset("default", site_count, groups)
     is_online = rng.permutation(site_count) >= offline_count
     balances = ExposureBalances(*np.full((2, site_count), DEFAULT_EXPOSURE_BUDGET))
-    columns = []
-    for _ in range(ROUND_COUNT):
+    columns, member_count = [], 0
+    for round_index in range(ROUND_COUNT):
         shape = release_count // ROUND_COUNT, site_count
         ready = is_online & (rng.random(shape) >= dropout_probability)
         ready = ready[ready.sum(axis=1) >= cohort_size]
         whole_groups, members = add_split_members(dataset, ready, cohort_size, balances)
         charges = np.full(len(ready), (split_weight / total_noise) ** 2)
-        factors = compute_noise_factors(charges, members, balances)
+        member_count += members.sum()
+        pending_count = member_count / site_count * (ROUND_COUNT / (round_index + 1) - 1)
+        demand = is_paced * pending_count * min((split_weight / total_noise) ** 2, MAX_CHARGE)
+        factors = compute_noise_factors(charges, members, balances._replace(expected_demand=demand))
         balances.remaining[:] -= charges / factors**2 @ members
         weights = whole_groups[:, dataset.group_indices] + split_weight * members
         totals = weights.sum(axis=1)
         sizes = totals**2 / (weights**2).sum(axis=1)
         columns.append([members.any(axis=1), total_noise * factors / totals, sizes])
     is_split, noise, sizes = np.concatenate(columns, axis=1)
-    return is_split.mean(), np.median(noise), np.sqrt(np.mean(noise**2)), sizes.mean()
+    return (
+        is_split.mean(),
+        np.median(noise),
+        np.sqrt(np.mean(noise**2)),
+        sizes.mean(),
+        balances.remaining.min(),
+    )
 
 
-def print_table(seed_count: int = 5, dropout_probability: float = 0.05):
+def print_table(seed_count: int = 5, dropout_probability: float = 0.05, pacing: bool = True):
     """Print the median over seeds of each figure."""
-    print("| Sites | K | Offline | Noise | Releases | Weight | Split | Median | RMS | Size |")
-    print("|---" * 10 + "|")
+    print(
+        "| Sites | K | Offline | Noise | Releases | Weight | Split | Median | RMS | Size | Left |"
+    )
+    print("|---" * 11 + "|")
     for case in CASES:
         for weight in SPLIT_WEIGHTS:
-            runs = [measure_case(case, weight, dropout_probability, seed) for seed in range(seed_count)]
-            figures = map(format, np.median(runs, axis=0), (".0%", ".3g", ".3g", ".1f"))
+            runs = [
+                measure_case(case, weight, dropout_probability, pacing, seed)
+                for seed in range(seed_count)
+            ]
+            figures = map(format, np.median(runs, axis=0), (".0%", ".3g", ".3g", ".1f", ".2g"))
             print("|", " | ".join(map(str, [*case, weight, *figures])), "|", flush=True)
 
 

@@ -102,7 +102,7 @@ class MeasuredRound:
 
     def _draw_cohorts(self, rng):
         """Give each evaluation its own cohort of whole groups."""
-        group_count = self._roster.group_indices.max() + 1
+        group_count = self._roster.datasets[0].group_indices.max() + 1
         ranks = rng.random((len(self._rows), group_count)).argsort(axis=1)
         return ranks >= int(_OMITTED_GROUP_FRACTION * group_count)
 
@@ -129,7 +129,7 @@ class MeasuredRound:
         return site.submission
 
     def _collect_submissions(self, preparation, cohorts):
-        slack = int((~select_whole_groups(self._roster, self._is_responding)).sum())
+        slack = int((~select_whole_groups(self._roster.datasets[0], self._is_responding)).sum())
         with self._measure_cpu(self.coordinator_seconds, "select participants"):
             participants = preparation.select_participants(self._roster.active_mask)
         with self._measure_cpu(self.coordinator_seconds, "plan"):
@@ -140,6 +140,7 @@ class MeasuredRound:
                 slack=slack,
                 evaluation_ids=self._consortium.trials.evaluation_ids[self._rows],
                 cohorts=encode_bitmap(cohorts),
+                version=messages.PLAN_VERSION,
             )
             plan = self._add_plan_digests(plan)
             submissions = RoundSubmissions(self._roster, preparation, plan)
@@ -153,7 +154,7 @@ class MeasuredRound:
 
     def _unmask_totals(self, submissions):
         with self._measure_cpu(self.coordinator_seconds, "commit"):
-            self.survivors = submissions.select_survivors(submissions.has_submitted)
+            self.survivors = submissions.cohorts.select_survivors(submissions.has_submitted)
             commit = submissions.create_commit(self.survivors)
             unmasking = RoundUnmasking(self._roster, submissions.plan, commit)
             no_sites = np.zeros_like(self.survivors)

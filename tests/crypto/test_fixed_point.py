@@ -8,11 +8,11 @@ from hypothesis import strategies as st
 from blindtune.crypto.fixed_point import MAX_SITE_COUNT, SCALE, decode_means, encode_scores
 from blindtune.crypto.masks import sum_masks
 from blindtune.privacy.accounting import compute_sensitivity
-from blindtune.privacy.fallback import FALLBACK_NOISE_FACTOR
+from blindtune.privacy.exposure import MAX_SPLIT_NOISE
 from blindtune.privacy.noise import compute_site_sigmas, sample_discrete_gaussian
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import convert_mapping
-from blindtune.schema.study import MAX_TOTAL_NOISE, StudySpec
+from blindtune.schema.study import StudySpec
 
 
 @pytest.mark.parametrize("weight", [1.0, 0.04])
@@ -43,8 +43,8 @@ def test_noise_below_the_range_is_not_clipped():
 
 @pytest.mark.parametrize("sign", [-1, 1])
 def test_largest_scores_and_noise_at_the_largest_roster_sum_exactly(sign):
-    sigma = compute_site_sigmas(np.array([MAX_TOTAL_NOISE]), np.array([1]), SCALE)
-    sigmas = np.repeat(sigma * FALLBACK_NOISE_FACTOR, MAX_SITE_COUNT)
+    sigma = compute_site_sigmas(np.array([MAX_SPLIT_NOISE]), np.array([1]), SCALE)
+    sigmas = np.repeat(sigma, MAX_SITE_COUNT)
     noise = sign * (np.abs(sample_discrete_gaussian(sigmas)) + 40 * sigmas)
     values = encode_scores(np.ones(MAX_SITE_COUNT), 0, 1, True) + noise
     masks = sum_masks([os.urandom(16)], bytes(32), MAX_SITE_COUNT)

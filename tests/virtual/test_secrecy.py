@@ -8,8 +8,8 @@ import pytest
 from blindtune.coordinator.runtime.snapshot import capture_snapshot
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.protocol import mask_removal, messages, site_round
-from blindtune.simulation.virtual.scenario import Fault, FaultKind
-from blindtune.simulation.virtual.verdict import compute_plaintext
+from tests.deterministic.scenario import Fault, FaultKind
+from tests.deterministic.verdict import compute_plaintext
 from tests.virtual.support import build_cluster, run_without_failures
 
 

@@ -3,10 +3,10 @@
 import pytest
 
 from blindtune.coordinator.runtime import snapshot
-from blindtune.simulation.virtual import replica
-from blindtune.simulation.virtual.disks import VirtualLog
-from blindtune.simulation.virtual.seeds import run_seed
 from blindtune.site.ledger.state import LedgerState
+from tests.deterministic import replica
+from tests.deterministic.disks import VirtualLog
+from tests.deterministic.seeds import run_seed
 
 SEED_LIMIT = 400
 
@@ -27,7 +27,7 @@ def drop_checkpoint_spending(monkeypatch):
     create_checkpoint = LedgerState.create_checkpoint
 
     def create_checkpoint_without_spending(ledger):
-        ledger.spent_units = 0
+        ledger.rho_units.clear()
         return create_checkpoint(ledger)
 
     monkeypatch.setattr(LedgerState, "create_checkpoint", create_checkpoint_without_spending)

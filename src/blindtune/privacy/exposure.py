@@ -18,16 +18,23 @@ MAX_EXPOSURE_BUDGET = 1e30
 MIN_SPLIT_WEIGHT = 0.1
 # With this noise on a total, a single site's sigma is within the sampler's range.
 MAX_SPLIT_NOISE = 2.0**15
+# The default noise floor. No release takes a larger part of a budget than one with this noise does.
+REFERENCE_NOISE = 0.2
 
-# One release at `MIN_SPLIT_WEIGHT` and the default noise floor takes this part of a default budget.
-_MAX_CHARGE_FRACTION = 0.005001
+_MAX_CHARGE_FRACTION = 1.001 * (MIN_SPLIT_WEIGHT / REFERENCE_NOISE) ** 2 / DEFAULT_EXPOSURE_BUDGET
+_MIN_THRESHOLD = 0.5
 
 
 class ExposureBalances(NamedTuple):
-    """Each site's exposure budget for one dataset, and what is left of it."""
+    """Each site's exposure budget for one dataset, and what is left of it.
+
+    Attributes:
+        expected_demand: What the rest of the running studies would cost a site without added noise.
+    """
 
     budgets: FloatArray
     remaining: FloatArray
+    expected_demand: float = 0.0
 
 
 def compute_noise_factors(
@@ -35,9 +42,10 @@ def compute_noise_factors(
 ) -> FloatArray:
     """Return the factor on each evaluation's noise with which no budget ever runs out.
 
-    Let x be the sum of a site's undiscounted charges, as a fraction of its budget. The factor is
-    `max(1, 2x)`, so the first half of a budget adds no noise, and afterwards `1 / (4x)` of it is
-    left. Noise thus grows linearly with the number of releases, not exponentially.
+    A site that has the fraction r of its budget left needs the factor `max(1, t / r)`, where
+    `t = sqrt(expected_demand / budget)`, at least 1/2. At a constant t, `1 / r` and so the noise
+    grow linearly with the number of releases. Over a campaign, t falls as r does, which keeps the
+    noise nearly level.
 
     Args:
         charges: Each evaluation's charge at a factor of 1.
@@ -45,11 +53,12 @@ def compute_noise_factors(
     """
     is_used = split_members.any(axis=0)
     members, budgets = split_members[:, is_used], balances.budgets[is_used]
-    remaining_fractions = balances.remaining[is_used] / budgets
+    thresholds = np.maximum(np.sqrt(balances.expected_demand / budgets), _MIN_THRESHOLD)
+    ratios = thresholds * budgets / balances.remaining[is_used]
     fractions = members * charges[:, None] / budgets
-    demands = np.where(
-        remaining_fractions >= 0.5, 1 - remaining_fractions, 0.25 / remaining_fractions
-    ) + np.minimum(fractions, _MAX_CHARGE_FRACTION).cumsum(axis=0)
-    factors = np.maximum(2 * demands, 1) * np.sqrt(np.maximum(fractions / _MAX_CHARGE_FRACTION, 1))
+    # An upper bound on t / r after each evaluation, wherever that exceeds 1.
+    ratios = np.where(ratios >= 1, ratios, 2 - 1 / ratios)
+    ratios = ratios + np.minimum(fractions, _MAX_CHARGE_FRACTION).cumsum(axis=0) / thresholds
+    factors = np.maximum(ratios, 1) * np.sqrt(np.maximum(fractions / _MAX_CHARGE_FRACTION, 1))
     largest: FloatArray = (factors * members).max(axis=1, initial=1.0)
     return largest

@@ -1,11 +1,13 @@
 """The log's mirror of the sites' exposure charges. Each site's ledger is the authority."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
 import numpy as np
 
-from blindtune.privacy.exposure import ExposureBalances
+from blindtune.coordinator.state.study import Study
+from blindtune.privacy.exposure import MIN_SPLIT_WEIGHT, REFERENCE_NOISE, ExposureBalances
+from blindtune.privacy.planner import compute_evaluation_counts
 from blindtune.protocol.bitmaps import (
     count_bitmap_bytes,
     decode_bitmaps,
@@ -19,6 +21,10 @@ from blindtune.protocol.plan_values import compute_exposures, compute_value_nois
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.trial_table import TrialTable, find_sorted
 from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array
+from blindtune.schema.study import StudyState
+
+# The estimate of how often a site is a split member follows about the last 50 plans.
+_DECAY_PER_PLAN = 0.98
 
 
 class _Attempt(msgspec.Struct, frozen=True, eq=False):
@@ -38,10 +44,13 @@ class ExposureMirror(msgspec.Struct, eq=False):
     Attributes:
         spent: By dataset, each site's sum of charges.
         attempts: The plans with split members of which an evaluation may still be open.
+        recent_counts: By dataset, decaying counts of split members and of participants, each summed
+            over evaluations.
     """
 
     spent: dict[str, FloatArray] = {}
     attempts: list[_Attempt] = []
+    recent_counts: dict[str, tuple[float, float]] = {}
 
     def adopt_roster(self, roster: Roster) -> None:
         """Add the new sites and datasets. A site that rejoins under its name keeps its charges."""
@@ -63,6 +72,7 @@ class ExposureMirror(msgspec.Struct, eq=False):
         self, plan: Plan, roster: Roster, catalog: StudyCatalog, trials: TrialTable
     ) -> None:
         """Raise each split member's charge for an evaluation to the maximum over its attempts."""
+        self._count_split_members(plan)
         if not plan.split_members:
             return
         ids, site_count = plan.evaluation_ids, roster.site_count
@@ -83,13 +93,24 @@ class ExposureMirror(msgspec.Struct, eq=False):
         self.spent[plan.dataset] = self.spent.get(plan.dataset, 0) + increases.sum(axis=0)
         self.attempts.append(_Attempt(ids, plan.split_members, charges))
 
+    def _count_split_members(self, plan: Plan) -> None:
+        split_count, total_count = self.recent_counts.get(plan.dataset, (0.0, 0.0))
+        participant_count = int.from_bytes(plan.participants).bit_count()
+        self.recent_counts[plan.dataset] = (
+            _DECAY_PER_PLAN * split_count + int.from_bytes(plan.split_members).bit_count(),
+            _DECAY_PER_PLAN * total_count + participant_count * len(plan.evaluation_ids),
+        )
+
     def get_site_spending(self, site_index: int) -> dict[str, float]:
         """Return a site's sums of charges, by dataset."""
         amounts = {name: float(spent[site_index]) for name, spent in self.spent.items()}
         return {name: amount for name, amount in amounts.items() if amount}
 
     def get_balances(
-        self, dataset_name: str, profiles: Sequence[SiteProfile | None]
+        self,
+        dataset_name: str,
+        profiles: Sequence[SiteProfile | None],
+        studies: Iterable[Study] = (),
     ) -> ExposureBalances:
         """Return every site's balance. A site that has not declared the dataset has no budget."""
         budgets, spent = np.zeros((2, len(profiles)))
@@ -97,7 +118,14 @@ class ExposureMirror(msgspec.Struct, eq=False):
             if profile and (dataset := profile.datasets.get(dataset_name)):
                 budgets[index] = dataset.exposure_budget
                 spent[index] = profile.sum_spending(self.get_site_spending(index), dataset_name)
-        return ExposureBalances(budgets, np.maximum(budgets - spent, 0))
+        split_count, total_count = self.recent_counts.get(dataset_name, (0.0, 1.0))
+        precision = sum(
+            _estimate_pending_precision(study)
+            for study in studies
+            if study.progress.state == StudyState.RUNNING and study.terms.dataset == dataset_name
+        )
+        demand = MIN_SPLIT_WEIGHT**2 * precision * split_count / total_count
+        return ExposureBalances(budgets, np.maximum(budgets - spent, 0), demand)
 
     def create_statement(
         self, site_index: int, roster: Roster, trials: TrialTable
@@ -112,3 +140,11 @@ class ExposureMirror(msgspec.Struct, eq=False):
         rows = np.flatnonzero(charges)
         spent = self.get_site_spending(site_index)
         return ExposureStatement(spent, trials.evaluation_ids[rows], charges[rows])
+
+
+def _estimate_pending_precision(study: Study) -> float:
+    """Return the sum of 1 / noise**2 over the releases that a study is expected to add."""
+    counts = compute_evaluation_counts(study.spec)
+    pairs = zip(counts, study.terms.total_noise, strict=True)
+    precision = sum(count / max(noise, REFERENCE_NOISE) ** 2 for count, noise in pairs)
+    return precision * max(1 - study.progress.release_count / sum(counts), 0)

@@ -1,0 +1,68 @@
+"""An honest coordinator finishes a committed round with sites that have restarted."""
+
+import pytest
+
+from blindtune.protocol import messages
+from blindtune.site.ledger.entries import RoundSecretsStored, decode_entry, encode_entry
+from tests.lying_coordinator.coordinator import LyingCoordinator
+from tests.lying_coordinator.rank import find_computable_sums, find_violations
+from tests.lying_coordinator.sites import replay_ledger
+
+
+def replace_entries_with_checkpoint(site):
+    secrets = [item for item in site.entries if isinstance(decode_entry(item), RoundSecretsStored)]
+    site.entries = [encode_entry(site.core.ledger.create_checkpoint()), *secrets]
+
+
+@pytest.mark.parametrize("uses_checkpoint", [False, True])
+@pytest.mark.parametrize("confirmers", [[], [0, 1, 2]])
+def test_exactly_k_sites_finish_after_all_have_restarted(confirmers, uses_checkpoint):
+    coordinator = LyingCoordinator(n=4, k=4, c=0)
+    plan = coordinator.submit_round(coordinator.start_trials())
+    coordinator.send_commit(plan, coordinator.everyone, confirmers)
+    for site in coordinator.sites.values() if uses_checkpoint else ():
+        replace_entries_with_checkpoint(site)
+    coordinator.restart_sites(coordinator.everyone)
+    coordinator.finish_round(plan, coordinator.everyone)
+    assert find_computable_sums(coordinator) == []
+    coordinator.send_late_plan(plan)
+    coordinator.finish_round(plan, coordinator.everyone)
+    assert list(map(len, find_computable_sums(coordinator))) == [4]
+    assert (find_violations(coordinator), coordinator.get_alarms()) == (set(), [])
+
+
+def test_site_that_restarted_before_the_plan_supplies_its_shares():
+    coordinator, survivors = LyingCoordinator(n=4, k=3, c=0), [0, 1, 2]
+    plan = coordinator.submit_round(coordinator.start_trials(), survivors)
+    coordinator.restart_sites([3])
+    assert coordinator.send(plan, [3]) == {3: []}
+    coordinator.send_late_plan(plan, [3])
+    coordinator.finish_round(plan, survivors, [1, 2, 3])
+    assert list(map(len, find_computable_sums(coordinator))) == [3]
+    assert coordinator.get_alarms() == []
+
+
+def test_site_whose_disk_lacks_its_submission_stays_out_without_an_alarm():
+    coordinator = LyingCoordinator(n=4, k=3, c=0)
+    evaluation_ids, round_id = coordinator.start_trials(), coordinator.open_round()
+    site = coordinator.sites[3]
+    backup = list(site.entries)
+    coordinator.send_plan(plan := coordinator.create_plan(round_id, evaluation_ids))
+    site.entries = backup
+    coordinator.restart_sites([3])
+    coordinator.send_late_plan(plan)
+    coordinator.finish_round(plan, coordinator.everyone, [0, 1, 2])
+    assert 3 not in coordinator.send_commit(plan, coordinator.everyone, [3])
+    assert coordinator.get_alarms() == []
+
+
+def test_hello_lists_a_round_until_a_sync_omits_it():
+    coordinator = LyingCoordinator()
+    plan, site = coordinator.submit_round(coordinator.start_trials()), coordinator.sites[0]
+    site.restart()
+    coordinator.synchronize([0], active_round_ids=[])
+    coordinator.restart_sites([0])
+    hellos = [response for response in site.responses if isinstance(response, messages.Hello)]
+    assert [hello.held_round_ids for hello in hellos] == [[], [plan.round_id], []]
+    rounds = replay_ledger(site.entries).rounds
+    assert rounds.secrets == rounds.planned == {}
