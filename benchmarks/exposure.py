@@ -37,7 +37,7 @@ MAX_CHARGE = (MIN_SPLIT_WEIGHT / REFERENCE_NOISE) ** 2
 
 
 def measure_case(case, split_weight, dropout_probability, is_paced, seed):
-    """Return the split fraction, the median and RMS noise, the effective size and lowest balance."""
+    """Return the split fraction, median and RMS noise, effective size and lowest balance."""
     site_count, cohort_size, offline_count, total_noise, release_count = case
     rng = np.random.default_rng(seed)
     groups = np.arange(site_count).reshape(-1, DEFAULT_GROUP_SIZE)
