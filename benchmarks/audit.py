@@ -36,8 +36,8 @@ from blindtune.protocol.plan import add_plan_digests, compute_submission_stateme
 from blindtune.protocol.sessions import SiteSession, compute_table_digest
 from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema.study import Outcome, StudySpec
-from blindtune.site.core.assignments import Assignments
-from blindtune.site.core.effects import SiteEffects, SiteRules
+from blindtune.site.core.budgets import SiteBudgets
+from blindtune.site.core.effects import SiteRules
 from blindtune.site.ledger import entries as ledger_entries
 from blindtune.site.ledger.file import LEDGER_FILE_NAME, LedgerFile
 from blindtune.site.ledger.state import LedgerState
@@ -65,7 +65,7 @@ class CampaignGenerator:
         self.state, self._ledger = CampaignState(), LedgerState()
         self._outbox, self._ledger_payloads = Outbox(self.state), []
         rules = SiteRules(BUDGET, 0, lambda terms: None)
-        self._assignments = Assignments(rules, self._ledger, self._persist_entry)
+        self._budgets = SiteBudgets(roster, AUDITED_SITE, rules, self._ledger, self._persist_entry)
         sessions = [
             SiteSession(roster, index, key, os.urandom).session
             for index, key in enumerate(self._keys)
@@ -95,7 +95,7 @@ class CampaignGenerator:
         events, self._outbox.unannounced_events = self._outbox.unannounced_events, []
         update = build_update(self.state, events, self._ledger.position.index)
         self._persist_entry(ledger_entries.UpdateReceived(update))
-        self._assignments.process_new_evaluations(SiteEffects())
+        self._budgets.charge_evaluations(self._ledger.trials.find_rows(update.opened_ids))
 
     def _start_trials(self, trial_count):
         study_indices = self._rng.integers(STUDY_COUNT, size=trial_count)
@@ -110,20 +110,29 @@ class CampaignGenerator:
         rows = np.sort(rng.choice(len(state.trials), EVALUATIONS_PER_ROUND, replace=False))
         ids = state.trials.evaluation_ids[rows]
         for batch in np.array_split(ids, SCORE_BATCHES_PER_ROUND):
-            self._assignments.store_scores(batch, rng.random(len(batch)))
-        group_count = roster.group_indices.max() + 1
+            self._persist_entry(ledger_entries.ScoresStored(batch, rng.random(len(batch))))
+        group_indices = roster.datasets[0].group_indices
+        group_count = group_indices.max() + 1
         omitted_count = round(DROPOUT_GROUP_FRACTION * group_count)
         cohorts = rng.random((len(ids), group_count)).argsort(axis=1) >= omitted_count
-        survivors = (rng.permutation(group_count) >= omitted_count)[roster.group_indices]
+        survivors = (rng.permutation(group_count) >= omitted_count)[group_indices]
         round_id = state.highest_round_id + 1
         participants, slack = encode_bitmap(roster.active_mask), int((~survivors).sum())
-        plan = messages.Plan(round_id, participants, True, slack, ids, encode_bitmap(cohorts))
+        plan = messages.Plan(
+            round_id,
+            participants,
+            True,
+            slack,
+            ids,
+            encode_bitmap(cohorts),
+            version=messages.PLAN_VERSION,
+        )
         plan = add_plan_digests(plan, self._table_digest, state.trials, rows, state.catalog)
         self._log_event(records.RoundOpened(round_id))
-        self._log_event(records.RoundPlanned(plan, rng.random(len(ids))))
-        member_ids = ids[cohorts[:, roster.group_indices[AUDITED_SITE]]]
+        self._log_event(records.RoundPlanned(plan))
+        member_ids = ids[cohorts[:, group_indices[AUDITED_SITE]]]
         self._persist_entry(
-            ledger_entries.PlanAccepted(round_id, plan.digest, True, member_ids, True)
+            ledger_entries.PlanAccepted(round_id, plan.digest, True, member_ids, True, ids)
         )
         self._commit_round(plan, survivors)
         self._release_round(plan)

@@ -31,13 +31,14 @@ def run_audit(
     import msgspec
 
     from blindtune.audit.verification import audit_log
+    from blindtune.protocol.messages import SiteProfile
     from blindtune.site.policy import load_policy
     from blindtune.site.runtime.status import get_ledger_path
 
     report = audit_log(
         log_path,
         get_ledger_path(data_directory),
-        profile=load_policy(policy_path).create_rules().profile if policy_path else None,
+        profile=SiteProfile(load_policy(policy_path).budget, 0) if policy_path else None,
         allow_older_log=allow_older_log,
     )
     typer.echo(msgspec.json.encode(report) if as_json else format_report(report))

@@ -6,7 +6,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.crypto.fixed_point import SCALE, decode_means
-from blindtune.privacy.fallback import compute_common_offset_sd, compute_fallback_variances
+from blindtune.privacy.fallback import compute_fallback_variances
 from blindtune.protocol.messages import Plan
 from blindtune.protocol.plan import PlanCohorts, StudyCatalog
 from blindtune.protocol.plan_values import PlanValues
@@ -34,9 +34,6 @@ class Release:
     split_weights: FloatArray
     effective_sizes: FloatArray
     reported: dict[int, tuple[FloatArray, FloatArray]]
-    cohort_slowness: FloatArray
-    offset_sds: FloatArray
-    is_fallback: bool
 
     @property
     def is_split(self) -> BoolArray:
@@ -79,7 +76,6 @@ def decode_release(
         variances += compute_fallback_variances(squared_weights, 1)
     means = decode_means(totals, total_weights, values.lows, values.highs)
     noise_sds = np.sqrt(variances) / total_weights * (values.highs - values.lows)
-    offset_sd = 0 if plan.is_grouped else compute_common_offset_sd(roster.active_count)
     return Release(
         rows=rows,
         cohorts=cohorts,
@@ -92,9 +88,6 @@ def decode_release(
             position: (means[count + indices], noise_sds[count + indices])
             for position, indices in group_indices_by_value(values.positions[count:])
         },
-        cohort_slowness=np.zeros(count),
-        offset_sds=offset_sd * (values.highs - values.lows)[:count],
-        is_fallback=not plan.is_grouped,
     )
 
 
