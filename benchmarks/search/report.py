@@ -18,7 +18,14 @@ from benchmarks.search.results import RunResult
 from benchmarks.search.runner import read_results
 
 PRODUCT = "blindtune"
-PACKAGED_PEERS = {"optuna-tpe", "optuna-tpe-3", "optuna-gp", "mobster", "dyhpo"}
+PACKAGED_PEERS = {
+    "optuna-tpe",
+    "optuna-tpe-3",
+    "optuna-tpe-univariate",
+    "optuna-gp",
+    "mobster",
+    "dyhpo",
+}
 DEFAULT_ROW_FIELDS = ["family", "site_count", "trial_count", "concurrent_trials"]
 
 Row = dict[str, str]
@@ -76,10 +83,15 @@ def describe_waiting(results: Sequence[RunResult]) -> Row:
 
 def describe_usage(results: Sequence[RunResult]) -> Row:
     """Medians of what the runs used. Add `method` to the rows."""
+    summaries = [result.summary for result in results]
     return {
-        field: f"{np.median([getattr(result.summary, field) for result in results]):.4g}"
+        field: f"{np.median([getattr(summary, field) for summary in summaries]):.5g}"
         for field in ("seconds", "epochs", "budget_share", "noise_sd", "missing_site_count")
-    } | {"Completed": f"{sum(r.summary.state == 'completed' for r in results)} of {len(results)}"}
+    } | {
+        "Runs": str(len(summaries)),
+        "Completed": str(sum(summary.state == "completed" for summary in summaries)),
+        "Confirmed": str(sum(summary.confirmation_count > 0 for summary in summaries)),
+    }
 
 
 TABLES: dict[str, Callable[[Sequence[RunResult]], Row]] = {

@@ -35,6 +35,7 @@ class StudySummary(msgspec.Struct, frozen=True):
     budget_share: float
     noise_sd: float
     interval: tuple[float, float] | None = None
+    confirmation_count: int = 0
     missing_site_count: int = 0
     state: str = "completed"
 

@@ -1,4 +1,4 @@
-"""Optuna's TPE and Gaussian-process samplers, with their default options, under pausing ASHA."""
+"""Optuna's TPE and Gaussian-process samplers under pausing ASHA."""
 
 from typing import Any
 
@@ -78,14 +78,20 @@ class _BoundedGpSampler(optuna.samplers.GPSampler):
 
 
 def run_tpe(
-    settings: RunSettings, objective: Objective, rung_epochs: tuple[int, ...] = RUNG_EPOCHS
+    settings: RunSettings, objective: Objective, first_rung: int = 0, **options: bool
 ) -> StudyTrace:
-    sampler = _LearningCurveSampler(objective, optuna.samplers.TPESampler(seed=settings.seed))
-    return PeerStudy(settings, objective, PausingAsha(sampler, rung_epochs)).run_to_completion()
+    tpe = optuna.samplers.TPESampler(seed=settings.seed, **options)
+    tuner = PausingAsha(_LearningCurveSampler(objective, tpe), RUNG_EPOCHS[first_rung:])
+    return PeerStudy(settings, objective, tuner).run_to_completion()
 
 
 def run_tpe_from_second_rung(settings: RunSettings, objective: Objective) -> StudyTrace:
-    return run_tpe(settings, objective, RUNG_EPOCHS[1:])
+    return run_tpe(settings, objective, first_rung=1)
+
+
+def run_univariate_tpe(settings: RunSettings, objective: Objective) -> StudyTrace:
+    """The best TPE on the tuning problems. The multivariate default converges prematurely."""
+    return run_tpe(settings, objective, first_rung=1, multivariate=False, constant_liar=True)
 
 
 def run_gaussian_process(settings: RunSettings, objective: Objective) -> StudyTrace:

@@ -1,0 +1,107 @@
+"""The product as a method: its leader, scheduler and search, in the virtual-time harness."""
+
+from collections.abc import Callable
+from dataclasses import replace
+
+import numpy as np
+
+from benchmarks.search.results import Incumbent, StudySummary, StudyTrace
+from benchmarks.search.settings import RUNG_EPOCHS, RunSettings
+from blindtune.coordinator.effects import ProposalRequest, ProposalResult
+from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
+from blindtune.schema.space import SearchSpace
+from blindtune.schema.study import StudySpec
+from blindtune.simulation.campaign import SimulatedStudy
+from blindtune.simulation.model import ModelCampaign, ModelResult
+from blindtune.simulation.objectives import Objective
+from blindtune.simulation.scenario import LinksTable, Scenario, SitesTable, StudiesTable
+
+ROUND_TRIP_MS = 600.0
+# A study fails if it takes this many times as long as its epochs, one at a time at the median site.
+TIME_LIMIT_FACTOR = 30
+
+
+def run_production(
+    settings: RunSettings,
+    objective: Objective,
+    answer_request: Callable[[ProposalRequest], ProposalResult] | None = None,
+) -> StudyTrace:
+    spec = StudySpec(
+        name=settings.problem,
+        trainer="benchmark",
+        search_space=objective.search_space,
+        direction=objective.direction,
+        trial_count=settings.trial_count,
+        concurrent_trials=settings.concurrent_trials,
+        rung_epochs=RUNG_EPOCHS,
+        seconds_per_epoch=settings.seconds_per_epoch,
+        budget_fraction=settings.budget_fraction,
+        seed=settings.seed,
+        max_epochs=settings.compute_epoch_budget(),
+        allow_high_noise=True,
+    )
+    space = SearchSpace(objective.search_space)
+    study = SimulatedStudy(spec, objective, space, 0.0, range(settings.site_count))
+    campaign = ModelCampaign(_build_scenario(settings), [study], answer_request=answer_request)
+    return _trace_study(campaign.run_campaign())
+
+
+def run_waiting_for_all(settings: RunSettings, objective: Objective) -> StudyTrace:
+    """Run the product with every evaluation complete."""
+    worker = ProposalWorker()
+
+    def answer_request(request: ProposalRequest) -> ProposalResult:
+        result = worker.answer_request(request)
+        steps = replace(
+            result.advice.steps, is_complete=np.ones(len(result.advice.steps), np.bool_)
+        )
+        return replace(result, advice=replace(result.advice, steps=steps))
+
+    return run_production(settings, objective, answer_request)
+
+
+def _build_scenario(settings: RunSettings) -> Scenario:
+    serial_seconds = settings.compute_epoch_budget() * settings.seconds_per_epoch
+    table = StudiesTable(
+        name=settings.problem, objective=settings.problem, trial_count=settings.trial_count
+    )
+    return Scenario(
+        seed=settings.seed,
+        time_limit_seconds=TIME_LIMIT_FACTOR * serial_seconds,
+        sites=SitesTable(
+            count=settings.site_count,
+            training_slots=settings.training_slots,
+            dropout_probability=settings.dropout_probability,
+            offline_count=settings.offline_count,
+        ),
+        links=LinksTable(round_trip_ms=ROUND_TRIP_MS),
+        studies=(table,),
+    )
+
+
+def _trace_study(result: ModelResult) -> StudyTrace:
+    (study,) = result.state.studies
+    final, progress = study.recommendation, study.progress
+    if final is None:
+        raise RuntimeError(f"the study has no recommendation: {progress}")
+    columns, results = result.evaluations[study.spec.name], study.get_results()
+    added_epochs = study.count_epochs(columns.rungs, results.is_confirmation[columns.trials])
+    incumbents = [
+        Incumbent(
+            time - result.start_time,
+            int(added_epochs[columns.closed_times <= time].sum()),
+            results.codes[recommendation.trial],
+        )
+        for time, recommendation in progress.recommendations
+    ]
+    summary = StudySummary(
+        seconds=float(result.duration_seconds),
+        epochs=progress.assigned_epochs,
+        budget_share=study.spent_precision / study.precision_budget,
+        noise_sd=float(np.nanmedian(columns.noise_sds)),
+        interval=(final.lower_bound, final.upper_bound),
+        confirmation_count=final.confirmation_count,
+        missing_site_count=len(final.missing_site_indices),
+        state=progress.state.value,
+    )
+    return StudyTrace({"own": incumbents}, summary)
