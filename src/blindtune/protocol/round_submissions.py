@@ -14,7 +14,7 @@ from blindtune.protocol.records import RoundCommitted
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.sealed_shares import SealedShareCollector
-from blindtune.protocol.site_round import (
+from blindtune.protocol.share_holder import (
     ESCROW_SECRET,
     SELF_MASK_SECRET,
 )

@@ -34,6 +34,9 @@ _TIMER_TYPES: dict[type, type] = {
     messages.Submit: messages.Submit,
     messages.Abstain: messages.Submit,
 }
+# A new leader takes about 2 ms per site to build `Sync`. It does that while its first reveal
+# requests travel, unless they are not sent within this time from the first `Hello`.
+_MAX_SYNC_DEFERRAL_SECONDS = 0.4
 
 
 class SecureRoundEngine:
@@ -55,6 +58,7 @@ class SecureRoundEngine:
             if logged.plan and logged.commit:
                 self._resume_round(logged.plan, logged.commit, now)
         self._log_aborts([index for index in state.rounds if index not in self._rounds], now)
+        sites.defers_hellos = bool(self._rounds)
 
     @property
     def dropout_probability(self) -> float:
@@ -129,6 +133,9 @@ class SecureRoundEngine:
             each.handler.handle_synchronized(sites, restarted)
 
     def advance_rounds(self, now: float) -> bool:
+        self._sites.timing.apply_handshakes()
+        if self._sites.defers_hellos and self._may_synchronize_sites(now):
+            self._sites.release_hellos()
         # An invalid escrow in a committed round must keep its owner out of this step's commits.
         for committed in self._list_rounds(*COMMITTED_PHASES):
             committed.advance_phases(now)
@@ -164,6 +171,11 @@ class SecureRoundEngine:
 
     def _list_rounds(self, *phases: Phase) -> list[Round]:
         return [each for each in self._rounds.values() if each.phase in phases]
+
+    def _may_synchronize_sites(self, now: float) -> bool:
+        return now >= self._sites.first_hello_time + _MAX_SYNC_DEFERRAL_SECONDS or all(
+            each.data.exchange.has_requested_reveals for each in self._list_rounds(Phase.REVEAL)
+        )
 
     def _open_round(self, invited: BoolArray, now: float) -> None:
         state, outbox = self._state, self._outbox

@@ -79,14 +79,18 @@ class LinkTiming:
         return self.queueing_delay > _CONGESTION_SECONDS
 
     def record_handshake(self, site_index: int, seconds: float) -> None:
-        """Use the time from `Lead` to `Hello` until rounds give better estimates."""
+        """Record the time from `Lead` to `Hello`."""
         self._handshake_seconds[site_index] = seconds
 
-    def start_timer(self, key: Hashable, now: float, asked: BoolArray) -> StepTimer:
-        """Return a timer from which the estimates learn."""
+    def apply_handshakes(self) -> None:
+        """Set the estimates from the handshakes, unless a round has given better ones."""
         if self._sample_time is None and not np.isnan(self._handshake_seconds).all():
             self.round_trip = float(np.nanmedian(self._handshake_seconds))
             self.lags = np.nan_to_num(self._handshake_seconds - self.round_trip)
+
+    def start_timer(self, key: Hashable, now: float, asked: BoolArray) -> StepTimer:
+        """Return a timer from which the estimates learn."""
+        self.apply_handshakes()
         reference_count = min((int(asked.sum()) + 1) // 2, self._minimum_cohort_size)
         timer = self._timers[key] = StepTimer(now, asked, reference_count)
         return timer

@@ -52,6 +52,10 @@ class RevealExchange:
         self._has_reveal_request = np.zeros_like(self.has_plan)
         self._start_time = self._request_time = self._quorum_time = math.inf
 
+    @property
+    def has_requested_reveals(self) -> bool:
+        return bool(self._has_reveal_request.any())
+
     def start_requests(self, now: float) -> None:
         """Request the confirmations. A site that awaits `Lead` gets the request with it."""
         self._start_time = now

@@ -23,6 +23,8 @@ class SiteDirectory:
         has_corrupt_seal: The site's sealed shares were probably why a round's did not decrypt.
         has_wrong_pads: The site's `Submit.pads` probably spoiled the shares of its self mask.
         rejected_macs: By receiver, the senders whose confirmations it could not verify.
+        pending_hellos: The handshakes that the next step answers with `Sync`.
+        defers_hellos: Handshakes wait for `release_hellos` before they become pending.
     """
 
     def __init__(self, roster: Roster) -> None:
@@ -38,6 +40,9 @@ class SiteDirectory:
         self.rejected_macs: dict[int, BoolArray] = {}
         self.needs_lead = np.zeros(site_count, np.bool_)
         self.pending_hellos: dict[int, Hello] = {}
+        self._deferred_hellos: dict[int, Hello] = {}
+        self.defers_hellos = False
+        self.first_hello_time = math.inf
         self._rejected_sessions: dict[int, Session | None] = {}
         self._held_round_ids: dict[int, frozenset[int]] = {}
         self._lead_times: dict[int, float] = {}
@@ -58,6 +63,7 @@ class SiteDirectory:
         self.is_connected[site_index] = self.needs_lead[site_index] = is_connected
         self.is_synchronized[site_index] = False
         self.pending_hellos.pop(site_index, None)
+        self._deferred_hellos.pop(site_index, None)
         self._lead_times.pop(site_index, None)
         self.has_corrupt_seal[site_index] = self.has_wrong_pads[site_index] = False
         self.rejected_macs.pop(site_index, None)
@@ -94,8 +100,15 @@ class SiteDirectory:
         ):
             raise RemoteProtocolError(f"the site declared an invalid budget: {budget}")
         self.timing.record_handshake(site_index, now - self._lead_times.pop(site_index))
-        self.pending_hellos[site_index] = hello
+        hellos = self._deferred_hellos if self.defers_hellos else self.pending_hellos
+        hellos[site_index] = hello
+        self.first_hello_time = min(self.first_hello_time, now)
         self._held_round_ids[site_index] = frozenset(hello.held_round_ids)
+
+    def release_hellos(self) -> None:
+        """End the deferral of handshakes."""
+        self.pending_hellos |= self._deferred_hellos
+        self._deferred_hellos, self.defers_hellos = {}, False
 
     def has_lost_shares(self, site_index: int, round_id: int) -> bool:
         """Return whether a site that restarted during a round has reported that it lacks it."""

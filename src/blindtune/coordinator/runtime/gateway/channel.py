@@ -1,7 +1,9 @@
 """The batched, ordered channel between the gateway's hub and one of its workers."""
 
 import asyncio
+import contextlib
 import socket
+from collections import deque
 from typing import Any, Generic, TypeAlias, TypeVar
 
 import msgspec
@@ -12,7 +14,7 @@ Outgoing = TypeVar("Outgoing")
 _HEADER_SIZE = 8
 # A round's shares for 1,000 sites are 48 MB. In one batch, page faults would dominate the copies.
 _MAX_BATCH_ITEMS = 64
-_READ_BUFFER_BYTES = 4 * 2**20
+_BUFFER_BYTES = 4 * 2**20
 
 
 class _Item(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
@@ -38,7 +40,7 @@ class Received(_Item, frozen=True):
     """A frame from a site, within the size and rate limits."""
 
     connection_id: int
-    frame: bytes
+    frame: memoryview
 
 
 class Disconnected(_Item, frozen=True):
@@ -73,50 +75,75 @@ HubRequest: TypeAlias = Send | Abort | Close
 
 
 class Channel(Generic[Incoming, Outgoing]):
-    """Items that are sent in one iteration of the event loop travel in batches."""
+    """Items that are sent in one iteration of the event loop travel in batches.
 
-    def __init__(
-        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter, incoming_type: Any
-    ) -> None:
-        self._reader = reader
-        self._writer = writer
+    Batches are decoded in the buffer that the kernel fills. `asyncio` streams copy them twice.
+    """
+
+    def __init__(self, stream_socket: socket.socket, incoming_type: Any) -> None:
+        stream_socket.setblocking(False)
+        stream_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER_BYTES)
+        self._socket = stream_socket
+        self._loop = asyncio.get_running_loop()
         self._decoder = msgspec.msgpack.Decoder(list[incoming_type])
-        self._batch: list[Outgoing] = []
-
-    @classmethod
-    async def open(
-        cls, stream_socket: socket.socket, incoming_type: Any
-    ) -> "Channel[Incoming, Outgoing]":
-        streams = await asyncio.open_connection(sock=stream_socket, limit=_READ_BUFFER_BYTES)
-        return cls(*streams, incoming_type)
+        self._buffer = memoryview(bytearray(_BUFFER_BYTES))
+        self._start = self._end = 0
+        self._queue: deque[Outgoing] = deque()
+        self._has_items, self._has_capacity = asyncio.Event(), asyncio.Event()
+        self._has_capacity.set()
 
     def send_item(self, item: Outgoing) -> None:
-        """Queue an item for the next batch."""
-        if not self._batch:
-            asyncio.get_running_loop().call_soon(self._write_batch)
-        self._batch.append(item)
-        if len(self._batch) >= _MAX_BATCH_ITEMS:
-            self._write_batch()
+        """Queue an item for `write_batches`."""
+        self._queue.append(item)
+        self._has_items.set()
 
-    def _write_batch(self) -> None:
-        batch, self._batch = self._batch, []
-        if batch and not self._writer.is_closing():
-            payload = msgspec.msgpack.encode(batch)
-            self._writer.writelines([len(payload).to_bytes(_HEADER_SIZE), payload])
+    async def write_batches(self) -> None:
+        """Send the queued items, until cancelled or until the other end has closed."""
+        encoder, buffer = msgspec.msgpack.Encoder(), bytearray()
+        with contextlib.suppress(ConnectionError):
+            while await self._has_items.wait():
+                self._has_capacity.clear()
+                while item_count := min(len(self._queue), _MAX_BATCH_ITEMS):
+                    batch = [self._queue.popleft() for _ in range(item_count)]
+                    encoder.encode_into(batch, buffer, _HEADER_SIZE)
+                    buffer[:_HEADER_SIZE] = len(buffer).to_bytes(_HEADER_SIZE)
+                    await self._loop.sock_sendall(self._socket, buffer)
+                self._has_items.clear()
+                self._has_capacity.set()
 
     async def wait_for_capacity(self) -> None:
         """Wait while the other end is behind."""
-        await self._writer.drain()
+        await self._has_capacity.wait()
 
-    async def receive_batch(self) -> list[Incoming] | None:
-        """Return the next batch, or None once the other end has closed."""
+    async def receive_items(self) -> list[Incoming]:
+        """Return the items of all complete batches, or none once the other end has closed.
+
+        The next call overwrites their `memoryview` fields.
+        """
+        items: list[Incoming] = []
+        while not items and await self._fill_buffer():
+            while self._start + (size := self._get_batch_size()) <= self._end:
+                batch = self._buffer[self._start + _HEADER_SIZE : self._start + size]
+                items += self._decoder.decode(batch)
+                self._start += size
+        return items
+
+    def _get_batch_size(self) -> int:
+        """Return the size of the next batch with its header, as far as it is known."""
+        if self._end - self._start < _HEADER_SIZE:
+            return _HEADER_SIZE
+        return int.from_bytes(self._buffer[self._start : self._start + _HEADER_SIZE])
+
+    async def _fill_buffer(self) -> bool:
+        unread, size = self._buffer[self._start : self._end], self._get_batch_size()
+        if not unread or self._start + size > len(self._buffer):
+            if size > len(self._buffer):
+                self._buffer = memoryview(bytearray(size))
+            self._buffer[: len(unread)] = unread
+            self._start, self._end = 0, len(unread)
         try:
-            size = int.from_bytes(await self._reader.readexactly(_HEADER_SIZE))
-            batch: list[Incoming] = self._decoder.decode(await self._reader.readexactly(size))
-        except (asyncio.IncompleteReadError, ConnectionError):
-            return None
-        return batch
-
-    def close(self) -> None:
-        """Close the channel. The other end then stops."""
-        self._writer.transport.abort()
+            byte_count = await self._loop.sock_recv_into(self._socket, self._buffer[self._end :])
+        except ConnectionError:
+            return False
+        self._end += byte_count
+        return byte_count > 0

@@ -112,7 +112,7 @@ class SiteGateway:
         if not process_count:
             hub_socket, worker_socket = socket.socketpair()
             await run_until_first_exit(
-                self._read_events(hub_socket), serve_worker(self._kit, listener, worker_socket)
+                self._serve_channel(hub_socket), serve_worker(self._kit, listener, worker_socket)
             )
             return
         with contextlib.ExitStack() as stack:
@@ -128,33 +128,35 @@ class SiteGateway:
                     process.start()
                 stack.callback(process.join)
                 stack.callback(process.kill)
-            await run_until_first_exit(*map(self._read_events, hub_sockets))
+            await run_until_first_exit(*map(self._serve_channel, hub_sockets))
 
-    async def _read_events(self, hub_socket: socket.socket) -> None:
-        worker: _Channel = await channel.Channel.open(hub_socket, channel.WorkerEvent)
-        site_indices: dict[int, int] = {}
-        with contextlib.closing(worker):
-            while batch := await worker.receive_batch():
-                for event in batch:
-                    connection = _Connection(worker, event.connection_id)
-                    if isinstance(event, channel.Connected):
-                        site_indices[event.connection_id] = event.site_index
-                        self._open_connection(event.site_index, event.site_time, connection)
-                        continue
-                    site_index = site_indices[event.connection_id]
-                    is_current = self._connections.get(site_index) == connection
-                    if isinstance(event, channel.Disconnected):
-                        del site_indices[event.connection_id]
-                        if is_current:
-                            self._close_connection(site_index)
-                    elif not is_current:
-                        continue
-                    elif isinstance(event, channel.LivenessChanged):
-                        self._is_responsive[site_index] = event.is_responsive
-                    else:
-                        self._deliver_frame(site_index, event.frame)
-                await asyncio.sleep(0)
+    async def _serve_channel(self, hub_socket: socket.socket) -> None:
+        with hub_socket:
+            worker = _Channel(hub_socket, channel.WorkerEvent)
+            await run_until_first_exit(self._read_events(worker), worker.write_batches())
         raise BlindtuneError("a worker of the site gateway has ended")
+
+    async def _read_events(self, worker: _Channel) -> None:
+        site_indices: dict[int, int] = {}
+        while batch := await worker.receive_items():
+            for event in batch:
+                connection = _Connection(worker, event.connection_id)
+                if isinstance(event, channel.Connected):
+                    site_indices[event.connection_id] = event.site_index
+                    self._open_connection(event.site_index, event.site_time, connection)
+                    continue
+                site_index = site_indices[event.connection_id]
+                if isinstance(event, channel.Disconnected):
+                    del site_indices[event.connection_id]
+                if self._connections.get(site_index) != connection:
+                    continue
+                if isinstance(event, channel.Received):
+                    self._deliver_frame(site_index, bytes(event.frame))
+                elif isinstance(event, channel.LivenessChanged):
+                    self._is_responsive[site_index] = event.is_responsive
+                else:
+                    self._remove_connection(site_index)
+            await asyncio.sleep(0)
 
     def _open_connection(
         self, site_index: int, site_time: float | None, connection: _Connection

@@ -55,7 +55,7 @@ class _Worker:
     async def execute_requests(self) -> None:
         """Serve the hub until it closes the channel, and then drop every connection."""
         try:
-            while batch := await self._hub.receive_batch():
+            while batch := await self._hub.receive_items():
                 now = time.monotonic()
                 for request in batch:
                     if isinstance(request, channel.Send):
@@ -158,7 +158,7 @@ class _Worker:
             message_bucket.take_tokens(1)
             byte_bucket.take_tokens(len(frame.data))
             if frame.type == WSMsgType.BINARY:
-                self._hub.send_item(channel.Received(connection_id, frame.data))
+                self._hub.send_item(channel.Received(connection_id, memoryview(frame.data)))
                 await self._hub.wait_for_capacity()
             elif frame.type == WSMsgType.PING:
                 await websocket.pong(frame.data)
@@ -166,9 +166,7 @@ class _Worker:
 
 async def serve_worker(kit: ReplicaKit, listener: socket.socket, hub_socket: socket.socket) -> None:
     """Accept sites on `listener`, which other workers may share, until the hub closes."""
-    hub = await channel.Channel[channel.HubRequest, channel.WorkerEvent].open(
-        hub_socket, channel.HubRequest
-    )
+    hub = channel.Channel[channel.HubRequest, channel.WorkerEvent](hub_socket, channel.HubRequest)
     worker = _Worker(kit, hub)
     application = web.Application()
     application.router.add_get("/site", worker.serve_site)
@@ -180,9 +178,9 @@ async def serve_worker(kit: ReplicaKit, listener: socket.socket, hub_socket: soc
         ).start()
         # Only elections use the liveness of the sites.
         monitors = [worker.monitor_liveness()] if len(kit.replicas) > 1 else []
-        await run_until_first_exit(worker.execute_requests(), *monitors)
+        await run_until_first_exit(worker.execute_requests(), hub.write_batches(), *monitors)
     finally:
-        hub.close()
+        hub_socket.close()
         await runner.cleanup()
 
 
