@@ -8,7 +8,8 @@ from pathlib import Path
 from blindtune.deployment.addresses import ReplicaAddress
 from blindtune.deployment.provisioning import provision_consortium
 from blindtune.protocol.messages import StudyTerms
-from blindtune.site.policy import SitePolicy, TrainerPolicy
+from blindtune.site.policy import SitePolicy
+from blindtune.site.trainer_policy import TrainerPolicy
 
 # Tests dial 127.0.0.1 and pass this name for SNI; it is never resolved.
 REPLICA_HOST = "replica.example.test"

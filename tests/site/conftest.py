@@ -1,10 +1,12 @@
 import asyncio
 import contextlib
+import textwrap
 
 import pytest
 
 from blindtune.deployment.kits import load_replica_kit, load_site_kit
-from tests.site.builders import create_consortium
+from tests.site.backend_driver import BackendDriver
+from tests.site.builders import create_consortium, create_policy
 from tests.site.network_mocks import MockReplica
 
 
@@ -32,6 +34,22 @@ async def exit_stack():
 @pytest.fixture
 async def replica(replica_kit, exit_stack):
     return await exit_stack.enter_async_context(MockReplica(replica_kit.create_site_ssl_context()))
+
+
+@pytest.fixture
+def open_backend(tmp_path, exit_stack):
+    """Open a back end for the sample trainer, or for a trainer module with the given source."""
+
+    async def open_with(source=None, **fields):
+        if source:
+            (tmp_path / "trainer.py").write_text(textwrap.dedent(source))
+            fields.setdefault("function", "trainer:train")
+        driver = BackendDriver(create_policy(tmp_path, **fields), tmp_path)
+        await driver.backend.open(driver)
+        exit_stack.push_async_callback(driver.backend.close)
+        return driver
+
+    return open_with
 
 
 @pytest.fixture

@@ -9,6 +9,8 @@ import time
 
 from aiohttp import WSMsgType, web
 
+from blindtune.protocol.version import SUBPROTOCOL
+
 LOOPBACK = "127.0.0.1"
 
 
@@ -19,6 +21,7 @@ class MockReplica:
         self.ssl_context = ssl_context
         self.sockets = []
         self.payloads = []
+        self.protocols = [SUBPROTOCOL]
         self.error_statuses = []
         self.response_headers = {}
         self.on_payload = lambda payload: None
@@ -38,7 +41,7 @@ class MockReplica:
     async def handle_request(self, request):
         if self.error_statuses:
             return web.Response(status=self.error_statuses.pop(0), headers=self.response_headers)
-        websocket = web.WebSocketResponse()
+        websocket = web.WebSocketResponse(protocols=self.protocols)
         await websocket.prepare(request)
         self.sockets.append(websocket)
         async for message in websocket:

@@ -28,7 +28,8 @@ def train(params, epochs, completed_epochs, checkpoint_directory):
     is_hanging = behavior == "hang" or (behavior == "hang at 3" and epochs == 3)
     if is_hanging:
         pids.append(subprocess.Popen(["sleep", "300"]).pid)
-    record_event(kind="training", behavior=behavior, pids=pids, saved_epochs=saved_epochs)
+    kind = "training" if os.environ["BLINDTUNE_STUDY_NAME"] else "check"
+    record_event(kind=kind, behavior=behavior, pids=pids, saved_epochs=saved_epochs)
     if is_hanging:
         time.sleep(300)
     while behavior == "wait for file" and not Path("proceed").exists():

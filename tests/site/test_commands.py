@@ -17,6 +17,7 @@ from blindtune.site.policy import SitePolicy
 from blindtune.site.runtime import preflight
 from blindtune.site.runtime.connection import ConnectionSettings, Endpoint
 from blindtune.site.runtime.status import read_status
+from blindtune.site.training.training import TrainerId
 from tests.site.builders import (
     BEHAVIORS,
     REPLICA_HOST,
@@ -99,13 +100,13 @@ async def test_status_follows_the_agent_until_a_clean_stop(deployment, tmp_path)
     assert (exit_code, status["trainings"]["failed"], status["trainings"]["queued"]) == (0, 1, 1)
     # Each evaluation costs (1 / 100 records) ** 2 / (2 * 0.5 ** 2).
     assert status["budget_fraction_spent"] == pytest.approx(4 * 2e-4 / 0.185069, rel=1e-3)
-    await wait_until(lambda: len(read_trainer_events(tmp_path)) == 3)
+    await wait_until(lambda: len(read_trainer_events(tmp_path)) == 4)
     agent.terminate()
     exit_code, agent_log = await wait_for_output(agent)
     assert exit_code == 0
     assert "731592" not in agent_log
     assert "Traceback" not in agent_log
-    pids = read_trainer_events(tmp_path)[2]["pids"]
+    pids = read_trainer_events(tmp_path)[3]["pids"]
     await wait_until(lambda: not any(map(is_process_running, pids)))
 
     path = tmp_path / "data/ledger.sqlite"
@@ -190,7 +191,8 @@ async def test_preflight_keeps_the_output_of_each_failed_trainer(tmp_path):
     policy = msgspec.convert(mapping, SitePolicy)
 
     for name in trainers:
-        await preflight.check_trainer(policy, name, tmp_path, tmp_path)
+        checks = preflight.check_trainer(policy, TrainerId("default", name), tmp_path, tmp_path)
+        assert [result.level async for result in checks] == ["failure"]
 
     outputs = {path.read_text() for path in (tmp_path / "failed-trainings").iterdir()}
     assert outputs == {"first\n", "second\n"}

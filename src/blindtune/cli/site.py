@@ -1,16 +1,14 @@
 """`blindtune site`: the commands of a hospital's administrator."""
 
-from datetime import datetime
 from pathlib import Path
-from typing import TYPE_CHECKING, Annotated
+from typing import Annotated
 
 import typer
 
+from blindtune.cli.connection import JsonOption, print_json
 from blindtune.cli.logs import configure_logging
 from blindtune.cli.numpy_import import load_numpy_with_one_thread
-
-if TYPE_CHECKING:
-    from blindtune.site.runtime.status import SiteStatus
+from blindtune.cli.site_tables import format_status, format_studies
 
 app = typer.Typer(no_args_is_help=True, help="Run and inspect a site's agent.")
 
@@ -61,11 +59,8 @@ def run_preflight(
 
 
 @app.command("status")
-def print_status(
-    data_directory: DataOption,
-    as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
-) -> None:
-    """Show the budget, the queue and alarms. Exits 1 on an alarm or without a connection."""
+def print_status(data_directory: DataOption, as_json: JsonOption = False) -> None:
+    """Show budgets, trainers and alarms. Exits 1 if disconnected, on an alarm or a failed check."""
     import msgspec
 
     from blindtune.site.runtime.status import read_status
@@ -73,38 +68,44 @@ def print_status(
     status = read_status(data_directory)
     typer.echo(msgspec.json.encode(status) if as_json else format_status(status))
     is_connected = any(replica.is_connected for replica in status.replicas)
-    raise typer.Exit(0 if is_connected and not status.alarms else 1)
+    is_healthy = all(trainer.is_healthy for trainer in status.trainers)
+    raise typer.Exit(0 if is_connected and is_healthy and not status.alarms else 1)
+
+
+@app.command("studies")
+def list_studies(data_directory: DataOption, as_json: JsonOption = False) -> None:
+    """List the training time that each study cost this site, and its winning model."""
+    from blindtune.site.runtime.status import get_ledger_path
+    from blindtune.site.training.study_store import StudyStore
+
+    summaries = StudyStore(get_ledger_path(data_directory).parent).summarize_studies()
+    if as_json:
+        print_json(summaries)
+    else:
+        typer.echo(format_studies(summaries))
+
+
+@app.command("export-model")
+def export_model(
+    study_name: Annotated[str, typer.Argument(help="A study that has ended.")],
+    output_directory: Annotated[Path, typer.Argument(help="Gets checkpoint/ and model.json.")],
+    data_directory: DataOption,
+) -> None:
+    """Copy this site's checkpoint of a study's winner, with its settings."""
+    from blindtune.site.runtime.status import get_ledger_path
+    from blindtune.site.training.study_store import StudyStore
+
+    StudyStore(get_ledger_path(data_directory).parent).export_model(study_name, output_directory)
 
 
 @app.command("clear-alarms")
 def clear_alarms(data_directory: DataOption) -> None:
-    """Remove the alarms from the status. The ledger's entries and the budget do not change."""
+    """Remove the alarms, and serve blocked settings again. The budgets do not change."""
     from blindtune.site.ledger.file import LedgerFile
     from blindtune.site.runtime.status import get_ledger_path
+    from blindtune.site.training.trainer_health import clear_blocked_regions
 
     path = get_ledger_path(data_directory)
     with LedgerFile(path) as reader, LedgerFile(path, reader.owner) as writer:
         writer.clear_alarms()
-
-
-def format_status(status: "SiteStatus") -> str:
-    rows = [
-        ("site", f"{status.site_name} ({status.consortium})"),
-        ("agent", "running" if status.is_running else "not running"),
-    ]
-    spent = f"rho {status.rho_spent:.6g}"
-    if status.budget_fraction_spent is not None:
-        spent = f"{status.budget_fraction_spent:.1%} ({spent} of {status.rho_budget:.6g})"
-    rows.append(("budget spent", spent))
-    for replica in status.replicas:
-        state = "connected" if replica.is_connected else replica.error or "connecting"
-        rows.append(("replica", f"{replica.name}: {state}"))
-    if status.trainings:
-        rows.append(("trainings", ", ".join(f"{n} {name}" for name, n in status.trainings.items())))
-    rows += [("notice", repr(notice)) for notice in status.notices]
-    for alarm in status.alarms:
-        last_time = datetime.fromtimestamp(alarm.last_time)
-        rows.append(("ALARM", f"{last_time:%F %T} ({alarm.repeat_count}x) {alarm.message!r}"))
-    if not status.alarms:
-        rows.append(("alarms", "none"))
-    return "\n".join(f"{label:14}{text}" for label, text in rows)
+    clear_blocked_regions(data_directory)

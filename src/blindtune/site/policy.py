@@ -1,65 +1,89 @@
-"""A site's policy file: its budget, its trainers, and what a study may ask of them."""
+"""A site's policy file: its datasets, their budgets and trainers, and its allowed studies."""
 
 import re
-import reprlib
 from fnmatch import fnmatchcase
 from pathlib import Path
-from typing import Annotated, Any
+from typing import Annotated, Any, NamedTuple
 
 import msgspec
 from msgspec import Meta
 
+from blindtune.metrics.catalog import parse_metric
 from blindtune.privacy.accounting import MAX_EPSILON, compute_rho_budget
+from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.privacy.planner import SiteBudget
-from blindtune.protocol.messages import StudyTerms
+from blindtune.protocol.messages import DatasetProfile, Exposure, StudyTerms
 from blindtune.protocol.roster import DEFAULT_GROUP_SIZE, Roster, compute_default_cohort_size
-from blindtune.protocol.roster_changes import compute_effective_group_size, list_all_groups
+from blindtune.protocol.roster_changes import compute_effective_group_size
+from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import convert_mapping, read_toml_file
-from blindtune.schema.settings import CategoricalSetting, NumericSetting, Setting, parse_setting
-from blindtune.schema.space import SearchSpace
-from blindtune.schema.study import MAX_TOTAL_NOISE, PositiveFloat, PositiveInt, ScoreBound
+from blindtune.schema.study import MAX_TOTAL_NOISE, Name, PositiveInt
+from blindtune.site.trainer_policy import TrainerPolicy
 
-Argument = Annotated[str, Meta(pattern=r"^[^\x00]*$")]
+DEFAULT_DELTA = 1e-6
+# `positive_records` is a lower bound, so not all the other records are negative.
+DEFAULT_NEGATIVE_FRACTION = 0.75
 
 _PROXY_URL = re.compile(r"http://([^@/?#\s]+@)?([\w.-]+|\[[\da-fA-F:]+\])(:[1-6]?\d{1,4})?/?")
 
 
-class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """One trainer. Relative paths start at the policy file's directory.
+class DeclaredCounts(NamedTuple):
+    """0 stands for an undeclared count."""
+
+    validation_records: int
+    positive_records: int
+    negative_records: int
+
+
+class DatasetPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
+    """One dataset. With `epsilon`, it has a budget of its own, which the ledger keeps by its name.
 
     Attributes:
-        function: `module:name` of a Python function.
-        command: A program and its arguments. No value from a study is ever added to them.
-        python: The interpreter for `function`; by default the agent's.
-        preload: Import `function` once per slot and fork for each training.
-        settings: Every setting that a study may tune, with its widest bounds.
-        score_range: Bounds of the per-record values whose mean is the score.
+        shares_budget_with: The dataset whose budget this one spends, because they share patients.
+        positive_records: A public lower bound on the validation records with label 1.
+        negative_records: The same for label 0.
     """
 
-    function: Annotated[str, Meta(pattern=r"^[\w.]+:\w+$")] | None = None
-    command: tuple[Argument, ...] = ()
-    python: Argument | None = None
-    preload: bool = True
-    environment: dict[Annotated[str, Meta(pattern=r"^\w+$")], Argument] = {}
-    settings: dict[str, dict[str, Any]]
-    score_range: tuple[ScoreBound, ScoreBound] = (0.0, 1.0)
-    max_epochs: PositiveInt = 100
-    timeout_seconds: PositiveFloat = 3600.0
+    epsilon: Annotated[float, Meta(ge=0, le=MAX_EPSILON)] | None = None
+    delta: Annotated[float, Meta(gt=0, lt=1)] = DEFAULT_DELTA
+    exposure_budget: Exposure = DEFAULT_EXPOSURE_BUDGET
+    shares_budget_with: Name | None = None
+    validation_records: PositiveInt | None = None
+    positive_records: PositiveInt | None = None
+    negative_records: PositiveInt | None = None
+    trainers: dict[str, TrainerPolicy] = {}
 
-    def __post_init__(self) -> None:
-        if bool(self.function) == bool(self.command):
-            raise InputError("exactly one of function and command must be set")
-        if not self.score_range[0] < self.score_range[1]:
-            raise InputError(f"score_range = {list(self.score_range)} must have low < high")
-        try:
-            SearchSpace(self.settings)
-        except InputError as error:
-            raise InputError(str(error).replace("search_space", "settings")) from error
+    def get_record_counts(self) -> DeclaredCounts:
+        total, positive = self.validation_records or 0, self.positive_records or 0
+        default = max(int(DEFAULT_NEGATIVE_FRACTION * (total - positive)), 1) if positive else 0
+        return DeclaredCounts(total, positive, self.negative_records or default)
+
+    def check_fields(self) -> None:
+        if self.shares_budget_with is None:
+            if self.epsilon is None:
+                raise InputError("missing required field `epsilon`")
+        elif (self.epsilon, self.delta, self.exposure_budget) != _NO_BUDGET:
+            raise InputError("shares_budget_with excludes epsilon, delta and exposure_budget")
+        total, positive, negative = self.get_record_counts()
+        if not total:
+            raise InputError("missing required field `validation_records`")
+        if positive + negative > total:
+            raise InputError(
+                f"positive_records = {positive} and negative_records = {negative} together exceed "
+                f"validation_records = {total}"
+            )
+        for name, trainer in self.trainers.items():
+            for kind in trainer.metrics:
+                if parse_metric(kind).needs_class_counts and not positive:
+                    raise InputError(f"metric {kind!r} of trainer {name!r} needs positive_records")
 
 
-class SitePolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
-    """The policy file.
+_NO_BUDGET = (None, DEFAULT_DELTA, DEFAULT_EXPOSURE_BUDGET)
+
+
+class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
+    """The policy file. The inherited fields describe the dataset `DEFAULT_DATASET`.
 
     Attributes:
         consented_cohort_size: The lowest K that the site accepts below the safe default.
@@ -69,9 +93,6 @@ class SitePolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     """
 
     format_version: int = 1
-    epsilon: Annotated[float, Meta(ge=0, le=MAX_EPSILON)]
-    delta: Annotated[float, Meta(gt=0, lt=1)] = 1e-6
-    validation_records: PositiveInt
     minimum_total_noise: Annotated[float, Meta(ge=0, le=MAX_TOTAL_NOISE)] = 0.2
     consented_cohort_size: Annotated[int, Meta(ge=2)] | None = None
     consented_group_size: Annotated[int, Meta(ge=1, le=DEFAULT_GROUP_SIZE)] = DEFAULT_GROUP_SIZE
@@ -79,7 +100,7 @@ class SitePolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     allowed_studies: tuple[str, ...] = ("*",)
     allowed_record_caps: tuple[PositiveInt, ...] = ()
     proxy: str | None = None
-    trainers: dict[str, TrainerPolicy]
+    datasets: dict[Name, DatasetPolicy] = {}
 
     def __post_init__(self) -> None:
         if self.format_version != 1:
@@ -87,16 +108,72 @@ class SitePolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         if self.proxy is not None and not _PROXY_URL.fullmatch(self.proxy):
             # The value can contain a password, so the message omits it.
             raise InputError("proxy must have the form http://[user:password@]host:port")
+        datasets = self.get_datasets()
+        for name, dataset in datasets.items():
+            try:
+                dataset.check_fields()
+                owner = datasets.get(dataset.shares_budget_with or name)
+                if owner is None or owner.shares_budget_with:
+                    raise InputError(
+                        f"shares_budget_with = {dataset.shares_budget_with!r} must name a dataset "
+                        "that has an epsilon"
+                    )
+            except InputError as error:
+                prefix = "" if dataset is self else f"dataset {name!r}: "
+                raise InputError(f"{prefix}{error}") from error
+
+    def get_datasets(self) -> dict[str, DatasetPolicy]:
+        """Return every dataset by name, that of the top-level fields included."""
+        unset = DatasetPolicy()
+        names = [n for n in unset.__struct_fields__ if getattr(self, n) != getattr(unset, n)]
+        if self.datasets and not names:
+            return self.datasets
+        if DEFAULT_DATASET in self.datasets or (self.datasets and not self.validation_records):
+            raise InputError(f"{names[0]} must be in a dataset's table, and not at the top level")
+        return {DEFAULT_DATASET: self, **self.datasets}
+
+    def describe_datasets(self) -> dict[str, DatasetProfile]:
+        """Return what the site declares about each dataset, and enforces for it."""
+        return {name: self._describe_dataset(name) for name in self.get_datasets()}
+
+    def _describe_dataset(self, name: str) -> DatasetProfile:
+        dataset = self.get_datasets()[name]
+        budget_name = dataset.shares_budget_with or name
+        owner = self.get_datasets()[budget_name]
+        total, positive, negative = dataset.get_record_counts()
+        rho_budget = compute_rho_budget(owner.epsilon, owner.delta)
+        return DatasetProfile(
+            budget=SiteBudget(rho_budget, total, self.minimum_total_noise, positive, negative),
+            exposure_budget=owner.exposure_budget,
+            budget_name=budget_name,
+            trainers={key: trainer.metrics for key, trainer in dataset.trainers.items()},
+        )
 
     @property
     def budget(self) -> SiteBudget:
-        rho_budget = compute_rho_budget(self.epsilon, self.delta)
-        return SiteBudget(rho_budget, self.validation_records, self.minimum_total_noise)
+        """The budget of the first dataset."""
+        return self._describe_dataset(next(iter(self.get_datasets()))).budget
+
+    def list_trainers(self) -> list[tuple[str, str]]:
+        """Return pairs of a dataset's name and a trainer's name."""
+        return [(key, name) for key, item in self.get_datasets().items() for name in item.trainers]
+
+    def get_trainer(self, dataset_name: str, trainer_name: str) -> TrainerPolicy:
+        return self.get_datasets()[dataset_name].trainers[trainer_name]
 
     def check_roster(self, roster: Roster) -> None:
         """Raise InputError if K is low or the groups are small, unless the policy consents."""
         self._check_cohort_size(roster)
-        group_size = compute_effective_group_size(roster.sites, list_all_groups(roster))
+        datasets = [dataset for dataset in roster.datasets if dataset.name in self.get_datasets()]
+        if not datasets:
+            raise InputError(
+                f"the policy has the datasets {list(self.get_datasets())}, but the roster has "
+                f"{[dataset.name for dataset in roster.datasets]}; add a [datasets.NAME] table"
+            )
+        group_size = min(
+            compute_effective_group_size(roster.sites, dataset.list_all_groups())
+            for dataset in datasets
+        )
         if group_size < self.consented_group_size:
             raise InputError(
                 f"the roster's effective group size is {group_size}, below consented_group_size = "
@@ -124,59 +201,31 @@ class SitePolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     def find_violation(self, terms: StudyTerms) -> str | None:
         """Return why the site declines the study, or None if the policy allows it."""
-        trainer_name, score_range = terms.trainer, terms.score_range
         if not any(fnmatchcase(terms.name, pattern) for pattern in self.allowed_studies):
             return f"study {terms.name!r} does not match allowed_studies"
-        # A cap weights the members of a group unequally, so totals under different caps separate
-        # them, and a high cap leaves a total that is mostly the largest site's score.
+        # A high cap leaves a total that is mostly the largest sites' score.
         if terms.record_cap not in (None, *self.allowed_record_caps):
             return f"record_cap = {terms.record_cap} is not in allowed_record_caps"
-        if (trainer := self.trainers.get(trainer_name)) is None:
-            return f"trainer {trainer_name!r} is not in the policy"
-        if (max_epochs := max(terms.rung_epochs)) > trainer.max_epochs:
-            return f"rung_epochs reach {max_epochs}, above max_epochs = {trainer.max_epochs}"
-        # Scores are normalized by the study's range. A narrower one would magnify each record's
-        # influence beyond what the ledger charges for. A much wider one would make every score a
-        # known constant, from which fallback rounds would reveal the site's secret offsets.
-        if score_range != trainer.score_range:
-            return (
-                f"score_range = {list(score_range)} must equal the trainer's "
-                f"score_range = {list(trainer.score_range)}"
-            )
-        for name, definition in terms.search_space.items():
-            if name not in trainer.settings:
-                return f"setting {name!r} is not among the settings of trainer {trainer_name!r}"
-            bounds = parse_setting(name, trainer.settings[name])
-            try:
-                _check_setting(parse_setting(name, definition), bounds)
-            except InputError as error:
-                return f"{error}, the policy's bounds for trainer {trainer_name!r}"
+        if (terms.dataset, terms.trainer) not in self.list_trainers():
+            return f"trainer {terms.trainer!r} of dataset {terms.dataset!r} is not in the policy"
+        try:
+            self.get_trainer(terms.dataset, terms.trainer).check_terms(terms)
+        except InputError as error:
+            return str(error)
         return None
 
 
 def load_policy(path: Path) -> SitePolicy:
     mapping = read_toml_file(path)
-    # Converting each trainer by itself lets an error name the trainer.
-    if isinstance(trainers := mapping.get("trainers"), dict):
-        for name, trainer in trainers.items():
-            convert_mapping(trainer, TrainerPolicy, f"{path}: trainer {name!r}")
+    _check_named_tables(mapping, str(path))
     return convert_mapping(mapping, SitePolicy, str(path))
 
 
-def _check_setting(setting: Setting, bounds: Setting) -> None:
-    """Raise InputError unless every value of `setting` is a value of `bounds`."""
-    if isinstance(setting, CategoricalSetting):
-        values = setting.choices.tolist()
-    elif isinstance(bounds, NumericSetting):
-        if bounds.is_integer and not setting.is_integer:
-            raise InputError(f"{setting.name} has type 'float' but must have type 'int'")
-        values = [setting.low, setting.high]
-        if bounds.step is not None and setting.low < setting.high:
-            if not setting.is_discrete:
-                raise InputError(f"{setting.name} must have a multiple of step = {bounds.step}")
-            values.append(min(setting.low + (setting.step or 1), setting.high))
-    else:
-        choices = reprlib.repr(bounds.choices.tolist())
-        raise InputError(f"{setting.name} is a range but must be a choice among {choices}")
-    for value in values:
-        bounds.encode_value(value)
+def _check_named_tables(mapping: dict[str, Any], source: str) -> None:
+    """Convert each trainer and dataset by itself, so that an error names it."""
+    for kind, struct_type in (("trainer", TrainerPolicy), ("dataset", DatasetPolicy)):
+        tables = mapping.get(f"{kind}s")
+        for name, table in tables.items() if isinstance(tables, dict) else ():
+            if isinstance(table, dict):
+                _check_named_tables(table, f"{source}: {kind} {name!r}")
+            convert_mapping(table, struct_type, f"{source}: {kind} {name!r}")

@@ -2,6 +2,8 @@
 
 import asyncio
 import logging
+import math
+import time
 from collections import deque
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -11,8 +13,15 @@ from blindtune.concurrency import run_until_first_exit
 from blindtune.crypto.keys import IdentityKey
 from blindtune.deployment.kits import SiteKit
 from blindtune.protocol.codec import RemoteProtocolError
-from blindtune.protocol.messages import Sync, decode_coordinator_message, encode_message
+from blindtune.protocol.messages import (
+    StudyEnd,
+    StudyTerms,
+    Sync,
+    decode_coordinator_message,
+    encode_message,
+)
 from blindtune.protocol.roster import Roster
+from blindtune.schema.errors import InputError
 from blindtune.site.core.effects import SiteEffects, SiteRules
 from blindtune.site.core.state_machine import SiteCore
 from blindtune.site.ledger.state import LedgerState
@@ -23,7 +32,7 @@ from blindtune.site.runtime.connection import (
     ReplicaConnection,
     get_endpoints,
 )
-from blindtune.site.runtime.network_errors import ConnectionDroppedError
+from blindtune.site.runtime.network_errors import ConnectionDroppedError, DisplacedError
 from blindtune.site.runtime.result_batcher import ResultBatcher
 from blindtune.site.training.backend import TrainerBackend
 
@@ -34,6 +43,9 @@ KEPT_NOTICE_COUNT = 5
 # After this many ping intervals without traffic, only the keepalives remain.
 QUIET_PING_COUNT = 5
 
+# Of two agents with one kit, the earlier reconnects within this time, and the later then exits.
+NEWCOMER_SECONDS = 5.0
+
 CoreFactory: TypeAlias = Callable[[Roster, int, IdentityKey, SiteRules, LedgerState], SiteCore]
 
 
@@ -41,9 +53,11 @@ class SiteAgent:
     """One site. It has no global state, so several agents can share an event loop.
 
     `on_synchronized` is called whenever the site has caught up with a leader's log.
+    `on_study_end` is called before the ledger moves past that end, so a crash cannot lose one.
 
     Attributes:
-        core: Exists once `has_started` is set, like `ledger`.
+        ledger: Exists once `has_opened_ledger` is set.
+        core: Exists once `has_started` is set.
         has_changed: Set after every event that can change the status. An observer clears it.
         notices: The core's latest notices, such as why it declined a study.
     """
@@ -60,6 +74,7 @@ class SiteAgent:
         *,
         create_core: CoreFactory = SiteCore,
         on_synchronized: Callable[[SiteCore], None] = lambda core: None,
+        on_study_end: Callable[[StudyTerms, StudyEnd], None] = lambda terms, end: None,
         endpoints: Sequence[Endpoint] | None = None,
         settings: ConnectionSettings | None = None,
     ) -> None:
@@ -67,12 +82,17 @@ class SiteAgent:
         self.data_directory = data_directory
         self.rules = rules
         self.backend = backend
+        self.has_opened_ledger = asyncio.Event()
         self.has_started = asyncio.Event()
         self.has_changed = asyncio.Event()
         self.notices: deque[str] = deque(maxlen=KEPT_NOTICE_COUNT)
         self._create_core = create_core
         self._on_synchronized = on_synchronized
+        self._on_study_end = on_study_end
         self._has_new_sync = False
+        self._alarms: list[str] = []
+        self._errors_since_sync: dict[int, str | None] = {}
+        self._first_connect_time = math.inf
         self._settings = settings = settings or ConnectionSettings()
         self._has_traffic = asyncio.Event()
         self._has_effects = asyncio.Event()
@@ -87,24 +107,41 @@ class SiteAgent:
         kit = self.kit
         owner = create_ledger_owner(kit.roster, kit.site_index)
         async with open_ledger(self.data_directory, owner) as self.ledger:
-            self.core = self._create_core(
-                kit.roster, kit.site_index, kit.identity_key, self.rules, self.ledger.state
-            )
-            batcher = ResultBatcher(self.core, self._has_effects.set, kit.roster.active_count)
+            self.has_opened_ledger.set()
+            batcher = ResultBatcher(self._has_effects.set, kit.roster.active_count)
             await self.backend.open(batcher)
-            self.has_started.set()
-            self._has_effects.set()
             try:
+                self.core = self._create_core(
+                    kit.roster, kit.site_index, kit.identity_key, self.rules, self.ledger.state
+                )
+                self.has_started.set()
+                self._has_effects.set()
                 await run_until_first_exit(
                     self._process_effects(),
                     self._ping_replicas(),
-                    batcher.deliver_reports(),
+                    batcher.deliver_reports(self.core),
                     *(connection.maintain_connection() for connection in self.connections),
                 )
             finally:
                 await self.backend.close()
 
+    def raise_alarm(self, message: str) -> None:
+        self._alarms.append(message)
+        self._has_effects.set()
+
+    def find_connection_problem(self, replica: int) -> str | None:
+        """Return None only if the connection is open and the site has caught up with a leader."""
+        connection = self.connections[replica]
+        if not self.has_started.is_set():
+            return "waiting for the check of a new trainer"
+        if not connection.is_connected:
+            return connection.last_error or "connecting"
+        if self.core.is_synchronized:
+            return None
+        return f"not synchronized: {self._errors_since_sync.get(replica, 'waiting for a leader')}"
+
     def handle_connect(self, replica: int) -> None:
+        self._first_connect_time = min(self._first_connect_time, time.monotonic())
         self.core.handle_connect(replica)
         self._has_effects.set()
 
@@ -114,7 +151,13 @@ class SiteAgent:
         self._has_effects.set()
 
     def handle_error(self, replica: int) -> None:
+        self._errors_since_sync[replica] = self.connections[replica].last_error
         self.has_changed.set()
+
+    def handle_displacement(self, replica: int) -> None:
+        if time.monotonic() - self._first_connect_time < NEWCOMER_SECONDS:
+            raise InputError(str(DisplacedError()))
+        self.raise_alarm(str(DisplacedError()))
 
     def handle_payload(self, replica: int, payload: bytes) -> None:
         """Handle one frame from `replica`."""
@@ -157,6 +200,9 @@ class SiteAgent:
             # the write.
             outboxes = [connection.outbox for connection in self.connections]
             position = self.ledger.state.position
+            for end in effects.study_ends:
+                if end.study_index < len(studies := self.ledger.state.catalog.terms):
+                    self._on_study_end(studies[end.study_index], end)
             await self.ledger.append_entries(effects.entries, effects.is_durable)
             for replica, message in effects.messages:
                 if (outbox := outboxes[replica]) is not None:
@@ -166,10 +212,11 @@ class SiteAgent:
             self.notices.extend(effects.notices)
             for notice in effects.notices:
                 logger.warning("site %r: %r", self.kit.name, notice)
-            if effects.alarms:
-                for alarm in effects.alarms:
+            alarms, self._alarms = effects.alarms + self._alarms, []
+            if alarms:
+                for alarm in alarms:
                     logger.error("alarm at site %r: %r", self.kit.name, alarm)
-                await self.ledger.record_alarms(effects.alarms)
+                await self.ledger.record_alarms(alarms)
             self.has_changed.set()
 
     def _update_backend(self, effects: SiteEffects, has_new_update: bool) -> None:
@@ -184,4 +231,5 @@ class SiteAgent:
                 self.backend.start_trainings(batch)
         if self._has_new_sync:
             self._has_new_sync = False
+            self._errors_since_sync.clear()
             self._on_synchronized(self.core)

@@ -17,8 +17,14 @@ from yarl import URL
 
 from blindtune.concurrency import run_until_first_exit
 from blindtune.deployment.kits import SiteKit
+from blindtune.protocol.handshake import DISPLACED_CLOSE_CODE, create_clock_header
 from blindtune.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES
-from blindtune.site.runtime.network_errors import ConnectionDroppedError, describe_network_error
+from blindtune.protocol.version import SUBPROTOCOL, describe_replica_version
+from blindtune.site.runtime.network_errors import (
+    ConnectionDroppedError,
+    DisplacedError,
+    describe_network_error,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -102,6 +108,9 @@ class ConnectionListener(Protocol):
 
     def handle_error(self, replica: int) -> None:
         """Note that `last_error` of the connection changed."""
+
+    def handle_displacement(self, replica: int) -> None:
+        """Note that another agent with this site's kit has taken over the connection."""
 
     def handle_payload(self, replica: int, payload: bytes) -> None:
         """Handle one message. Raising `ConnectionDroppedError` closes the connection."""
@@ -218,7 +227,11 @@ class ReplicaConnection:
                 max_msg_size=self._settings.max_message_bytes + 1,  # The bound is exclusive.
                 compress=0,
                 autoping=False,
+                protocols=[SUBPROTOCOL],
+                headers=create_clock_header(),
             )
+            if websocket.protocol != SUBPROTOCOL:
+                raise ConnectionDroppedError(describe_replica_version(None))
             logger.info("replica %s: connected", self.endpoint.name)
             self.outbox, self.last_error = Outbox(self._settings.max_backlog_bytes), None
             try:
@@ -245,6 +258,9 @@ class ReplicaConnection:
                 await websocket.pong(message.data)
             elif message.type is not aiohttp.WSMsgType.PONG:
                 break
+        if message.type is aiohttp.WSMsgType.CLOSE and message.data == DISPLACED_CLOSE_CODE:
+            self._listener.handle_displacement(self._replica)
+            raise DisplacedError
         if message.type is aiohttp.WSMsgType.TEXT:
             raise ConnectionDroppedError("the replica sent a text message; expected binary")
         reason = websocket.exception() or (

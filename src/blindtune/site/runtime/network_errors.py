@@ -5,6 +5,8 @@ import ssl
 
 import aiohttp
 
+from blindtune.protocol.version import VERSION_HEADER, describe_replica_version
+
 # Keys are OpenSSL's X509_V_ERR_* codes.
 _VERIFICATION_CAUSES = {
     9: "the replica's certificate is not valid yet: check this machine's clock",
@@ -31,6 +33,13 @@ class ConnectionDroppedError(ConnectionError):
     """The agent or the replica ended a connection. The message gives the reason."""
 
 
+class DisplacedError(ConnectionDroppedError):
+    """The replica closed a live connection, because another one has the same certificate."""
+
+    def __init__(self) -> None:
+        super().__init__("another agent is running with this site's kit: stop one of the two")
+
+
 def describe_network_error(error: BaseException) -> str:
     """Return one line about `error`. It never contains the proxy's credentials."""
     match error:
@@ -44,6 +53,8 @@ def describe_network_error(error: BaseException) -> str:
         case aiohttp.ClientHttpProxyError():
             remedy = _STATUS_CAUSES[407] if error.status == 407 else "check its rules for this port"
             return f"the proxy answered CONNECT with HTTP {error.status}: {remedy}"
+        case aiohttp.ClientResponseError(status=426) if error.headers:
+            return describe_replica_version(error.headers.get(VERSION_HEADER))
         case aiohttp.ClientResponseError():
             remedy = _STATUS_CAUSES.get(error.status, "the replica is not ready for sites")
             return f"the server answered with HTTP {error.status}: {remedy}"

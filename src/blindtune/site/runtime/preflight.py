@@ -9,24 +9,27 @@ from collections.abc import AsyncIterator
 from datetime import UTC, datetime
 from email.utils import parsedate_to_datetime
 from pathlib import Path
-from typing import Literal, NamedTuple
+from typing import Any, Literal, NamedTuple
 
 import aiohttp
-import numpy as np
 
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.deployment.certificates import load_certificate
 from blindtune.deployment.kits import SiteKit
+from blindtune.metrics.catalog import count_effective_records
 from blindtune.privacy.accounting import compute_evaluation_rho
+from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.errors import BlindtuneError
-from blindtune.schema.space import SearchSpace
 from blindtune.site.ledger.file import LEDGER_FILE_NAME, LedgerFile
 from blindtune.site.ledger.store import create_ledger_owner, restore_ledger_state
 from blindtune.site.policy import SitePolicy
 from blindtune.site.runtime.connection import ConnectionSettings, Endpoint, get_endpoints
 from blindtune.site.runtime.network_errors import describe_network_error
 from blindtune.site.training.checkpoints import CheckpointStore
-from blindtune.site.training.training_slot import Training, TrainingSlot
+from blindtune.site.training.failure_regions import Observation
+from blindtune.site.training.health_check import check_new_trainer, list_corners, run_local_training
+from blindtune.site.training.training import TrainerId
+from blindtune.site.training.training_slot import TrainingSlot
 
 EXPIRY_WARNING_DAYS = 30
 CLOCK_WARNING_SECONDS = 300
@@ -44,15 +47,19 @@ async def run_checks(
 ) -> AsyncIterator[CheckResult]:
     yield check_certificate(kit, datetime.now(UTC))
     yield check_roster(kit, policy)
-    yield check_budget(policy)
+    for dataset_name in policy.get_datasets():
+        yield check_budget(kit, policy, dataset_name)
     yield (directory_result := check_data_directory(kit, data_directory))
     settings = ConnectionSettings(proxy_url=policy.proxy, handshake_timeout_seconds=10)
     checks = (check_replica(kit, endpoint, settings) for endpoint in get_endpoints(kit))
     for result in await asyncio.gather(*checks):
         yield result
     if directory_result.level != "failure":
-        for name in policy.trainers:
-            yield await check_trainer(policy, name, working_directory, data_directory)
+        for trainer_id in map(TrainerId._make, policy.list_trainers()):
+            async for result in check_trainer(
+                policy, trainer_id, working_directory, data_directory
+            ):
+                yield result
 
 
 def check_certificate(kit: SiteKit, now: datetime) -> CheckResult:
@@ -82,19 +89,32 @@ def check_roster(kit: SiteKit, policy: SitePolicy) -> CheckResult:
     return CheckResult("ok", "roster", detail)
 
 
-def check_budget(policy: SitePolicy) -> CheckResult:
-    records, noise = policy.validation_records, policy.minimum_total_noise
-    if policy.epsilon == 0:
-        return CheckResult("warning", "budget", "epsilon = 0 declines every evaluation")
-    if policy.delta * records >= 1:
-        detail = f"delta = {policy.delta:g} should be far below 1 / {records} (validation_records)"
-        return CheckResult("warning", "budget", detail)
-    count = math.floor(policy.budget.rho_budget / compute_evaluation_rho(noise, records, 1, SCALE))
+def check_budget(kit: SiteKit, policy: SitePolicy, dataset_name: str) -> CheckResult:
+    subject = "budget" if dataset_name == DEFAULT_DATASET else f"budget of {dataset_name!r}"
+    names = [dataset.name for dataset in kit.roster.datasets if dataset.active_mask[kit.site_index]]
+    if dataset_name not in names:
+        detail = f"unused, because the roster has this site only in the datasets {names}"
+        return CheckResult("warning", subject, detail)
+    dataset = policy.describe_datasets()[dataset_name]
+    budget, owner = dataset.budget, policy.get_datasets()[dataset.budget_name]
+    records, noise = budget.validation_records, budget.minimum_total_noise
+    if owner.epsilon == 0:
+        return CheckResult("warning", subject, "epsilon = 0 declines every evaluation")
+    if owner.delta * records >= 1:
+        detail = f"delta = {owner.delta:g} should be far below 1 / {records} (validation_records)"
+        return CheckResult("warning", subject, detail)
+
+    def count_evaluations(metric: str | None) -> int:
+        cost = compute_evaluation_rho(noise, count_effective_records(metric, budget), 1, SCALE)
+        return math.floor(budget.rho_budget / cost)
+
+    has_class_counts = policy.get_datasets()[dataset_name].positive_records
+    auc_detail = f" ({count_evaluations('auc'):,} of AUC)" if has_class_counts else ""
     detail = (
-        f"epsilon = {policy.epsilon:g} pays for {count:,} evaluations at a total noise of "
-        f"{noise:g}, and for 4 times as many at twice the noise"
+        f"epsilon = {owner.epsilon:g} pays for {count_evaluations(None):,} evaluations{auc_detail} "
+        f"at a total noise of {noise:g}, and for 4 times as many at twice the noise"
     )
-    return CheckResult("ok", "budget", detail)
+    return CheckResult("ok", subject, detail)
 
 
 def check_data_directory(kit: SiteKit, data_directory: Path) -> CheckResult:
@@ -141,27 +161,36 @@ async def check_replica(
 
 
 async def check_trainer(
-    policy: SitePolicy, name: str, working_directory: Path, data_directory: Path
-) -> CheckResult:
-    """Train a configuration within the policy's bounds for one epoch, then on to a second."""
-    subject, trainer = f"trainer {name}", policy.trainers[name]
-    space = SearchSpace(trainer.settings)
-    params = space.decode_params(space.sample_codes(np.random.default_rng(0), 1))[0]
-    evaluation_id = list(policy.trainers).index(name)  # Names the file of a failure's output.
+    policy: SitePolicy, trainer_id: TrainerId, working_directory: Path, data_directory: Path
+) -> AsyncIterator[CheckResult]:
+    """Run the agent's check of a new trainer, and train corners of the bounds for one epoch."""
+    subject = f"trainer {trainer_id}"
     with tempfile.TemporaryDirectory(dir=data_directory, ignore_cleanup_errors=True) as directory:
         checkpoints = CheckpointStore(Path(directory))
-        slot = TrainingSlot(0, policy.trainers, working_directory, checkpoints, data_directory)
+        slot = TrainingSlot(0, policy, working_directory, checkpoints, data_directory)
         try:
-            for epochs in range(1, min(2, trainer.max_epochs) + 1):
-                start_time = time.monotonic()
-                score = await slot.run_training(Training(evaluation_id, 0, name, params, epochs))
-                epoch_seconds = time.monotonic() - start_time
+            seconds = (await check_new_trainer(slot, trainer_id)).seconds
+            detail = f"trains and resumes from its checkpoint, {seconds:.2f} s for one epoch"
+            yield CheckResult("ok", subject, detail)
+            corners = list_corners(policy.get_trainer(*trainer_id))
+            problems = [await _probe_corner(slot, trainer_id, params) for params in corners]
+            for problem in filter(None, problems):
+                yield CheckResult("warning", subject, problem)
+            if not any(problems):
+                yield CheckResult(
+                    "ok", subject, f"trains at {len(corners)} corners of its settings"
+                )
         except BlindtuneError as error:
-            return CheckResult("failure", subject, f"with {params}: {error}")
+            yield CheckResult("failure", subject, str(error))
         finally:
             await slot.stop_processes()
-    if score is None or not trainer.score_range[0] <= score <= trainer.score_range[1]:
-        detail = f"with {params}, the score is not within score_range = {list(trainer.score_range)}"
-        return CheckResult("warning", subject, detail)
-    detail = f"trains and resumes from its checkpoint, {epoch_seconds:.2f} s for one epoch"
-    return CheckResult("ok", subject, detail)
+
+
+async def _probe_corner(
+    slot: TrainingSlot, trainer_id: TrainerId, params: dict[str, Any]
+) -> str | None:
+    try:
+        _, scores = await run_local_training(slot, trainer_id, Observation(params, 0, 1))
+    except BlindtuneError as error:
+        return f"{error}; narrow the bounds, or return NaN there"
+    return scores.problem and f"with {params}: {scores.problem}"

@@ -1,7 +1,7 @@
 """Merges a back end's reports, so that the core and the link see a few large batches."""
 
 import asyncio
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 import numpy as np
 
@@ -21,16 +21,22 @@ def compute_report_interval(site_count: int) -> float:
 class ResultBatcher:
     """Implements `ResultSink`. A report after a quiet interval is delivered without delay."""
 
-    def __init__(self, core: SiteCore, on_delivery: Callable[[], None], site_count: int) -> None:
+    def __init__(self, on_delivery: Callable[[], None], site_count: int) -> None:
         self._interval = compute_report_interval(site_count)
-        self._core = core
         self._on_delivery = on_delivery
         self._result_ids: list[IntArray] = []
         self._scores: list[FloatArray] = []
+        self._reported_scores: dict[int, FloatArray] = {}
         self._failure_ids: list[IntArray] = []
         self._has_reports = asyncio.Event()
 
-    def report_results(self, evaluation_ids: IntArray, scores: FloatArray) -> None:
+    def report_results(
+        self,
+        evaluation_ids: IntArray,
+        scores: FloatArray,
+        reported_scores: Mapping[int, FloatArray] | None = None,
+    ) -> None:
+        self._reported_scores.update(reported_scores or {})
         self._result_ids.append(evaluation_ids)
         self._scores.append(scores)
         self._has_reports.set()
@@ -39,17 +45,20 @@ class ResultBatcher:
         self._failure_ids.append(evaluation_ids)
         self._has_reports.set()
 
-    async def deliver_reports(self) -> None:
+    async def deliver_reports(self, core: SiteCore) -> None:
         """Pass reports to the core until cancelled."""
         while True:
             await self._has_reports.wait()
             self._has_reports.clear()
             if self._result_ids:
-                self._core.handle_results(
-                    np.concatenate(self._result_ids), np.concatenate(self._scores)
+                core.handle_results(
+                    np.concatenate(self._result_ids),
+                    np.concatenate(self._scores),
+                    *filter(None, [self._reported_scores]),
                 )
             if self._failure_ids:
-                self._core.handle_failures(np.concatenate(self._failure_ids))
+                core.handle_failures(np.concatenate(self._failure_ids))
             self._result_ids, self._scores, self._failure_ids = [], [], []
+            self._reported_scores = {}
             self._on_delivery()
             await asyncio.sleep(self._interval)

@@ -2,19 +2,29 @@
 
 import asyncio
 import contextlib
+import dataclasses
 import logging
 import signal
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from blindtune.concurrency import run_until_first_exit
+from blindtune.crypto.keys import IdentityKey
 from blindtune.deployment.kits import SiteKit
+from blindtune.protocol.messages import StudyEnd, StudyTerms
+from blindtune.protocol.roster import Roster
+from blindtune.schema.errors import InputError
+from blindtune.schema.space import SearchSpace
 from blindtune.site.core.effects import SiteRules
 from blindtune.site.core.state_machine import SiteCore
+from blindtune.site.ledger.state import LedgerState
 from blindtune.site.policy import SitePolicy
 from blindtune.site.runtime.agent import SiteAgent
 from blindtune.site.runtime.connection import ConnectionSettings
-from blindtune.site.runtime.status import publish_activity
+from blindtune.site.runtime.status_publisher import publish_activity
 from blindtune.site.training.subprocess_backend import SubprocessBackend
+from blindtune.site.training.training import TrainerId, Training, create_training
 
 logger = logging.getLogger(__name__)
 
@@ -28,16 +38,66 @@ def create_agent(
         trial_ids = backend.get_checkpointed_trial_ids()
         backend.end_trials(trial_ids[core.select_ended_trials(trial_ids)])
 
+    def create_core(
+        roster: Roster, site_index: int, key: IdentityKey, rules: SiteRules, ledger: LedgerState
+    ) -> SiteCore:
+        return SiteCore(roster, site_index, key, _omit_unchecked_trainers(rules, backend), ledger)
+
     policy.check_roster(kit.roster)
-    backend = SubprocessBackend(policy, working_directory, data_directory)
-    return SiteAgent(
+    backend = SubprocessBackend(
+        policy,
+        working_directory,
+        data_directory,
+        raise_alarm=lambda message: agent.raise_alarm(message),
+        on_change=lambda: agent.has_changed.set(),
+    )
+    rules = SiteRules(
+        budget=policy.budget,
+        training_slots=policy.training_slots,
+        check_study=policy.find_violation,
+        named_datasets=policy.describe_datasets(),
+        allowed_studies=policy.allowed_studies,
+        select_blocked=backend.select_blocked,
+    )
+    agent: SiteAgent = SiteAgent(
         kit,
         data_directory,
-        SiteRules(policy.budget, policy.training_slots, policy.find_violation),
+        rules,
         backend,
+        create_core=create_core,
         on_synchronized=delete_orphan_checkpoints,
+        on_study_end=lambda terms, end: backend.end_study(
+            terms.name, _find_winner(policy, terms, end)
+        ),
         settings=ConnectionSettings(proxy_url=policy.proxy),
     )
+    return agent
+
+
+def _omit_unchecked_trainers(rules: SiteRules, backend: SubprocessBackend) -> SiteRules:
+    datasets = {}
+    for dataset_name, dataset in rules.datasets.items():
+        trainers = {
+            name: metrics
+            for name, metrics in (dataset.trainers or {}).items()
+            if backend.health[TrainerId(dataset_name, name)].is_offered
+        }
+        datasets[dataset_name] = replace(dataset, trainers=trainers)
+    return dataclasses.replace(rules, named_datasets=datasets)
+
+
+def _find_winner(policy: SitePolicy, terms: StudyTerms, end: StudyEnd) -> Training | None:
+    """Return the winner's training, if the study has one and the policy allows it."""
+    if end.winner_number is None or policy.find_violation(terms):
+        return None
+    try:
+        space, codes = SearchSpace(terms.search_space), end.winner_codes[None]
+    except InputError:
+        return None
+    if not space.validate_codes(codes)[0]:
+        return None
+    params, epochs = space.decode_params(codes)[0], terms.rung_epochs[-1]
+    return create_training(terms, params, epochs, end.winner_number, is_confirmation=True)
 
 
 async def serve_until_signal(agent: SiteAgent) -> None:

@@ -1,46 +1,66 @@
 """A site's status. The ledger gives its budget and alarms, and `status.json` its activity."""
 
-import asyncio
 import contextlib
 import os
 from pathlib import Path
-from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
-from blindtune.privacy.accounting import convert_budget_to_units
+from blindtune.privacy.accounting import convert_units_to_amount
+from blindtune.protocol.messages import SiteProfile
 from blindtune.schema.errors import InputError
-from blindtune.schema.files import write_file_atomically
+from blindtune.site.core.budgets import summarize_spending
 from blindtune.site.ledger.file import LEDGER_FILE_NAME, Alarm, LedgerFile
+from blindtune.site.ledger.state import LedgerState
 from blindtune.site.ledger.store import restore_ledger_state
 from blindtune.site.runtime.directory_lock import is_directory_locked
 
-if TYPE_CHECKING:  # The status command does not pay for importing aiohttp.
-    from blindtune.site.runtime.agent import SiteAgent
-
 STATUS_FILE_NAME = "status.json"
-STATUS_INTERVAL_SECONDS = 1.0
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True):
+    """`is_connected` also requires that the site has caught up with a leader's log."""
+
     name: str
     is_connected: bool
     error: str | None
 
 
-class Activity(msgspec.Struct, frozen=True):
-    """What a running agent publishes."""
+class TrainerStatus(msgspec.Struct, frozen=True):
+    dataset: str
+    name: str
+    is_healthy: bool
+    problems: list[str]
 
-    format_version: Literal[1]
-    process_id: int
+
+class BudgetStatus(msgspec.Struct, frozen=True):
+    """A privacy budget and an exposure budget, and the datasets that spend them."""
+
+    datasets: list[str]
+    rho_spent: float
     rho_budget: float
-    replicas: list[ReplicaStatus]
-    trainings: dict[str, int]
+    exposure_spent: float
+    exposure_budget: float
+
+
+class Activity(msgspec.Struct, frozen=True, kw_only=True):
+    """What a running agent publishes. Files of earlier releases have `rho_budget` for `profile`."""
+
+    format_version: int = 1
+    process_id: int = 0
+    rho_budget: float | None = None
+    profile: SiteProfile | None = None
+    replicas: list[ReplicaStatus] = []
+    trainings: dict[str, int] = {}
+    trainers: list[TrainerStatus] = []
     notices: list[str] = []
 
 
 class SiteStatus(msgspec.Struct, frozen=True):
-    """`budget_fraction_spent` is relative to the policy that the agent last ran with."""
+    """Budgets are those of the policy that the agent last ran with.
+
+    `rho_spent`, `rho_budget` and `budget_fraction_spent` describe the most depleted of `budgets`.
+    """
 
     site_name: str
     consortium: str
@@ -48,33 +68,12 @@ class SiteStatus(msgspec.Struct, frozen=True):
     rho_spent: float
     rho_budget: float | None
     budget_fraction_spent: float | None
+    budgets: list[BudgetStatus]
     replicas: list[ReplicaStatus]
     trainings: dict[str, int]
+    trainers: list[TrainerStatus]
     notices: list[str]
     alarms: list[Alarm]
-
-
-async def publish_activity(agent: "SiteAgent") -> None:
-    """Rewrite the status file after changes, at most once per `STATUS_INTERVAL_SECONDS`."""
-    await agent.has_started.wait()
-    while True:
-        agent.has_changed.clear()
-        activity = Activity(
-            format_version=1,
-            process_id=os.getpid(),
-            rho_budget=agent.rules.budget.rho_budget,
-            replicas=[
-                ReplicaStatus(item.endpoint.name, item.is_connected, item.last_error)
-                for item in agent.connections
-            ],
-            trainings=dict(agent.backend.get_counts()),
-            notices=list(agent.notices),
-        )
-        path = agent.data_directory / STATUS_FILE_NAME
-        with contextlib.suppress(OSError):  # The ledger reports a full disk.
-            await asyncio.to_thread(write_file_atomically, path, msgspec.json.encode(activity))
-        await asyncio.sleep(STATUS_INTERVAL_SECONDS)
-        await agent.has_changed.wait()
 
 
 def get_ledger_path(data_directory: Path) -> Path:
@@ -89,13 +88,18 @@ def read_status(data_directory: Path) -> SiteStatus:
     with LedgerFile(get_ledger_path(data_directory)) as file:
         state, _ = restore_ledger_state(file)
         owner, alarms = file.owner, file.read_alarms()
-    activity = None
+    activity = Activity()
     with contextlib.suppress(OSError, msgspec.DecodeError):
         content = (data_directory / STATUS_FILE_NAME).read_bytes()
         activity = msgspec.json.decode(content, type=Activity)
     is_running = is_directory_locked(data_directory)
-    rho_spent = state.spent_units / convert_budget_to_units(1.0)
-    rho_budget = activity.rho_budget if activity else None
+    budgets = _list_budgets(activity.profile, state) if activity.profile else []
+    rho_spent, rho_budget = convert_units_to_amount(state.spent_units), activity.rho_budget
+    if budgets:
+        depleted = max(
+            budgets, key=lambda item: item.rho_budget and item.rho_spent / item.rho_budget
+        )
+        rho_spent, rho_budget = depleted.rho_spent, depleted.rho_budget
     return SiteStatus(
         site_name=owner.site_name,
         consortium=owner.consortium,
@@ -103,8 +107,21 @@ def read_status(data_directory: Path) -> SiteStatus:
         rho_spent=rho_spent,
         rho_budget=rho_budget,
         budget_fraction_spent=rho_spent / rho_budget if rho_budget else None,
-        replicas=activity.replicas if activity and is_running else [],
-        trainings=activity.trainings if activity and is_running else {},
-        notices=activity.notices if activity else [],
+        budgets=budgets,
+        replicas=activity.replicas if is_running else [],
+        trainings=activity.trainings if is_running else {},
+        trainers=activity.trainers,
+        notices=activity.notices,
         alarms=alarms,
     )
+
+
+def _list_budgets(profile: SiteProfile, state: LedgerState) -> list[BudgetStatus]:
+    budgets: dict[str, BudgetStatus] = {}
+    for name, spending in summarize_spending(profile, state).items():
+        dataset = profile.datasets[name]
+        budget = BudgetStatus(
+            [], spending.rho, dataset.budget.rho_budget, spending.exposure, dataset.exposure_budget
+        )
+        budgets.setdefault(dataset.budget_name, budget).datasets.append(name)
+    return list(budgets.values())

@@ -10,8 +10,13 @@ from blindtune.site.core.effects import TrainingBatch
 class ResultSink(Protocol):
     """Where a back end reports. Call it from the agent's event loop; the agent batches calls."""
 
-    def report_results(self, evaluation_ids: IntArray, scores: FloatArray) -> None:
-        """Report raw scores. NaN stands for a diverged run."""
+    def report_results(
+        self,
+        evaluation_ids: IntArray,
+        scores: FloatArray,
+        reported_scores: Mapping[int, FloatArray] | None = None,
+    ) -> None:
+        """Report raw scores, and confirmations' further metrics by id. NaN is a diverged run."""
 
     def report_failures(self, evaluation_ids: IntArray) -> None:
         """Report trainings that ended without a score."""

@@ -1,4 +1,4 @@
-"""The agent's handle on one `trainer_runner` process."""
+"""The agent's handle on one runner process."""
 
 import asyncio
 import contextlib
@@ -12,88 +12,112 @@ from pathlib import Path
 from typing import Any
 
 from blindtune.schema.errors import BlindtuneError
-from blindtune.site.policy import TrainerPolicy
-from blindtune.site.training import trainer_runner
+from blindtune.site.trainer_policy import TrainerPolicy
+from blindtune.site.training.runner import descendants, main
+
+# The time for a runner to answer, beyond the trainer's `stop_grace_seconds`.
+RUNNER_TIMEOUT_SECONDS = 30.0
 
 
 class TrainingError(BlindtuneError):
     """A training produced no score. The message never quotes the trainer's output."""
 
 
+class TrainingCancelledError(Exception):
+    """A training was stopped because its result is no longer needed."""
+
+
 class TrainerProcess:
-    """Runs one training at a time. After any exception, call `stop` and discard the object."""
+    """Runs one training at a time. It starts a runner on first use, and after one has ended."""
 
-    _process: asyncio.subprocess.Process
-    _reader: asyncio.StreamReader
-    _writer: asyncio.StreamWriter
-
-    def __init__(self, trainer: TrainerPolicy, working_directory: Path, slot: int) -> None:
+    def __init__(self, trainer: TrainerPolicy, working_directory: Path, slot_index: int) -> None:
         self._trainer = trainer
         self._working_directory = working_directory
-        self._slot = slot
-        self._training_pid: int | None = None
-        self._cleanup = contextlib.AsyncExitStack()
+        self._slot_index = slot_index
+        self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
+        self._process: asyncio.subprocess.Process | None = None
+        self._is_training = False
 
-    async def start(self, output_file: Path) -> None:
-        """Start the runner and wait until it has imported the trainer."""
+    async def run_request(self, request: Mapping[str, Any], cancellation: asyncio.Event) -> None:
+        """Return once the training has succeeded, and all its processes have ended.
+
+        Raises TrainingError, TrainingCancelledError or OSError otherwise.
+        """
+        trainer = self._trainer
+        if self._streams is None or self._streams[0].at_eof():
+            await self.stop_runner()
+            self._streams = await self._start_runner(request["output_file"])
+        if cancellation.is_set():
+            raise TrainingCancelledError
+        reader, writer = self._streams
+        names = ("function", "command", "preload", "stop_grace_seconds")
+        fields = {**request, **{name: getattr(trainer, name) for name in names}}
+        writer.write(json.dumps(fields, default=os.fspath).encode() + b"\n")
+        self._is_training = True
+        reply = asyncio.create_task(reader.readline())
+        tasks: list[asyncio.Task[Any]] = [reply, asyncio.create_task(cancellation.wait())]
+        try:
+            finished, _ = await asyncio.wait(
+                tasks, timeout=trainer.timeout_seconds, return_when=asyncio.FIRST_COMPLETED
+            )
+            if not reply.done():
+                writer.write(b"\n")
+            timeout_seconds = trainer.stop_grace_seconds + RUNNER_TIMEOUT_SECONDS
+            exit_code = int(await asyncio.wait_for(reply, timeout_seconds))
+            self._is_training = False
+        except (OSError, ValueError) as error:
+            await self.stop_runner(timeout_seconds=0)
+            raise TrainingError("the trainer's process ended") from error
+        finally:
+            for task in tasks:
+                task.cancel()
+        if cancellation.is_set():
+            raise TrainingCancelledError
+        if not finished:
+            raise TrainingError(
+                f"the trainer exceeded timeout_seconds = {trainer.timeout_seconds:g}"
+            )
+        if exit_code:
+            raise TrainingError(
+                f"the trainer exited with code {exit_code}"
+                if exit_code > 0
+                else f"the trainer was killed ({signal.strsignal(-exit_code)})"
+            )
+
+    async def stop_runner(self, timeout_seconds: float | None = None) -> None:
+        """Let the runner stop its training and exit, and then kill whatever remains."""
+        if self._streams is not None:
+            self._streams[1].close()
+            self._streams = None
+        if self._process is None:
+            return
+        if timeout_seconds is None:
+            timeout_seconds = self._trainer.stop_grace_seconds + 1 if self._is_training else 0
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._process.wait(), timeout_seconds)
+        # The id of a runner that ended while idle may belong to another process by now.
+        if self._is_training or self._process.returncode is None:
+            pids = descendants.list_session_processes(self._process.pid)
+            descendants.signal_processes(pids, signal.SIGKILL)
+        await self._process.wait()
+        self._process, self._is_training = None, False
+
+    async def _start_runner(
+        self, output_file: Path
+    ) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         trainer = self._trainer
         agent_socket, runner_socket = socket.socketpair()
-        with runner_socket, output_file.open("wb") as output:
-            self._reader, self._writer = await asyncio.open_unix_connection(sock=agent_socket)
-            self._cleanup.callback(self._writer.close)
+        with agent_socket, runner_socket, output_file.open("wb") as output:
             # A bare name is looked up in PATH; a path is relative to the working directory.
             self._process = await asyncio.create_subprocess_exec(
-                *(trainer.python or sys.executable, "-u", trainer_runner.__file__),
+                *(trainer.python or sys.executable, "-u", main.__file__),
                 str(runner_socket.fileno()),
                 stdin=asyncio.subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
                 cwd=self._working_directory,
-                env={**os.environ, **trainer.environment, "BLINDTUNE_SLOT": str(self._slot)},
+                env={**os.environ, **trainer.environment, "BLINDTUNE_SLOT": str(self._slot_index)},
                 pass_fds=[runner_socket.fileno()],
                 start_new_session=True,
             )
-            self._cleanup.push_async_callback(self._kill_processes)
-        self._send_line(
-            {"function": trainer.function, "command": trainer.command, "preload": trainer.preload}
-        )
-        await self._receive_field("is_ready", "the trainer could not be imported")
-
-    async def run_request(self, request: Mapping[str, Any], interruption: asyncio.Event) -> int:
-        """Run one training and return its exit code. Setting `interruption` kills the training."""
-        self._send_line(request)
-        self._training_pid = await self._receive_field("pid", "the trainer's process ended")
-        interrupter = asyncio.create_task(self._interrupt_on(interruption))
-        try:
-            exit_code = await self._receive_field("exit_code", "the trainer's process ended")
-        finally:
-            interrupter.cancel()
-        self._training_pid = None
-        return exit_code
-
-    @property
-    def has_exited(self) -> bool:
-        return self._reader.at_eof()
-
-    async def stop(self) -> None:
-        await self._cleanup.aclose()
-
-    async def _interrupt_on(self, interruption: asyncio.Event) -> None:
-        await interruption.wait()
-        with contextlib.suppress(ProcessLookupError):
-            self._process.send_signal(signal.SIGUSR1)
-
-    async def _kill_processes(self) -> None:
-        if self._training_pid is not None:
-            trainer_runner.kill_process_group(self._training_pid)
-        if self._process.returncode is None:
-            trainer_runner.kill_process_group(self._process.pid)
-        await self._process.wait()
-
-    def _send_line(self, message: Mapping[str, Any]) -> None:
-        self._writer.write(json.dumps(message, default=os.fspath).encode() + b"\n")
-
-    async def _receive_field(self, name: str, error_message: str) -> int:
-        if not (line := await self._reader.readline()):
-            raise TrainingError(error_message)
-        return int(json.loads(line)[name])
+            return await asyncio.open_unix_connection(sock=agent_socket.dup())

@@ -1,0 +1,139 @@
+"""Generalizes a failed training to the region of the settings that a site stops serving."""
+
+import math
+from collections.abc import Awaitable, Callable, Sequence
+from functools import partial
+from typing import Any, TypeAlias, TypeGuard
+
+import msgspec
+from msgspec.structs import replace
+
+MAX_PROBED_CHOICES = 4
+
+Params: TypeAlias = dict[str, Any]
+
+
+class Observation(msgspec.Struct, frozen=True):
+    """One training, from `completed_epochs` to `epochs`."""
+
+    params: Params
+    completed_epochs: int
+    epochs: int
+    seconds: float = 0.0
+
+
+class Region(msgspec.Struct, frozen=True):
+    """The trainings of at least `min_epochs` whose settings meet every condition.
+
+    Attributes:
+        values: The value of each categorical setting.
+        intervals: The exclusive bounds of each numeric setting. None stands for no bound.
+        omitted: Settings that the study leaves to the trainer's defaults.
+    """
+
+    min_epochs: int = 1
+    values: Params = {}
+    intervals: dict[str, tuple[float | None, float | None]] = {}
+    omitted: tuple[str, ...] = ()
+
+    def contains_training(self, params: Params, epochs: int) -> bool:
+        return (
+            epochs >= self.min_epochs
+            and params.keys().isdisjoint(self.omitted)
+            and all(name in params and params[name] == self.values[name] for name in self.values)
+            and all(
+                _is_number(value := params.get(name))
+                and (low is None or low < value)
+                and (high is None or value < high)
+                for name, (low, high) in self.intervals.items()
+            )
+        )
+
+    def __str__(self) -> str:
+        conditions = [f"{name} = {value!r}" for name, value in self.values.items()]
+        for name, bounds in self.intervals.items():
+            conditions += [
+                f"{name} {operator} {bound:g}"
+                for operator, bound in zip("><", bounds, strict=True)
+                if bound is not None
+            ] or [f"any {name}"]
+        conditions += [f"no {name}" for name in self.omitted]
+        if self.min_epochs > 1:
+            conditions.append(f"epochs >= {self.min_epochs}")
+        return " and ".join(conditions) or "any settings"
+
+
+def compute_distance(first: Params, second: Params) -> float:
+    """Return the sum of the settings' relative differences, each between 0 and 1."""
+    pairs = [(first.get(name), second.get(name)) for name in first | second]
+    return math.fsum(
+        abs(left - right) / (abs(left) + abs(right))
+        if _is_number(left) and _is_number(right)
+        else 1
+        for left, right in pairs
+        if left != right
+    )
+
+
+async def locate_region(
+    failure: Observation,
+    successes: Sequence[Observation],
+    reproduces_failure: Callable[[Params], Awaitable[bool]],
+) -> Region:
+    """Return the region around `failure` in the settings that cause it. `successes` is not empty.
+
+    Each setting in turn takes its values from the nearest successes, and is a cause if a training
+    then succeeds. A numeric cause is blocked up to the nearest successes, so that no later training
+    can locate the boundary more precisely.
+    """
+    successes = [item for item in successes if item.epochs >= failure.epochs] or successes
+    params, causes = failure.params, []
+    working = sorted((item.params for item in successes), key=partial(compute_distance, params))
+    # Omitted settings are added first, so that a conditional one is never missing.
+    for name in sorted(params | working[0], key=params.__contains__):
+        probes = _list_probes(params, name, working)
+        for probe in probes:
+            if not await reproduces_failure(probe):
+                causes.append(name)
+                working.append(probe)
+                break
+        else:
+            params = probes[0] if name not in params else params
+    return _widen_region(replace(failure, params=params), causes, working)
+
+
+def _list_probes(params: Params, name: str, working: Sequence[Params]) -> list[Params]:
+    """Return copies of `params` with other values of one setting, or else without that setting."""
+    values = {repr(item[name]): item[name] for item in working if name in item}
+    probes = [probe for value in values.values() if (probe := params | {name: value}) != params]
+    if not values:
+        return [{key: params[key] for key in params if key != name}]
+    return probes[: 1 if _is_number(params.get(name)) else MAX_PROBED_CHOICES]
+
+
+def _widen_region(failure: Observation, causes: list[str], working: Sequence[Params]) -> Region:
+    params = failure.params
+    values = {name: params[name] for name in causes if name in params}
+    numbers = {name: value for name, value in values.items() if _is_number(value)}
+    region = Region(
+        min_epochs=failure.completed_epochs + 1,
+        values={name: value for name, value in values.items() if name not in numbers},
+        intervals={
+            name: (math.nextafter(value, -math.inf), math.nextafter(value, math.inf))
+            for name, value in numbers.items()
+        },
+        omitted=tuple(name for name in causes if name not in params),
+    )
+    for name, value in numbers.items():
+        unbounded = replace(region, intervals=region.intervals | {name: (None, None)})
+        limits = [
+            item[name] for item in working if unbounded.contains_training(item, failure.epochs)
+        ]
+        low = max((limit for limit in limits if limit < value), default=None)
+        high = min((limit for limit in limits if limit > value), default=None)
+        region = replace(region, intervals=region.intervals | {name: (low, high)})
+    return region
+
+
+def _is_number(value: Any) -> TypeGuard[float]:
+    return isinstance(value, int | float) and not isinstance(value, bool)

@@ -1,0 +1,60 @@
+"""One training, in a forked child of the runner."""
+
+from __future__ import annotations
+
+import inspect
+import json
+import math
+import os
+import signal
+import sys
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+from . import preloading
+
+OPTIONAL_ARGUMENTS = ("study_name", "trial_number", "seed")
+ENVIRONMENT_FIELDS = (
+    *("params_file", "epochs", "completed_epochs", "checkpoint_directory", "score_file"),
+    *OPTIONAL_ARGUMENTS,
+)
+
+
+def run_training(request: dict[str, Any]) -> None:
+    """Call the request's `function` with its `params`, or replace the process by its `command`."""
+    Path(request["params_file"]).write_text(json.dumps(request["params"]))
+    for name in ENVIRONMENT_FIELDS:
+        os.environ[f"BLINDTUNE_{name.upper()}"] = str(request[name]).replace("\0", "")
+    if request["command"]:
+        signal.signal(signal.SIGPIPE, signal.SIG_DFL)
+        os.execvp(request["command"][0], request["command"])
+    preloading.reseed_libraries()
+    module_name, function_name = request["function"].split(":")
+    function = getattr(preloading.import_trainer(module_name, request), function_name)
+    parameter_names = inspect.signature(function).parameters
+    try:
+        result = function(
+            params=request["params"],
+            epochs=request["epochs"],
+            completed_epochs=request["completed_epochs"],
+            checkpoint_directory=Path(request["checkpoint_directory"]),
+            **{name: request[name] for name in OPTIONAL_ARGUMENTS if name in parameter_names},
+        )
+    except (FloatingPointError, OverflowError):
+        result = math.nan  # A failure is visible to the coordinator; a diverged run must not be.
+    _write_result(result, Path(request["score_file"]))
+
+
+def _write_result(result: Any, path: Path) -> None:
+    if not isinstance(result, Mapping):
+        path.write_text(repr(float(result)))
+    elif "numpy" in sys.modules:
+        with path.open("wb") as file:
+            sys.modules["numpy"].savez(file, **{key: _detach_tensor(result[key]) for key in result})
+    else:
+        path.write_text(json.dumps(dict(result), default=lambda tensor: tensor.tolist()))
+
+
+def _detach_tensor(array: Any) -> Any:
+    return array.detach().cpu() if hasattr(array, "detach") else array

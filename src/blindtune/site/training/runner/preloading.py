@@ -1,0 +1,64 @@
+"""Imports a trainer's numeric libraries in the runner, so that later trainings start quickly.
+
+The trainer's own modules are imported after the fork, in every training. Their threads, open files,
+random generators and CUDA state are therefore those of a new process. See
+journal/trainer-processes.md.
+"""
+
+from __future__ import annotations
+
+import contextlib
+import gc
+import importlib.machinery
+import os
+import sys
+from pathlib import Path
+from types import ModuleType
+from typing import Any
+
+# Importing these leaves no state that a fork breaks, except what `reseed_libraries` resets.
+FORK_SAFE_LIBRARIES = ("numpy", "scipy", "pandas", "sklearn", "torch", "torchvision")
+_VARIABLES_SET_BY_LIBRARIES = (
+    "KMP_DUPLICATE_LIB_OK",
+    "KMP_INIT_AT_FORK",
+    "TORCHINDUCTOR_CACHE_DIR",
+)
+
+
+def import_trainer(module_name: str, request: dict[str, Any]) -> ModuleType:
+    """Import the trainer in the child, and list the modules that the runner may import for it."""
+    earlier_names, earlier_configuration = set(sys.modules), _get_import_configuration()
+    module = importlib.import_module(module_name)
+    names = [module_name] if request["preload"] else []
+    # A module that sets OMP_NUM_THREADS, for example, needs to do so before a library's import.
+    if not names and _get_import_configuration() == earlier_configuration:
+        new_names = sorted(set(sys.modules) - earlier_names)
+        names = [name for name in new_names if name.partition(".")[0] in FORK_SAFE_LIBRARIES]
+    Path(request["module_list_file"]).write_text("\n".join(names))
+    return module
+
+
+def _get_import_configuration() -> tuple[dict[str, str], list[str | None]]:
+    """Return the environment, and the file from which each library would be imported."""
+    names = os.environ.keys() - _VARIABLES_SET_BY_LIBRARIES
+    specs = map(importlib.machinery.PathFinder.find_spec, FORK_SAFE_LIBRARIES)
+    return {name: os.environ[name] for name in names}, [spec.origin for spec in specs if spec]
+
+
+def read_module_list(request: dict[str, Any]) -> list[str]:
+    return Path(request["module_list_file"]).read_text().split() if request["function"] else []
+
+
+def import_modules(module_names: list[str]) -> None:
+    for name in module_names:
+        with contextlib.suppress(Exception):  # The next training imports it, and reports the error.
+            importlib.import_module(name)
+    gc.freeze()  # Collections in a child would otherwise copy every page of the libraries.
+
+
+def reseed_libraries() -> None:
+    """Give the child its own random streams. The `random` module does so by itself."""
+    if "numpy.random" in sys.modules:
+        sys.modules["numpy.random"].seed()
+    if "torch" in sys.modules:
+        sys.modules["torch"].default_generator.seed()

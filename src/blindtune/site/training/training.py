@@ -1,0 +1,92 @@
+"""What one training is asked to do, and what it yields."""
+
+from typing import Any, NamedTuple
+
+import msgspec
+
+from blindtune.protocol.messages import StudyTerms
+from blindtune.protocol.roster_datasets import DEFAULT_DATASET
+from blindtune.schema.space import SearchSpace
+from blindtune.site.core.effects import TrainingBatch
+from blindtune.site.training.checkpoints import compute_path_key
+
+SEED_LIMIT = 2**31
+
+
+class TrainerId(NamedTuple):
+    dataset: str
+    name: str
+
+    def __str__(self) -> str:
+        return self.name if self.dataset == DEFAULT_DATASET else f"{self.dataset}/{self.name}"
+
+
+class Training(msgspec.Struct, frozen=True, kw_only=True):
+    """One configuration to train up to `epochs`. The defaults are those of a local check.
+
+    Attributes:
+        metrics: The tuned metric and any reported ones. Empty for a trainer's own score.
+    """
+
+    trainer_id: TrainerId
+    params: dict[str, Any]
+    epochs: int
+    metrics: tuple[str, ...] = ()
+    study_name: str = ""
+    trial_number: int = 0
+
+    @property
+    def configuration_key(self) -> str:
+        """Ties a checkpoint to what was trained, whatever trial id it had."""
+        return compute_path_key(self.trainer_id.name, self.params)
+
+    @property
+    def seed(self) -> int:
+        """The same at every rung and site of a trial."""
+        return int(compute_path_key(self.study_name, self.trial_number), 16) % SEED_LIMIT
+
+
+class Scores(NamedTuple):
+    """A training's result.
+
+    Attributes:
+        values: One per metric, or the trainer's own score.
+        problem: A likely mistake in the trainer or the policy. It depends on the site's records, so
+            it may only reach the site's administrator.
+    """
+
+    values: tuple[float, ...]
+    has_diverged: bool
+    problem: str | None = None
+
+
+class Evaluation(NamedTuple):
+    evaluation_id: int
+    trial_id: int
+    is_confirmation: bool
+    training: Training
+
+
+def create_training(
+    terms: StudyTerms, params: dict[str, Any], epochs: int, trial_number: int, is_confirmation: bool
+) -> Training:
+    reported_metrics = terms.reported_metrics if is_confirmation else ()
+    return Training(
+        trainer_id=TrainerId(terms.dataset, terms.trainer),
+        params=params,
+        epochs=epochs,
+        metrics=(terms.metric, *reported_metrics) if terms.metric else (),
+        study_name=terms.name,
+        trial_number=trial_number,
+    )
+
+
+def list_evaluations(batch: TrainingBatch) -> list[Evaluation]:
+    evaluations = []
+    for row, params in enumerate(SearchSpace(batch.terms.search_space).decode_params(batch.codes)):
+        epochs, number = int(batch.epochs[row]), int(batch.trial_numbers[row])
+        is_confirmation = bool(batch.is_confirmation[row])
+        training = create_training(batch.terms, params, epochs, number, is_confirmation)
+        evaluation_id, trial_id = int(batch.evaluation_ids[row]), int(batch.trial_ids[row])
+        evaluations.append(Evaluation(evaluation_id, trial_id, is_confirmation, training))
+    return evaluations

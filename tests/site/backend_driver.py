@@ -1,0 +1,41 @@
+"""Drives a `SubprocessBackend` as the agent does, and records its reports."""
+
+import numpy as np
+
+from blindtune.schema.space import SearchSpace
+from blindtune.site.core.effects import TrainingBatch
+from blindtune.site.training.subprocess_backend import SubprocessBackend
+from tests.site.builders import create_terms
+from tests.support.waiting import wait_until
+
+FAILURE = "failure"
+
+
+class BackendDriver:
+    def __init__(self, policy, directory):
+        self.alarms, self.results, self.reported_scores = [], {}, {}
+        self.backend = SubprocessBackend(policy, directory, directory / "data", self.alarms.append)
+        self.terms = create_terms(search_space=policy.trainers["model"].settings)
+
+    def report_results(self, evaluation_ids, scores, reported_scores=None):
+        self.results.update(zip(evaluation_ids.tolist(), scores.tolist(), strict=True))
+        self.reported_scores.update(reported_scores or {})
+
+    def report_failures(self, evaluation_ids):
+        self.results.update(dict.fromkeys(evaluation_ids.tolist(), FAILURE))
+
+    def start_trial(self, params="succeed", trial_id=0, rung=0, **columns):
+        """Return the evaluation's id. A string stands for a behavior of the sample trainer."""
+        params = {"behavior": params} if isinstance(params, str) else params
+        codes = SearchSpace(self.terms.search_space).encode_params([params])
+        trial_ids, epochs = np.array([trial_id]), np.array([self.terms.rung_epochs[rung]])
+        columns = {name: np.array([value]) for name, value in columns.items()}
+        batch = TrainingBatch(self.terms, trial_ids * 8 + rung, trial_ids, codes, epochs, **columns)
+        self.results.pop(trial_id * 8 + rung, None)
+        self.backend.start_trainings(batch)
+        return trial_id * 8 + rung
+
+    async def train_trial(self, *arguments, **keywords):
+        evaluation_id = self.start_trial(*arguments, **keywords)
+        await wait_until(lambda: evaluation_id in self.results)
+        return self.results[evaluation_id]

@@ -1,0 +1,135 @@
+"""What real trainers do to their process, their checkpoint and their output."""
+
+import os
+import signal
+
+import numpy as np
+import pytest
+
+from tests.site.backend_driver import FAILURE
+from tests.site.builders import is_process_running, read_trainer_events
+from tests.support.waiting import wait_until
+
+
+async def test_absolute_paths_in_a_checkpoint_stay_valid(open_backend):
+    driver = await open_backend("""
+        from pathlib import Path
+        def train(params, epochs, completed_epochs, checkpoint_directory):
+            index = checkpoint_directory / "latest"
+            has_resumed = index.exists() and Path(index.read_text()).exists()
+            (checkpoint_directory / f"model-{epochs}").touch()
+            index.write_text(str((checkpoint_directory / f"model-{epochs}").resolve()))
+            return has_resumed
+    """)
+    assert [await driver.train_trial(rung=rung) for rung in range(3)] == [0, 1, 1]
+
+
+async def test_threads_exit_handlers_and_open_files_finish_before_the_commit(open_backend):
+    driver = await open_backend("""
+        import atexit, threading
+        open_files = []
+        def train(params, epochs, completed_epochs, checkpoint_directory):
+            saved_text = "".join(path.read_text() for path in checkpoint_directory.iterdir())
+            threading.Timer(0.1, (checkpoint_directory / "a").write_text, ["a"]).start()
+            atexit.register((checkpoint_directory / "b").write_text, "b")
+            open_files.append(open(checkpoint_directory / "c", "w"))
+            open_files[0].write("c")
+            return len(saved_text) / 10
+    """)
+    assert [await driver.train_trial(rung=rung) for rung in range(2)] == [0, 0.3]
+
+
+@pytest.mark.parametrize(
+    ("setup", "distinct_count"),
+    [
+        ("generator = numpy.random", 4),
+        ("generator = numpy.random.default_rng()", 4),
+        ("generator = random.Random()", 4),
+        ("generator = numpy.random; generator.seed(0)", 1),
+    ],
+)
+async def test_only_seeded_random_streams_repeat(open_backend, setup, distinct_count):
+    source = f"""
+        import random, numpy.random
+        {setup}
+        def train(**_):
+            return generator.random()
+    """
+    driver = await open_backend(source, environment={"OMP_NUM_THREADS": "1"})
+    assert len({await driver.train_trial(trial_id=index) for index in range(4)}) == distinct_count
+
+
+async def test_thread_pool_and_open_file_of_the_import_work_in_every_training(open_backend):
+    source = """
+        from concurrent.futures import ThreadPoolExecutor
+        pool, file = ThreadPoolExecutor(1), open(__file__)
+        pool.submit(int).result()
+        def train(**_):
+            return bool(pool.submit(file.read).result(timeout=5))
+    """
+    driver = await open_backend(source)
+    assert [await driver.train_trial(rung=rung) for rung in range(2)] == [1, 1]
+
+
+@pytest.mark.parametrize(("setup", "expected"), [("", 1), ("os.environ['THREADS'] = '1'", 0)])
+async def test_libraries_are_preloaded_unless_the_module_configures_them(
+    open_backend, setup, expected
+):
+    source = f"""
+        import os, sys
+        is_preloaded = "numpy" in sys.modules
+        {setup}
+        import numpy
+        def train(**_):
+            return is_preloaded
+    """
+    driver = await open_backend(source, environment={"OMP_NUM_THREADS": "1"})
+    assert await driver.train_trial() == expected
+
+
+async def test_pruning_sends_sigterm_and_then_kills_every_descendant(open_backend, tmp_path):
+    source = """
+        import pathlib, signal, subprocess, sys, time
+        WORKER = "trap '' TERM; echo $$ >pid.tmp; mv pid.tmp pid; exec sleep 30"
+        def cancel_job(*_):
+            time.sleep(0.1)
+            pathlib.Path("job-cancelled").touch()
+            sys.exit()
+        def train(params, **_):
+            if params["behavior"] == "hang":
+                signal.signal(signal.SIGTERM, cancel_job)
+                subprocess.run(["setsid", "--fork", "sh", "-c", WORKER])
+                time.sleep(30)
+            return 0.5
+    """
+    driver = await open_backend(source, stop_grace_seconds=2)
+    driver.start_trial("hang")
+    await wait_until((tmp_path / "pid").exists)
+    driver.backend.end_trials(np.array([0]))
+    await driver.train_trial(trial_id=1)
+    assert (tmp_path / "job-cancelled").exists()
+    assert not is_process_running(int((tmp_path / "pid").read_text()))
+    assert 0 not in driver.results
+
+
+async def test_killed_runner_leaves_no_training_behind(open_backend, tmp_path):
+    driver = await open_backend()
+    driver.start_trial("hang")
+    await wait_until(lambda: read_trainer_events(tmp_path))
+    pids = read_trainer_events(tmp_path)[0]["pids"]
+    os.kill(os.getsid(pids[0]), signal.SIGKILL)
+    await wait_until(lambda: not any(map(is_process_running, pids)))
+
+
+async def test_only_the_tail_of_the_output_reaches_the_disk(open_backend, tmp_path):
+    driver = await open_backend("""
+        def train(params, **_):
+            if params["behavior"] == "raise":
+                print("x" * 20_000_000)
+                raise ValueError("last line")
+            return 0.5
+    """)
+    assert await driver.train_trial("raise") == FAILURE
+    (path,) = (tmp_path / "data/failed-trainings").iterdir()
+    assert path.stat().st_size <= 2**16
+    assert path.read_text().endswith("ValueError: last line\n")

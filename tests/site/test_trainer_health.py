@@ -1,0 +1,163 @@
+"""Health checks, and what failures and divergence reveal to a coordinator."""
+
+import math
+import time
+
+import numpy as np
+import pytest
+
+from blindtune.site.trainer_policy import TrainerPolicy
+from blindtune.site.training import trainer_health
+from blindtune.site.training.failure_regions import Observation, locate_region
+from blindtune.site.training.health_check import list_corners
+from tests.site.backend_driver import FAILURE
+from tests.support.waiting import wait_until
+
+UNIT_RANGE = {"type": "float", "low": 0, "high": 1}
+SETTINGS = {"x": UNIT_RANGE, "unused": UNIT_RANGE}
+SECRET_VALUE = 0.7315926
+THRESHOLD_SOURCE = f"""
+    def train(params, **_):
+        if params["x"] > {SECRET_VALUE}:
+            raise ValueError
+        return 0.5
+"""
+
+
+def get_problems(driver):
+    return " ".join(next(iter(driver.backend.health.values())).list_problems())
+
+
+async def test_bisection_of_a_record_ends_after_three_failures(open_backend, tmp_path):
+    driver, rng = await open_backend(THRESHOLD_SOURCE, settings=SETTINGS), np.random.default_rng(0)
+    bounds = [0.0, 1.0]
+    for _ in range(24):
+        params = {"x": sum(bounds) / 2, "unused": rng.random()}
+        bounds[await driver.train_trial(params) == FAILURE] = params["x"]
+    assert abs(bounds[0] - SECRET_VALUE) > 0.001
+    assert len(driver.alarms) == 1
+    assert driver.alarms[0].endswith("with x > 0.730469")
+
+    await driver.backend.close()
+    driver = await open_backend(THRESHOLD_SOURCE, settings=SETTINGS)
+    codes = np.array([[0.731, 0], [0.7, 0]])
+    assert driver.backend.select_blocked(driver.terms, codes).tolist() == [True, False]
+    trainer_health.clear_blocked_regions(tmp_path / "data")
+    assert await driver.train_trial({"x": 0.731, "unused": 0}) == 0.5
+
+
+async def test_trainer_is_blocked_when_its_failures_need_too_many_regions(
+    open_backend, monkeypatch
+):
+    monkeypatch.setattr(trainer_health, "MAX_REGION_COUNT", 1)
+    driver = await open_backend()
+    for behavior, expected in (("raise", 0.01), ("kill", FAILURE)):
+        for _ in range(3):
+            await driver.train_trial(behavior)
+        assert await driver.train_trial() == expected
+    assert driver.alarms[-1].endswith("with any settings")
+
+
+async def test_failure_is_retried_once(open_backend, tmp_path):
+    driver = await open_backend("""
+        from pathlib import Path
+        def train(**_):
+            for path in Path().glob("fault-*"):
+                path.unlink()
+                raise OSError
+            return 0.5
+    """)
+    for fault_count, expected in ((1, 0.5), (2, FAILURE)):
+        for index in range(fault_count):
+            (tmp_path / f"fault-{index}").touch()
+        assert await driver.train_trial() == expected
+
+
+async def test_outage_that_the_health_check_sees_blocks_nothing(
+    open_backend, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(trainer_health, "MIN_SUSPENSION_SECONDS", 0.02)
+    (tmp_path / "records").write_text("0.5")
+    driver = await open_backend("def train(**_): return float(open('records').read())")
+    for _ in range(4):
+        (tmp_path / "records").unlink()
+        assert await driver.train_trial() == FAILURE
+        await wait_until(lambda: "suspended" in get_problems(driver))
+        (tmp_path / "records").write_text("0.5")
+        await wait_until(lambda: not get_problems(driver))
+    assert (await driver.train_trial(), driver.alarms) == (0.5, [])
+
+
+@pytest.mark.parametrize(
+    ("result", "expected"),
+    [
+        ("90", "not within score_range = [0.0, 1.0]"),
+        ("0.5 / (1 - completed_epochs)", "resuming from its checkpoint: the trainer exited"),
+        ("{'predictions': [1], 'labels': [1]}", "the policy must list its metrics"),
+    ],
+)
+async def test_faulty_new_trainer_is_not_offered(open_backend, result, expected):
+    driver = await open_backend(f"def train(completed_epochs, **_): return {result}")
+    assert await driver.train_trial() == FAILURE
+    assert "not offered" in get_problems(driver)
+    assert expected in get_problems(driver)
+
+
+async def test_later_score_outside_the_range_is_served_and_shown_locally(open_backend):
+    driver = await open_backend("def train(epochs, **_): return epochs / 2")
+    assert await driver.train_trial(rung=1) == 1.5
+    assert "score_range" in get_problems(driver)
+
+
+async def test_diverged_run_takes_as_long_as_a_successful_one(open_backend):
+    driver = await open_backend("""
+        import time
+        def train(params, epochs, completed_epochs, **_):
+            if params["behavior"] == "overflow":
+                raise FloatingPointError
+            time.sleep(0.15 * (epochs - completed_epochs))
+            return 0.5
+    """)
+    start_time = time.monotonic()
+    assert math.isnan(await driver.train_trial("overflow", rung=1))
+    assert time.monotonic() - start_time >= 0.45
+
+
+@pytest.mark.parametrize(
+    "is_failing",
+    [
+        lambda params: (params["solver"], params["penalty"]) == ("lbfgs", "l1"),
+        lambda params: params["x3"] > 0.7,
+    ],
+)
+async def test_region_has_the_failures_and_few_working_settings(is_failing):
+    rng = np.random.default_rng(0)
+    configurations = [
+        {f"x{index}": rng.random() for index in range(10)}
+        | {"solver": str(rng.choice(["lbfgs", "saga"])), "penalty": str(rng.choice(["l1", "l2"]))}
+        for _ in range(500)
+    ]
+    failure = Observation(next(filter(is_failing, configurations)), 0, 1)
+    successes = [Observation(item, 0, 1) for item in configurations[:12] if not is_failing(item)]
+
+    async def reproduces_failure(params):
+        return is_failing(params)
+
+    region = await locate_region(failure, successes, reproduces_failure)
+    is_blocked = np.array([region.contains_training(params, 1) for params in configurations])
+    expected = np.array(list(map(is_failing, configurations)))
+    assert is_blocked[expected].all()
+    assert is_blocked[~expected].mean() < 0.25
+
+
+@pytest.mark.parametrize("setting_count", [1, 2, 3, 12])
+def test_corners_cover_every_choice_and_every_pair_of_bounds(setting_count):
+    names = [f"x{index}" for index in range(setting_count)]
+    settings = dict.fromkeys(names, UNIT_RANGE)
+    settings["kind"] = {"type": "categorical", "choices": list("abcd")}
+    corners = list_corners(TrainerPolicy(function="a:b", settings=settings))
+    assert {corner["kind"] for corner in corners} == set("abcd")
+    for first in names:
+        for second in names:
+            pairs = {(corner[first], corner[second]) for corner in corners}
+            assert pairs >= {(0, 0), (1, 1), (0, int(first != second))}
