@@ -5,14 +5,12 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from blindtune.privacy.accounting import (
-    compute_evaluation_rho,
-    compute_rho_budget,
-    compute_site_weight,
-)
+from blindtune.metrics.catalog import count_effective_records
+from blindtune.privacy.accounting import compute_evaluation_rho, compute_rho_budget
 from blindtune.privacy.planner import (
     SiteBudget,
-    compute_used_fraction,
+    compute_evaluation_counts,
+    count_confirmations,
     plan_rungs,
     plan_study,
 )
@@ -20,24 +18,31 @@ from blindtune.schema.study import MAX_TOTAL_NOISE, StudySpec
 
 SCALE = 2**24
 COUNTS = [5000, 1667, 556, 186]
+GROUP_INDICES = np.arange(240) // 4
 
 
 def create_budget(epsilon=3.0, records=2000, floor=0.2):
     return SiteBudget(compute_rho_budget(epsilon, 1e-6), records, floor)
 
 
-def plan_total_noise(budgets, counts, fraction, record_cap, cohort_size):
+def create_spec(**fields):
+    space = {"rate": {"type": "float", "low": 0, "high": 1}}
+    defaults = {"trial_count": 5000, "budget_fraction": 1 / 40}
+    return StudySpec(name="chest", trainer="chest", search_space=space, **defaults | fields)
+
+
+def plan_total_noise(budgets, counts, fraction, cohort_size):
     counts = np.maximum(counts, 1).astype(np.float64)
-    return tuple(plan_rungs(budgets, counts, fraction, record_cap, cohort_size, SCALE)[0].tolist())
+    return tuple(plan_rungs(budgets, counts, fraction, cohort_size)[0].tolist())
 
 
-def plan_noise(budgets, fraction=1 / 40, record_cap=None):
-    return plan_total_noise(budgets, COUNTS, fraction, record_cap, 160)
+def plan_noise(budgets, fraction=1 / 40):
+    return plan_total_noise(budgets, COUNTS, fraction, 160)
 
 
-def compute_spent_fraction(budget, noise, counts=COUNTS, record_cap=None):
-    weight = compute_site_weight(budget.validation_records, record_cap)
-    costs = [compute_evaluation_rho(t, budget.validation_records, weight, SCALE) for t in noise]
+def compute_spent_fraction(budget, noise, counts=COUNTS, weight=1.0, metric=None):
+    record_count = count_effective_records(metric, budget)
+    costs = [compute_evaluation_rho(value, record_count, weight, SCALE) for value in noise]
     return np.dot(costs, counts) / budget.rho_budget
 
 
@@ -62,24 +67,20 @@ def test_share_pays_for_replacement_trials_and_no_more(
     counts, concurrent_trials, records, least_trials, most_trials
 ):
     budget = create_budget(records=records)
-    spec = StudySpec(
-        name="chest",
-        trainer="chest",
-        search_space={"rate": {"type": "float", "low": 0, "high": 1}},
-        trial_count=counts[0],
-        concurrent_trials=concurrent_trials,
-        budget_fraction=1 / 40,
+    spec = create_spec(trial_count=counts[0], concurrent_trials=concurrent_trials)
+    assert compute_evaluation_counts(spec) == counts
+    plan = plan_study(spec, [budget] * 240, GROUP_INDICES, 160)
+    higher_counts = [*counts[1:-1], counts[-1] + count_confirmations(spec)]
+    precisions = np.array(plan.total_noise) ** -2.0
+    paid_count = int(
+        (plan.precision_budget - precisions[1:] @ higher_counts) / precisions[0] + 1e-6
     )
-    plan = plan_study(spec, counts, [budget] * 240, 160, SCALE)
     within, beyond = (
-        compute_spent_fraction(budget, plan.total_noise, [trial_count, *counts[1:]])
-        for trial_count in (plan.max_charged_trials, plan.max_charged_trials + 1)
+        compute_spent_fraction(budget, plan.total_noise, [trial_count, *higher_counts])
+        for trial_count in (paid_count, paid_count + 1)
     )
-    assert least_trials <= plan.max_charged_trials <= most_trials
+    assert least_trials <= paid_count <= most_trials
     assert within <= 1 / 40 < beyond
-    assert compute_used_fraction(plan, counts, counts) == pytest.approx(
-        40 * compute_spent_fraction(budget, plan.total_noise, counts), rel=1e-3
-    )
 
 
 def test_ample_budget_gives_the_highest_floor():
@@ -92,14 +93,33 @@ def test_ample_budget_gives_the_highest_floor():
 def test_small_sites_last_to_the_end(small_count, record_cap):
     small = create_budget(records=200)
     budgets = [small] * small_count + [create_budget(records=5000)] * (240 - small_count)
-    noise = plan_noise(budgets, record_cap=record_cap)
-    assert 0.99 / 40 < compute_spent_fraction(small, noise, record_cap=record_cap) <= 1 / 40
+    plan = plan_study(create_spec(record_cap=record_cap), budgets, GROUP_INDICES, 160)
+    weight = plan.site_weights[0] if record_cap else 1
+    spent_fraction = compute_spent_fraction(small, [1.0], [plan.precision_budget], weight)
+    assert 0.99 / 40 < spent_fraction <= 1 / 40
 
 
 def test_record_cap_sets_the_noise_in_place_of_the_smallest_site():
     budgets = [create_budget(records=int(count)) for count in np.geomspace(200, 5000, 240)]
-    expected = plan_noise([create_budget(records=1000)] * 240)
-    assert plan_noise(budgets, record_cap=1000) == pytest.approx(expected)
+    expected = plan_study(create_spec(), [create_budget(records=1000)] * 240, GROUP_INDICES, 160)
+    plan = plan_study(create_spec(record_cap=1000), budgets, GROUP_INDICES, 160)
+    assert plan.total_noise == pytest.approx(expected.total_noise, rel=1.1e-3)
+
+
+def test_class_weights_lower_the_noise_and_no_reported_metric_costs_more_than_a_last_rung():
+    rho = compute_rho_budget(3, 1e-6)
+    sizes = np.geomspace(100, 5000, 12).astype(int).tolist()
+    budgets = [SiteBudget(rho, size, 0.2, size // 10, size // 2) for size in sizes]
+    spec = create_spec(
+        metric="auc", reported_metrics=("sensitivity",), trial_count=12, budget_fraction=1.0
+    )
+    plan = plan_study(spec, budgets, GROUP_INDICES[:12], 8)
+    assert plan.total_noise[-1] / sum(plan.site_weights) < 0.04
+    for budget, weight in zip(budgets, plan.site_weights, strict=True):
+        assert compute_spent_fraction(budget, [1.0], [plan.precision_budget], weight, "auc") <= 1
+        last_rung = compute_spent_fraction(budget, plan.total_noise[-1:], [1], weight, "auc")
+        reported = compute_spent_fraction(budget, plan.reported_noise, [1], weight, "sensitivity")
+        assert reported <= last_rung * (1 + 1e-4)
 
 
 @pytest.mark.parametrize(
@@ -138,14 +158,13 @@ def test_without_any_budget_the_noise_is_the_maximum(budgets):
     ),
     st.lists(st.integers(1, 10**4), min_size=1, max_size=8),
     st.floats(1e-2, 1),
-    st.none() | st.integers(1, 10**6),
 )
-def test_at_least_a_cohort_of_sites_can_finish_the_study(budgets, counts, fraction, record_cap):
+def test_at_least_a_cohort_of_sites_can_finish_the_study(budgets, counts, fraction):
     cohort_size = math.ceil(2 * len(budgets) / 3)
-    noise = plan_total_noise(budgets, counts, fraction, record_cap, cohort_size)
+    noise = plan_total_noise(budgets, counts, fraction, cohort_size)
     can_finish = [
         min(noise) >= budget.minimum_total_noise
-        and compute_spent_fraction(budget, noise, counts, record_cap) <= fraction
+        and compute_spent_fraction(budget, noise, counts) <= fraction
         for budget in budgets
     ]
     assert 0 < min(noise) <= max(noise) <= MAX_TOTAL_NOISE

@@ -17,7 +17,7 @@ from blindtune.site.ledger.file import LedgerError, LedgerFile
 from blindtune.site.runtime import service
 from blindtune.site.runtime.agent import QUIET_PING_COUNT
 from blindtune.site.runtime.connection import ConnectionSettings
-from blindtune.site.runtime.service import create_agent
+from blindtune.site.runtime.service import create_agent_with_backend
 from blindtune.site.runtime.status import read_status
 from tests.site.builders import REPLICA_HOST, create_policy, read_trainer_events
 from tests.site.mock_leader import MockLeader
@@ -35,7 +35,9 @@ def start_agent(site_kit, replica, tmp_path, start_task):
     def start(ports=(replica.port,), kit=site_kit):
         addresses = tuple(ReplicaAddress(f"r{port}", LOOPBACK, port, 2, 3, 4, 5) for port in ports)
         kit = dataclasses.replace(kit, replicas=addresses)
-        agent = create_agent(kit, create_policy(tmp_path), tmp_path, tmp_path / "data")
+        agent, _ = create_agent_with_backend(
+            kit, create_policy(tmp_path), tmp_path, tmp_path / "data"
+        )
         for connection in agent.connections:
             connection.endpoint = dataclasses.replace(connection.endpoint, server_name=REPLICA_HOST)
         return agent, start_task(agent.run())

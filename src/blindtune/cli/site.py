@@ -28,11 +28,13 @@ def run_site(
 
     from blindtune.deployment.kits import load_site_kit
     from blindtune.site.policy import load_policy
-    from blindtune.site.runtime.service import create_agent, serve_until_signal
+    from blindtune.site.runtime.service import create_agent_with_backend, run_until_signal
+    from blindtune.site.runtime.status_publisher import publish_activity
 
     configure_logging()
     kit, policy = load_site_kit(kit_directory), load_policy(policy_path)
-    uvloop.run(serve_until_signal(create_agent(kit, policy, policy_path.parent, data_directory)))
+    agent, backend = create_agent_with_backend(kit, policy, policy_path.parent, data_directory)
+    uvloop.run(run_until_signal(agent.run(), publish_activity(agent, backend)))
 
 
 @app.command("preflight")

@@ -122,12 +122,7 @@ def plan_study(
             if budget
         ]
         noise, capacity = plan_rungs(
-            weighted,
-            count_planned_values(spec),
-            spec.budget_fraction,
-            None,
-            minimum_cohort_size,
-            SCALE,
+            weighted, count_planned_values(spec), spec.budget_fraction, minimum_cohort_size
         )
         return StudyPlan(tuple(noise.tolist()), capacity, (), site_weights)
 
@@ -159,29 +154,26 @@ def plan_rungs(
     budgets: Sequence[SiteBudget],
     counts: FloatArray,
     budget_fraction: float,
-    record_cap: int | None,
     minimum_cohort_size: int,
-    scale: int,
 ) -> tuple[FloatArray, float]:
     """Return each rung's noise, and the capacity of the site that sets it."""
     usable = [budget for budget in budgets if is_usable_budget(budget)]
     if not usable:
         return np.full(len(counts), MAX_TOTAL_NOISE), 0.0
-    weights = compute_site_weights(usable, record_cap)
     spendable = np.array([budget.rho_budget for budget in usable]) * (1 - _ROUNDING_MARGIN)
     capacities = np.maximum(
-        budget_fraction * spendable / compute_unit_costs(usable, record_cap, scale),
+        budget_fraction * spendable / compute_unit_costs(usable, None, SCALE),
         MAX_TOTAL_NOISE**-2,
     )
     floors = np.array([budget.minimum_total_noise for budget in usable])
     is_included = ~_select_outliers(
         np.maximum(np.sqrt(counts.sum() / capacities), floors),
-        np.array([budget.validation_records for budget in usable]) / weights,
+        np.array([budget.validation_records for budget in usable], np.float64),
         minimum_cohort_size,
     )
     capacity = float(capacities[is_included].min())
     noise = divide_capacity(capacity, counts, floors[is_included].max())
-    return np.clip(noise, 1 / scale, MAX_TOTAL_NOISE), capacity
+    return np.clip(noise, 1 / SCALE, MAX_TOTAL_NOISE), capacity
 
 
 def compute_site_weights(budgets: Sequence[SiteBudget], record_cap: int | None) -> FloatArray:

@@ -5,7 +5,9 @@ import contextlib
 import dataclasses
 import logging
 import signal
+from collections.abc import Coroutine
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
@@ -22,17 +24,16 @@ from blindtune.site.ledger.state import LedgerState
 from blindtune.site.policy import SitePolicy
 from blindtune.site.runtime.agent import SiteAgent
 from blindtune.site.runtime.connection import ConnectionSettings
-from blindtune.site.runtime.status_publisher import publish_activity
 from blindtune.site.training.subprocess_backend import SubprocessBackend
 from blindtune.site.training.training import TrainerId, Training, create_training
 
 logger = logging.getLogger(__name__)
 
 
-def create_agent(
+def create_agent_with_backend(
     kit: SiteKit, policy: SitePolicy, working_directory: Path, data_directory: Path
-) -> SiteAgent:
-    """Return the agent. Raises InputError if the policy does not accept the roster."""
+) -> tuple[SiteAgent, SubprocessBackend]:
+    """Raises InputError if the policy does not accept the roster."""
 
     def delete_orphan_checkpoints(core: SiteCore) -> None:
         trial_ids = backend.get_checkpointed_trial_ids()
@@ -71,7 +72,7 @@ def create_agent(
         ),
         settings=ConnectionSettings(proxy_url=policy.proxy),
     )
-    return agent
+    return agent, backend
 
 
 def _omit_unchecked_trainers(rules: SiteRules, backend: SubprocessBackend) -> SiteRules:
@@ -100,9 +101,9 @@ def _find_winner(policy: SitePolicy, terms: StudyTerms, end: StudyEnd) -> Traini
     return create_training(terms, params, epochs, end.winner_number, is_confirmation=True)
 
 
-async def serve_until_signal(agent: SiteAgent) -> None:
-    """Run `agent` until SIGINT or SIGTERM."""
-    task = asyncio.create_task(run_until_first_exit(agent.run(), publish_activity(agent)))
+async def run_until_signal(*coroutines: Coroutine[Any, Any, None]) -> None:
+    """Run until SIGINT, SIGTERM or the end of one of `coroutines`."""
+    task = asyncio.create_task(run_until_first_exit(*coroutines))
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(
             signal_number, lambda: task.cancelling() or task.cancel()

@@ -14,22 +14,21 @@ from blindtune.site.training.subprocess_backend import SubprocessBackend
 STATUS_INTERVAL_SECONDS = 1.0
 
 
-async def publish_activity(agent: SiteAgent) -> None:
+async def publish_activity(agent: SiteAgent, backend: SubprocessBackend) -> None:
     """Rewrite the status file after changes, at most once per `STATUS_INTERVAL_SECONDS`."""
     await agent.has_opened_ledger.wait()
     path = agent.data_directory / STATUS_FILE_NAME
     while True:
         agent.has_changed.clear()
-        content = msgspec.json.encode(describe_activity(agent))
+        content = msgspec.json.encode(describe_activity(agent, backend))
         with contextlib.suppress(OSError):  # The ledger reports a full disk.
             await asyncio.to_thread(write_file_atomically, path, content)
         await asyncio.sleep(STATUS_INTERVAL_SECONDS)
         await agent.has_changed.wait()
 
 
-def describe_activity(agent: SiteAgent) -> Activity:
+def describe_activity(agent: SiteAgent, backend: SubprocessBackend) -> Activity:
     problems = map(agent.find_connection_problem, range(len(agent.connections)))
-    trainers = agent.backend.health if isinstance(agent.backend, SubprocessBackend) else {}
     return Activity(
         process_id=os.getpid(),
         profile=agent.rules.profile,
@@ -37,10 +36,10 @@ def describe_activity(agent: SiteAgent) -> Activity:
             ReplicaStatus(connection.endpoint.name, problem is None, problem)
             for connection, problem in zip(agent.connections, problems, strict=True)
         ],
-        trainings=dict(agent.backend.get_counts()),
+        trainings=dict(backend.get_counts()),
         trainers=[
             TrainerStatus(*trainer_id, health.error is None, health.list_problems())
-            for trainer_id, health in trainers.items()
+            for trainer_id, health in backend.health.items()
         ],
         notices=list(agent.notices),
     )
