@@ -1,8 +1,9 @@
 """Measures a site agent's fixed costs: `python benchmarks/site_agent.py`.
 
-It prints the time per training of the digits example with and without `preload`, and the time to
-restore a campaign-sized ledger with and without its checkpoint. Last, it prints the memory and
-the CPU time of an idle agent that is connected to a replica. It needs Linux.
+It prints the copying and disk usage of a 500 MB checkpoint, the time per training of the digits
+example with and without `preload`, and the time to restore a campaign-sized ledger with and without
+its checkpoint. Last, it prints the memory and the CPU time of an idle agent that is connected to a
+replica. It needs Linux.
 """
 
 import asyncio
@@ -16,8 +17,9 @@ import tempfile
 import time
 from pathlib import Path
 
-import msgspec
 import numpy as np
+import psutil
+from msgspec.structs import replace
 
 from blindtune.deployment.addresses import ReplicaAddress
 from blindtune.deployment.provisioning import provision_consortium
@@ -28,9 +30,11 @@ from blindtune.site.ledger.store import open_ledger, restore_ledger_state
 from blindtune.site.policy import load_policy
 from blindtune.site.runtime.status import read_status
 from blindtune.site.training.checkpoints import CheckpointStore
-from blindtune.site.training.training_slot import Training, TrainingSlot
+from blindtune.site.training.training import TrainerId, Training
+from blindtune.site.training.training_slot import TrainingSlot
 
 EXAMPLE_DIRECTORY = Path(__file__).absolute().parents[1] / "examples/digits"
+TRAINER_ID = TrainerId("default", "model")
 IDLE_SECONDS = 60
 OPEN_COUNT, TOTAL_COUNT, BATCH_SIZE, SETTING_COUNT = 16_000, 296_000, 100, 12
 
@@ -38,16 +42,41 @@ OPEN_COUNT, TOTAL_COUNT, BATCH_SIZE, SETTING_COUNT = 16_000, 296_000, 100, 12
 async def measure_trainings(directory: Path, preload: bool) -> float:
     """Return the median seconds of a one-epoch training."""
     hospital = directory / "hospitals/alder"
-    trainer = load_policy(hospital / "policy.toml").trainers["digits-mlp"]
-    trainers = {"digits": msgspec.structs.replace(trainer, preload=preload)}
-    slot = TrainingSlot(0, trainers, hospital, CheckpointStore(directory), directory)
+    policy = load_policy(hospital / "policy.toml")
+    policy.trainers["model"] = replace(policy.trainers["digits-mlp"], preload=preload)
+    slot = TrainingSlot(0, policy, hospital, CheckpointStore(directory), directory)
     durations = []
-    for trial_id in range(6):
-        start_time = time.perf_counter()
-        await slot.run_training(Training(0, trial_id, "digits", {"alpha": time.time() % 1}, 1))
-        durations.append(time.perf_counter() - start_time)
+    for _ in range(12):
+        training = Training(trainer_id=TRAINER_ID, params={"alpha": time.time() % 1}, epochs=1)
+        durations.append(await measure_training(slot, training))
     await slot.stop_processes()
-    return statistics.median(durations[1:])
+    return statistics.median(durations[2:])
+
+
+async def measure_training(slot: TrainingSlot, training: Training) -> float:
+    start_time = time.perf_counter()
+    await slot.run_training(training, slot.checkpoints.register_trial(0))
+    return time.perf_counter() - start_time
+
+
+async def measure_large_checkpoint(directory: Path) -> None:
+    """The trainer overwrites its checkpoint, and then notes the peak disk usage."""
+    script = (
+        'head -c 500000000 /dev/zero >"$BLINDTUNE_CHECKPOINT_DIRECTORY/model"; '
+        'du -cs -BMB checkpoints scratch >peak; echo 0 >"$BLINDTUNE_SCORE_FILE"'
+    )
+    policy = load_policy(EXAMPLE_DIRECTORY / "policy.toml")
+    trainer = policy.trainers["digits-mlp"]
+    policy.trainers["model"] = replace(trainer, function=None, command=("sh", "-c", script))
+    slot = TrainingSlot(0, policy, directory, CheckpointStore(directory), directory)
+    for epochs in (1, 3, 9, 27):
+        start_bytes = psutil.Process().io_counters().write_chars
+        training = Training(trainer_id=TRAINER_ID, params={}, epochs=epochs)
+        seconds = await measure_training(slot, training)
+        copied_bytes = psutil.Process().io_counters().write_chars - start_bytes
+        peak = (directory / "peak").read_text().split()[-2]
+        print(f"500 MB checkpoint: {seconds:.2f} s, {copied_bytes / 1e6:.0f}MB copied, peak {peak}")
+    await slot.stop_processes()
 
 
 async def write_ledger(directory: Path) -> None:
@@ -78,7 +107,7 @@ async def write_ledger(directory: Path) -> None:
             ]
             for entry in batch:
                 ledger.state.apply_entry(entry)
-            await ledger.append_entries(batch, is_durable=False)
+            await ledger.append_entries(batch, is_durable=True)
 
 
 def measure_restore(path: Path, use_checkpoint: bool) -> float:
@@ -106,7 +135,7 @@ def measure_idle_agent(directory: Path) -> None:
         "replica": ["coordinator", consortium.replica_kit_directories["replica"]],
         "site": ["site", "run", consortium.site_kit_directories[0]],
     }
-    commands["site"] += ["--policy", EXAMPLE_DIRECTORY / "policy.toml"]
+    commands["site"] += ["--policy", directory / "hospitals/alder/policy.toml"]
     with contextlib.ExitStack() as stack:
         for name, arguments in commands.items():
             command = [sys.executable, "-m", "blindtune", *arguments]
@@ -126,6 +155,7 @@ async def main(directory: Path) -> None:
     os.environ["OMP_NUM_THREADS"] = "1"
     command = [sys.executable, EXAMPLE_DIRECTORY / "create_hospitals.py"]
     subprocess.run(command, cwd=directory, check=True, stdout=subprocess.DEVNULL)
+    await measure_large_checkpoint(directory)
     await write_ledger(directory)
     path = directory / LEDGER_FILE_NAME
     print(f"ledger of {TOTAL_COUNT:,} evaluations: {path.stat().st_size / 2**20:.0f} MiB")

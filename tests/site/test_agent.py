@@ -10,7 +10,9 @@ import pytest
 
 from blindtune.deployment.addresses import ReplicaAddress
 from blindtune.deployment.kits import load_site_kit
+from blindtune.protocol.handshake import DISPLACED_CLOSE_CODE
 from blindtune.protocol.messages import Decline
+from blindtune.protocol.version import VERSION_HEADER
 from blindtune.site.ledger import store as ledger
 from blindtune.site.ledger.entries import EvaluationsCharged
 from blindtune.site.ledger.file import LedgerError, LedgerFile
@@ -165,6 +167,42 @@ async def test_checkpoints_of_trials_that_ended_meanwhile_are_deleted(
     await leader.synchronize()
     checkpoints = tmp_path / "data/checkpoints"
     await wait_until(lambda: [path.name for path in checkpoints.iterdir()] == [str(open_trial_id)])
+
+
+async def test_established_agent_raises_an_alarm_when_another_uses_its_kit(
+    leader, start_agent, tmp_path, monkeypatch
+):
+    monkeypatch.setattr("blindtune.site.runtime.agent.NEWCOMER_SECONDS", 0)
+    start_agent()
+    await leader.synchronize()
+    await leader.replica.sockets[0].close(code=DISPLACED_CLOSE_CODE)
+    await leader.synchronize()
+    await wait_until(lambda: read_status(tmp_path / "data").alarms)
+    assert "another agent" in read_status(tmp_path / "data").alarms[0].message
+
+
+async def test_site_that_cannot_synchronize_never_counts_as_connected(leader, start_agent):
+    agent, _ = start_agent()
+    await leader.send_lead()
+    await wait_until(lambda: leader.replica.payloads)
+    assert agent.find_connection_problem(0) == "not synchronized: waiting for a leader"
+    await leader.replica.sockets[0].send_bytes(b"\xc1")
+    await leader.send_lead()
+    await wait_until(lambda: len(leader.replica.payloads) == 2)
+    assert "invalid coordinator message" in agent.find_connection_problem(0)
+    await leader.replica.sockets[1].close()
+    await leader.synchronize()
+    await wait_until(lambda: agent.find_connection_problem(0) is None)
+
+
+@pytest.mark.parametrize(("version", "outdated_peer"), [(1, "coordinator"), (3, "site")])
+async def test_version_mismatch_says_who_must_upgrade(replica, start_agent, version, outdated_peer):
+    replica.protocols = []
+    if version > 1:
+        replica.error_statuses, replica.response_headers = [426] * 100, {VERSION_HEADER: "3"}
+    agent, _ = start_agent()
+    await wait_until(lambda: agent.connections[0].last_error)
+    assert f"the {outdated_peer} must upgrade" in agent.find_connection_problem(0)
 
 
 async def test_second_agent_and_other_identity_are_refused(start_agent, consortium):

@@ -12,6 +12,8 @@ import msgspec
 import pytest
 
 from blindtune.deployment.kits import load_replica_kit
+from blindtune.protocol.handshake import DISPLACED_CLOSE_CODE
+from blindtune.protocol.messages import Hello
 from blindtune.site.ledger.file import LedgerFile
 from blindtune.site.policy import SitePolicy
 from blindtune.site.runtime import preflight
@@ -131,6 +133,27 @@ async def test_status_says_why_a_study_was_declined(deployment, tmp_path):
 
     assert exit_code == 0
     assert "does not match allowed_studies" in output
+
+
+async def test_trainer_with_scores_in_percent_is_not_offered(deployment, tmp_path):
+    (tmp_path / "sample_trainer.py").write_text("def train(**_): return 90")
+    deployment.start_command("run")
+    await deployment.leader.synchronize()
+    await wait_until(lambda: not read_status(tmp_path / "data").trainers[0].is_healthy)
+    exit_code, output = await deployment.run_command("status")
+    assert exit_code == 1
+    assert "not within score_range" in output
+    assert "exposure      0.0% (0 of 50)" in output
+    assert deployment.leader.get_messages(Hello)[0].profile.datasets["default"].trainers == {}
+
+
+async def test_second_agent_on_one_kit_exits_with_the_cause(deployment):
+    agent = deployment.start_command("run")
+    await deployment.leader.synchronize()
+    await deployment.leader.replica.sockets[0].close(code=DISPLACED_CLOSE_CODE)
+    exit_code, output = await wait_for_output(agent)
+    assert exit_code == 2
+    assert "error: another agent is running with this site's kit" in output
 
 
 async def test_killed_agent_leaves_no_training_behind(deployment, tmp_path):

@@ -35,8 +35,9 @@ def load_text(tmp_path):
 
 def test_defaults_and_windows_line_endings(load_text):
     policy = load_text()
-    assert policy.budget.rho_budget == pytest.approx(0.185069, rel=1e-4)
-    assert (policy.budget.minimum_total_noise, policy.training_slots) == (0.2, 1)
+    budget = policy.describe_datasets()["default"].budget
+    assert budget.rho_budget == pytest.approx(0.185069, rel=1e-4)
+    assert (budget.minimum_total_noise, policy.training_slots) == (0.2, 1)
     assert load_text("\ufeff" + POLICY_TEXT.replace("\n", "\r\n")) == policy
 
 
@@ -60,6 +61,67 @@ def test_invalid_policy_names_the_cause(load_text, old, new, expected):
     with pytest.raises(InputError) as error:
         load_text(POLICY_TEXT.replace(old, new))
     assert expected in str(error.value)
+
+
+DATASETS_TEXT = """
+[datasets.ct]
+epsilon = 3
+exposure_budget = 20
+validation_records = 1000
+positive_records = 200
+[datasets.ct.trainers.model]
+function = "ct:train"
+metrics = ["auc", "brier"]
+settings.rate = { type = "float", low = 0, high = 1 }
+settings.optimizer.momentum = { type = "float", low = 0, high = 1 }
+
+[datasets.pet]
+shares_budget_with = "ct"
+validation_records = 300
+
+[datasets.mri]
+epsilon = 1
+validation_records = 500
+"""
+
+
+def test_datasets_have_their_own_or_a_shared_budget(load_text):
+    ct, pet, mri = load_text(DATASETS_TEXT).describe_datasets().values()
+    assert [dataset.budget_name for dataset in (ct, pet, mri)] == ["ct", "ct", "mri"]
+    assert [dataset.exposure_budget for dataset in (ct, pet, mri)] == [20, 20, 50]
+    assert ct.budget.rho_budget == pet.budget.rho_budget > mri.budget.rho_budget
+    assert (ct.budget.negative_records, pet.budget.validation_records) == (600, 300)
+    assert (ct.trainers, pet.trainers) == ({"model": ("auc", "brier")}, {})
+
+
+@pytest.mark.parametrize(
+    ("old", "new", "expected"),
+    [
+        ("epsilon = 1", "", "dataset 'mri': missing required field `epsilon`"),
+        ('with = "ct"', 'with = "xray"', "must name a dataset that has an epsilon"),
+        ('with = "ct"', 'with = "ct"\nepsilon = 1', "shares_budget_with excludes epsilon"),
+        ("positive_records = 200", "", "metric 'auc' of trainer 'model' needs positive_records"),
+        ("positive_records = 200", "positive_records = 1000", "together exceed"),
+        ('"brier"', '"f1"', "dataset 'ct': trainer 'model': metrics[1] = 'f1' must be one of"),
+        ("[datasets.ct]", "epsilon = 8\n[datasets.ct]", "epsilon must be in a dataset's table"),
+    ],
+)
+def test_invalid_dataset_names_the_cause(load_text, old, new, expected):
+    with pytest.raises(InputError) as error:
+        load_text(DATASETS_TEXT.replace(old, new))
+    assert expected in str(error.value)
+
+
+def test_study_needs_the_trainers_dataset_and_metrics(load_text):
+    def find_violation(**overrides):
+        terms = create_terms(**{"dataset": "ct", "metric": "auc"} | overrides)
+        return load_text(DATASETS_TEXT).find_violation(terms)
+
+    assert find_violation(**create_range("optimizer.momentum", "float", 0, 1)) is None
+    assert "not in the policy" in find_violation(dataset="mri")
+    assert "metric = None" in find_violation(metric=None)
+    assert "metric = 'dice'" in find_violation(reported_metrics=("dice",), reported_noise=(1.0,))
+    assert "score_range" in find_violation(score_range=(0.5, 1.0))
 
 
 def create_range(name, kind, low, high, **extra):
