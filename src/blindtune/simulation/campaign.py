@@ -9,7 +9,8 @@ import numpy as np
 
 from blindtune.privacy.accounting import compute_rho_budget
 from blindtune.privacy.planner import SiteBudget
-from blindtune.protocol.messages import StudyTerms
+from blindtune.protocol.messages import DatasetProfile, StudyTerms
+from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import convert_mapping
@@ -80,6 +81,8 @@ def _build_spec(
         "total_noise": scenario.privacy.total_noise,
         "record_cap": table.record_cap,
         "sampler": table.sampler,
+        "priority": table.priority,
+        "allow_high_noise": True,
     }
     return convert_mapping(fields, StudySpec, f"objective = {table.objective!r}")
 
@@ -113,8 +116,9 @@ def build_site_rules(
             return f"the scenario does not enroll site {site_index} in it"
         return None
 
-    budget = build_site_budget(scenario, site_index)
-    return SiteRules(budget, scenario.sites.get_training_slots(site_index), check_study)
+    dataset = DatasetProfile(build_site_budget(scenario, site_index), scenario.privacy.exposure_budget)
+    slot_count = scenario.sites.get_training_slots(site_index)
+    return SiteRules(None, slot_count, check_study, {DEFAULT_DATASET: dataset})
 
 
 def measure_site_speeds(scenario: Scenario, studies: list[SimulatedStudy]) -> FloatArray:

@@ -10,6 +10,8 @@ import msgspec
 from msgspec import Meta
 
 from blindtune.crypto.fixed_point import MAX_SITE_COUNT
+from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
+from blindtune.protocol.messages import Exposure
 from blindtune.protocol.roster import (
     compute_default_cohort_size,
     compute_default_colluder_count,
@@ -104,6 +106,7 @@ class PrivacyTable(_Table, frozen=True, kw_only=True):
     delta: Annotated[float, Meta(gt=0, lt=1)] = 1e-6
     validation_records: PositiveInt = 2000
     minimum_total_noise: Annotated[float, Meta(ge=0, le=MAX_TOTAL_NOISE)] = 0.2
+    exposure_budget: Exposure = DEFAULT_EXPOSURE_BUDGET
     total_noise: Annotated[float, Meta(gt=0, le=MAX_TOTAL_NOISE)] | None = None
     overrides: tuple[PrivacyOverride, ...] = ()
 
@@ -120,6 +123,7 @@ class StudiesTable(_Table, frozen=True, kw_only=True):
     arrival_interval_seconds: NonNegativeFloat = 0.0
     enrolled_sites: SiteRange | None = None
     sampler: Literal["gaussian_process", "random"] = "gaussian_process"
+    priority: PositiveFloat = 1.0
     record_cap: PositiveInt | None = None
 
     def list_names(self) -> list[str]:

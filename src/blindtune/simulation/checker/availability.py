@@ -1,17 +1,82 @@
-"""When a site could have answered the coordinator, whether or not it was asked."""
+"""When a site could have answered the coordinator, and how soon it could have had a score."""
 
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Sequence
 
+import numpy as np
+
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.simulation.checker.decisions import DecisionTable
 from blindtune.simulation.checker.evidence import Evidence, Interval
 from blindtune.simulation.trace import events
+from blindtune.simulation.trace.packing import unpack_batches
 
 
-def list_site_absences(
-    evidence: Evidence, site_index: int, trace_events: Iterable[events.TraceEvent]
-) -> list[Interval]:
-    """Return the intervals in which the site does not count as responding."""
-    return [*evidence.site_outages.get(site_index, ()), *_iterate_absences(evidence, trace_events)]
+class SiteActivity:
+    """One site's reports and trainings. Rows are those of the `DecisionTable`.
+
+    Attributes:
+        absences: The intervals in which the site does not count as responding.
+        has_refused: The site declined the evaluation, or a dropout withholds its report.
+    """
+
+    def __init__(
+        self,
+        evidence: Evidence,
+        decisions: DecisionTable,
+        site_index: int,
+        trace_events: Sequence[events.TraceEvent],
+    ) -> None:
+        self._decisions = decisions
+        self.absences = [
+            *evidence.site_outages.get(site_index, ()),
+            *_iterate_absences(evidence, trace_events),
+        ]
+        self._disk_loss_times = np.sort([-np.inf, *evidence.disk_loss_times.get(site_index, ())])
+        # The extra element absorbs unknown ids, whose row is -1.
+        self.has_refused: BoolArray = np.zeros(len(decisions.ids) + 1, np.bool_)
+        self._read_reports([event for event in trace_events if isinstance(event, events.Sent)])
+        self._read_trainings([event for event in trace_events if isinstance(event, events.Trained)])
+
+    def _read_reports(self, sent: list[events.Sent]) -> None:
+        sent = [event for event in sent if event.kind in ("Ready", "Decline")]
+        ids, indices = unpack_batches([event.evaluation_ids for event in sent])
+        is_refusal = np.array([event.is_dropped or event.kind == "Decline" for event in sent], bool)
+        self._report_rows = self._decisions.find_rows(ids)
+        self._report_times = np.array([event.time for event in sent])[indices]
+        self.has_refused[self._report_rows[is_refusal[indices]]] = True
+
+    def _read_trainings(self, trained: list[events.Trained]) -> None:
+        ids, indices = unpack_batches([event.evaluation_ids for event in trained])
+        self._training_rows = self._decisions.find_rows(ids)
+        self._start_times = np.array([event.time for event in trained])[indices]
+        time_units = unpack_batches([event.remaining_times for event in trained])[0]
+        self._durations = time_units * events.TRAINING_TIME_UNIT_SECONDS
+        silent_ids = unpack_batches([event.silent_ids for event in trained])[0]
+        self.has_refused[self._decisions.find_rows(silent_ids)] = True
+
+    def find_ready_times(self, rows: IntArray, deadlines: FloatArray) -> FloatArray:
+        """Return each first report since the site last lost its disk, or infinity."""
+        loss_times, ready_times = np.full((2, len(self.has_refused)), np.inf)
+        loss_times[rows] = self._disk_loss_times[self._disk_loss_times.searchsorted(deadlines) - 1]
+        is_kept = self._report_times > loss_times[self._report_rows]
+        np.minimum.at(ready_times, self._report_rows[is_kept], self._report_times[is_kept])
+        return np.asarray(ready_times[rows])
+
+    def estimate_training_seconds(self, rows: IntArray, deadlines: FloatArray) -> FloatArray:
+        """Return each training's duration, without the time that it waited for a slot.
+
+        One that never started is as slow, relative to its study's definition, as the training that
+        occupied a slot longest past the deadline.
+        """
+        expected_seconds = np.append(self._decisions.training_seconds, np.nan)
+        ratios = np.append(1.0, self._durations / expected_seconds[self._training_rows])
+        latest_times = np.maximum.accumulate(np.append(-np.inf, self._start_times + self._durations))
+        indices = latest_times.searchsorted(latest_times[self._start_times.searchsorted(deadlines)])
+        durations = np.full(len(expected_seconds), -1.0)
+        np.maximum.at(durations, self._training_rows, self._durations)
+        estimates = np.fmax(ratios[indices], 1) * expected_seconds[rows]
+        return np.where(durations[rows] < 0, estimates, durations[rows])
 
 
 def _iterate_absences(

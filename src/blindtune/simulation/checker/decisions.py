@@ -1,13 +1,13 @@
 """P3: merges every update that any site accepted into one table, and finds contradictions."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 
-from blindtune.protocol.messages import StudyTerms, Sync, Update
+from blindtune.protocol.messages import Assignment, StudyTerms, Sync, Update
 from blindtune.protocol.trial_table import find_sorted
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
-from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
+from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, StudySpec
 from blindtune.simulation.checker.evidence import (
     Evidence,
     concatenate_arrays,
@@ -16,7 +16,7 @@ from blindtune.simulation.checker.evidence import (
 from blindtune.simulation.checker.site_history import SiteHistory
 
 NO_LOG_INDEX = np.iinfo(np.int64).max
-RELEASED_OUTCOMES = [Outcome.PROMOTED.value, Outcome.PRUNED.value, Outcome.COMPLETED.value]
+RELEASED_OUTCOMES = [Outcome.PROMOTED.value, Outcome.PRUNED.value, Outcome.COMPLETED.value, Outcome.WAITING.value]
 UNKNOWN_OUTCOME = Outcome.NOT_STARTED.value
 
 
@@ -25,13 +25,18 @@ class DecisionTable:
 
     Attributes:
         log_indices: The log index of each update, by digest.
-        outcomes: `UNKNOWN_OUTCOME` if the evaluation is open, or only a `Sync` showed it closed.
+        outcomes: `UNKNOWN_OUTCOME` before the decision, or if only a `Sync` implied it.
+        is_released: Whether a site saw the evaluation wait, or get an outcome that needs a total.
         opened_times: When a site first saw the evaluation open, which is after it opened.
-        closed_times: When a site first saw it closed, or infinity.
-        closed_indices: The lowest log index at which a site saw it closed, or `NO_LOG_INDEX`.
+        closed_times: When a site first saw it released or ended, or infinity.
+        closed_indices: The lowest log index at which a site saw that, or `NO_LOG_INDEX`.
+        closed_versions: The roster version at that index.
+        decided_times: Like `closed_times`, but waiting does not count. So for `decided_indices`.
+        training_seconds: What the study's definition expects. NaN for a study without `spec`, as
+            is `deadline_seconds`, the time from the opening to the deadline.
         codes: The settings of the trial, padded with zeros.
+        assignments: Each one that a site saw, with its time.
         round_end_times: When a site first saw each round end.
-        active_round_ids: The rounds that each `Sync` listed, by digest.
     """
 
     def __init__(self, evidence: Evidence, histories: Sequence[SiteHistory]) -> None:
@@ -47,7 +52,7 @@ class DecisionTable:
         self._entry_hashes: dict[int, bytes] = {}
         self.studies: dict[int, StudyTerms] = {}
         self.round_end_times: dict[int, float] = {}
-        self.active_round_ids: dict[bytes, list[int]] = {}
+        self.assignments: list[tuple[Assignment, float]] = []
         for digest, time in sorted(first_times.items(), key=lambda pair: pair[1]):
             message = evidence.traces.load_message(digest)
             update = message.update if isinstance(message, Sync) else message
@@ -57,15 +62,21 @@ class DecisionTable:
                 updates.append((update, time))
                 if isinstance(message, Sync):
                     snapshots.setdefault(update.position.index, (update, time))
-                    self.active_round_ids[digest] = message.active_round_ids
         self.ids: IntArray = np.unique(concatenate_arrays(pair[0].opened_ids for pair in updates))
         self.rungs: IntArray = self.ids % MAX_RUNG_COUNT
         self.outcomes = np.full(len(self.ids), UNKNOWN_OUTCOME, np.uint8)
         self.opened_times: FloatArray = np.full(len(self.ids), np.inf)
         self.closed_times: FloatArray = np.full(len(self.ids), np.inf)
         self.closed_indices: IntArray = np.full(len(self.ids), NO_LOG_INDEX)
+        self.closed_versions: IntArray = np.zeros(len(self.ids), np.int64)
+        self.decided_times, self.decided_indices = self.closed_times.copy(), self.closed_indices.copy()
+        self.is_released: BoolArray = np.zeros(len(self.ids), np.bool_)
         self._add_evaluations(updates, list(snapshots.values()))
         self._add_trials([pair[0] for pair in updates])
+        confirmation_ids = concatenate_arrays(pair[0].confirmation_ids for pair in updates)
+        self.is_confirmation: BoolArray = np.isin(self.ids, confirmation_ids)
+        self.total_noise = self.get_rung_values(lambda terms: terms.total_noise)
+        self._compute_durations(evidence.specs)
         self._check_rung_order()
         for site_index, history in enumerate(histories):
             self._check_site_order(site_index, history)
@@ -86,6 +97,17 @@ class DecisionTable:
         """Return, for each row, `get_value` of its study."""
         return self.get_rung_values(lambda terms: [get_value(terms)] * MAX_RUNG_COUNT)
 
+    def _compute_durations(self, specs: Mapping[str, StudySpec]) -> None:
+        def get_field(name: str) -> FloatArray:
+            return self.get_study_constants(lambda terms: getattr(specs.get(terms.name), name, np.nan))
+
+        epochs = self.get_rung_values(lambda terms: terms.rung_epochs)
+        previous_epochs = self.get_rung_values(lambda terms: (0, *terms.rung_epochs[:-1]))
+        epochs -= previous_epochs * ~self.is_confirmation
+        self.training_seconds: FloatArray = epochs * get_field("seconds_per_epoch")
+        self.deadline_seconds: FloatArray = get_field("deadline_base_seconds")
+        self.deadline_seconds += get_field("deadline_cost_factor") * self.training_seconds
+
     def _report(self, description: str, is_violated: BoolArray) -> None:
         self.violations += describe_evaluations("P3", description, self.ids[is_violated])
 
@@ -101,37 +123,55 @@ class DecisionTable:
                 self.violations.append(f"P3: sites saw different terms for study {terms.index}")
         for round_id in update.ended_round_ids:
             self.round_end_times.setdefault(round_id, time)
+        self.assignments += [(assignment, time) for assignment in update.assignments]
 
     def _add_evaluations(
         self, updates: list[tuple[Update, float]], snapshots: list[tuple[Update, float]]
     ) -> None:
         first_open_indices = np.full(len(self.ids), NO_LOG_INDEX)
-        last_open_indices = np.zeros(len(self.ids), np.int64)
+        last_listed_indices, last_open_indices = np.zeros((2, len(self.ids)), np.int64)
         has_changed = np.zeros(len(self.ids), np.bool_)
         for update, time in updates:
             index, rows = update.position.index, self.find_rows(update.opened_ids)
             self.opened_times[rows] = np.minimum(self.opened_times[rows], time)
             first_open_indices[rows] = np.minimum(first_open_indices[rows], index)
+            last_listed_indices[rows] = np.maximum(last_listed_indices[rows], index)
+            rows = rows[~np.isin(update.opened_ids, update.waiting_ids)]
             last_open_indices[rows] = np.maximum(last_open_indices[rows], index)
+            rows = self.find_rows(update.waiting_ids)
+            self.is_released[rows[rows >= 0]] = True
+            self._close_rows(rows[rows >= 0], update, time)
             rows = self.find_rows(update.closed_ids)
             rows, outcomes = rows[rows >= 0], update.outcomes[rows >= 0]
             earlier = self.outcomes[rows]
             has_changed[rows] |= (earlier != UNKNOWN_OUTCOME) & (
-                (earlier != outcomes) | (self.closed_indices[rows] != index)
+                (earlier != outcomes) | (self.decided_indices[rows] != index)
             )
             self.outcomes[rows] = np.where(earlier == UNKNOWN_OUTCOME, outcomes, earlier)
-            self._close_rows(rows, index, time)
+            self._decide_rows(rows, update, time)
         for update, time in snapshots:
-            index = update.position.index
-            is_closed = first_open_indices <= index
-            is_closed[self.find_rows(update.opened_ids)] = False
-            self._close_rows(np.flatnonzero(is_closed), index, time)
+            is_decided = first_open_indices <= update.position.index
+            is_decided[self.find_rows(update.opened_ids)] = False
+            self._decide_rows(np.flatnonzero(is_decided), update, time)
+        needs_total = np.isin(self.outcomes, RELEASED_OUTCOMES)
+        has_changed |= self.is_released & ~needs_total & (self.outcomes != UNKNOWN_OUTCOME)
+        self.is_released |= needs_total
         self._report("sites saw two decisions for one evaluation", has_changed)
-        self._report("a closed evaluation opened again", last_open_indices >= self.closed_indices)
+        self._report(
+            "a closed evaluation opened again",
+            (last_open_indices >= self.closed_indices) | (last_listed_indices >= self.decided_indices),
+        )
 
-    def _close_rows(self, rows: IntArray, log_index: int, time: float) -> None:
-        self.closed_indices[rows] = np.minimum(self.closed_indices[rows], log_index)
+    def _close_rows(self, rows: IntArray, update: Update, time: float) -> None:
+        earliest_rows = rows[update.position.index < self.closed_indices[rows]]
+        self.closed_indices[earliest_rows] = update.position.index
+        self.closed_versions[earliest_rows] = update.position.roster_version
         self.closed_times[rows] = np.minimum(self.closed_times[rows], time)
+
+    def _decide_rows(self, rows: IntArray, update: Update, time: float) -> None:
+        self._close_rows(rows, update, time)
+        self.decided_indices[rows] = np.minimum(self.decided_indices[rows], update.position.index)
+        self.decided_times[rows] = np.minimum(self.decided_times[rows], time)
 
     def _add_trials(self, updates: list[Update]) -> None:
         trial_ids, trial_rows = np.unique(self.ids // MAX_RUNG_COUNT, return_inverse=True)
@@ -163,11 +203,16 @@ class DecisionTable:
         self._report("a trial ran again after it had ended", has_successor & ~may_continue)
         self._report(
             "a later rung opened before the decision",
-            has_successor & (self.closed_times > np.roll(self.opened_times, -1)),
+            has_successor & (self.decided_times > np.roll(self.opened_times, -1)),
         )
         self._report(
             "a promoted trial did not get its next rung",
             (self.outcomes == Outcome.PROMOTED.value) & (self.find_rows(self.ids + 1) < 0),
+        )
+        last_rungs = self.get_study_constants(lambda terms: len(terms.rung_epochs) - 1)
+        self._report(
+            "a confirmation is not a new trial at the last rung",
+            self.is_confirmation & ((self.rungs != last_rungs) | np.roll(has_successor, 1)),
         )
 
     def _check_site_order(self, site_index: int, history: SiteHistory) -> None:

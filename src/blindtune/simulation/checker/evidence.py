@@ -1,15 +1,15 @@
-"""The inputs and the output of the promise checker."""
+"""The inputs of the promise checker."""
 
 import math
 from collections.abc import Callable, Iterable, Mapping, Sequence
 from dataclasses import dataclass, field
-from typing import TypeAlias
+from typing import Any, TypeAlias
 
 import numpy as np
 
-from blindtune.privacy.planner import SiteBudget
+from blindtune.protocol.messages import SiteProfile
 from blindtune.protocol.roster import Roster
-from blindtune.schema.arrays import AnyArray, BoolArray, IntArray
+from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.schema.study import StudySpec
 from blindtune.simulation.trace.recorder import TraceSource
 from blindtune.site.ledger.entries import LedgerEntry
@@ -23,34 +23,57 @@ class Evidence:
 
     Attributes:
         rosters: The signed rosters by version.
-        budgets: Each site's policy, by site index.
+        profiles: Each site's policy, by site index.
         specs: What the researchers submitted, by study name.
         read_ledger: Returns the entries on a site's disk at the end of the run.
         end_time: The results were collected after this time.
-        outages: Intervals in which the harness kept the coordinator or the links from responding.
-        site_outages: By site index, the intervals in which the harness stopped or cut off the site.
+        round_trip: That of the slowest link without a fault.
+        majority_outages: The intervals in which the harness left no majority of the replicas.
+        leader_fault_times: When the harness removed a leader.
+        site_outages: By site index, when the harness stopped the site or disturbed its link.
+        disk_loss_times: By site index, when the harness wiped or rolled back the site's disk.
         clock_tolerance: The largest difference between any two clocks.
         max_silence: Without a fault schedule, a site that receives nothing for longer may be cut
             off, and does not count as responding.
-        may_be_overloaded: Processes share processors, so slow rounds are no fault of the leader.
     """
 
     rosters: Mapping[int, Roster]
-    budgets: Sequence[SiteBudget]
+    profiles: Sequence[SiteProfile]
     specs: Mapping[str, StudySpec]
     traces: TraceSource
     read_ledger: Callable[[int], Iterable[LedgerEntry]]
     end_time: float
     replica_count: int
-    outages: Sequence[Interval] = ()
+    round_trip: float
+    majority_outages: Sequence[Interval] = ()
+    leader_fault_times: Sequence[float] = ()
     site_outages: Mapping[int, Sequence[Interval]] = field(default_factory=dict)
+    disk_loss_times: Mapping[int, Sequence[float]] = field(default_factory=dict)
     clock_tolerance: float = 0.0
     max_silence: float = math.inf
-    may_be_overloaded: bool = False
 
     @property
     def site_count(self) -> int:
-        return len(self.budgets)
+        return len(self.profiles)
+
+
+@dataclass(frozen=True)
+class PublishedResults:
+    """The closed evaluations, with the columns of `evaluations.csv`. Times are those of traces."""
+
+    ids: IntArray
+    study_names: Sequence[str]
+    trials: IntArray
+    epochs: IntArray
+    params: Sequence[dict[str, Any]]
+    outcomes: UInt8Array
+    cohorts: UInt8Array
+    is_fallback: BoolArray
+    means: FloatArray
+    noise_sds: FloatArray
+    opened_times: FloatArray
+    deadline_times: FloatArray
+    closed_times: FloatArray
 
 
 def describe_evaluations(promise: str, description: str, evaluation_ids: IntArray) -> list[str]:

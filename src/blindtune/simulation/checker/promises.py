@@ -8,11 +8,11 @@ from typing import Any
 import numpy as np
 
 from blindtune.schema.study import Outcome
-from blindtune.simulation.checker.deadlines import UnreleasedEvaluations
+from blindtune.simulation.checker.liveness import UnreleasedEvaluations
 from blindtune.simulation.checker.decisions import DecisionTable
-from blindtune.simulation.checker.evidence import Evidence
+from blindtune.simulation.checker.evidence import Evidence, PublishedResults
 from blindtune.simulation.checker.releases import ReleaseTable
-from blindtune.simulation.checker.results import PublishedResults, ResultCheck
+from blindtune.simulation.checker.results import ResultCheck
 from blindtune.simulation.checker.site_audit import CohortSums, SiteAuditor
 from blindtune.simulation.checker.site_history import read_site_histories
 
@@ -52,7 +52,8 @@ def check_promises(
     histories = [history for batch in batch_histories for history in batch]
     decisions = DecisionTable(evidence, histories)
     releases = ReleaseTable(evidence, histories, decisions)
-    unreleased = UnreleasedEvaluations(evidence, histories, decisions, releases)
+    load_results = functools.cache(load_results)
+    unreleased = UnreleasedEvaluations(evidence, histories, decisions, releases, load_results)
     auditor = SiteAuditor(evidence, decisions, releases, unreleased)
     pending_audits = map_function(auditor.audit_sites, batches, batch_histories)
     results = load_results()
@@ -60,7 +61,7 @@ def check_promises(
     sums = CohortSums(*np.sum([audit.sums for audit in audits], axis=0))
     responding_counts = np.sum([audit.responding_counts for audit in audits], axis=0)
     liveness_violations, excused_counts = unreleased.check_liveness(
-        responding_counts, results.ids[results.outcomes == Outcome.ABANDONED.value]
+        responding_counts
     )
     violations = sorted(
         [

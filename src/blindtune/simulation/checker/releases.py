@@ -8,6 +8,7 @@ import numpy as np
 
 from blindtune.protocol.messages import Commit, Plan
 from blindtune.protocol.roster import Roster
+from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.simulation.checker.decisions import RELEASED_OUTCOMES, DecisionTable
@@ -21,14 +22,21 @@ class ObservedPlan:
 
     Attributes:
         rows: Its evaluations' rows in the `DecisionTable`.
-        cohorts: One bitmap over sites per evaluation.
+        cohorts: One bitmap over sites per evaluation, as is `split_members`, a subset of it.
+        opened_time: When a site first heard of the round.
+        first_time: When a site first received the plan.
     """
 
     round_id: int
-    is_grouped: bool
+    dataset: Dataset
+    participants: BoolArray
     slack: int
     rows: IntArray
     cohorts: UInt8Array
+    split_members: UInt8Array
+    split_weights: FloatArray
+    noise_factors: FloatArray
+    opened_time: float
     first_time: float
 
 
@@ -45,6 +53,33 @@ def count_sites(bitmaps: UInt8Array) -> IntArray:
     """Return the number of sites in each bitmap."""
     counts: IntArray = np.bitwise_count(bitmaps).sum(axis=-1, dtype=np.int64)
     return counts
+
+
+def _decode_plan(
+    evidence: Evidence, plan: Plan, rows: IntArray, opened_time: float, first_time: float
+) -> ObservedPlan:
+    roster = evidence.rosters[plan.round_id // IDS_PER_ROSTER_VERSION]
+    dataset, is_known = roster.get_dataset(plan.dataset), rows >= 0
+    groups = unpack_bitmaps(plan.cohorts, len(rows), roster.site_count)
+    members, split_members = np.zeros((2, len(rows), evidence.site_count), np.bool_)
+    members[:, : roster.site_count] = groups.take(dataset.group_indices, 1) & dataset.active_mask
+    split_weights = noise_factors = np.ones_like(rows, np.float64)
+    if plan.split_members:
+        split_members = unpack_bitmaps(plan.split_members, len(rows), evidence.site_count)
+        split_weights, noise_factors = plan.split_weights, plan.noise_factors
+    return ObservedPlan(
+        round_id=plan.round_id,
+        dataset=dataset,
+        participants=unpack_bitmaps(plan.participants, 1, evidence.site_count)[0],
+        slack=plan.slack,
+        rows=rows[is_known],
+        cohorts=_pack_sites(members | split_members)[is_known],
+        split_members=_pack_sites(split_members)[is_known],
+        split_weights=split_weights[is_known],
+        noise_factors=noise_factors[is_known],
+        opened_time=opened_time,
+        first_time=first_time,
+    )
 
 
 class ReleaseTable:
@@ -65,7 +100,9 @@ class ReleaseTable:
         self.round_ids: IntArray = np.zeros(row_count, np.int64)
         self.cohorts: UInt8Array = np.zeros((row_count, (evidence.site_count + 7) // 8), np.uint8)
         self.honest_counts: IntArray = np.ones(row_count, np.int64)
-        self.is_fallback: BoolArray = np.zeros(row_count, np.bool_)
+        self.split_members = np.zeros_like(self.cohorts)
+        self.split_weights: FloatArray = np.ones(row_count)
+        self.noise_factors: FloatArray = np.ones(row_count)
         self.unmasked_times: FloatArray = np.full(row_count, np.inf)
         self.is_truncated = np.array([decisions.has_truncated_trace(site) for site in histories])
         self.plans: dict[bytes, ObservedPlan] = {}
@@ -111,22 +148,14 @@ class ReleaseTable:
             plan = evidence.traces.load_message(digest)
             if not isinstance(plan, Plan):
                 continue
-            roster = evidence.rosters[plan.round_id // IDS_PER_ROSTER_VERSION]
             rows = decisions.find_rows(plan.evaluation_ids)
             if (rows < 0).any():
                 self.violations.append(f"P3: round {plan.round_id} has an unassigned evaluation")
-            units = unpack_bitmaps(plan.cohorts, len(rows), roster.site_count)[rows >= 0]
-            cohorts = np.zeros((len(units), evidence.site_count), np.bool_)
-            members = units.take(roster.group_indices, axis=1) if plan.is_grouped else units
-            cohorts[:, : roster.site_count] = members & roster.active_mask
-            self.plans[digest] = ObservedPlan(
-                plan.round_id,
-                plan.is_grouped,
-                plan.slack,
-                rows[rows >= 0],
-                _pack_sites(cohorts),
-                time,
-            )
+            opened_time = min(site.opened_times.get(plan.round_id, time) for site in histories)
+            self.plans[digest] = _decode_plan(evidence, plan, rows, opened_time, time)
+            study_indices = set(decisions.study_indices[rows[rows >= 0]].tolist())
+            if any(decisions.studies[index].dataset != plan.dataset for index in study_indices):
+                self.violations.append(f"P0: round {plan.round_id} has another dataset's groups")
 
     def _add_round(
         self,
@@ -158,8 +187,10 @@ class ReleaseTable:
             )
         self.round_ids[rows] = plan.round_id
         self.cohorts[rows] = cohorts
-        self.honest_counts[rows] = floors - roster.colluder_count
-        self.is_fallback[rows] = not plan.is_grouped
+        # Any member can subtract its own noise.
+        self.honest_counts[rows] = floors - max(roster.colluder_count, 1)
+        self.split_members[rows] = plan.split_members & cohorts
+        self.split_weights[rows], self.noise_factors[rows] = plan.split_weights, plan.noise_factors
         if len(reveal_times) + self.is_truncated.sum() >= minimum_size:
             traced_count = max(minimum_size - int(self.is_truncated.sum()), 1)
             self.unmasked_times[rows] = reveal_times[traced_count - 1]
@@ -177,8 +208,10 @@ class ReleaseTable:
             self.violations.append(f"{prefix} with a survivor that did not submit")
         if has_confirmed.sum() < roster.minimum_cohort_size:
             self.violations.append(f"{prefix} after only {has_confirmed.sum()} confirmations")
-        survivors = survivors[: roster.site_count]
-        missing_groups = roster.group_indices[roster.active_mask & ~survivors]
-        splits_group = np.isin(roster.group_indices[survivors], missing_groups).any()
-        if plan.is_grouped and (splits_group or roster.is_fallback_only):
-            self.violations.append(f"{prefix} for a part of a group")
+        dataset, survivors = plan.dataset, survivors[: roster.site_count]
+        whole_bitmap = np.bitwise_or.reduce(plan.cohorts & ~plan.split_members).tobytes()
+        uncharged = unpack_bitmaps(whole_bitmap, 1, roster.site_count)[0] & survivors
+        missing_groups = dataset.group_indices[dataset.active_mask & ~survivors]
+        is_split = np.isin(dataset.group_indices, missing_groups) | (not dataset.has_groups)
+        if (uncharged & is_split).any():
+            self.violations.append(f"{prefix} for a part of a group that was planned whole")

@@ -11,13 +11,12 @@ from blindtune.privacy.fallback import FALLBACK_NOISE_FACTOR, FALLBACK_OFFSET_SD
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
-from blindtune.simulation.checker.deadlines import list_deadline_seconds
 from blindtune.simulation.checker.decisions import (
     RELEASED_OUTCOMES,
     UNKNOWN_OUTCOME,
     DecisionTable,
 )
-from blindtune.simulation.checker.evidence import Evidence, describe_evaluations
+from blindtune.simulation.checker.evidence import Evidence, PublishedResults, describe_evaluations
 from blindtune.simulation.checker.releases import ReleaseTable, count_sites
 from blindtune.simulation.checker.site_audit import CohortSums
 
@@ -27,24 +26,6 @@ MAX_STANDARD_SCORE = 8.0
 _TAIL_EXPONENT = 30.0
 _TIME_RESOLUTION_SECONDS = 0.002
 _FIXED_POINT_TOLERANCE = 1e-6
-
-
-@dataclass(frozen=True)
-class PublishedResults:
-    """The closed evaluations, with the columns of `evaluations.csv`. Times are those of traces."""
-
-    ids: IntArray
-    study_names: Sequence[str]
-    trials: IntArray
-    epochs: IntArray
-    params: Sequence[dict[str, Any]]
-    outcomes: UInt8Array
-    cohorts: UInt8Array
-    means: FloatArray
-    noise_sds: FloatArray
-    opened_times: FloatArray
-    deadline_times: FloatArray
-    closed_times: FloatArray
 
 
 class ResultCheck:
@@ -103,11 +84,14 @@ class ResultCheck:
         results, decisions, rows = self._results, self._decisions, self._rows
         is_seen, outcomes = rows >= 0, decisions.outcomes[rows]
         has_changed = (outcomes != UNKNOWN_OUTCOME) & (outcomes != results.outcomes)
+        has_changed |= decisions.is_released[rows] & ~self._has_mean
         has_changed |= (
             (decisions.find_rows(results.ids + 1) >= 0)
             & (results.outcomes != Outcome.PROMOTED.value)
             & (decisions.rungs[rows] < MAX_RUNG_COUNT - 1)
         )
+        is_decided_later = decisions.decided_times[rows] >= evidence.end_time - evidence.clock_tolerance
+        has_changed &= ~(is_decided_later & (results.outcomes == Outcome.WAITING.value))
         self._report("P3", "another decision than the sites saw", is_seen & has_changed)
         differs = decisions.get_rung_values(lambda terms: terms.rung_epochs)[rows] != results.epochs
         for study_index, terms in decisions.studies.items():
@@ -123,9 +107,7 @@ class ResultCheck:
                 np.bool_,
             )
         self._report("P3", "other settings than the sites trained", is_seen & differs)
-        seconds = decisions.get_rung_values(
-            lambda terms: list_deadline_seconds(evidence.specs.get(terms.name))
-        )[rows]
+        seconds = decisions.deadline_seconds[rows]
         error = np.abs(results.deadline_times - results.opened_times - seconds)
         self._report("P4", "a wrong deadline", is_seen & (error > _TIME_RESOLUTION_SECONDS))
 
@@ -139,12 +121,11 @@ class ResultCheck:
             "another cohort than the sites confirmed",
             is_unmasked & (results.cohorts != releases.cohorts[rows]).any(axis=1),
         )
-        is_fallback = releases.is_fallback
+        is_split = count_sites(releases.split_members)[rows] > 0
+        self._report("P0", "a wrong is_fallback", is_unmasked & (results.is_fallback != is_split))
         weights = np.where(sums.weights > 0, sums.weights, np.nan)
-        variances = decisions.get_rung_values(lambda terms: terms.total_noise) ** 2
+        variances = (decisions.total_noise * releases.noise_factors) ** 2
         variances *= count_sites(releases.cohorts) / releases.honest_counts
-        variances *= np.where(is_fallback, FALLBACK_NOISE_FACTOR**2, 1)
-        variances += is_fallback * FALLBACK_OFFSET_SD**2 * sums.squared_weights
         noise_sds = (np.sqrt(variances) / weights)[rows]
         lows = decisions.get_study_constants(lambda terms: terms.score_range[0])[rows]
         spans = decisions.get_study_constants(lambda terms: terms.score_range[1])[rows] - lows
@@ -160,7 +141,7 @@ class ResultCheck:
             "a mean that differs from its cohort's scores by more than its noise",
             is_unmasked & ~(np.abs(errors) <= limits),
         )
-        is_exact = is_unmasked & (unknown_shares == 0) & ~is_fallback[rows]
+        is_exact = is_unmasked & (unknown_shares == 0)
         self._check_noise(
             (errors / noise_sds)[is_exact & (noise_sds > 100 * _FIXED_POINT_TOLERANCE)]
         )

@@ -1,4 +1,4 @@
-"""P2, and each site's part of the other promises: its trainings, scores and readiness."""
+"""Each site's part of the promises: its charges, trainings, scores and readiness."""
 
 from collections.abc import Sequence
 from dataclasses import dataclass
@@ -7,8 +7,12 @@ import numpy as np
 
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
-from blindtune.simulation.checker.availability import list_site_absences
-from blindtune.simulation.checker.deadlines import UnreleasedEvaluations
+from blindtune.simulation.checker.availability import SiteActivity
+from blindtune.simulation.checker.budgets import BudgetCheck
+from blindtune.simulation.checker.ledger_summary import LedgerSummary
+from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
+from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
+from blindtune.simulation.checker.liveness import UnreleasedEvaluations
 from blindtune.simulation.checker.decisions import DecisionTable
 from blindtune.simulation.checker.evidence import (
     Evidence,
@@ -21,7 +25,7 @@ from blindtune.simulation.trace import events
 from blindtune.simulation.trace.packing import unpack_batches
 from blindtune.site.ledger import entries as ledger_entries
 
-_SUMMATION_TOLERANCE = 1e-12
+_TRIAL_ENDS = [Outcome.PRUNED, Outcome.COMPLETED, Outcome.ABANDONED, Outcome.CANCELLED]
 
 
 @dataclass
@@ -34,7 +38,6 @@ class CohortSums:
 
     weighted_scores: FloatArray
     weights: FloatArray
-    squared_weights: FloatArray
     unknown_weights: FloatArray
 
 
@@ -61,112 +64,81 @@ class SiteAuditor:
         self._decisions = decisions
         self._releases = releases
         self._unreleased = unreleased
-        self._total_noise = decisions.get_rung_values(lambda terms: terms.total_noise)
-        self._record_caps = decisions.get_study_constants(lambda terms: terms.record_cap or 1)
+        assigned_ids = concatenate_arrays(pair[0].evaluation_ids for pair in decisions.assignments)
+        rows = decisions.find_rows(assigned_ids)
+        self._assignment_counts = np.bincount(rows[rows >= 0], minlength=len(decisions.ids))
+        self._ends_trial = np.isin(decisions.outcomes, _TRIAL_ENDS)
         self._lows = decisions.get_study_constants(lambda terms: terms.score_range[0])
         self._highs = decisions.get_study_constants(lambda terms: terms.score_range[1])
         self._worst_scores = decisions.get_study_constants(lambda terms: not terms.maximize)
 
     def audit_sites(self, site_indices: range, histories: Sequence[SiteHistory]) -> AuditResult:
         """Audit `site_indices`, whose histories are `histories`."""
+        evidence, decisions = self._evidence, self._decisions
         result = AuditResult(
             [],
-            np.zeros((4, len(self._decisions.ids))),
+            np.zeros((3, len(self._decisions.ids))),
             np.zeros((2, len(self._unreleased.rows)), np.int64),
         )
         for site_index, history in zip(site_indices, histories, strict=True):
             trace_events = self._evidence.traces.read_events(site_index)
-            ledger = _LedgerSummary(self._evidence, self._decisions, site_index)
-            record_count = self._evidence.budgets[site_index].validation_records
-            weights = np.minimum(record_count / self._record_caps, 1.0)
-            submitted_indices = self._find_submissions(site_index, history)
-            result.violations += self._check_budget(site_index, submitted_indices, weights, ledger)
-            result.violations += self._check_trainings(
-                site_index, history, trace_events, submitted_indices > 0
+            ledger = LedgerSummary(evidence, decisions, site_index)
+            weights = self._compute_weights(site_index)
+            budgets = BudgetCheck(
+                evidence, decisions, self._releases, site_index, history, ledger, weights
             )
+            result.violations += budgets.violations
+            result.violations += self._check_trainings(site_index, trace_events, budgets.has_submitted)
             self._add_scores(result.sums, site_index, weights, ledger)
             if len(self._unreleased.rows):
+                activity = SiteActivity(evidence, decisions, site_index, trace_events)
                 result.responding_counts += self._unreleased.select_responding(
-                    history,
-                    list_site_absences(self._evidence, site_index, trace_events),
-                    self._find_ready_times(trace_events),
+                    site_index, history, activity
                 )
         return result
 
-    def _find_submissions(self, site_index: int, history: SiteHistory) -> IntArray:
-        """Return the site's log index when it first contributed to each evaluation, or 0."""
-        log_indices = np.zeros(len(self._decisions.ids), np.int64)
-        for digest, update_count in reversed(history.submissions.items()):
-            plan = self._releases.plans[digest]
-            log_indices[plan.rows[select_site(plan.cohorts, site_index)]] = (
-                self._decisions.log_indices[history.updates[update_count - 1][0]]
-                if update_count
-                else 1
-            )
-        return log_indices
-
-    def _check_budget(
-        self,
-        site_index: int,
-        submitted_indices: IntArray,
-        weights: FloatArray,
-        ledger: "_LedgerSummary",
-    ) -> list[str]:
-        """A release costs rho = sensitivity**2 / (2 variance) (Bun and Steinke, 2016)."""
-        budget, ids = self._evidence.budgets[site_index], self._decisions.ids
-        has_submitted = submitted_indices > 0
-        sensitivities = np.floor(weights * SCALE / budget.validation_records) + 1
-        costs = (sensitivities / (self._total_noise * SCALE)) ** 2 / 2
-        spent = float(costs[has_submitted].sum())
-        violations = []
-        if spent > budget.rho_budget * (1 + _SUMMATION_TOLERANCE):
-            violations.append(
-                f"P2: site {site_index} contributed to evaluations that cost rho = {spent:.6g}, "
-                f"above its budget of {budget.rho_budget:.6g}"
-            )
-        # A ledger that has not caught up with a submission may be an old copy that awaits a Sync.
-        is_due = has_submitted & (submitted_indices < ledger.log_index)
-        for description, is_violated in (
-            ("with less than its minimum noise", self._total_noise < budget.minimum_total_noise),
-            ("without a sufficient charge", is_due & (ledger.costs < costs * (1 - 1e-9))),
-        ):
-            violations += describe_evaluations(
-                "P2",
-                f"site {site_index} contributed {description}",
-                ids[has_submitted & is_violated],
-            )
-        return violations
+    def _compute_weights(self, site_index: int) -> FloatArray:
+        """Return the site's weight in each evaluation: the lowest of its group's `site_weights`."""
+        decisions = self._decisions
+        weights = np.ones(len(decisions.ids))
+        for terms in filter(lambda terms: terms.site_weights, decisions.studies.values()):
+            for version, roster in self._evidence.rosters.items():
+                is_selected = decisions.ids // MAX_RUNG_COUNT // IDS_PER_ROSTER_VERSION == version
+                groups = roster.get_dataset(terms.dataset).list_groups()
+                group = next((each for each in groups if site_index in each), (site_index,))
+                listed = dict(enumerate(terms.site_weights))
+                weight = min(listed.get(index, 1.0) for index in group)
+                weights[is_selected & (decisions.study_indices == terms.index)] = weight
+        return weights
 
     def _check_trainings(
-        self,
-        site_index: int,
-        history: SiteHistory,
-        trace_events: list[events.TraceEvent],
-        has_submitted: BoolArray,
+        self, site_index: int, trace_events: list[events.TraceEvent], has_submitted: BoolArray
     ) -> list[str]:
-        """Stopping a training takes time, so only a repeated or a long closed one is a fault."""
-        decisions = self._decisions
-        batches: list[list[bytes]] = []
+        decisions, log_index = self._decisions, 0
+        processes: list[list[tuple[bytes, int]]] = []
         for event in trace_events:
-            if isinstance(event, events.Started):
-                batches.append([])
-            elif isinstance(event, events.Trained):
-                batches[-1].append(event.evaluation_ids)
-        first_indices = {
-            process: decisions.log_indices[digest] for digest, _, process in history.updates[::-1]
-        }
+            match event:
+                case events.Started():
+                    processes.append([])
+                    log_index = event.log_index
+                case events.Received(kind="Update" | "Sync", is_accepted=True):
+                    log_index = decisions.log_indices[event.digest]
+                case events.Trained():
+                    processes[-1].append((event.evaluation_ids, log_index))
         violations: list[str] = []
         is_trained = np.full(len(decisions.ids), self._releases.is_truncated[site_index])
-        for process, process_batches in enumerate(batches):
-            ids = unpack_batches(process_batches)[0]
-            rows = decisions.find_rows(ids)
-            counts = np.bincount(rows[rows >= 0], minlength=len(decisions.ids))
+        for batches in processes:
+            ids, batch_indices = unpack_batches([batch[0] for batch in batches])
+            known_indices = np.array([batch[1] for batch in batches], np.int64)[batch_indices]
+            is_known = (rows := decisions.find_rows(ids)) >= 0
+            rows, known_indices = rows[is_known], known_indices[is_known]
+            counts = np.bincount(rows, minlength=len(decisions.ids))
             is_trained |= counts > 0
-            was_closed = decisions.closed_indices <= first_indices.get(process, 0)
+            had_ended = self._ends_trial[rows] & (decisions.decided_indices[rows] <= known_indices)
             for description, violated_ids in (
-                ("an evaluation that was never assigned", ids[rows < 0]),
-                ("an evaluation twice", decisions.ids[counts > 1]),
-                ("an evaluation that had closed", decisions.ids[(counts > 0) & was_closed]),
+                ("an evaluation that never opened", ids[~is_known]),
+                ("more often than it was assigned", decisions.ids[counts > self._assignment_counts]),
+                ("a trial whose end it had seen", decisions.ids[rows[had_ended]]),
             ):
                 violations += describe_evaluations(
                     "P3", f"site {site_index} trained {description}", violated_ids
@@ -178,62 +150,14 @@ class SiteAuditor:
         )
 
     def _add_scores(
-        self, sums: FloatArray, site_index: int, weights: FloatArray, ledger: "_LedgerSummary"
+        self, sums: FloatArray, site_index: int, weights: FloatArray, ledger: LedgerSummary
     ) -> None:
-        weights = weights * select_site(self._releases.cohorts, site_index)
+        releases = self._releases
+        weights = weights * select_site(releases.cohorts, site_index)
+        weights *= np.where(select_site(releases.split_members, site_index), releases.split_weights, 1)
         scores = ((ledger.scores - self._lows) / (self._highs - self._lows)).clip(0, 1)
         scores = np.where(np.isfinite(ledger.scores), scores, self._worst_scores)
-        is_known = ledger.submitted_round_ids == self._releases.round_ids
+        is_known = ledger.submitted_round_ids == releases.round_ids
         sums[0] += weights * scores * is_known
         sums[1] += weights
-        sums[2] += weights**2
-        sums[3] += weights * ~is_known
-
-    def _find_ready_times(self, trace_events: list[events.TraceEvent]) -> FloatArray:
-        """Return when the site last reported each evaluation ready; infinity if it declined."""
-        sent = [
-            event
-            for event in trace_events
-            if isinstance(event, events.Sent) and event.evaluation_ids and not event.is_dropped
-        ]
-        ids, batch_indices = unpack_batches([event.evaluation_ids for event in sent])
-        times = np.array([event.time if event.kind == "Ready" else np.inf for event in sent])
-        # The extra element absorbs unknown ids, whose row is -1.
-        ready_times = np.full(len(self._decisions.ids) + 1, -np.inf)
-        np.maximum.at(ready_times, self._decisions.find_rows(ids), times[batch_indices])
-        return np.where(ready_times == -np.inf, np.inf, ready_times)[:-1]
-
-
-class _LedgerSummary:
-    """Per evaluation, what one ledger holds. It does not use `LedgerState`."""
-
-    def __init__(self, evidence: Evidence, decisions: DecisionTable, site_index: int) -> None:
-        self.log_index = 0
-        charges: list[tuple[IntArray, FloatArray]] = []
-        scores: list[tuple[IntArray, FloatArray]] = []
-        rounds: list[tuple[IntArray, FloatArray]] = []
-        for entry in evidence.read_ledger(site_index):
-            if isinstance(entry, ledger_entries.ScoresStored):
-                scores.append((entry.evaluation_ids, entry.scores))
-            elif isinstance(entry, ledger_entries.UpdateReceived):
-                self.log_index = entry.update.position.index
-            elif isinstance(
-                entry, ledger_entries.EvaluationsCharged | ledger_entries.ChargesRestored
-            ):
-                charges.append((entry.evaluation_ids, entry.costs))
-            elif isinstance(entry, ledger_entries.PlanAccepted) and entry.has_submitted:
-                ids = entry.cohort_evaluation_ids
-                rounds.append((ids, np.full(len(ids), float(entry.round_id))))
-        self.costs, self.scores, self.submitted_round_ids = (
-            self._scatter_values(decisions, pairs) for pairs in (charges, scores, rounds)
-        )
-
-    @staticmethod
-    def _scatter_values(
-        decisions: DecisionTable, pairs: list[tuple[IntArray, FloatArray]]
-    ) -> FloatArray:
-        """Return each evaluation's last value, or 0."""
-        values = np.zeros(len(decisions.ids) + 1)
-        rows = decisions.find_rows(concatenate_arrays(pair[0] for pair in pairs))
-        values[rows] = concatenate_arrays(pair[1] for pair in pairs)
-        return values[:-1]
+        sums[2] += weights * ~is_known

@@ -24,7 +24,6 @@ class SiteHistory:
         dropped_plans: The plans in whose round the site went silent.
         lead_times: When each `Lead` first arrived.
         opened_times: By round id, when `Open` first arrived.
-        acknowledged_round_ids: The rounds whose shares the site stored.
     """
 
     starts: list[events.Started] = field(default_factory=list)
@@ -37,7 +36,6 @@ class SiteHistory:
     dropped_plans: set[bytes] = field(default_factory=set)
     lead_times: dict[bytes, float] = field(default_factory=dict)
     opened_times: dict[int | None, float] = field(default_factory=dict)
-    acknowledged_round_ids: set[int | None] = field(default_factory=set)
 
 
 class _HistoryBuilder:
@@ -52,9 +50,7 @@ class _HistoryBuilder:
                 if event.is_accepted:
                     self._add_received(event)
             elif isinstance(event, events.Sent):
-                if event.kind == "Acknowledge":
-                    self.history.acknowledged_round_ids.add(event.round_id)
-                elif event.round_id in self._plans:
+                if event.round_id in self._plans:
                     self._add_sent(event)
             elif isinstance(event, events.Started):
                 self.history.starts.append(event)

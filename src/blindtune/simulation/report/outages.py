@@ -5,20 +5,13 @@ from blindtune.simulation.campaign_record import CampaignRecord
 from blindtune.simulation.checker.evidence import Interval
 from blindtune.simulation.scenario import Scenario
 
-# From the loss of a leader to the next decision, while a majority of the replicas runs.
-FAILOVER_SECONDS = 8.0
 # From the end of a replica's fault until it votes again, which can need a new disk.
 REJOIN_SECONDS = 20.0
 
 
-def list_coordinator_outages(scenario: Scenario, record: CampaignRecord) -> list[Interval]:
-    """Return the failovers, the times without a majority, and those with degraded links."""
-    outages = [(time, time + FAILOVER_SECONDS) for time in record.leader_fault_times]
-    outages += [
-        _get_interval(fault, record)
-        for fault in scenario.faults
-        if isinstance(fault, faults.DegradeLinks)
-    ]
+def list_majority_outages(scenario: Scenario, record: CampaignRecord) -> list[Interval]:
+    """Return the intervals without a majority of the replicas."""
+    outages = []
     absences = _list_replica_absences(scenario, record)
     majority_margin = (scenario.replica_count - 1) // 2
     for start, _ in absences:
@@ -46,13 +39,25 @@ def _list_replica_absences(scenario: Scenario, record: CampaignRecord) -> list[I
 
 
 def list_site_outages(scenario: Scenario, record: CampaignRecord) -> dict[int, list[Interval]]:
-    """Return when each site is stopped or cut off, which its own trace may show only later."""
+    """Return when each site is stopped or its link disturbed, which its trace may not show."""
+    kinds = faults.RestartSites, faults.DisconnectSites, faults.DegradeLinks
+    return _list_site_intervals(scenario, record, kinds)
+
+
+def list_disk_losses(scenario: Scenario, record: CampaignRecord) -> dict[int, list[float]]:
+    """Return when each site's disk is wiped or rolled back."""
+    intervals = _list_site_intervals(scenario, record, (faults.WipeSites, faults.RollbackSites))
+    return {index: [start for start, _ in each] for index, each in intervals.items()}
+
+
+def _list_site_intervals(
+    scenario: Scenario, record: CampaignRecord, kinds: tuple[type[faults.SiteFault], ...]
+) -> dict[int, list[Interval]]:
     return {
         site_index: [
             _get_interval(fault, record)
             for fault in scenario.faults
-            if isinstance(fault, faults.RestartSites | faults.DisconnectSites)
-            and fault.includes_site(site_index)
+            if isinstance(fault, kinds) and fault.includes_site(site_index)
         ]
         for site_index in range(scenario.sites.count)
     }

@@ -15,13 +15,13 @@ import numpy as np
 from blindtune.deployment.kits import load_site_kit
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.study import Outcome
-from blindtune.simulation.campaign import SimulatedStudy, build_site_budgets
+from blindtune.simulation.campaign import SimulatedStudy, build_site_rules
 from blindtune.simulation.campaign_record import CampaignRecord
-from blindtune.simulation.checker.evidence import Evidence
+from blindtune.simulation.checker.evidence import Evidence, PublishedResults
 from blindtune.simulation.checker.promises import CheckResult, check_promises
-from blindtune.simulation.checker.results import PublishedResults
+from blindtune.simulation.conditions import compute_link_conditions
 from blindtune.simulation.layout import RunLayout, get_site_name
-from blindtune.simulation.report.outages import list_coordinator_outages, list_site_outages
+from blindtune.simulation.report.outages import list_disk_losses, list_majority_outages, list_site_outages
 from blindtune.simulation.scenario import Scenario
 from blindtune.simulation.trace.files import TraceReader
 from blindtune.site.ledger.entries import LedgerEntry, decode_entry
@@ -39,20 +39,23 @@ def check_simulation(
 ) -> CheckResult:
     """Check the sites' traces and ledgers, and `evaluations.csv` against them."""
     roster = load_site_kit(layout.get_kit_directory("sites", get_site_name(0))).roster
-    start_time = record.start_time
+    start_time, site_indices = record.start_time, range(roster.site_count)
+    links = [compute_link_conditions(scenario, index, -math.inf) for index in site_indices]
     evidence = Evidence(
         rosters={roster.version: roster},
-        budgets=build_site_budgets(scenario),
+        profiles=[build_site_rules(scenario, {}, index).profile for index in site_indices],
         specs={study.spec.name: study.spec for study in studies},
         traces=TraceReader(layout.trace_directory),
         read_ledger=functools.partial(_read_ledger, layout),
         end_time=record.end_time,
         replica_count=scenario.replica_count,
-        outages=list_coordinator_outages(scenario, record),
+        round_trip=2 * max(link.delay_seconds for link in links),
+        majority_outages=list_majority_outages(scenario, record),
+        leader_fault_times=record.leader_fault_times,
+        disk_loss_times=list_disk_losses(scenario, record),
         site_outages=list_site_outages(scenario, record),
         clock_tolerance=CLOCK_TOLERANCE_SECONDS,
         max_silence=MAX_SILENCE_SECONDS if record.has_unscheduled_faults else math.inf,
-        may_be_overloaded=True,
     )
     load_results = functools.partial(
         read_results, layout.evaluations_path, roster.site_count, start_time
@@ -100,6 +103,7 @@ def read_results(path: Path, site_count: int, start_time: float) -> PublishedRes
         params=msgspec.json.decode(f"[{','.join(columns['params'])}]"),
         outcomes=np.array([outcomes[name] for name in columns["outcome"]], np.uint8),
         cohorts=np.frombuffer(cohorts, np.uint8).reshape(-1, bitmap_size),
+        is_fallback=np.array(columns["is_fallback"], np.int64) > 0,
         means=parse_floats("mean"),
         noise_sds=parse_floats("noise_sd"),
         opened_times=start_time + parse_floats("opened_seconds"),

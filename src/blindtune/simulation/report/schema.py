@@ -40,6 +40,7 @@ class StudyReport(msgspec.Struct, frozen=True, kw_only=True):
 
 class SiteReport(msgspec.Struct, frozen=True, kw_only=True):
     budget_fraction_spent: float
+    exposure_fraction_spent: float
     bytes_sent: int
     bytes_received: int
     alarms: list[str]

@@ -54,6 +54,7 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
     latency = report.release_latency_seconds
     target_seconds = [study.time_to_target_seconds or math.inf for study in report.studies]
     site_bytes = statistics.mean(site.bytes_sent + site.bytes_received for site in report.sites)
+    exposure_fraction = max(site.exposure_fraction_spent for site in report.sites)
     figures = {
         "duration": f"{report.duration_seconds:.1f} s",
         "time to target": (
@@ -82,6 +83,7 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
             _format_number(value, ".2f", " s") for value in report.failover_seconds
         ),
         "budget spent": f"at most {max(site.budget_fraction_spent for site in report.sites):.1%}",
+        "exposure spent": f"at most {exposure_fraction:.1%}",
         "traffic per site": f"{site_bytes / 1e6:,.1f} MB, both directions",
     }
     for role, usage in report.resources.items():

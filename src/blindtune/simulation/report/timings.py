@@ -33,6 +33,7 @@ class SiteSummary:
     """
 
     spent_units: int = 0
+    exposure_units: int = 0
     bytes_sent: int = 0
     bytes_received: int = 0
     alarms: list[str] = field(default_factory=list)
@@ -182,6 +183,7 @@ def _summarize_site(site_events: list[events.TraceEvent], traces: TraceSource) -
                 connected_replicas.discard(event.replica)
             case events.Spent():
                 summary.spent_units = int(event.units)
+                summary.exposure_units = int(event.exposure_units)
             case events.Traffic():
                 summary.bytes_sent = earlier_sent + event.bytes_sent
                 summary.bytes_received = earlier_received + event.bytes_received

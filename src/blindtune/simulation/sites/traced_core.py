@@ -60,7 +60,7 @@ class TracedSiteCore(SiteCore):
         )
         self._environment = environment
         self._recorder = environment.recorder
-        self._recorded_units: int | None = None
+        self._recorded_units: tuple[int, int] | None = None
         self._recorder.record_event(
             events.Started(environment.get_time(), 1, ledger.position.index)
         )
@@ -97,9 +97,10 @@ class TracedSiteCore(SiteCore):
                     effects.messages.append((replica, message))
         for alarm in effects.alarms:
             self._recorder.record_event(events.Alarm(time, alarm))
-        if self.ledger.spent_units != self._recorded_units:
-            self._recorded_units = self.ledger.spent_units
-            self._recorder.record_event(events.Spent(time, str(self._recorded_units)))
+        units = sum(self.ledger.rho_units.values()), sum(self.ledger.exposure_units.values())
+        if units != self._recorded_units:
+            self._recorded_units = units
+            self._recorder.record_event(events.Spent(time, *map(str, units)))
         self._recorder.flush_events()
         return effects
 

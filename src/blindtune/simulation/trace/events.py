@@ -74,9 +74,10 @@ class Trained(Event, frozen=True):
 
 
 class Spent(Event, frozen=True):
-    """The ledger's sum of charges changed. `units` is a decimal integer."""
+    """The ledger's sums of charges changed. The units are decimal integers."""
 
     units: str
+    exposure_units: str
 
 
 class Alarm(Event, frozen=True):

@@ -1,0 +1,106 @@
+"""Recomputes a site's rho charges (P2) and exposure charges (P0) from the plans that it served."""
+
+from collections import defaultdict
+
+import numpy as np
+
+from blindtune.crypto.fixed_point import SCALE
+from blindtune.protocol.messages import DatasetProfile
+from blindtune.schema.arrays import BoolArray, FloatArray
+from blindtune.simulation.checker.decisions import DecisionTable
+from blindtune.simulation.checker.evidence import Evidence, describe_evaluations
+from blindtune.simulation.checker.ledger_summary import LedgerSummary
+from blindtune.simulation.checker.releases import ReleaseTable, select_site
+from blindtune.simulation.checker.site_history import SiteHistory
+
+_SUMMATION_TOLERANCE = 1e-12
+_CHARGE_TOLERANCE = 1e-9
+
+
+class BudgetCheck:
+    """Holds one site's `violations`.
+
+    Attributes:
+        has_submitted: Whether the site contributed to each evaluation, in any round.
+    """
+
+    def __init__(
+        self,
+        evidence: Evidence,
+        decisions: DecisionTable,
+        releases: ReleaseTable,
+        site_index: int,
+        history: SiteHistory,
+        ledger: LedgerSummary,
+        weights: FloatArray,
+    ) -> None:
+        self.violations: list[str] = []
+        self._decisions = decisions
+        self._site_index = site_index
+        self._ledger = ledger
+        self._may_have_lost_charges = bool(evidence.disk_loss_times.get(site_index))
+        self._exposures: FloatArray = np.zeros(len(decisions.ids))
+        log_indices = np.zeros(len(decisions.ids), np.int64)
+        for digest, update_count in reversed(history.submissions.items()):
+            plan = releases.plans[digest]
+            log_indices[plan.rows[select_site(plan.cohorts, site_index)]] = (
+                decisions.log_indices[history.updates[update_count - 1][0]] if update_count else 1
+            )
+            if (is_split := select_site(plan.split_members, site_index)).any():
+                rows = plan.rows[is_split]
+                ratios = (plan.split_weights / plan.noise_factors)[is_split]
+                charges = (ratios / decisions.total_noise[rows]) ** 2
+                self._exposures[rows] = np.maximum(self._exposures[rows], charges)
+        self.has_submitted: BoolArray = log_indices > 0
+        # A ledger that has not caught up with a submission may be an old copy that awaits a Sync.
+        self._is_due = self.has_submitted & (log_indices < ledger.log_index)
+        datasets = evidence.profiles[site_index].datasets
+        is_unlisted = self.has_submitted & ~self._select_datasets(list(datasets))
+        self._report("P2", "to a dataset that it does not have", is_unlisted)
+        names_by_budget = defaultdict(list)
+        for name, dataset in datasets.items():
+            names_by_budget[dataset.budget_name].append(name)
+        for names in names_by_budget.values():
+            self._check_rho({name: datasets[name] for name in names}, weights)
+            self._check_exposure(names, datasets[names[0]].exposure_budget)
+
+    def _select_datasets(self, names: list[str]) -> BoolArray:
+        is_selected = self._decisions.get_study_constants(lambda terms: terms.dataset in names) > 0
+        return is_selected & self.has_submitted
+
+    def _report(self, promise: str, description: str, is_violated: BoolArray) -> None:
+        self.violations += describe_evaluations(
+            promise,
+            f"site {self._site_index} contributed {description}",
+            self._decisions.ids[is_violated],
+        )
+
+    def _check_total(self, promise: str, quantity: str, spent: float, budget: float) -> None:
+        if spent > budget * (1 + _SUMMATION_TOLERANCE):
+            self.violations.append(
+                f"{promise}: site {self._site_index} contributed to evaluations that cost "
+                f"{quantity} = {spent:.6g}, above its budget of {budget:.6g}"
+            )
+
+    def _check_rho(self, datasets: dict[str, DatasetProfile], weights: FloatArray) -> None:
+        """A release costs rho = sensitivity**2 / (2 variance) (Bun and Steinke, 2016)."""
+        total_noise, spent = self._decisions.total_noise, 0.0
+        for name, dataset in datasets.items():
+            is_selected, budget = self._select_datasets([name]), dataset.budget
+            sensitivities = np.floor(weights * SCALE / budget.validation_records) + 1
+            costs = is_selected * (sensitivities / (total_noise * SCALE)) ** 2 / 2
+            spent += float(costs.sum())
+            is_below_floor = is_selected & (total_noise < budget.minimum_total_noise)
+            self._report("P2", "with less than its minimum noise", is_below_floor)
+            is_undercharged = self._ledger.costs < costs * (1 - _CHARGE_TOLERANCE)
+            self._report("P2", "without a sufficient charge", self._is_due & is_undercharged)
+        self._check_total("P2", "rho", spent, budget.rho_budget)
+
+    def _check_exposure(self, names: list[str], budget: float) -> None:
+        """After the loss of a disk, the log restores only the sum of the earlier charges."""
+        exposures = self._exposures * self._select_datasets(names)
+        self._check_total("P0", "exposure", float(exposures.sum()), budget)
+        shortfalls = self._is_due * (exposures * (1 - _CHARGE_TOLERANCE) - self._ledger.exposures)
+        restored = sum(self._ledger.restored_exposure.get(name, 0.0) for name in names)
+        if shortfalls.clip(0).sum() > restored * self._may_have_lost_charges:
+            self._report("P0", "without a sufficient exposure charge", shortfalls > 0)

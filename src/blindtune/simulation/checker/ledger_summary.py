@@ -1,0 +1,48 @@
+"""What one site's ledger holds for each evaluation. It does not use `LedgerState`."""
+
+import numpy as np
+
+from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.simulation.checker.decisions import DecisionTable
+from blindtune.simulation.checker.evidence import Evidence, concatenate_arrays
+from blindtune.site.ledger import entries
+
+_Pairs = list[tuple[IntArray, FloatArray]]
+
+
+class LedgerSummary:
+    """Each array has an evaluation's last value, or 0, per row of the `DecisionTable`.
+
+    Attributes:
+        restored_exposure: By dataset, the highest sum of exposure charges taken from the log.
+    """
+
+    def __init__(self, evidence: Evidence, decisions: DecisionTable, site_index: int) -> None:
+        self.log_index = 0
+        self.restored_exposure: dict[str, float] = {}
+        charges, exposures, scores, rounds = _Pairs(), _Pairs(), _Pairs(), _Pairs()
+        for entry in evidence.read_ledger(site_index):
+            match entry:
+                case entries.ScoresStored():
+                    scores.append((entry.evaluation_ids, entry.scores))
+                case entries.UpdateReceived():
+                    self.log_index = entry.update.position.index
+                case entries.EvaluationsCharged() | entries.ChargesRestored():
+                    charges.append((entry.evaluation_ids, entry.costs))
+                case entries.ExposureCharged():
+                    exposures.append((entry.evaluation_ids, entry.charges))
+                case entries.ExposureRestored():
+                    self.restored_exposure |= entry.statement.spent
+                case entries.PlanAccepted(has_submitted=True):
+                    ids = entry.cohort_evaluation_ids
+                    rounds.append((ids, np.full(len(ids), float(entry.round_id))))
+        self.costs, self.exposures, self.scores, self.submitted_round_ids = (
+            _scatter_values(decisions, pairs) for pairs in (charges, exposures, scores, rounds)
+        )
+
+
+def _scatter_values(decisions: DecisionTable, pairs: _Pairs) -> FloatArray:
+    values = np.zeros(len(decisions.ids) + 1)
+    rows = decisions.find_rows(concatenate_arrays(pair[0] for pair in pairs))
+    values[rows] = concatenate_arrays(pair[1] for pair in pairs)
+    return values[:-1]
