@@ -30,7 +30,8 @@ class VirtualCluster:
 
     Attributes:
         rosters: Every version of the roster.
-        outages: The intervals without a working leader, or with disturbed links.
+        majority_outages: The intervals in which no replica could be elected.
+        leader_fault_times: When each leader was lost.
         fault_counts: How often each kind of fault took effect.
     """
 
@@ -42,7 +43,8 @@ class VirtualCluster:
         self.log = VirtualLog()
         self.traces = MemoryTraces()
         self.commands: list[Command] = [CreateStudy(spec) for spec in scenario.studies]
-        self.outages: list[tuple[float, float]] = []
+        self.majority_outages: list[tuple[float, float]] = []
+        self.leader_fault_times: list[float] = []
         self.fault_counts: Counter[str] = Counter()
         self.replicas = [
             VirtualReplica(
@@ -65,9 +67,10 @@ class VirtualCluster:
             minimum_cohort_size=scenario.minimum_cohort_size,
             colluder_count=scenario.colluder_count,
             group_size=scenario.group_size,
+            dataset_groups=scenario.dataset_groups or None,
         )
         self.rosters = {self.roster.version: self.roster}
-        self._leaderless_since: float | None = None
+        self._is_electing = False
 
     def _add_site(self) -> bytes:
         index, key = len(self.sites), IdentityKey.from_private_bytes(self._rng.randbytes(32))
@@ -107,26 +110,21 @@ class VirtualCluster:
         )
 
     def _request_election(self) -> None:
-        if self.find_leader() is None and self._leaderless_since is None:
-            self._leaderless_since = self.loop.now
+        if self.find_leader() is None and not self._is_electing:
+            self._is_electing = True
+            self.leader_fault_times.append(self.loop.now)
             self.loop.call_later(ELECTION_SECONDS * (0.1 + self._rng.random()), self._elect_leader)
 
     def _elect_leader(self) -> None:
         candidates = [each for each in self.replicas if each.is_accepting and not each.core]
         if self.find_leader() is None:
             if not candidates:
+                self.majority_outages.append((self.loop.now, self.loop.now + ELECTION_SECONDS))
                 self.loop.call_later(ELECTION_SECONDS, self._elect_leader)
                 return
             self.log.term += 1
             self._rng.choice(candidates).start_term(self.roster)
-        if self._leaderless_since is not None:
-            self.outages.append((self._leaderless_since, self.loop.now))
-            self._leaderless_since = None
-
-    def list_outages(self) -> list[tuple[float, float]]:
-        """Return `outages`, with the current one."""
-        since = self._leaderless_since
-        return self.outages + ([] if since is None else [(since, math.inf)])
+        self._is_electing = False
 
     def inject_fault(self, fault: Fault) -> None:
         """Start `fault` now."""
@@ -194,17 +192,17 @@ class VirtualCluster:
         self.fault_counts[fault.kind] += 1
         site.stop_process()
         damage_disk(site)
+        if fault.kind in (FaultKind.ROLL_BACK_SITES, FaultKind.WIPE_SITES):
+            site.disk_loss_times.append(self.loop.now)
         self.loop.call_later(fault.duration, self._start_site, site)
 
     def _disturb_links(self, fault: Fault) -> None:
         self.fault_counts[fault.kind] += 1
         end_time = self.loop.now + fault.duration
-        if fault.kind != FaultKind.DISCONNECT_SITES:
-            self.outages.append((self.loop.now, end_time))
         for index in fault.sites:
+            self.sites[index].outages.append((self.loop.now, end_time))
             if fault.kind == FaultKind.DISCONNECT_SITES:
                 self.network.cut_until[index] = end_time
-                self.sites[index].outages.append((self.loop.now, end_time))
                 self.sites[index].close_connections()
             elif fault.kind == FaultKind.DELAY_MESSAGES:
                 self.network.delayed_until[index] = end_time

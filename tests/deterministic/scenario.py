@@ -8,14 +8,21 @@ from dataclasses import dataclass
 import msgspec
 
 from blindtune.privacy.planner import SiteBudget
+from blindtune.protocol.messages import DatasetProfile
+from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.study import StudySpec
+from blindtune.site.core.effects import SiteRules
 
 LARGE_BUDGET = SiteBudget(1000.0, 2000, 0.0)
 # With `LARGE_BUDGET.validation_records`, an evaluation at this noise costs `_EVALUATION_RHO`.
 TOTAL_NOISE = 0.01
 _EVALUATION_RHO = 0.00125
+LARGE_EXPOSURE_BUDGET = 1e12
+# At `TOTAL_NOISE`, this lasts as long as the default budget does at the default noise floor.
+_USUAL_EXPOSURE_BUDGET = 20_000.0
+_DATASETS_PROBABILITY = 0.15
 _LARGE_PROBABILITY = 0.04
-_EXACT_QUORUM_PROBABILITY = 0.15
+_EXACT_QUORUM_PROBABILITY = 0.3
 
 
 class FaultKind(enum.StrEnum):
@@ -78,6 +85,9 @@ class VirtualScenario:
 
     Attributes:
         budgets: By site index. Further sites have `LARGE_BUDGET`.
+        training_slots: By site index. Further sites have no limit, as with 0.
+        dataset_groups: Each dataset's groups of site indices. Empty for one dataset of all sites.
+        shares_budgets: A site's datasets spend one pair of budgets, instead of one each.
         latency: The one-way delay of a link.
         training_seconds: The median duration of a training, by site index; 0.5 for other sites.
         speed_spread: The standard deviation of the logarithm of a training's duration.
@@ -93,6 +103,10 @@ class VirtualScenario:
     group_size: int = 1
     replica_count: int = 2
     budgets: tuple[SiteBudget, ...] = ()
+    exposure_budget: float = LARGE_EXPOSURE_BUDGET
+    training_slots: tuple[int, ...] = ()
+    dataset_groups: dict[str, list[list[int]]] = dataclasses.field(default_factory=dict)
+    shares_budgets: bool = False
     studies: tuple[StudySpec, ...] = (build_study_spec(),)
     faults: tuple[Fault, ...] = ()
     latency: float = 0.05
@@ -107,6 +121,18 @@ class VirtualScenario:
 
     def get_budget(self, site_index: int) -> SiteBudget:
         return self.budgets[site_index] if site_index < len(self.budgets) else LARGE_BUDGET
+
+    def build_rules(self, site_index: int) -> SiteRules:
+        datasets = {
+            name: DatasetProfile(
+                self.get_budget(site_index),
+                self.exposure_budget,
+                DEFAULT_DATASET if self.shares_budgets else name,
+            )
+            for name in self.dataset_groups or [DEFAULT_DATASET]
+        }
+        slot_count = self.training_slots[site_index] if site_index < len(self.training_slots) else 0
+        return SiteRules(None, slot_count, lambda terms: None, datasets)
 
 
 def generate_scenario(seed: int) -> VirtualScenario:
@@ -142,6 +168,7 @@ def generate_scenario(seed: int) -> VirtualScenario:
         group_size=rng.choice((1, 2)) if site_count >= 4 else 1,
         replica_count=rng.choice((1, 2, 2, 3)),
         budgets=budgets,
+        exposure_budget=rng.choice((LARGE_EXPOSURE_BUDGET, _USUAL_EXPOSURE_BUDGET)),
         studies=studies,
         faults=faults,
         latency=latency,
@@ -154,16 +181,43 @@ def generate_scenario(seed: int) -> VirtualScenario:
         scenario = _enlarge_scenario(scenario, rng)
     if rng.random() < _EXACT_QUORUM_PROBABILITY:
         scenario = _add_exact_quorum(scenario, rng)
-    return scenario
+    if rng.random() < _DATASETS_PROBABILITY:
+        scenario = _add_datasets(scenario, rng)
+    slot_choices = rng.choice(((0,), (0,), (1,), (2,), (0, 1, 2, 4)))
+    slot_counts = tuple(rng.choices(slot_choices, k=scenario.site_count))
+    return dataclasses.replace(scenario, training_slots=slot_counts)
+
+
+def _add_datasets(scenario: VirtualScenario, rng: random.Random) -> VirtualScenario:
+    """Run one study on each of two datasets, which differ in their sites and their groups."""
+    dataset_groups = {}
+    for name in ("first", "second"):
+        member_count = rng.randint(scenario.minimum_cohort_size, scenario.site_count)
+        members = rng.sample(range(scenario.site_count), scenario.site_count)
+        members = members[:member_count] if name == "second" else members
+        group_count = max(len(members) // scenario.group_size, 1)
+        dataset_groups[name] = [sorted(members[index::group_count]) for index in range(group_count)]
+    studies = tuple(
+        msgspec.structs.replace(_generate_study(rng, index), dataset=name)
+        for index, name in enumerate(dataset_groups)
+    )
+    return dataclasses.replace(
+        scenario, dataset_groups=dataset_groups, studies=studies, shares_budgets=rng.random() < 0.5
+    )
 
 
 def _add_exact_quorum(scenario: VirtualScenario, rng: random.Random) -> VirtualScenario:
-    """Cut off all but K sites at about the first commit. One of the K has just missed a step."""
+    """Cut off all but K sites at about the first commit.
+
+    One of the K has just missed a step, or else restarts on its own disk.
+    """
     sites = rng.sample(range(scenario.site_count), scenario.site_count)
     cut_time = 0.55 + scenario.latency * rng.uniform(7.5, 10.5)
     absence_time = rng.uniform(3 * scenario.latency, cut_time)
     faults = (
-        Fault(FaultKind.DISCONNECT_SITES, absence_time, cut_time - absence_time, (sites[0],)),
+        Fault(FaultKind.DISCONNECT_SITES, absence_time, cut_time - absence_time, (sites[0],))
+        if rng.random() < 0.5
+        else Fault(FaultKind.POWER_OFF_SITES, cut_time, 0.3, (sites[0],), rng.randrange(3)),
         Fault(
             FaultKind.DISCONNECT_SITES, cut_time, 20.0, tuple(sites[scenario.minimum_cohort_size :])
         ),
@@ -205,5 +259,6 @@ def _generate_study(rng: random.Random, index: int) -> StudySpec:
         deadline_base_seconds=rng.choice((5.0, 16.0, 16.0)),
         total_noise=rng.choice((TOTAL_NOISE, TOTAL_NOISE, 0.7 * TOTAL_NOISE, None)),
         budget_fraction=0.5,
+        baseline=rng.choice((None, None, {"rate": 0.5, "depth": 2})),
         record_cap=rng.choice((None, None, 3000)),
     )

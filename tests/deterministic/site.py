@@ -52,7 +52,8 @@ class VirtualSite:
     Attributes:
         contributions: By round id and evaluation id.
         compute_scores: The trainer. Tests can replace it.
-        outages: The intervals in which the process was stopped, or its links were cut.
+        outages: The intervals in which the process was stopped, or its links were disturbed.
+        disk_loss_times: When the disk was wiped or rolled back.
     """
 
     def __init__(
@@ -72,6 +73,7 @@ class VirtualSite:
         self.contributions: dict[tuple[int, int], Contribution] = {}
         self.compute_scores: Callable[[int, TrainingBatch], FloatArray] = compute_scores
         self.outages: list[tuple[float, float]] = []
+        self.disk_loss_times: list[float] = []
         self._scenario = scenario
         self._network = network
         self._loop = network.loop
@@ -81,12 +83,16 @@ class VirtualSite:
         self._sink = sink
         self._connections: dict[int, Connection] = {}
         self._scores: dict[int, float] = {}
+        self._finish_times: dict[int, float] = {}
         self._noise_draws: deque[tuple[IntArray, IntArray]] = deque()
         self._is_flush_due = False
 
-    def start_process(self, roster: Roster) -> None:
+    def _end_outages(self) -> None:
         now = self._loop.now
         self.outages = [(start, now if end == math.inf else end) for start, end in self.outages]
+
+    def start_process(self, roster: Roster) -> None:
+        self._end_outages()
         scenario = self._scenario
         conditions = TrainingConditions(
             scenario.training_fault_probability / 3, scenario.round_dropout_probability, 1.0
@@ -102,7 +108,7 @@ class VirtualSite:
             roster,
             self.index,
             self.identity_key,
-            SiteRules(self._scenario.get_budget(self.index), 0, lambda terms: None),
+            scenario.build_rules(self.index),
             self.disk.restore_state(),
             self._secret_rng.randbytes,
             self.sample_noise,
@@ -114,6 +120,7 @@ class VirtualSite:
         self.core = None
         self.outages.append((self._loop.now, math.inf))
         self._noise_draws.clear()
+        self._finish_times.clear()
         self.close_connections()
         self._connections = {}
 
@@ -156,6 +163,8 @@ class VirtualSite:
             except RemoteProtocolError:
                 connection.close()
                 self.handle_close(connection)
+            for evaluation_id in self.core.collect_cancelled_ids().tolist():
+                self._finish_times.pop(evaluation_id, None)
             self._request_flush()
 
     def _request_flush(self) -> None:
@@ -178,10 +187,13 @@ class VirtualSite:
                 return
             if message := self._network.intercept_message(self.index, emitted):
                 self._connections[replica_index].send_to_replica(encode_message(message))
+                self._end_outages()
+            else:
+                self.outages.append((self._loop.now, math.inf))
         for batch in effects.trainings:
             if self.crash_point.is_reached():
                 return
-            self._start_trainings(self.core, batch)
+            self._start_trainings(batch)
 
     def _record_contributions(self, entries: Sequence[LedgerEntry]) -> None:
         for entry in entries:
@@ -191,7 +203,7 @@ class VirtualSite:
                     contribution = Contribution(self._scores[evaluation_id], noise, sigma)
                     self.contributions[entry.round_id, evaluation_id] = contribution
 
-    def _start_trainings(self, core: TracedSiteCore, batch: TrainingBatch) -> None:
+    def _start_trainings(self, batch: TrainingBatch) -> None:
         scenario, ids = self._scenario, batch.evaluation_ids
         scores = self.compute_scores(self.index, batch)
         draws = np.array([self._rng.random() for _ in ids])
@@ -202,23 +214,22 @@ class VirtualSite:
         scores = np.array(list(map(self._scores.setdefault, ids.tolist(), scores.tolist())))
         duration = scenario.get_training_seconds(self.index)
         duration *= self._rng.lognormvariate(0, scenario.speed_spread)
-        finish_times = np.full(len(ids), self._loop.now + duration)
-        self._environment.record_trainings(ids, finish_times)
-        is_scored = parts != 1
-        self._loop.call_later(
-            duration,
-            self._finish_trainings,
-            core,
-            ids[is_scored],
-            scores[is_scored],
-            ids[parts == 1],
-        )
+        finish_time = self._loop.now + duration
+        self._environment.record_trainings(ids, np.full(len(ids), finish_time))
+        self._finish_times |= dict.fromkeys(ids.tolist(), finish_time)
+        slot_count = scenario.build_rules(self.index).training_slots
+        if 0 < slot_count < len(self._finish_times):
+            raise AssertionError(f"site {self.index} exceeds training_slots = {slot_count}")
+        self._loop.call_at(finish_time, self._finish_trainings, ids, scores, parts == 1)
 
-    def _finish_trainings(
-        self, core: TracedSiteCore, scored_ids: IntArray, scores: FloatArray, failed_ids: IntArray
-    ) -> None:
-        if core is self.core:
-            core.handle_results(scored_ids, scores)
-            if len(failed_ids):
-                core.handle_failures(failed_ids)
-            self._request_flush()
+    def _finish_trainings(self, ids: IntArray, scores: FloatArray, has_failed: BoolArray) -> None:
+        is_running = np.array([self._finish_times.get(each) == self._loop.now for each in ids.tolist()])
+        if self.core is None or not is_running.any():
+            return
+        for evaluation_id in ids[is_running].tolist():
+            del self._finish_times[evaluation_id]
+        is_scored = is_running & ~has_failed
+        self.core.handle_results(ids[is_scored], scores[is_scored])
+        if len(failed_ids := ids[is_running & has_failed]):
+            self.core.handle_failures(failed_ids)
+        self._request_flush()

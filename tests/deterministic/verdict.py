@@ -14,13 +14,14 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.privacy.fallback import compute_fallback_offsets
 from blindtune.protocol import records
-from blindtune.protocol.messages import StudyTerms
+from blindtune.protocol.messages import Plan, StudyTerms
+from blindtune.protocol.roster import Roster
+from blindtune.simulation.checker.site_audit import compute_site_weight
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
 from blindtune.schema.arrays import AnyArray
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, StudyState
-from blindtune.simulation.checker.evidence import Evidence, concatenate_arrays
+from blindtune.simulation.checker.evidence import Evidence, PublishedResults, concatenate_arrays, unpack_bitmaps
 from blindtune.simulation.checker.promises import check_promises
-from blindtune.simulation.checker.results import PublishedResults
 from blindtune.simulation.trace.events import Alarm, Received
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.scenario import FaultKind
@@ -90,13 +91,16 @@ def build_evidence(cluster: VirtualCluster) -> Evidence:
     scenario = cluster.scenario
     return Evidence(
         rosters=cluster.rosters,
-        budgets=[scenario.get_budget(site.index) for site in cluster.sites],
+        profiles=[scenario.build_rules(site.index).profile for site in cluster.sites],
         specs={spec.name: spec for spec in scenario.studies},
         traces=cluster.traces,
         read_ledger=lambda site_index: cluster.sites[site_index].disk.read_entries(),
         end_time=cluster.loop.now,
         replica_count=scenario.replica_count,
-        outages=cluster.list_outages(),
+        round_trip=2 * (scenario.latency + max(cluster.network.added_delays.values(), default=0)),
+        majority_outages=cluster.majority_outages,
+        leader_fault_times=cluster.leader_fault_times,
+        disk_loss_times={site.index: site.disk_loss_times for site in cluster.sites},
         site_outages={site.index: site.outages for site in cluster.sites},
         clock_tolerance=2 * scenario.max_clock_skew,
     )
@@ -128,6 +132,7 @@ def publish_results(cluster: VirtualCluster, state: CampaignState) -> PublishedR
         params=[record.params for record in closed_records],
         outcomes=join_column("outcomes"),
         cohorts=np.frombuffer(cohorts, np.uint8).reshape(-1, bitmap_size),
+        is_fallback=join_column("is_fallback") > 0,
         means=join_column("means"),
         noise_sds=join_column("noise_sds"),
         opened_times=join_column("opened_times"),
@@ -136,50 +141,50 @@ def publish_results(cluster: VirtualCluster, state: CampaignState) -> PublishedR
     )
 
 
-def compute_plaintext(
-    cluster: VirtualCluster, site: VirtualSite, terms: StudyTerms, score: float, is_fallback: bool
-) -> int:
-    """Return the fixed-point value that the site adds its noise to."""
+def compute_plaintext(terms: StudyTerms, score: float, weight: float = 1.0) -> int:
+    """Return the fixed-point value that a site adds its noise to."""
     low, high = terms.score_range
-    record_count = cluster.scenario.get_budget(site.index).validation_records
-    weight = min(record_count / terms.record_cap, 1.0) if terms.record_cap else 1.0
     is_diverged = not math.isfinite(score)
     bounded = (low if terms.maximize else high) if is_diverged else min(max(score, low), high)
-    value = round((bounded - low) / (high - low) * (weight * SCALE))
-    if is_fallback:
-        secret = site.identity_key.private_bytes_raw()
-        value += compute_fallback_offsets(
-            secret, terms.trainer, np.array([value]), np.array([is_diverged]), weight, SCALE
-        ).item()
-    return value
+    return round((bounded - low) / (high - low) * (weight * SCALE))
+
+
+def _compute_weight(roster: Roster, terms: StudyTerms, plan: Plan, evaluation_id: int, site_index: int) -> float:
+    weight = compute_site_weight(roster, terms, site_index)
+    if plan.split_members:
+        position = plan.evaluation_ids.tolist().index(evaluation_id)
+        members = unpack_bitmaps(plan.split_members, len(plan.evaluation_ids), roster.site_count)
+        weight *= plan.split_weights[position] if members[position, site_index] else 1.0
+    return weight
 
 
 def _check_totals(cluster: VirtualCluster, state: CampaignState, counts: Counter[str]) -> list[str]:
     """Compare each logged total with the plaintext sum over its cohort, and check its sigmas."""
-    failures, history = [], state.history
-    rows = {evaluation_id: row for row, evaluation_id in enumerate(history["evaluation_id"])}
+    failures, history, plans = [], state.history, {}
+    rows = {evaluation_id: row for row, evaluation_id in enumerate(history.evaluation_id)}
     for payload in cluster.log.payloads:
         event = records.decode_record(payload).event
+        if isinstance(event, records.RoundPlanned):
+            plans[event.plan.round_id] = event.plan
         if not isinstance(event, records.RoundReleased):
             continue
         roster = cluster.rosters[event.round_id // IDS_PER_ROSTER_VERSION]
         totals = event.totals.astype(np.int64).tolist()
         for evaluation_id, total in zip(event.evaluation_ids.tolist(), totals, strict=True):
             row = rows[evaluation_id]
-            terms = state.catalog.terms[history["study_index"][row]]
-            is_fallback = bool(history["is_fallback"][row])
-            counts["fallback_total" if is_fallback else "grouped_total"] += 1
+            terms = state.catalog.terms[history.study_index[row]]
+            counts["fallback_total" if history.is_fallback[row] else "grouped_total"] += 1
+            counts["confirmation"] += int(history.is_confirmation[row])
             expected_total, variances = 0, []
-            for index in np.flatnonzero(np.unpackbits(history["cohort"][row], bitorder="little")):
-                site = cluster.sites[index]
-                part = site.contributions[event.round_id, evaluation_id]
-                expected_total += compute_plaintext(cluster, site, terms, part.score, is_fallback)
-                expected_total += part.noise
+            for index in np.flatnonzero(np.unpackbits(history.cohort[row], bitorder="little")).tolist():
+                part = cluster.sites[index].contributions[event.round_id, evaluation_id]
+                weight = _compute_weight(roster, terms, plans[event.round_id], evaluation_id, index)
+                expected_total += compute_plaintext(terms, part.score, weight) + part.noise
                 variances.append(part.sigma**2)
             if total != expected_total:
                 failures.append(f"total: evaluation {evaluation_id}: {total} != {expected_total}")
             required_sd = terms.total_noise[evaluation_id % MAX_RUNG_COUNT] * SCALE
-            if sum(variances[roster.colluder_count :]) < required_sd**2:
+            if sum(variances[max(roster.colluder_count, 1) :]) < required_sd**2:
                 failures.append(f"noise: evaluation {evaluation_id} has too little honest noise")
     return failures
 
@@ -187,15 +192,19 @@ def _check_totals(cluster: VirtualCluster, state: CampaignState, counts: Counter
 def _check_studies(state: CampaignState, counts: Counter[str]) -> list[str]:
     failures = []
     for study in state.studies:
-        outcomes, name = study.trials["outcomes"], study.spec.name
+        trials, name = study.trials, study.spec.name
         counts[f"study_{study.progress.state}"] += 1
-        counts["abandoned"] += int((outcomes == Outcome.ABANDONED.value).sum())
+        counts["abandoned"] += int((trials.outcomes == Outcome.ABANDONED.value).sum())
+        outcomes, codes = trials.outcomes[~trials.is_confirmation], trials.codes[~trials.is_confirmation]
         finished_count = np.isin(outcomes, [Outcome.PRUNED.value, Outcome.COMPLETED.value]).sum()
+        finished_count += trials.has_failed[~trials.is_confirmation].sum()
         if study.progress.state == StudyState.COMPLETED:
             if finished_count != study.spec.trial_count:
                 failures.append(f"study: {name} completed with {finished_count} finished trials")
-            if not study.progress.recommendations:
+            if np.isfinite(trials.means).any() and not study.progress.recommendations:
                 failures.append(f"study: {name} completed without a recommendation")
-        if len(np.unique(study.trials["codes"], axis=0)) != len(outcomes):
+        if study.progress.state.is_terminal and (outcomes == Outcome.WAITING.value).any():
+            failures.append(f"study: {name} ended with a waiting trial")
+        if len(np.unique(codes, axis=0)) != len(codes):
             failures.append(f"study: {name} repeated a proposal")
     return failures

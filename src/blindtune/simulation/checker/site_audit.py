@@ -50,6 +50,14 @@ class AuditResult:
     responding_counts: IntArray
 
 
+def compute_site_weight(roster: Roster, terms: StudyTerms, site_index: int) -> float:
+    """Return the lowest of the `site_weights` in the site's group."""
+    dataset, listed = roster.get_dataset(terms.dataset), dict(enumerate(terms.site_weights))
+    is_mate = np.isin(dataset.group_indices, dataset.group_indices[site_index : site_index + 1])
+    mates = np.flatnonzero(is_mate & dataset.active_mask).tolist()
+    return min((listed.get(index, 1.0) for index in mates), default=1.0)
+
+
 class SiteAuditor:
     """Reads each site's trace and ledger against the merged tables."""
 
@@ -98,16 +106,12 @@ class SiteAuditor:
         return result
 
     def _compute_weights(self, site_index: int) -> FloatArray:
-        """Return the site's weight in each evaluation: the lowest of its group's `site_weights`."""
         decisions = self._decisions
         weights = np.ones(len(decisions.ids))
         for terms in filter(lambda terms: terms.site_weights, decisions.studies.values()):
             for version, roster in self._evidence.rosters.items():
                 is_selected = decisions.ids // MAX_RUNG_COUNT // IDS_PER_ROSTER_VERSION == version
-                groups = roster.get_dataset(terms.dataset).list_groups()
-                group = next((each for each in groups if site_index in each), (site_index,))
-                listed = dict(enumerate(terms.site_weights))
-                weight = min(listed.get(index, 1.0) for index in group)
+                weight = compute_site_weight(roster, terms, site_index)
                 weights[is_selected & (decisions.study_indices == terms.index)] = weight
         return weights
 
