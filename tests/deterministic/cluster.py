@@ -1,7 +1,6 @@
 """Assembles a virtual consortium, elects its leaders and injects its faults."""
 
 import functools
-import math
 import random
 from collections import Counter
 from collections.abc import Callable

@@ -12,12 +12,12 @@ from blindtune.crypto.keys import IdentityKey
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.messages import decode_coordinator_message, encode_message
 from blindtune.protocol.roster import Roster
-from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.simulation.conditions import TrainingConditions
 from blindtune.simulation.sites.dropouts import DropoutFilter
 from blindtune.simulation.sites.traced_core import SiteEnvironment, TracedSiteCore
 from blindtune.simulation.trace.recorder import TraceRecorder, TraceSink
-from blindtune.site.core.effects import SiteRules, TrainingBatch
+from blindtune.site.core.effects import TrainingBatch
 from blindtune.site.ledger.entries import LedgerEntry, PlanAccepted
 from tests.deterministic.crash_point import CrashPoint
 from tests.deterministic.disks import LedgerDisk
@@ -223,7 +223,9 @@ class VirtualSite:
         self._loop.call_at(finish_time, self._finish_trainings, ids, scores, parts == 1)
 
     def _finish_trainings(self, ids: IntArray, scores: FloatArray, has_failed: BoolArray) -> None:
-        is_running = np.array([self._finish_times.get(each) == self._loop.now for each in ids.tolist()])
+        is_running = np.array(
+            [self._finish_times.get(each) == self._loop.now for each in ids.tolist()]
+        )
         if self.core is None or not is_running.any():
             return
         for evaluation_id in ids[is_running].tolist():

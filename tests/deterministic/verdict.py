@@ -12,20 +12,23 @@ from blindtune.coordinator.api.views import capture_evaluations
 from blindtune.coordinator.runtime.snapshot import capture_snapshot
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.fixed_point import SCALE
-from blindtune.privacy.fallback import compute_fallback_offsets
 from blindtune.protocol import records
 from blindtune.protocol.messages import Plan, StudyTerms
 from blindtune.protocol.roster import Roster
-from blindtune.simulation.checker.site_audit import compute_site_weight
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
 from blindtune.schema.arrays import AnyArray
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, StudyState
-from blindtune.simulation.checker.evidence import Evidence, PublishedResults, concatenate_arrays, unpack_bitmaps
+from blindtune.simulation.checker.evidence import (
+    Evidence,
+    PublishedResults,
+    concatenate_arrays,
+    unpack_bitmaps,
+)
 from blindtune.simulation.checker.promises import check_promises
+from blindtune.simulation.checker.site_audit import compute_site_weight
 from blindtune.simulation.trace.events import Alarm, Received
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.scenario import FaultKind
-from tests.deterministic.site import VirtualSite
 
 # A leader of an earlier term, or a replica with another roster, is refused without having lied.
 _EXPECTED_ALARMS = ("its log ends at index", "its roster (version")
@@ -149,7 +152,9 @@ def compute_plaintext(terms: StudyTerms, score: float, weight: float = 1.0) -> i
     return round((bounded - low) / (high - low) * (weight * SCALE))
 
 
-def _compute_weight(roster: Roster, terms: StudyTerms, plan: Plan, evaluation_id: int, site_index: int) -> float:
+def _compute_weight(
+    roster: Roster, terms: StudyTerms, plan: Plan, evaluation_id: int, site_index: int
+) -> float:
     weight = compute_site_weight(roster, terms, site_index)
     if plan.split_members:
         position = plan.evaluation_ids.tolist().index(evaluation_id)
@@ -176,7 +181,9 @@ def _check_totals(cluster: VirtualCluster, state: CampaignState, counts: Counter
             counts["fallback_total" if history.is_fallback[row] else "grouped_total"] += 1
             counts["confirmation"] += int(history.is_confirmation[row])
             expected_total, variances = 0, []
-            for index in np.flatnonzero(np.unpackbits(history.cohort[row], bitorder="little")).tolist():
+            for index in np.flatnonzero(
+                np.unpackbits(history.cohort[row], bitorder="little")
+            ).tolist():
                 part = cluster.sites[index].contributions[event.round_id, evaluation_id]
                 weight = _compute_weight(roster, terms, plans[event.round_id], evaluation_id, index)
                 expected_total += compute_plaintext(terms, part.score, weight) + part.noise
@@ -195,7 +202,10 @@ def _check_studies(state: CampaignState, counts: Counter[str]) -> list[str]:
         trials, name = study.trials, study.spec.name
         counts[f"study_{study.progress.state}"] += 1
         counts["abandoned"] += int((trials.outcomes == Outcome.ABANDONED.value).sum())
-        outcomes, codes = trials.outcomes[~trials.is_confirmation], trials.codes[~trials.is_confirmation]
+        outcomes, codes = (
+            trials.outcomes[~trials.is_confirmation],
+            trials.codes[~trials.is_confirmation],
+        )
         finished_count = np.isin(outcomes, [Outcome.PRUNED.value, Outcome.COMPLETED.value]).sum()
         finished_count += trials.has_failed[~trials.is_confirmation].sum()
         if study.progress.state == StudyState.COMPLETED:

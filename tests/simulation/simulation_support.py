@@ -103,7 +103,9 @@ def check_trials(rows, scenario):
         rows_by_trial[row["study"], row["trial"]].append(row)
     for trial_rows in rows_by_trial.values():
         epochs = tuple(int(row["epochs"]) for row in trial_rows)
-        assert epochs == scenario.aggregation.rung_epochs[: len(epochs)]
+        rung_epochs = scenario.aggregation.rung_epochs
+        is_confirmation = trial_rows[0]["is_confirmation"] == "1"
+        assert epochs == (rung_epochs[-1:] if is_confirmation else rung_epochs[: len(epochs)])
         assert all(row["outcome"] == "promoted" for row in trial_rows[:-1])
 
 
@@ -122,11 +124,17 @@ def check_releases(rows, scenario):
         epochs = np.array([int(row["epochs"])])
         scores = [study.objective.compute_scores(index, params, epochs) for index in cohort]
         worst_score = 0.0 if study.spec.direction == "maximize" else 1.0
-        expected_mean = np.nan_to_num(scores, nan=worst_score).mean()
-        assert abs(float(row["mean"]) - expected_mean) <= 7 * float(row["noise_sd"]) + 1e-6
+        scores = np.nan_to_num(scores, nan=worst_score)
+        # The promise checker knows the weights of a release that splits a group.
+        low, high = (
+            (scores.min(), scores.max()) if row["is_fallback"] == "1" else [scores.mean()] * 2
+        )
+        tolerance = 7 * float(row["noise_sd"]) + 1e-6
+        assert low - tolerance <= float(row["mean"]) <= high + tolerance
         opened, closed = float(row["opened_seconds"]), float(row["closed_seconds"])
         assert 0 <= opened <= closed <= float(row["deadline_seconds"])
         assert float(row["trained_seconds"]) >= opened
+        assert opened <= float(row["cohort_trained_seconds"]) <= closed
         if row["decided_seconds"]:
             assert float(row["decided_seconds"]) >= closed
 

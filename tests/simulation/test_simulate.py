@@ -5,10 +5,12 @@ import signal
 import subprocess
 import time
 
+import numpy as np
 import psutil
 import pytest
 
 from blindtune.simulation.cluster.replicas import reserve_addresses
+from blindtune.simulation.scenario import load_scenario
 from blindtune.simulation.trace import events
 from blindtune.simulation.trace.files import TraceReader
 from blindtune.store.archive import iterate_log_entries
@@ -24,6 +26,8 @@ from tests.simulation.simulation_support import (
     write_scenario,
 )
 
+# Far below the deadline, and below the time from the last fault to the end of the load.
+STALL_SECONDS = 20
 PRECISE_PRIVACY = {"total_noise": 0.005, "minimum_total_noise": 0, "validation_records": 10**6}
 
 
@@ -68,7 +72,7 @@ def test_quickstart_completes_and_reports_every_documented_key(tmp_path):
     assert report["decisions_per_second"] == pytest.approx(
         len(released_rows) / report["duration_seconds"], rel=1e-3
     )
-    latency = report["decision_latency_seconds"]
+    latency = report["release_latency_seconds"]
     assert 0 < latency["p50"] <= latency["p99"]
     assert report["peak_open_aggregations"] > 1
     assert report["failover_seconds"] == []
@@ -82,20 +86,32 @@ def test_quickstart_completes_and_reports_every_documented_key(tmp_path):
 
 def test_site_and_link_faults(tmp_path):
     faults = [
-        create_fault("restart_sites", 1, sites=[0, 2]),
-        create_fault("wipe_sites", 3, sites=[2, 3], duration_seconds=0.5),
-        create_fault("rollback_sites", 5, sites=[3, 4]),
-        create_fault("disconnect_sites", 2, sites=[4, 5], duration_seconds=2),
-        create_fault("degrade_links", 5, sites=[0, 3], round_trip_ms=300, duration_seconds=2),
-        create_fault("slow_training", 1, sites=[5, 6], cost_factor=5, duration_seconds=2),
-        create_fault("set_dropout_probability", 6, dropout_probability=0.02, duration_seconds=1),
+        create_fault("restart_sites", 3, sites=[0, 2]),
+        create_fault("wipe_sites", 7, sites=[2, 3], duration_seconds=0.5),
+        create_fault("rollback_sites", 10, sites=[3, 4]),
+        create_fault("disconnect_sites", 5, sites=[4, 5], duration_seconds=3),
+        create_fault("degrade_links", 10, sites=[0, 3], round_trip_ms=1200, duration_seconds=4),
+        create_fault("slow_training", 3, sites=[5, 6], cost_factor=5, duration_seconds=4),
+        create_fault("set_dropout_probability", 12, dropout_probability=0.02, duration_seconds=2),
     ]
-    sites = {"count": 9, "sites_per_process": 9, "training_slots": 10}
-    # On a slow machine, one round can span all four restarts. P4 then needs K of the other five.
-    aggregation = {"rung_epochs": [1, 3], "deadline_base_seconds": 120, "minimum_cohort_size": 5}
-    # The later study completes only if all four have rejoined.
-    later_study_keys = {"enrolled_sites": [0, 5]}
-    run_faults(tmp_path, faults, 8, later_study_keys, sites=sites, aggregation=aggregation)
+    end_seconds = 36
+    _, rows = run_faults(
+        tmp_path,
+        faults,
+        end_seconds,
+        # The later study completes only if all four restarted sites have rejoined.
+        {"enrolled_sites": [0, 6]},
+        sites={"count": 9, "sites_per_process": 9, "training_slots": 10},
+        links={"megabits_per_second": 2.0, "round_trip_ms": 600},
+        aggregation={"rung_epochs": [1, 3], "deadline_base_seconds": 120, "minimum_cohort_size": 6},
+    )
+    load_rows = [row for row in rows if row["study"] == "load"]
+    release_seconds = sorted(float(row["closed_seconds"]) for row in load_rows if row["mean"])
+    assert np.diff([0, *release_seconds, end_seconds]).max() < STALL_SECONDS
+    open_seconds = [
+        float(row["closed_seconds"]) - float(row["opened_seconds"]) for row in load_rows
+    ]
+    assert max(open_seconds) < STALL_SECONDS
     starts = [list_events(tmp_path, index, events.Started) for index in range(9)]
     assert list(map(len, starts)) == [2, 2, 2, 2, 1, 1, 1, 1, 1]
     restarted, _, wiped, rolled_back = (site_starts[-1].log_index for site_starts in starts[:4])
@@ -120,8 +136,9 @@ def test_leader_faults(tmp_path):
     assert all(seconds > 0 for seconds in report["failover_seconds"])
 
 
-def test_a_permanently_isolated_leader_is_replaced(tmp_path):
-    run_faults(tmp_path, [create_fault("isolate_leader", 1)], 4, replica_count=3)
+@pytest.mark.parametrize("kind", ["isolate_leader", "disconnect_leader"])
+def test_a_permanently_unreachable_leader_is_replaced(tmp_path, kind):
+    run_faults(tmp_path, [create_fault(kind, 1)], 4, replica_count=3)
     received = list_events(tmp_path, 0, events.Received)
     leaders = [event.replica for event in received if event.kind == "Sync"]
     assert leaders[0] != leaders[-1]
@@ -152,6 +169,19 @@ def test_studies_end_without_budget_or_sites(tmp_path):
     assert report["sites"][0]["budget_fraction_spent"] == 0
     assert report["sites"][1]["budget_fraction_spent"] > 0.9
     assert not any(int(row["cohort"] or "0", 16) & 1 for row in rows)
+
+
+def test_unequal_slots_and_offline_sites(tmp_path):
+    sites = {"count": 8, "sites_per_process": 8, "training_slots": 1, "offline_count": 1}
+    sites["overrides"] = [{"sites": [0, 4], "training_slots": 3}]
+    path = write_scenario(tmp_path, sites=sites)
+    report, rows = run_simulation(path, tmp_path / "output")
+    assert get_states(report) == {"main": "completed"}
+    assert 0 < report["useful_slot_share"] < 1
+    assert {row["is_fallback"] for row in rows if row["mean"]} == {"1"}
+    has_traffic = [site["bytes_sent"] > 0 for site in report["sites"]]
+    assert np.flatnonzero(has_traffic).tolist() == load_scenario(path).list_online_sites()
+    assert 0 < max(site["exposure_fraction_spent"] for site in report["sites"]) <= 1
 
 
 def test_the_time_limit_fails_the_run_and_keeps_partial_results(tmp_path):

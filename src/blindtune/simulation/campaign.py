@@ -116,7 +116,9 @@ def build_site_rules(
             return f"the scenario does not enroll site {site_index} in it"
         return None
 
-    dataset = DatasetProfile(build_site_budget(scenario, site_index), scenario.privacy.exposure_budget)
+    dataset = DatasetProfile(
+        build_site_budget(scenario, site_index), scenario.privacy.exposure_budget
+    )
     slot_count = scenario.sites.get_training_slots(site_index)
     return SiteRules(None, slot_count, check_study, {DEFAULT_DATASET: dataset})
 

@@ -71,7 +71,9 @@ class SiteActivity:
         """
         expected_seconds = np.append(self._decisions.training_seconds, np.nan)
         ratios = np.append(1.0, self._durations / expected_seconds[self._training_rows])
-        latest_times = np.maximum.accumulate(np.append(-np.inf, self._start_times + self._durations))
+        latest_times = np.maximum.accumulate(
+            np.append(-np.inf, self._start_times + self._durations)
+        )
         indices = latest_times.searchsorted(latest_times[self._start_times.searchsorted(deadlines)])
         durations = np.full(len(expected_seconds), -1.0)
         np.maximum.at(durations, self._training_rows, self._durations)

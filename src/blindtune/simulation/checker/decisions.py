@@ -16,7 +16,12 @@ from blindtune.simulation.checker.evidence import (
 from blindtune.simulation.checker.site_history import SiteHistory
 
 NO_LOG_INDEX = np.iinfo(np.int64).max
-RELEASED_OUTCOMES = [Outcome.PROMOTED.value, Outcome.PRUNED.value, Outcome.COMPLETED.value, Outcome.WAITING.value]
+RELEASED_OUTCOMES = [
+    Outcome.PROMOTED.value,
+    Outcome.PRUNED.value,
+    Outcome.COMPLETED.value,
+    Outcome.WAITING.value,
+]
 UNKNOWN_OUTCOME = Outcome.NOT_STARTED.value
 
 
@@ -69,7 +74,10 @@ class DecisionTable:
         self.closed_times: FloatArray = np.full(len(self.ids), np.inf)
         self.closed_indices: IntArray = np.full(len(self.ids), NO_LOG_INDEX)
         self.closed_versions: IntArray = np.zeros(len(self.ids), np.int64)
-        self.decided_times, self.decided_indices = self.closed_times.copy(), self.closed_indices.copy()
+        self.decided_times, self.decided_indices = (
+            self.closed_times.copy(),
+            self.closed_indices.copy(),
+        )
         self.is_released: BoolArray = np.zeros(len(self.ids), np.bool_)
         self._add_evaluations(updates, list(snapshots.values()))
         self._add_trials([pair[0] for pair in updates])
@@ -99,7 +107,9 @@ class DecisionTable:
 
     def _compute_durations(self, specs: Mapping[str, StudySpec]) -> None:
         def get_field(name: str) -> FloatArray:
-            return self.get_study_constants(lambda terms: getattr(specs.get(terms.name), name, np.nan))
+            return self.get_study_constants(
+                lambda terms: getattr(specs.get(terms.name), name, np.nan)
+            )
 
         epochs = self.get_rung_values(lambda terms: terms.rung_epochs)
         previous_epochs = self.get_rung_values(lambda terms: (0, *terms.rung_epochs[:-1]))
@@ -159,7 +169,8 @@ class DecisionTable:
         self._report("sites saw two decisions for one evaluation", has_changed)
         self._report(
             "a closed evaluation opened again",
-            (last_open_indices >= self.closed_indices) | (last_listed_indices >= self.decided_indices),
+            (last_open_indices >= self.closed_indices)
+            | (last_listed_indices >= self.decided_indices),
         )
 
     def _close_rows(self, rows: IntArray, update: Update, time: float) -> None:

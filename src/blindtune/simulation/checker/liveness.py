@@ -55,7 +55,9 @@ def _list_term_start_times(evidence: Evidence, histories: Sequence[SiteHistory])
     return np.sort(list(start_times.values()))
 
 
-def _count_between(times: Iterable[float], starts: FloatArray | float, ends: FloatArray) -> IntArray:
+def _count_between(
+    times: Iterable[float], starts: FloatArray | float, ends: FloatArray
+) -> IntArray:
     sorted_times = np.array(sorted(times))
     return sorted_times.searchsorted(ends, "right") - sorted_times.searchsorted(starts, "right")
 
@@ -141,10 +143,15 @@ class UnreleasedEvaluations:
         times = np.full((len(self.rows) + 1, site_count), np.inf)
         for assignment, time in self._decisions.assignments:
             positions = find_sorted(self.rows, self._decisions.find_rows(assignment.evaluation_ids))
-            positions, sites = positions[positions >= 0], unpack_bitmaps(assignment.sites, 1, site_count)
+            positions, sites = (
+                positions[positions >= 0],
+                unpack_bitmaps(assignment.sites, 1, site_count),
+            )
             times[positions] = np.minimum(times[positions], np.where(sites, time, np.inf))
         is_short = np.isfinite(times[:-1]).sum(axis=1) < self._get_minimum_sizes()
-        return np.where(is_short[:, None], self._decisions.opened_times[self.rows, None], times[:-1])
+        return np.where(
+            is_short[:, None], self._decisions.opened_times[self.rows, None], times[:-1]
+        )
 
     def _find_final_rounds(self, releases: ReleaseTable) -> None:
         """Find the round that each evaluation closed in. It may have been committed."""
@@ -163,8 +170,12 @@ class UnreleasedEvaluations:
         absences = [*activity.absences, *self._evidence.majority_outages]
         return_times = _find_last_ends(absences, self._deadlines + self._evidence.clock_tolerance)
         start_times = np.maximum(return_times, self._assigned_times[:, site_index])
-        possible_times = start_times + activity.estimate_training_seconds(self.rows, self._deadlines)
-        ready_times = np.minimum(activity.find_ready_times(self.rows, self._deadlines), possible_times)
+        possible_times = start_times + activity.estimate_training_seconds(
+            self.rows, self._deadlines
+        )
+        ready_times = np.minimum(
+            activity.find_ready_times(self.rows, self._deadlines), possible_times
+        )
         can_serve = np.maximum(ready_times, return_times) <= self._due_times
         can_serve &= ~activity.has_refused[self.rows]
         can_serve &= ~self._select_missed_rounds(site_index, history, absences)
@@ -215,7 +226,8 @@ class UnreleasedEvaluations:
         could_release, could_see_closing = responding_counts >= self._get_minimum_sizes()
         outage_ends = _find_last_ends(evidence.majority_outages, self._deadlines)
         excuses = {
-            "roster_change": self._decisions.closed_versions[self.rows] > self._get_roster_versions(),
+            "roster_change": self._decisions.closed_versions[self.rows]
+            > self._get_roster_versions(),
             "no_majority": ~could_release & (outage_ends >= self._opened_times),
             "too_few_sites": ~could_release,
         }

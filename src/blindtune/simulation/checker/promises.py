@@ -7,10 +7,9 @@ from typing import Any
 
 import numpy as np
 
-from blindtune.schema.study import Outcome
-from blindtune.simulation.checker.liveness import UnreleasedEvaluations
 from blindtune.simulation.checker.decisions import DecisionTable
 from blindtune.simulation.checker.evidence import Evidence, PublishedResults
+from blindtune.simulation.checker.liveness import UnreleasedEvaluations
 from blindtune.simulation.checker.releases import ReleaseTable
 from blindtune.simulation.checker.results import ResultCheck
 from blindtune.simulation.checker.site_audit import CohortSums, SiteAuditor
@@ -60,9 +59,7 @@ def check_promises(
     audits = list(pending_audits)
     sums = CohortSums(*np.sum([audit.sums for audit in audits], axis=0))
     responding_counts = np.sum([audit.responding_counts for audit in audits], axis=0)
-    liveness_violations, excused_counts = unreleased.check_liveness(
-        responding_counts
-    )
+    liveness_violations, excused_counts = unreleased.check_liveness(responding_counts)
     violations = sorted(
         [
             *decisions.violations,

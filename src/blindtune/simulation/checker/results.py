@@ -1,14 +1,10 @@
 """Compares the coordinator's published results with the sites' evidence."""
 
 import math
-from collections.abc import Sequence
-from dataclasses import dataclass
-from typing import Any
 
 import numpy as np
 
-from blindtune.privacy.fallback import FALLBACK_NOISE_FACTOR, FALLBACK_OFFSET_SD
-from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
+from blindtune.schema.arrays import BoolArray, FloatArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
 from blindtune.simulation.checker.decisions import (
@@ -90,7 +86,9 @@ class ResultCheck:
             & (results.outcomes != Outcome.PROMOTED.value)
             & (decisions.rungs[rows] < MAX_RUNG_COUNT - 1)
         )
-        is_decided_later = decisions.decided_times[rows] >= evidence.end_time - evidence.clock_tolerance
+        is_decided_later = (
+            decisions.decided_times[rows] >= evidence.end_time - evidence.clock_tolerance
+        )
         has_changed &= ~(is_decided_later & (results.outcomes == Outcome.WAITING.value))
         self._report("P3", "another decision than the sites saw", is_seen & has_changed)
         differs = decisions.get_rung_values(lambda terms: terms.rung_epochs)[rows] != results.epochs

@@ -5,25 +5,25 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from blindtune.crypto.fixed_point import SCALE
+from blindtune.protocol.messages import StudyTerms
+from blindtune.protocol.roster import Roster
+from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
 from blindtune.simulation.checker.availability import SiteActivity
 from blindtune.simulation.checker.budgets import BudgetCheck
-from blindtune.simulation.checker.ledger_summary import LedgerSummary
-from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
-from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
-from blindtune.simulation.checker.liveness import UnreleasedEvaluations
 from blindtune.simulation.checker.decisions import DecisionTable
 from blindtune.simulation.checker.evidence import (
     Evidence,
     concatenate_arrays,
     describe_evaluations,
 )
+from blindtune.simulation.checker.ledger_summary import LedgerSummary
+from blindtune.simulation.checker.liveness import UnreleasedEvaluations
 from blindtune.simulation.checker.releases import ReleaseTable, select_site
 from blindtune.simulation.checker.site_history import SiteHistory
 from blindtune.simulation.trace import events
 from blindtune.simulation.trace.packing import unpack_batches
-from blindtune.site.ledger import entries as ledger_entries
 
 _TRIAL_ENDS = [Outcome.PRUNED, Outcome.COMPLETED, Outcome.ABANDONED, Outcome.CANCELLED]
 
@@ -96,7 +96,9 @@ class SiteAuditor:
                 evidence, decisions, self._releases, site_index, history, ledger, weights
             )
             result.violations += budgets.violations
-            result.violations += self._check_trainings(site_index, trace_events, budgets.has_submitted)
+            result.violations += self._check_trainings(
+                site_index, trace_events, budgets.has_submitted
+            )
             self._add_scores(result.sums, site_index, weights, ledger)
             if len(self._unreleased.rows):
                 activity = SiteActivity(evidence, decisions, site_index, trace_events)
@@ -141,7 +143,10 @@ class SiteAuditor:
             had_ended = self._ends_trial[rows] & (decisions.decided_indices[rows] <= known_indices)
             for description, violated_ids in (
                 ("an evaluation that never opened", ids[~is_known]),
-                ("more often than it was assigned", decisions.ids[counts > self._assignment_counts]),
+                (
+                    "more often than it was assigned",
+                    decisions.ids[counts > self._assignment_counts],
+                ),
                 ("a trial whose end it had seen", decisions.ids[rows[had_ended]]),
             ):
                 violations += describe_evaluations(
@@ -158,7 +163,9 @@ class SiteAuditor:
     ) -> None:
         releases = self._releases
         weights = weights * select_site(releases.cohorts, site_index)
-        weights *= np.where(select_site(releases.split_members, site_index), releases.split_weights, 1)
+        weights *= np.where(
+            select_site(releases.split_members, site_index), releases.split_weights, 1
+        )
         scores = ((ledger.scores - self._lows) / (self._highs - self._lows)).clip(0, 1)
         scores = np.where(np.isfinite(ledger.scores), scores, self._worst_scores)
         is_known = ledger.submitted_round_ids == releases.round_ids

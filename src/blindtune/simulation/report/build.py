@@ -163,7 +163,8 @@ def _build_site_reports(
         SiteReport(
             budget_fraction_spent=site.spent_units
             / (convert_budget_to_units(budget.rho_budget) or 1),
-            exposure_fraction_spent=site.exposure_units / (convert_budget_to_units(scenario.privacy.exposure_budget) or 1),
+            exposure_fraction_spent=site.exposure_units
+            / (convert_budget_to_units(scenario.privacy.exposure_budget) or 1),
             bytes_sent=bytes_sent,
             bytes_received=bytes_received,
             alarms=site.alarms,

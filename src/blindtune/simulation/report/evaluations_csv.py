@@ -31,6 +31,7 @@ COLUMN_NAMES = (
     "decided_seconds",
     "cohort_trained_seconds",
     "is_fallback",
+    "is_confirmation",
     "evaluation_id",
 )
 
@@ -86,6 +87,7 @@ def write_evaluations(path: Path, studies: Sequence[MeasuredStudy], start_time: 
                 replace_nan(columns.noise_sds),
                 *(replace_nan(values.round(3)) for values in seconds),
                 columns.is_fallback.astype(int).tolist(),
+                columns.is_confirmation.astype(int).tolist(),
                 columns.evaluation_ids.tolist(),
                 strict=True,
             )

@@ -21,7 +21,11 @@ from blindtune.simulation.checker.evidence import Evidence, PublishedResults
 from blindtune.simulation.checker.promises import CheckResult, check_promises
 from blindtune.simulation.conditions import compute_link_conditions
 from blindtune.simulation.layout import RunLayout, get_site_name
-from blindtune.simulation.report.outages import list_disk_losses, list_majority_outages, list_site_outages
+from blindtune.simulation.report.outages import (
+    list_disk_losses,
+    list_majority_outages,
+    list_site_outages,
+)
 from blindtune.simulation.scenario import Scenario
 from blindtune.simulation.trace.files import TraceReader
 from blindtune.site.ledger.entries import LedgerEntry, decode_entry

@@ -1,0 +1,45 @@
+"""Sites with one slot that restart on their own disks, or lose their leader."""
+
+import math
+
+import numpy as np
+import pytest
+
+from blindtune.schema.study import StudyState
+from blindtune.simulation.trace import events
+from blindtune.simulation.virtual_loop import START_TIME
+from tests.deterministic.scenario import Fault, FaultKind
+from tests.virtual.support import build_cluster, run_without_failures
+
+EXACT_QUORUM = {"site_count": 4, "minimum_cohort_size": 3, "training_slots": (1,) * 4}
+OFFLINE_SITE = Fault(FaultKind.DISCONNECT_SITES, 0.0, math.inf, (3,))
+
+
+@pytest.mark.parametrize("first_seconds", np.arange(2.0, 5.0, 0.3).round(1))
+def test_a_rolling_restart_of_exactly_k_sites_abandons_and_stalls_nothing(first_seconds):
+    restarts = [
+        Fault(FaultKind.RESTART_SITES, first_seconds + 2.3 * index, 1.0, (index,))
+        for index in range(3)
+    ]
+    cluster = build_cluster(
+        {"deadline_base_seconds": 240.0},
+        faults=(OFFLINE_SITE, *restarts),
+        latency=0.3,
+        **EXACT_QUORUM,
+    )
+    verdict = run_without_failures(cluster)
+    history = verdict.state.history
+    assert verdict.state.studies[0].progress.state == StudyState.COMPLETED
+    assert verdict.counts["abandoned"] == 0
+    assert (history.closed_time - history.opened_time).max() < 20
+
+
+def test_a_disconnected_site_starts_no_queued_training():
+    cut = Fault(FaultKind.DISCONNECT_SITES, 2.0, 8.0, (0,))
+    study = {"trial_count": 30, "concurrent_trials": 12}
+    cluster = build_cluster(study, faults=(cut,), **EXACT_QUORUM)
+    run_without_failures(cluster)
+    trained = [event for event in cluster.traces.events[0] if isinstance(event, events.Trained)]
+    seconds = np.array([event.time for event in trained]) - START_TIME
+    assert (seconds < 2).any() and (seconds > 10).any()
+    assert not ((seconds > 2.6) & (seconds < 10)).any()
