@@ -15,7 +15,9 @@ if TYPE_CHECKING:
     from blindtune.simulation.layout import RunLayout
     from blindtune.simulation.scenario import Scenario
 
-app = typer.Typer(no_args_is_help=True, help="Run the steps of a simulation on several machines.")
+app = typer.Typer(
+    no_args_is_help=True, help="Run a scenario in virtual time, or on several machines."
+)
 
 ScenarioPath = Annotated[Path, typer.Argument(metavar="SCENARIO.toml", help="The scenario file.")]
 OutputDirectory = Annotated[Path, typer.Option(help="Gets the results, kits, disks and logs.")]
@@ -71,6 +73,19 @@ def simulate_scenario(
     with layout.claim_directory():
         run_interruptibly(run_campaign(scenario, studies, site_speeds, layout, console, dashboard))
         _report_results(scenario, studies, layout)
+
+
+@app.command("model")
+def model_scenario(scenario_path: ScenarioPath, seed: Seed = None) -> None:
+    """Estimate a campaign's duration and slot use: run its leader and search in virtual time."""
+    from blindtune.simulation.model import ModelCampaign
+    from blindtune.simulation.model.summary import print_model_summary
+    from blindtune.simulation.scenario import load_scenario
+
+    result = ModelCampaign(load_scenario(scenario_path, seed)).run_campaign()
+    print_model_summary(result, _create_console())
+    if not result.is_finished:
+        raise typer.Exit(1)
 
 
 @app.command("provision")

@@ -8,19 +8,14 @@ from rich.table import Column, Table
 from rich.text import Text
 
 from blindtune.simulation.layout import RunLayout
-from blindtune.simulation.report.schema import Report
+from blindtune.simulation.report.schema import Latency, Report
 
 MAX_LISTED_PROBLEMS = 10
 
 
 def print_summary(report: Report, layout: RunLayout, console: Console) -> None:
     console.print(_build_study_table(report))
-    console.print()
-    figures = Table(box=None, show_header=False)
-    for label, value in _list_figures(report):
-        figures.add_row(label, value)
-    console.print(figures)
-    console.print()
+    print_figures(_build_figures(report), console)
     for problems in (report.process_failures, report.promise_violations):
         for problem in problems[:MAX_LISTED_PROBLEMS]:
             console.print(Text(problem, "red"))
@@ -29,7 +24,21 @@ def print_summary(report: Report, layout: RunLayout, console: Console) -> None:
     console.print(Text(f"Results: {layout.report_path}, {layout.evaluations_path}"), soft_wrap=True)
 
 
-def _format_number(value: float | None, specification: str, unit: str = "") -> str:
+def print_figures(figures: dict[str, str], console: Console) -> None:
+    """Print each figure that has a value, by its label."""
+    table = Table(box=None, show_header=False)
+    for label, value in figures.items():
+        if value:
+            table.add_row(label, value)
+    console.print("", table, "")
+
+
+def format_latency(latency: Latency) -> str:
+    p50, p99 = (format_number(value, ".2f", " s") for value in (latency.p50, latency.p99))
+    return f"p50 {p50}, p99 {p99}"
+
+
+def format_number(value: float | None, specification: str, unit: str = "") -> str:
     return "-" if value is None or math.isinf(value) else f"{value:{specification}}{unit}"
 
 
@@ -42,23 +51,22 @@ def _build_study_table(report: Report) -> Table:
             Text(study.name),
             study.state,
             f"{study.finished_trial_count:,}",
-            _format_number(study.best_score_estimate, ".4f"),
-            _format_number(study.true_score, ".4f"),
-            _format_number(study.true_regret, ".4f"),
-            _format_number(study.time_to_target_seconds, ".1f", " s"),
+            format_number(study.best_score_estimate, ".4f"),
+            format_number(study.true_score, ".4f"),
+            format_number(study.true_regret, ".4f"),
+            format_number(study.time_to_target_seconds, ".1f", " s"),
         )
     return table
 
 
-def _list_figures(report: Report) -> list[tuple[str, str]]:
-    latency = report.release_latency_seconds
+def _build_figures(report: Report) -> dict[str, str]:
     target_seconds = [study.time_to_target_seconds or math.inf for study in report.studies]
     site_bytes = statistics.mean(site.bytes_sent + site.bytes_received for site in report.sites)
     exposure_fraction = max(site.exposure_fraction_spent for site in report.sites)
     figures = {
         "duration": f"{report.duration_seconds:.1f} s",
         "time to target": (
-            f"median {_format_number(statistics.median(target_seconds), '.1f', ' s')}; "
+            f"median {format_number(statistics.median(target_seconds), '.1f', ' s')}; "
             f"{sum(map(math.isfinite, target_seconds))} of {len(target_seconds)} studies stayed "
             f"within regret {report.target_regret:g}"
         ),
@@ -68,10 +76,7 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
             f"{report.fallback_release_count:,} split a group"
         ),
         "abandoned": f"{report.abandoned_count:,}",
-        "release latency": (
-            f"p50 {_format_number(latency.p50, '.2f', ' s')}, "
-            f"p99 {_format_number(latency.p99, '.2f', ' s')}"
-        ),
+        "release latency": format_latency(report.release_latency_seconds),
         "slot time": (
             f"{report.useful_slot_share:.0%} useful; "
             f"{report.evaluations_per_hour:,.0f} evaluations per hour"
@@ -80,7 +85,7 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
         ),
         "peak open": f"{report.peak_open_aggregations:,} aggregations",
         "failover": ", ".join(
-            _format_number(value, ".2f", " s") for value in report.failover_seconds
+            format_number(value, ".2f", " s") for value in report.failover_seconds
         ),
         "budget spent": f"at most {max(site.budget_fraction_spent for site in report.sites):.1%}",
         "exposure spent": f"at most {exposure_fraction:.1%}",
@@ -100,4 +105,4 @@ def _list_figures(report: Report) -> list[tuple[str, str]]:
         if count
     )
     figures["promise violations"] = str(len(report.promise_violations))
-    return [(label, value) for label, value in figures.items() if value]
+    return figures
