@@ -1,25 +1,26 @@
-"""P4 as a real simulation judges it: from connections, the fault schedule and the round times."""
+"""What the checker reports and excuses under P4."""
 
 import math
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
-from blindtune.coordinator.rounds.committed_round import CommittedRound
-from blindtune.coordinator.rounds.round_engine import RoundEngine
-from blindtune.coordinator.scheduling.cohort_selection import CohortSelector
+from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.rounds.engine import SecureRoundEngine
+from blindtune.coordinator.rounds.reveal_exchange import RevealExchange
 from blindtune.protocol import messages
 from blindtune.simulation import scenario_faults
-from blindtune.simulation.report.outages import list_coordinator_outages, list_site_outages
+from blindtune.simulation.report.outages import list_majority_outages, list_site_outages
+from blindtune.simulation.report.promise_check import MAX_SILENCE_SECONDS
 from blindtune.simulation.trace.events import Stalled
 from blindtune.simulation.virtual_loop import START_TIME
-from tests.checker.test_mutations import find_violations, run_checker
+from tests.checker.support import find_violations, run_checker
 from tests.deterministic.scenario import Fault, FaultKind
 from tests.virtual.support import build_cluster
 from tests.virtual.test_share_holders import ExactQuorum
 
-ABANDONED = "P4: abandoned although K sites were ready"
-REAL_RUN = {"outages": (), "may_be_overloaded": True}
+ABANDONED = "P4: abandoned although K sites responded"
 FAULT_TIME = 0.8
 
 
@@ -28,13 +29,14 @@ def build_silent_leader_cluster():
 
 
 def get_excuses(cluster, **evidence_fields):
-    result = run_checker(cluster, **REAL_RUN | evidence_fields)
+    result = run_checker(cluster, **{"majority_outages": ()} | evidence_fields)
     assert result.violations == []
-    return {reason: count for reason, count in result.excused_abandonments.items() if count}
+    return {reason for reason, count in result.excused_abandonments.items() if count}
 
 
 def test_a_leader_that_falls_silent_is_reported():
-    assert "P4: still open 10 s after" in find_violations(build_silent_leader_cluster(), **REAL_RUN)
+    violations = find_violations(build_silent_leader_cluster(), majority_outages=())
+    assert "P4: still open 10 s after" in violations
 
 
 def test_a_missing_election_is_reported():
@@ -42,76 +44,103 @@ def test_a_missing_election_is_reported():
         replica_count=3, faults=(Fault(FaultKind.CRASH_LEADER, FAULT_TIME, 99),)
     )
     elect_leader = cluster._elect_leader
-    cluster._request_election = lambda: cluster.loop.call_later(40, elect_leader)
-    for replica in cluster.replicas:
-        replica.on_term_ended = cluster._request_election
-    assert "P4: still open 10 s after" in find_violations(cluster, **REAL_RUN)
+    cluster._elect_leader = lambda: cluster.loop.call_later(40, elect_leader)
+    assert "P4: still open 10 s after" in find_violations(cluster)
 
 
-def test_a_scheduled_outage_is_counted_as_an_excuse():
+def test_the_loss_of_the_majority_is_an_excuse():
     outages = [(START_TIME + FAULT_TIME, START_TIME + 41)]
-    assert get_excuses(build_silent_leader_cluster(), outages=outages) == {"outage": 4}
+    assert get_excuses(build_silent_leader_cluster(), majority_outages=outages) == {"no_majority"}
 
 
-def test_a_scheduled_cut_that_no_site_notices_is_counted_as_an_excuse():
+def test_a_scheduled_cut_that_no_site_notices_is_an_excuse():
     cuts = dict.fromkeys((0, 1), ((START_TIME + FAULT_TIME, START_TIME + 41),))
-    assert get_excuses(build_silent_leader_cluster(), site_outages=cuts) == {"too_few_sites": 4}
+    assert get_excuses(build_silent_leader_cluster(), site_outages=cuts) == {"too_few_sites"}
 
 
 def test_an_abandonment_that_sites_learn_by_reconnecting_is_counted():
     cut = Fault(FaultKind.DISCONNECT_SITES, FAULT_TIME, 25.0, (0, 1, 2, 3))
-    assert get_excuses(build_cluster(faults=(cut,))) == {"too_few_sites": 4}
+    assert get_excuses(build_cluster(faults=(cut,))) == {"too_few_sites"}
 
 
-def test_a_stall_of_the_whole_machine_is_counted_as_an_excuse():
+def test_a_stall_of_the_whole_machine_is_an_excuse():
     cluster = build_silent_leader_cluster()
     stall = Stalled(START_TIME + 40, START_TIME + FAULT_TIME)
     for site in cluster.sites:
         cluster.loop.call_at(stall.time, site._sink.append_events, [stall])
-    assert get_excuses(cluster) == {"too_few_sites": 4}
+    assert get_excuses(cluster) == {"too_few_sites"}
+
+
+def test_trainings_that_take_longer_than_the_deadline_are_an_excuse():
+    cluster = build_cluster(training_seconds=(30.0,) * 4, training_slots=(2,) * 4)
+    assert get_excuses(cluster) == {"too_few_sites"}
+
+
+@pytest.mark.parametrize("kind", [FaultKind.PAUSE_LEADER, FaultKind.DELAY_MESSAGES])
+def test_silence_is_an_excuse_without_a_fault_schedule(kind):
+    cluster = build_cluster(replica_count=1, faults=(Fault(kind, FAULT_TIME, 40.0, (0, 1, 2, 3)),))
+    excuses = get_excuses(cluster, site_outages={}, max_silence=MAX_SILENCE_SECONDS)
+    assert excuses == {"too_few_sites"}
+
+
+@pytest.mark.parametrize(
+    "faults",
+    [
+        (),
+        (Fault(FaultKind.CRASH_LEADER, 12.0),),
+        (Fault(FaultKind.DELAY_MESSAGES, 1.0, 30.0, (0,)),),
+        (Fault(FaultKind.RESTART_SITES, 0.5, 8.0, (0, 1, 2, 3)),),
+    ],
+)
+def test_a_leader_that_plans_no_round_is_reported_despite_other_faults(monkeypatch, faults):
+    cluster = build_cluster(replica_count=3, faults=faults)
+    get_next_round = SecureRoundEngine.get_next_round
+    monkeypatch.setattr(
+        SecureRoundEngine,
+        "get_next_round",
+        lambda self: get_next_round(self) if cluster.loop.now > START_TIME + 20 else None,
+    )
+    assert ABANDONED in find_violations(cluster)
+
+
+def alter_hellos(monkeypatch, alter_hello):
+    handle_message = LeaderCore.handle_message
+
+    def handle_altered_message(leader, site_index, message, now):
+        is_hello = isinstance(message, messages.Hello)
+        handle_message(leader, site_index, alter_hello(message) if is_hello else message, now)
+
+    monkeypatch.setattr(LeaderCore, "handle_message", handle_altered_message)
+
+
+def test_time_in_a_queue_that_the_leader_filled_is_reported(monkeypatch):
+    alter_hellos(
+        monkeypatch, lambda each: replace(each, profile=replace(each.profile, training_slots=0))
+    )
+    study = {"trial_count": 60, "concurrent_trials": 60, "rung_epochs": (1,)}
+    assert ABANDONED in find_violations(build_cluster(study, training_slots=(1,) * 4))
+
+
+def test_an_early_abandonment_after_a_restart_on_the_same_disk_is_reported(monkeypatch):
+    alter_hellos(monkeypatch, lambda hello: replace(hello, held_round_ids=[]))
+    cluster = build_cluster({"deadline_base_seconds": 240.0}, site_count=3)
+
+    def restart_at_first_commit(site_index, message):
+        if isinstance(message, messages.SealedShares) and not cluster.fault_counts:
+            cluster._crash_site(cluster.sites[site_index], Fault(FaultKind.RESTART_SITES, 0), id)
+            return None
+        return message
+
+    cluster.network.intercept_message = restart_at_first_commit
+    assert ABANDONED in find_violations(cluster)
 
 
 @pytest.mark.parametrize("missed_step", [messages.Escrow, messages.Acknowledge, messages.Plan])
 def test_a_committed_round_that_k_sites_could_finish_is_reported(monkeypatch, missed_step):
-    monkeypatch.setattr(CommittedRound, "_send_late_plans", lambda self: None)
+    monkeypatch.setattr(RevealExchange, "_send_late_plans", lambda self: None)
     cluster = ExactQuorum(missed_step, messages.SealedShares).cluster
     cuts = dict.fromkeys((4, 5), ((START_TIME, math.inf),))
-    assert ABANDONED in find_violations(cluster, site_outages=cuts, **REAL_RUN)
-
-
-def test_rounds_that_keep_timing_out_are_no_overload(monkeypatch):
-    def abort_late(engine, submitting, now):
-        if now > START_TIME + 20:
-            end_submissions(engine, submitting, now)
-        elif now > submitting.timer.sent_time + 4:
-            engine._abort_rounds([submitting.submissions.plan.round_id], now)
-
-    end_submissions = RoundEngine._end_submissions
-    monkeypatch.setattr(RoundEngine, "_end_submissions", abort_late)
-    assert ABANDONED in find_violations(build_cluster(), **REAL_RUN)
-
-
-@pytest.mark.parametrize(("deadline_seconds", "is_excused"), [(16.0, True), (32.0, False)])
-def test_slow_rounds_excuse_only_a_few_round_times(monkeypatch, deadline_seconds, is_excused):
-    """Rounds take over 5 s, and the leader never plans the first trial."""
-    find_waiting_rows, release_round = CohortSelector.find_waiting_rows, RoundEngine._release_round
-    first_times = {}
-
-    def skip_first_trial(selector, *arguments):
-        rows = find_waiting_rows(selector, *arguments)
-        return rows[selector._state.trials.evaluation_ids[rows] % 2**35 > 0]
-
-    def release_late(engine, plan, totals, now):
-        if now > first_times.setdefault(plan.round_id, now) + 5:
-            release_round(engine, plan, totals, now)
-
-    monkeypatch.setattr(CohortSelector, "find_waiting_rows", skip_first_trial)
-    monkeypatch.setattr(RoundEngine, "_release_round", release_late)
-    cluster = build_cluster({"trial_count": 20, "deadline_base_seconds": deadline_seconds})
-    if is_excused:
-        assert get_excuses(cluster) == {"overload": 1}
-    else:
-        assert ABANDONED in find_violations(cluster, **REAL_RUN)
+    assert ABANDONED in find_violations(cluster, site_outages=cuts)
 
 
 def test_the_schedule_gives_the_times_without_a_majority():
@@ -124,9 +153,5 @@ def test_the_schedule_gives_the_times_without_a_majority():
     ]
     scenario = SimpleNamespace(faults=faults, replica_count=3, sites=SimpleNamespace(count=2))
     record = SimpleNamespace(start_time=1000.0, leader_fault_times=[1010.0, 1052.0, 1300.0])
-    failovers = {(1010, 1018), (1052, 1060), (1300, 1308)}
-    assert set(list_coordinator_outages(scenario, record)) == failovers | {
-        (1050, 1077),
-        (1300, 1321),
-    }
+    assert set(list_majority_outages(scenario, record)) == {(1050, 1077), (1300, 1321)}
     assert list_site_outages(scenario, record) == {0: [], 1: [(1400, math.inf)]}

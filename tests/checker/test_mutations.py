@@ -1,58 +1,57 @@
 """Removes the protection of each promise, and expects the checker to report it."""
 
-import dataclasses
+import math
 
 import pytest
 
-from blindtune.coordinator.leader import core as leader
-from blindtune.coordinator.rounds.round_engine import RoundEngine
-from blindtune.coordinator.scheduling.cohort_selection import CohortSelector
-from blindtune.coordinator.scheduling.round_planner import RoundPlanner
+from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.study import Study
 from blindtune.privacy.planner import SiteBudget
-from blindtune.protocol import messages, records
+from blindtune.protocol import costs, messages, records
 from blindtune.protocol.plan import PlanCohorts
-from blindtune.schema.study import Outcome
-from blindtune.simulation.checker.promises import check_promises
-from blindtune.simulation.report import promise_check
 from blindtune.simulation.virtual_loop import START_TIME
-from blindtune.site.core import assignments
-from blindtune.site.core import state_machine as core
+from blindtune.site.core import budgets
 from blindtune.site.ledger.state import LOCKED, LedgerState
-from tests.deterministic.scenario import Fault, FaultKind
+from tests.checker.support import find_violations
+from tests.deterministic.scenario import Fault, FaultKind, VirtualScenario
 from tests.deterministic.site import VirtualSite
-from tests.deterministic.verdict import build_evidence, publish_results
 from tests.virtual.support import build_cluster, silence_sites
 
 SMALL_BUDGETS = (SiteBudget(0.006, 2000, 0.0),) * 4
+# Site 2 is a member of a split group in every release.
+SPLIT_GROUP = {"group_size": 2, "faults": (Fault(FaultKind.DISCONNECT_SITES, 0, math.inf, (3,)),)}
 
 
-def run_checker(cluster, **evidence_fields):
-    cluster.run_campaign()
-    state = CampaignState()
-    for payload in cluster.log.payloads:
-        state.apply_payload(payload)
-    evidence = dataclasses.replace(build_evidence(cluster), **evidence_fields)
-    return check_promises(evidence, lambda: publish_results(cluster, state))
+def test_p0_an_exposure_charge_that_is_too_low(monkeypatch):
+    assert find_violations(build_cluster(**SPLIT_GROUP)) == ""
+    charge_exposure = budgets.SiteBudgets.charge_exposure
+    monkeypatch.setattr(
+        budgets.SiteBudgets,
+        "charge_exposure",
+        lambda self, name, rows, charges: charge_exposure(self, name, rows, 0.999 * charges),
+    )
+    violations = find_violations(build_cluster(**SPLIT_GROUP))
+    assert "P0: site 2 contributed without a sufficient exposure charge" in violations
 
 
-def find_violations(cluster, **evidence_fields):
-    """Run `cluster`, and return what the checker alone reports, as one text."""
-    return "\n".join(run_checker(cluster, **evidence_fields).violations)
+def test_p0_sites_that_ignore_their_exposure_budget():
+    profiles = [VirtualScenario(exposure_budget=50.0).build_rules(0).profile] * 4
+    violations = find_violations(build_cluster(**SPLIT_GROUP), profiles=profiles)
+    assert "P0: site 2 contributed to evaluations that cost exposure" in violations
 
 
 @pytest.mark.parametrize("has_locks", [True, False])
 def test_p1_a_second_unmasking(monkeypatch, has_locks):
-    release_round, aborted_ids = RoundEngine._release_round, []
+    log_event, aborted_ids = Outbox.log_event, []
 
-    def abort_first_unmasked_round(engine, plan, totals, now):
-        if aborted_ids:
-            release_round(engine, plan, totals, now)
-        else:
-            aborted_ids.append(plan.round_id)
-            engine._abort_rounds(aborted_ids, now)
+    def abort_first_unmasked_round(outbox, event, now):
+        if isinstance(event, records.RoundReleased) and not aborted_ids:
+            aborted_ids.append(event.round_id)
+            event = records.RoundsAborted(aborted_ids)
+        log_event(outbox, event, now)
 
-    monkeypatch.setattr(RoundEngine, "_release_round", abort_first_unmasked_round)
+    monkeypatch.setattr(Outbox, "log_event", abort_first_unmasked_round)
     if not has_locks:
         select_flag = LedgerState.select_flag
         monkeypatch.setattr(
@@ -71,7 +70,9 @@ def test_p1_a_cohort_below_k(monkeypatch):
     cluster.network.intercept_message = lambda site_index, message: (
         None if site_index < 2 and isinstance(message, messages.Submit) else message
     )
-    assert "unmasks a total of fewer than K = 3 sites" in find_violations(cluster)
+    violations = find_violations(cluster)
+    assert "unmasks a total of fewer than K = 3 sites" in violations
+    assert "unmasks a total with too few sites for its noise" in violations
 
 
 def test_p1_a_total_that_is_not_the_sum_of_the_trained_scores(monkeypatch):
@@ -86,14 +87,14 @@ def test_p1_a_total_that_is_not_the_sum_of_the_trained_scores(monkeypatch):
 
 def test_p2_no_privacy_filter(monkeypatch):
     assert find_violations(build_cluster(budgets=SMALL_BUDGETS)) == ""
-    monkeypatch.setattr(assignments, "convert_budget_to_units", lambda rho: 2**100)
+    monkeypatch.setattr(budgets, "convert_budget_to_units", lambda rho: 2**100)
     assert "above its budget of 0.006" in find_violations(build_cluster(budgets=SMALL_BUDGETS))
 
 
 def test_p2_a_cost_that_is_too_low(monkeypatch):
-    compute_rho = assignments.compute_evaluation_rho
+    compute_rho = costs.compute_evaluation_rho
     monkeypatch.setattr(
-        assignments, "compute_evaluation_rho", lambda *arguments: 0.999 * compute_rho(*arguments)
+        costs, "compute_evaluation_rho", lambda *arguments: 0.999 * compute_rho(*arguments)
     )
     assert "P2: site 0 contributed without a sufficient charge" in find_violations(build_cluster())
 
@@ -139,68 +140,9 @@ def test_p3_a_log_that_loses_announced_decisions():
     assert "unmasks a total a second time" in violations
 
 
-def test_p3_a_pruned_trial_that_runs_again(monkeypatch):
-    build_update = leader.build_update
-
-    def announce_promotions_as_pruned(*arguments):
-        if update := build_update(*arguments):
-            update.outcomes[update.outcomes == Outcome.PROMOTED] = Outcome.PRUNED
-        return update
-
-    monkeypatch.setattr(leader, "build_update", announce_promotions_as_pruned)
-    monkeypatch.setattr(
-        core, "check_update", lambda update, ledger, version: ledger.catalog.terms + update.studies
-    )
-    violations = find_violations(build_cluster())
-    assert "P3: a trial ran again after it had ended" in violations
-    assert "P3: the results have another decision than the sites saw" in violations
-
-
 def test_p4_a_release_after_the_deadline(monkeypatch):
-    monkeypatch.setattr(leader, "_DEADLINE_MARGIN_SECONDS", -1000.0)
+    monkeypatch.setattr(Study, "compute_deadline_seconds", lambda self, epochs: 1000.0 + epochs)
     reconnection = Fault(FaultKind.DISCONNECT_SITES, 25.0, 0.1, (0, 1))
     cluster = build_cluster(faults=(reconnection,))
     silence_sites(cluster, {0, 1}, messages.SealedShares, end_seconds=25.0)
     assert "P4: a total was released after its deadline" in find_violations(cluster)
-
-
-@pytest.mark.parametrize(
-    ("margin", "expected"),
-    [(0.25, "P4: abandoned although K sites were ready"), (-15.0, "P4: still open 10 s after")],
-)
-def test_p4_a_leader_that_plans_no_round(monkeypatch, margin, expected):
-    plan_rounds = RoundPlanner.plan_rounds
-    monkeypatch.setattr(leader, "_DEADLINE_MARGIN_SECONDS", margin)
-    monkeypatch.setattr(
-        RoundPlanner,
-        "plan_rounds",
-        lambda self, now: plan_rounds(self, now) if now > START_TIME + 20 else [],
-    )
-    assert expected in find_violations(build_cluster())
-
-
-UNSCHEDULED_FAULT_LIMITS = {
-    "outages": (),
-    "max_silence": promise_check.MAX_SILENCE_SECONDS,
-    "may_be_overloaded": True,
-}
-
-
-def test_p4_one_neglected_evaluation_without_a_fault_schedule(monkeypatch):
-    find_waiting_rows = CohortSelector.find_waiting_rows
-
-    def skip_first_trial(selector, *arguments):
-        rows = find_waiting_rows(selector, *arguments)
-        return rows[selector._state.trials.evaluation_ids[rows] % 2**35 > 0]
-
-    monkeypatch.setattr(CohortSelector, "find_waiting_rows", skip_first_trial)
-    cluster = build_cluster({"trial_count": 50})
-    assert "P4: abandoned although" in find_violations(cluster, **UNSCHEDULED_FAULT_LIMITS)
-
-
-@pytest.mark.parametrize("kind", [FaultKind.PAUSE_LEADER, FaultKind.DELAY_MESSAGES])
-def test_p4_an_unscheduled_stall_is_no_violation_without_a_fault_schedule(kind):
-    cluster = build_cluster(replica_count=1, faults=(Fault(kind, 0.8, 40.0, (0, 1, 2, 3)),))
-    assert find_violations(cluster, **UNSCHEDULED_FAULT_LIMITS) == ""
-    payloads = map(records.decode_record, cluster.log.payloads)
-    assert any(isinstance(record.event, records.EvaluationsClosed) for record in payloads)

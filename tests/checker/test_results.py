@@ -14,7 +14,7 @@ from blindtune.simulation.checker.promises import check_promises
 from blindtune.simulation.layout import RunLayout
 from blindtune.simulation.report import promise_check
 from blindtune.simulation.scenario import load_scenario
-from blindtune.simulation.trace.events import Sent, Started
+from blindtune.simulation.trace.events import Started
 from tests.deterministic.scenario import Fault, FaultKind
 from tests.deterministic.verdict import build_evidence, publish_results
 from tests.simulation.simulation_support import run_simulation, write_scenario
@@ -35,6 +35,8 @@ def finished_run():
         ("means", lambda mean: np.nan, "P1: the results have a decision without a total"),
         ("noise_sds", lambda sd: 0.99 * sd, "P2: the results have another noise_sd"),
         ("cohorts", lambda cohort: cohort ^ 1, "P1: the results have another cohort"),
+        ("is_fallback", lambda value: not value, "P0: the results have a wrong is_fallback"),
+        ("ids", lambda value: 8, "P1: the results have a total that no site was assigned"),
         ("outcomes", lambda _: Outcome.COMPLETED, "P3: the results have another decision"),
         ("outcomes", lambda _: Outcome.ABANDONED, "P4: the results have a total without"),
         ("params", lambda params: params | {"depth": 9}, "P3: the results have other settings"),
@@ -82,18 +84,6 @@ def test_the_files_of_a_real_simulation_are_checked_in_worker_processes(tmp_path
         scenario, build_studies(scenario), layout, record
     ).violations
     assert violation.startswith("P3: the results have another decision than the sites saw (1 ")
-
-
-def test_a_survivor_that_did_not_submit_is_reported():
-    cluster = build_cluster()
-    state = run_without_failures(cluster).state
-    evidence, results = build_evidence(cluster), publish_results(cluster, state)
-    site_events = cluster.traces.events[0]
-    site_events[:] = [
-        event for event in site_events if not (isinstance(event, Sent) and event.kind == "Submit")
-    ]
-    violations = "".join(check_promises(evidence, lambda: results).violations)
-    assert "a survivor that did not submit" in violations
 
 
 def test_a_trace_that_lost_its_tail_in_a_power_loss_raises_no_false_alarm():
