@@ -41,13 +41,10 @@ FACTORS = {
     name: ast.literal_eval(f"[{values}]")
     for name, values in (item.split("=") for item in options.values)
 }
-BEST = {"digits": 0.9599, "spirals": 0.973, "clusters": 0.6821, "signals": 0.9413}
 
 
 @cache
 def find_best_score(problem, landscape):
-    if get_family(problem) == "network":
-        return BEST[problem[8:]]
     objective = load_problem(problem, SITE_COUNT, landscape, options.lcbench_directory)
     return get_best_score(objective, SITE_COUNT) * (1 if objective.direction == "maximize" else -1)
 

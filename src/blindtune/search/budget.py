@@ -19,7 +19,7 @@ LAST_START_FRACTION = 0.75
 RUNG_SHARE_GROWTH = 1.0
 # Confirmations start at this fraction of `max_seconds` at the latest.
 LAST_STEP_TIME_FRACTION = 0.9
-TRIAL_FRACTION = 1.0
+SHARES = (1, 1.5, 1, 0.3)
 
 
 def count_confirmations(spec: StudySpec) -> int:
@@ -28,6 +28,8 @@ def count_confirmations(spec: StudySpec) -> int:
 
 
 CONFIRMATIONS = 2
+LAST_END = 1.0
+SECOND_END = 0.9
 
 
 class Budget:
@@ -61,11 +63,11 @@ class Budget:
 
         scale = min((spec.max_epochs or math.inf) / nominal_epochs, 1.0)
         self._start_count = limits.trial_count - math.floor(
-            (1 - scale * TRIAL_FRACTION) * spec.trial_count
+            (1 - scale * SHARES[0]) * spec.trial_count
         )
         self._trial_count = limits.trial_count
         self._is_late = limits.time_fraction >= LAST_STEP_TIME_FRACTION
-        self._planned_counts = nominal_counts * RUNG_SHARE_GROWTH ** np.arange(len(epochs))
+        self._planned_counts = nominal_counts * np.resize(SHARES, len(epochs))
         if len(epochs) > 1:
             spare = self._remaining - max(self._start_count, 0) * self._costs[0]
             totals = np.maximum(spare + self.counts[1:] @ self._costs[1:], 1e-9)
@@ -102,6 +104,8 @@ class Budget:
         if self._is_late or not is_allowed.any():
             return None
         progress = (self.counts + 0.5) / self._planned_counts
+        progress[-1] *= LAST_END
+        progress[1:2] *= SECOND_END
         initial_count = min(INITIAL_TRIAL_COUNT, self._planned_counts[0] / 2)
         progress[0] = (self.counts[0] - initial_count) / (self._planned_counts[0] - initial_count)
         progress[0] *= LAST_START_FRACTION

@@ -5,6 +5,7 @@ import numpy as np
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
 
+AVERAGING_RATE = 0.5
 RADIUS_BOUNDS = (0.015, 0.3)
 # The probability that a numeric setting is drawn anew, per unit of radius.
 REDRAW_RATE = 0.4
@@ -13,8 +14,8 @@ REDRAW_RATE = 0.4
 BOUND_MARGIN = 0.25
 
 
-def mutate_codes(space: SearchSpace, parents: FloatArray, rng: np.random.Generator) -> FloatArray:
-    """Return one valid neighbor per row of `parents`.
+def sample_neighbors(space: SearchSpace, parents: FloatArray, rng: np.random.Generator) -> FloatArray:
+    """Return the unit coordinates of one neighbor per code in `parents`.
 
     A random subset of the numeric settings takes a Gaussian step, whose root mean square over all
     of them is a log-uniform radius in unit coordinates. Larger radii also redraw more settings.
@@ -22,6 +23,8 @@ def mutate_codes(space: SearchSpace, parents: FloatArray, rng: np.random.Generat
     points = space.convert_to_unit(parents)
     radii = np.exp(rng.uniform(*np.log(RADIUS_BOUNDS), size=(len(points), 1)))
     is_categorical = space.choice_counts > 0
+    is_averaged = (rng.random(radii.shape) < AVERAGING_RATE) & ~is_categorical
+    points = np.where(is_averaged, (points + rng.permutation(points)) / 2, points)
     step_rates = rng.uniform(0.2, 1.0, radii.shape)
     is_stepped = (rng.random(points.shape) < step_rates) & ~is_categorical
     points += is_stepped * rng.standard_normal(points.shape) * (radii / np.sqrt(step_rates))
@@ -31,4 +34,4 @@ def mutate_codes(space: SearchSpace, parents: FloatArray, rng: np.random.Generat
     is_redrawn = np.isnan(points) | (rng.random(points.shape) < redraw_rates)
     margins = BOUND_MARGIN * ~is_categorical
     redrawn = rng.random(points.shape) * (1 + 2 * margins) - margins
-    return space.convert_from_unit(np.where(is_redrawn, redrawn, points))
+    return np.where(is_redrawn, redrawn, points)

@@ -14,6 +14,7 @@ from blindtune.search.initial_design import sample_initial_codes
 from blindtune.search.model.features import Predictor
 from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.ranking import Ranking
+from blindtune.search.regions import Region, sample_region
 
 MAX_ENUMERATED_COUNT = 200_000
 _RANDOM_BATCH_LIMIT = 20
@@ -48,12 +49,33 @@ class Proposer:
         elif ranking is None or released_count < MODEL_FRACTION * budget.INITIAL_TRIAL_COUNT:
             preferred = sample_initial_codes(self._space, self._predictors, count, rng)
         else:
-            parents = history.codes[ranking.leaders]
-            preferred = acquisition.propose_codes(
-                self._space, self._surrogate, parents, ranking.incumbent, count, rng
-            )
+            preferred = self._search_regions(self._surrogate, history, ranking, limits, count, rng)
         planned = np.vstack([limits.queued.codes, enqueued])
         return np.vstack([enqueued, *self._select_untried(history, planned, preferred, count, rng)])
+
+    def _search_regions(
+        self,
+        surrogate: Surrogate,
+        history: History,
+        ranking: Ranking,
+        limits: SearchLimits,
+        count: int,
+        rng: np.random.Generator,
+    ) -> FloatArray:
+        ranked_codes = history.codes[np.argsort(-ranking.scores)]
+        remaining_fraction = limits.trial_count / (limits.trial_count + len(ranked_codes))
+        regional_count = rng.binomial(count, REGIONAL_FRACTION * remaining_fraction**0.5)
+        batches = []
+        for start in range(0, regional_count, REGION_BATCH_SIZE):
+            size = min(REGION_BATCH_SIZE, regional_count - start)
+            region, parents = sample_region(self._space, ranked_codes, rng)
+            batches.append(acquisition.propose_codes(region, surrogate, parents[:16], size, rng)[:size])
+        if regional_count < count:
+            region = Region.create_unbounded(self._space)
+            batches.append(acquisition.propose_codes(region, surrogate, ranked_codes[:16], count - regional_count, rng))
+        codes = np.vstack(batches)
+        rng.shuffle(codes[:count])
+        return codes
 
     def _select_untried(
         self,
@@ -93,3 +115,5 @@ class Proposer:
 
 
 MODEL_FRACTION = 0.75
+REGIONAL_FRACTION = 0.5
+REGION_BATCH_SIZE = 16

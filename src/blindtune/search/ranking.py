@@ -18,7 +18,8 @@ PRUNING_SDS = 4.0
 MIN_WAITING_COUNT = 10
 # What a failure loses, on the scale of a forecast.
 FAILURE_LOSS = 3.0
-INFORMATION_POWER = 0.5
+INFORMATION_POWER = 0.0
+EXPLORATION = 1.0
 
 
 class Ranking(NamedTuple):
@@ -26,14 +27,12 @@ class Ranking(NamedTuple):
 
     Attributes:
         trials: Every waiting trial, and the best of the others.
+        scores: For every trial of the study, the cautious score of its latest forecast, or -inf.
     """
 
     trials: IntArray
     forecast: Forecast
-
-    @property
-    def leaders(self) -> IntArray:
-        return self.trials[:LEADER_COUNT]
+    scores: FloatArray
 
     @property
     def incumbent(self) -> float:
@@ -45,6 +44,7 @@ class Ranker:
 
     def __init__(self, model: TrialModel) -> None:
         self._model = model
+        self._leader = 0
         self._scores: FloatArray = np.zeros(0)
         self._release_counts: IntArray = np.zeros(0, dtype=np.int64)
 
@@ -60,13 +60,21 @@ class Ranker:
         is_selected[history.find_trials(Outcome.WAITING)] = True
         is_selected[np.argsort(-self._scores)[: 3 * LEADER_COUNT]] = True
         trials = np.flatnonzero(is_selected & (history.release_counts > 0))
+        ranking = self._sort_trials(history, trials)
+        if ranking.trials[0] != self._leader:
+            self._leader = int(ranking.trials[0])
+            ranking = self._sort_trials(history, trials)
+        return ranking
+
+    def _sort_trials(self, history: History, trials: IntArray) -> Ranking:
+        self._model.set_reference(history.codes[self._leader])
         forecast = self._model.forecast_trials(trials)
         forecast.risks[(history.has_failed[trials] | history.has_diverged[trials]).any(axis=1)] = 1
         values = forecast.means - CAUTION_SDS * forecast.sds
         values -= FAILURE_LOSS * forecast.risks / (1.1 - forecast.risks)
         self._scores[trials] = self._model.convert_to_scores(values)
         order = np.argsort(-values, kind="stable")
-        return Ranking(trials[order], Forecast(*(column[order] for column in forecast)))
+        return Ranking(trials[order], Forecast(*(column[order] for column in forecast)), self._scores)
 
 
 def queue_promotions(
@@ -76,9 +84,9 @@ def queue_promotions(
     if ranking is None:
         return [waiting[:0]] * history.rung_count
     forecast = ranking.forecast
-    values = forecast.compute_improvements(ranking.incumbent)
+    values = forecast.compute_improvements(ranking.incumbent, EXPLORATION)
     values *= forecast.information**INFORMATION_POWER
-    is_kept = forecast.means + PRUNING_SDS * forecast.sds >= ranking.incumbent
+    is_kept = forecast.means + PRUNING_SDS * forecast.relative_sds >= ranking.incumbent
     is_kept &= (forecast.risks < 1) & np.isin(ranking.trials, waiting)
     trials = ranking.trials[is_kept][np.argsort(-values[is_kept], kind="stable")]
     limit = max(MIN_WAITING_COUNT, concurrent_trials // 2)

@@ -11,6 +11,7 @@ from blindtune.schema.study import EndReason, Outcome, Recommendation, StudySpec
 from blindtune.search.advice import NEW_TRIAL, Advice, SearchLimits, Steps
 from blindtune.search.budget import Budget, count_confirmations
 from blindtune.search.completeness import select_complete
+from blindtune.search.confirmation import CandidatePrior, recommend_confirmed
 from blindtune.search.finalists import Finalists
 from blindtune.search.history import History
 from blindtune.search.model.extrapolation import Extrapolation
@@ -60,12 +61,18 @@ class Search:
         ]
         if ranking is not None and (active_rungs >= max(history.rung_count - WAIT, 1)).all():
             count = min(budget.confirmation_count, limits.step_count - len(steps))
+            extra = self._baseline
+            if FINAL and count and results.is_confirmation.sum() < 2:
+                extra = propose_codes(Region.create_unbounded(self._space), self._model, history.codes[ranking.trials[:16]], 1, np.random.default_rng(0), FINAL)[:1]
             steps += self._build_confirmations(
-                finalists.select_codes(ranking, self._baseline, count)
+                finalists.select_codes(ranking, extra, count)
             )
 
-        self.ranking = ranking
-        recommendation = None if ranking is None else self._recommend_leader(history, ranking)
+        recommendation = None
+        if ranking is not None:
+            if not finalists.is_pending and not steps.is_confirmation.any():
+                recommendation = recommend_confirmed(self._spec, results, lambda codes: self._predict_prior(history, codes))
+            recommendation = recommendation or self._recommend_leader(history, ranking)
         pruned_trials = np.setdiff1d(waiting, np.concatenate(promotions))
         return Advice(steps, pruned_trials, recommendation, end_reason)
 
@@ -116,6 +123,18 @@ class Search:
         estimate, *bounds = (history.worst_score + history.score_span * scores).tolist()
         return Recommendation(int(ranking.trials[0]), estimate, min(bounds), max(bounds))
 
+    def _predict_prior(self, history: History, codes: FloatArray) -> CandidatePrior:
+        trials = {history.codes[t].tobytes(): t for t in np.argsort(history.release_counts)}
+        forecast = self._model.forecast_trials(np.array([trials[row.tobytes()] for row in codes]))
+        values = forecast.means + np.outer([-1, 0, 1], forecast.sds)
+        lower, means, upper = history.worst_score + history.score_span * self._model.convert_to_scores(values)
+        return CandidatePrior(
+            means,
+            np.diag((upper - lower) ** 2 / 4),
+            np.tile(history.score_span * self._model.group_offsets, (len(codes), 1)),
+            np.tile(abs(history.score_span) * self._model.group_sds, (len(codes), 1)),
+        )
+
     def _reset_models(self) -> None:
         surrogate = None
         if self._spec.sampler != "random":
@@ -139,3 +158,5 @@ class Search:
 
 
 WAIT = 1
+FINAL = 0.4
+from blindtune.search.acquisition import propose_codes, Region

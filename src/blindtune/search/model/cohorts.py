@@ -14,7 +14,12 @@ _MIN_VARIANCE = 1e-12
 
 
 class CohortEmbedding:
-    """Fitted to `shares`, of shape (releases, groups): each group's share of a cohort's weight."""
+    """Fitted to `shares`, of shape (releases, groups): each group's share of a cohort's weight.
+
+    Attributes:
+        offset_basis: Maps independent terms to the groups' offsets: one term per group, and one
+            per direction, because groups that are absent together can differ together.
+    """
 
     def __init__(self, shares: FloatArray) -> None:
         self._center = shares.mean(axis=0)
@@ -22,7 +27,8 @@ class CohortEmbedding:
         variances, directions = np.linalg.eigh(deviations.T @ deviations)
         directions = directions[:, variances > _MIN_VARIANCE][:, -COORDINATE_COUNT:]
         # A coordinate is then the share of the weight that moves between groups.
-        self.directions: FloatArray = directions * np.abs(directions).sum(axis=0) / 2
+        self._directions: FloatArray = directions * np.abs(directions).sum(axis=0) / 2
+        self.offset_basis = np.hstack([np.eye(len(directions)), self._directions])
 
     def embed_shares(self, shares: FloatArray) -> FloatArray:
-        return np.asarray((shares - self._center) @ self.directions)
+        return np.asarray((shares - self._center) @ self._directions)

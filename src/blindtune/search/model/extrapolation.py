@@ -5,6 +5,7 @@ import numpy as np
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.search.history import History
 from blindtune.search.model.forecast import Forecast
+from blindtune.search.model.likelihood import OFFSET_VARIANCE_PRIOR
 
 
 class Extrapolation:
@@ -12,6 +13,8 @@ class Extrapolation:
 
     def update_model(self, history: History) -> None:
         self._history = history
+        self.group_offsets: FloatArray = np.zeros(len(history.population_shares))
+        self.group_sds: FloatArray = self.group_offsets + np.sqrt(OFFSET_VARIANCE_PRIOR[0])
         gains = np.diff(history.scores, axis=1)
         counts = np.count_nonzero(~np.isnan(gains), axis=0)
         means = np.nansum(gains, axis=0) / np.maximum(counts, 1)
@@ -21,12 +24,17 @@ class Extrapolation:
         self._gains = is_remaining @ means
         self._variances = is_remaining @ (squares / (counts + 1))
 
+    def set_reference(self, code: FloatArray) -> None:
+        """Do nothing, because trials are independent."""
+
     def forecast_trials(self, trials: IntArray) -> Forecast:
         history = self._history
         rungs = history.release_counts[trials] - 1
+        sds = np.sqrt(history.noise_sds[trials, rungs] ** 2 + self._variances[rungs])
         return Forecast(
             history.scores[trials, rungs] + self._gains[rungs],
-            np.sqrt(history.noise_sds[trials, rungs] ** 2 + self._variances[rungs]),
+            sds,
+            sds,
             1 / np.maximum(history.rung_count - 1 - rungs, 1),
             np.zeros(len(trials)),
         )

@@ -16,20 +16,23 @@ class Forecast(NamedTuple):
     """Normal distributions of all-site, last-rung scores, on the model's own increasing scale.
 
     Attributes:
-        information: The fraction of the variance that the trial's next release would explain.
+        relative_sds: Of the difference to the reference configuration.
+        information: The fraction of that variance that the trial's next release would explain.
         risks: The probability that the trial fails or diverges before it completes.
     """
 
     means: FloatArray
     sds: FloatArray
+    relative_sds: FloatArray
     information: FloatArray
     risks: FloatArray
 
-    def compute_improvements(self, incumbent: float) -> FloatArray:
+    def compute_improvements(self, incumbent: float, scale: float = 1.0, power: float = 0.0) -> FloatArray:
         """Return the expected improvements over `incumbent` (Jones et al., 1998)."""
-        gaps = np.maximum((self.means - incumbent) / self.sds, _MIN_STANDARD_SCORE)
+        sds = scale * self.relative_sds * (self.information + 1e-9) ** power
+        gaps = np.maximum((self.means - incumbent) / sds, _MIN_STANDARD_SCORE)
         densities = np.exp(-0.5 * gaps**2) / np.sqrt(2 * np.pi)
-        return np.asarray((1 - self.risks) * self.sds * (gaps * ndtr(gaps) + densities))
+        return np.asarray((1 - self.risks) * sds * (gaps * ndtr(gaps) + densities))
 
 
 class TrialModel(Protocol):
@@ -37,6 +40,9 @@ class TrialModel(Protocol):
 
     def update_model(self, history: History) -> None:
         """Catch up with `history`, which has a release and extends the previous one."""
+
+    def set_reference(self, code: FloatArray) -> None:
+        """Make forecasts relative to the configuration `code`."""
 
     def forecast_trials(self, trials: IntArray) -> Forecast: ...
 

@@ -8,8 +8,8 @@ import numpy as np
 
 from blindtune.schema.arrays import AnyArray, FloatArray, IntArray
 
-# The prior variance of the constant term, relative to the Matern term.
-LEVEL_VARIANCE = 2.0
+# The prior variance of the first rung's mean, and of the mean's change from rung to rung.
+LEVEL_VARIANCE = 1.0
 
 
 class Points(NamedTuple):
@@ -33,7 +33,7 @@ class Points(NamedTuple):
 class Kernel:
     """An intrinsic coregionalization model (Bonilla et al., 2008).
 
-    The settings factor is a Matern 5/2 term, an additive quadratic trend and a constant.
+    The settings factor is a Matern 5/2 term plus an additive quadratic trend.
 
     Attributes:
         relevances: The inverse length scale of each feature. It scales the feature's trend too.
@@ -43,6 +43,9 @@ class Kernel:
         cohort_variance: The variance of the difference per unit of a cohort coordinate.
         trial_variance: The variance of a term that the evaluations of only one trial share.
         release_variance: The variance of a release that the privacy noise does not explain.
+        offset_variance: The variance of a group's constant offset, before the warp.
+        shortfall_variance: The noise variance per squared distance below the rung's good releases.
+        mean_weight: The factor of `FeatureEncoder.compute_prior_means`.
     """
 
     relevances: FloatArray
@@ -52,6 +55,9 @@ class Kernel:
     cohort_variance: float
     trial_variance: float
     release_variance: float
+    offset_variance: float
+    shortfall_variance: float
+    mean_weight: float
 
     @cached_property
     def rung_covariance(self) -> FloatArray:
@@ -59,20 +65,27 @@ class Kernel:
         scales = np.outer(self.rung_scales, self.rung_scales)
         return np.asarray(scales * (1 + distances) * np.exp(-distances))
 
+    @cached_property
+    def level_covariance(self) -> FloatArray:
+        variances = LEVEL_VARIANCE * np.arange(1, len(self.rung_scales) + 1)
+        return np.minimum.outer(variances, variances)
+
     def compute_covariance(self, points: Points, others: Points) -> FloatArray:
         """Return shape (trials, block size, `others`), for `others` with a block size of 1."""
         settings = self.compute_settings_factor(points.features, others.features)
         left, right = self._encode_tasks(points), self._encode_tasks(others)
         covariance = (left @ right.T).reshape(*points.rungs.shape, len(right))
         covariance *= settings[:, None]
+        covariance += self.level_covariance[:, others.rungs[:, 0]][points.rungs]
         return covariance
 
     def compute_block_covariances(self, points: Points) -> FloatArray:
         """Return each trial's own covariance, with shape (trials, block size, block size)."""
         trends = self.compute_trends(points.features)
-        variances = 1 + LEVEL_VARIANCE + self.trial_variance + np.vecdot(trends, trends)
+        variances = 1 + self.trial_variance + np.vecdot(trends, trends)
         tasks = self._encode_tasks(points).reshape(*points.rungs.shape, -1)
-        return np.asarray(variances[:, None, None] * (tasks @ tasks.mT))
+        levels = self.level_covariance[points.rungs[:, :, None], points.rungs[:, None]]
+        return np.asarray(variances[:, None, None] * (tasks @ tasks.mT) + levels)
 
     def compute_settings_factor(self, left: FloatArray, right: FloatArray) -> FloatArray:
         distances = compute_distances(left * self.relevances, right * self.relevances)
@@ -83,7 +96,6 @@ class Kernel:
         factor += 1
         factor *= np.exp(np.negative(distances, out=distances), out=distances)
         factor += np.matmul(self.compute_trends(left), self.compute_trends(right).T, out=distances)
-        factor += LEVEL_VARIANCE
         return factor
 
     def compute_trends(self, features: FloatArray) -> FloatArray:

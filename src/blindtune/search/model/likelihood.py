@@ -1,6 +1,7 @@
 """Fits the kernel by maximum a posteriori estimation (Rasmussen and Williams, 2006, 5.4.1)."""
 
 from collections.abc import Sequence
+from typing import NamedTuple
 
 import numpy as np
 from scipy.linalg import cho_solve, cholesky
@@ -8,20 +9,48 @@ from scipy.linalg.lapack import dpotri
 from scipy.optimize import minimize
 
 from blindtune.schema.arrays import FloatArray, IntArray
-from blindtune.search.model.kernel import LEVEL_VARIANCE, Kernel, Points, compute_distances
+from blindtune.search.model.kernel import Kernel, Points, compute_distances
 
 # Log-normal priors, as (median, standard deviation of the logarithm).
-RELEVANCE_PRIOR = (2.5, 0.8)  # The median is divided by the square root of the setting count.
+RELEVANCE_PRIOR = (2.5, 0.5)  # The median is divided by the square root of the setting count.
 SCALE_PRIOR = (0.7, 0.7)
 SCALE_RATIO_PRIOR = (1.15, 0.25)  # Of consecutive rungs.
-RUNG_DISTANCE_PRIOR = (0.5, 0.6)  # Per unit of log(epochs).
-TREND_VARIANCE_PRIOR = (0.5, 1.0)
+RUNG_DISTANCE_PRIOR = (0.35, 0.6)  # Per unit of log(epochs).
+TREND_VARIANCE_PRIOR = (0.2, 1.0)
 COHORT_VARIANCE_PRIOR = (1.0, 2.0)
 TRIAL_VARIANCE_PRIOR = (0.05, 1.2)
 RELEASE_VARIANCE_PRIOR = (0.005, 1.2)
+OFFSET_VARIANCE_PRIOR = (0.002, 1.5)  # Of a group's offset, in squared score ranges.
+SHORTFALL_VARIANCE_PRIOR = (0.15, 0.5)
+MEAN_WEIGHT_PRIOR = (1.0, 0.7)
 EVALUATION_LIMIT = 15
 # In prior standard deviations. It keeps the covariance matrix well conditioned.
 _MAX_DEVIATION = 5.0
+
+
+class Sample(NamedTuple):
+    """Releases, in blocks of 1.
+
+    Attributes:
+        noise: The variance of each target's known noise.
+        offset_design: Each target's derivative by the independent terms of the groups' offsets.
+    """
+
+    points: Points
+    trials: IntArray
+    targets: FloatArray
+    noise: FloatArray
+    offset_design: FloatArray
+    shortfalls: FloatArray
+    prior_means: FloatArray
+
+
+class Fit(NamedTuple):
+    """A kernel, and the posterior of the terms of `Sample.offset_design` under it."""
+
+    kernel: Kernel
+    offset_means: FloatArray
+    offset_covariance: FloatArray
 
 
 class KernelFitter:
@@ -44,25 +73,30 @@ class KernelFitter:
             COHORT_VARIANCE_PRIOR,
             TRIAL_VARIANCE_PRIOR,
             RELEASE_VARIANCE_PRIOR,
+            OFFSET_VARIANCE_PRIOR,
+            SHORTFALL_VARIANCE_PRIOR,
+            MEAN_WEIGHT_PRIOR,
         ]
         self._medians, self._log_sds = np.array(priors).T
         self._sections = np.cumsum([setting_count, len(rung_epochs), len(log_ratios)])
         self.deviations: FloatArray = np.zeros(len(priors))
 
-    def fit_kernel(
-        self, points: Points, trials: IntArray, targets: FloatArray, noise: FloatArray
-    ) -> Kernel:
-        """Fit releases in blocks of 1, given their trial numbers and noise variances."""
+    def fit_kernel(self, sample: Sample) -> Fit:
         self.deviations = minimize(
             self.compute_loss,
             self.deviations,
-            args=(points, trials, targets, noise),
+            args=(sample,),
             jac=True,
             method="L-BFGS-B",
             bounds=[(-_MAX_DEVIATION, _MAX_DEVIATION)] * len(self.deviations),
             options={"maxfun": EVALUATION_LIMIT, "gtol": 0.2},
         ).x
-        return self.build_kernel(self.deviations)
+        kernel = self.build_kernel(self.deviations)
+        self.compute_loss(self.deviations, sample)
+        covariances = kernel.offset_variance * sample.offset_design
+        gains = covariances.T @ self._inverse
+        prior = kernel.offset_variance * np.eye(len(gains))
+        return Fit(kernel, gains @ (sample.targets - kernel.mean_weight * sample.prior_means), prior - gains @ covariances)
 
     def build_kernel(self, deviations: FloatArray) -> Kernel:
         """Return the kernel whose parameters have these standard scores under their priors."""
@@ -75,36 +109,37 @@ class KernelFitter:
             *variances.tolist(),
         )
 
-    def compute_loss(
-        self,
-        deviations: FloatArray,
-        points: Points,
-        trials: IntArray,
-        targets: FloatArray,
-        noise: FloatArray,
-    ) -> tuple[float, FloatArray]:
+    def compute_loss(self, deviations: FloatArray, sample: Sample) -> tuple[float, FloatArray]:
         """Return the negative log posterior density of `deviations`, and its gradient."""
+        points, trials, targets, noise, design, shortfalls, prior_means = sample
         kernel = self.build_kernel(deviations)
+        targets = targets - kernel.mean_weight * prior_means
+        noise = noise + kernel.shortfall_variance * shortfalls**2
         scaled, trends = points.features * kernel.relevances, kernel.compute_trends(points.features)
         distances = compute_distances(scaled, scaled)
         decay = np.exp(-distances)
         slopes = (1 + distances) * decay
         is_same_trial = trials[:, None] == trials
-        settings = slopes + distances * distances * decay / 3 + trends @ trends.T + LEVEL_VARIANCE
+        settings = slopes + distances * distances * decay / 3 + trends @ trends.T
         settings[is_same_trial] += kernel.trial_variance
         indicators = np.eye(len(kernel.rung_scales))[points.rungs[:, 0]]
         rungs = indicators @ kernel.rung_covariance @ indicators.T
         coordinates = np.sqrt(kernel.cohort_variance) * points.cohorts[:, 0]
         cohorts = 1 + coordinates @ coordinates.T
         tasks = rungs * cohorts
-        loss, weights = _compute_gaussian_loss(
-            tasks * settings, noise + kernel.release_variance, targets
-        )
+        covariance = tasks * settings + indicators @ kernel.level_covariance @ indicators.T
+        covariance += kernel.offset_variance * design @ design.T
+        covariance.flat[:: len(targets) + 1] += noise + kernel.release_variance
+        self._inverse, log_determinant = _invert_covariance(covariance)
+        solution = self._inverse @ targets
+        loss = 0.5 * float(targets @ solution + log_determinant + deviations @ deviations)
 
+        # Twice the derivative of the loss by `covariance`.
+        weights = self._inverse - np.outer(solution, solution)
         task_weights, settings_weights = weights * settings, weights * tasks
         slopes *= settings_weights
-        matern_terms = slopes.sum(axis=1) @ scaled**2 - np.vecdot(scaled, slopes @ scaled, axis=0)
-        trend_terms = np.vecdot(trends, settings_weights @ trends, axis=0).reshape(2, -1).sum(0)
+        matern_terms = slopes.sum(axis=1) @ scaled**2 - (scaled * (slopes @ scaled)).sum(axis=0)
+        trend_terms = (trends * (settings_weights @ trends)).reshape(-1, scaled.shape[1]).sum(0)
         rung_terms = indicators.T @ (task_weights * cohorts) @ indicators * kernel.rung_covariance
         offsets = kernel.rung_positions[:, None] - kernel.rung_positions
         position_terms = -(rung_terms * offsets / (1 + np.abs(offsets))).sum(axis=1)
@@ -116,23 +151,21 @@ class KernelFitter:
             0.5 * np.vdot(coordinates, (task_weights * rungs) @ coordinates),
             0.5 * kernel.trial_variance * settings_weights[is_same_trial].sum(),
             0.5 * kernel.release_variance * np.trace(weights),
+            0.5 * kernel.offset_variance * np.vdot(design, weights @ design),
+            0.5 * kernel.shortfall_variance * weights.diagonal() @ shortfalls**2,
+            -kernel.mean_weight * solution @ prior_means,
         ]
-        return loss + 0.5 * deviations @ deviations, gradient * self._log_sds + deviations
+        return loss, gradient * self._log_sds + deviations
 
 
-def _compute_gaussian_loss(
-    covariance: FloatArray, noise: FloatArray, targets: FloatArray
-) -> tuple[float, FloatArray]:
-    """Overwrite `covariance`. Return the loss, and twice its derivative by the covariance."""
-    covariance.flat[:: len(targets) + 1] += noise
+def _invert_covariance(covariance: FloatArray) -> tuple[FloatArray, float]:
+    """Overwrite `covariance`. Return its inverse and the logarithm of its determinant."""
     factor = cholesky(covariance.T, lower=True, overwrite_a=True, check_finite=False)
-    solution = cho_solve((factor, True), targets, check_finite=False)
-    loss = 0.5 * targets @ solution + np.log(factor.diagonal()).sum()
+    log_determinant = 2 * float(np.log(factor.diagonal()).sum())
     lower_inverse = dpotri(factor, lower=1, overwrite_c=1)[0]
-    weights = lower_inverse + lower_inverse.T
-    weights.flat[:: len(targets) + 1] *= 0.5
-    weights -= np.outer(solution, solution)
-    return loss, weights
+    inverse = lower_inverse + lower_inverse.T
+    inverse.flat[:: len(inverse) + 1] *= 0.5
+    return inverse, log_determinant
 
 
 def _sum_suffixes(values: FloatArray) -> FloatArray:

@@ -36,10 +36,12 @@ class Prediction(NamedTuple):
     Attributes:
         means: Shape (trials, evaluations).
         covariances: Shape (trials, evaluations, evaluations).
+        reference_covariances: Shape (trials, evaluations): see `Posterior.set_reference`.
     """
 
     means: FloatArray
     covariances: FloatArray
+    reference_covariances: FloatArray
 
 
 class Posterior:
@@ -83,29 +85,46 @@ class Posterior:
             factor = cholesky(precision, lower=True, overwrite_a=True, check_finite=False)
         self._inverse_factor = dtrtri(factor, lower=1, overwrite_c=1)[0]
 
+    def set_reference(self, point: Points) -> float:
+        """Choose the new trial's evaluation that predictions are compared with.
+
+        Return its variance, without the trial's own term.
+        """
+        self._reference = point
+        basis = self._project_points(point)[0].ravel()
+        spread = self._inverse_factor @ basis
+        self._reference_weights = spread @ self._inverse_factor - basis
+        prior_variance = self._kernel.compute_covariance(point, point).item()
+        return float(prior_variance + basis @ self._reference_weights)
+
     def predict_blocks(self, blocks: Blocks) -> Prediction:
         basis, residuals = self._project_points(blocks.points)
         count = blocks.targets.shape[1]
         queries, covariances = basis[:, count:], residuals[:, count:, count:]
         means = np.zeros(queries.shape[:2])
+        references = self._kernel.compute_covariance(blocks.points, self._reference)[:, :, 0]
+        references += basis @ self._reference_weights
         if count:
             released = self._add_noise(residuals[:, :count, :count], blocks.noise[:, :count])
             gains = np.linalg.solve(released, residuals[:, :count, count:]).mT
             queries = queries - gains @ basis[:, :count]
             covariances = covariances - gains @ residuals[:, :count, count:]
             means = np.matvec(gains, blocks.targets)
+            references = references[:, count:] - np.matvec(gains, references[:, :count])
         means += queries @ self._weights
         spreads = _multiply_triangular(self._inverse_factor, queries)
-        return Prediction(means, covariances + _compute_gram_matrices(spreads))
+        return Prediction(means, covariances + _compute_gram_matrices(spreads), references)
 
     def predict_joint_covariance(self, points: Points) -> FloatArray:
-        """Return the covariance between new trials, given in blocks of 1."""
+        """Return the covariance of new trials' differences to the reference, for blocks of 1."""
+        points = Points(*map(np.concatenate, zip(self._reference, points, strict=True)))
         basis = self._project_points(points)[0][:, 0]
         covariance = self._kernel.compute_covariance(points, points)[:, 0]
-        np.fill_diagonal(covariance, self._kernel.compute_block_covariances(points))
         covariance -= basis @ basis.T
         spreads = _multiply_triangular(self._inverse_factor, basis)
-        return np.asarray(covariance + spreads @ spreads.T)
+        covariance += spreads @ spreads.T
+        differences = covariance[1:] - covariance[:1]
+        return differences[:, 1:] - differences[:, :1]
 
     def _project_points(self, points: Points) -> tuple[FloatArray, FloatArray]:
         """Return the whitened basis, and the covariance within each block that it omits."""

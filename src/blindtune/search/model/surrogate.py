@@ -12,7 +12,7 @@ from blindtune.search.model.failures import FailureModel
 from blindtune.search.model.features import FeatureEncoder
 from blindtune.search.model.forecast import Forecast
 from blindtune.search.model.kernel import Points
-from blindtune.search.model.likelihood import KernelFitter
+from blindtune.search.model.likelihood import KernelFitter, Sample
 from blindtune.search.model.posterior import Blocks, Posterior
 from blindtune.search.model.warp import ScoreWarp
 
@@ -24,7 +24,9 @@ _BLOCKS_PER_BATCH = 512
 _MIN_VARIANCE = 1e-12
 # The noise variance that removes a diverged release from the Gaussian process.
 _IGNORED_VARIANCE = 1e4
-LOW_NOISE = 0.0
+LOW_QUANTILE = 0.9
+SHIFT = 0.0
+NEW_NUGGET = 0.0
 
 
 class Surrogate:
@@ -38,6 +40,7 @@ class Surrogate:
         self._features: FloatArray = np.zeros((0, feature_count))
         self._added_counts: IntArray = np.zeros(0, dtype=np.int64)
         self._fitted_count = 0
+        self.group_offsets: FloatArray = np.zeros(1)
 
     def update_model(self, history: History) -> None:
         self._history = history
@@ -48,10 +51,12 @@ class Surrogate:
         has_grown = release_count >= GROWTH_FACTOR * self._fitted_count
         if has_grown or added_counts.sum() < release_count <= INDUCING_COUNT:
             rng = np.random.default_rng(release_count)
-            self._fit_warp_and_failures()
+            self._fit_failures()
             if has_grown:
                 self._fitted_count = release_count
+                self._fit_warp()
                 self._fit_kernel(rng)
+            self._fit_warp()
             self._select_inducing_points(rng)
             added_counts[:] = 0
         changed = np.flatnonzero(history.release_counts > added_counts)
@@ -61,6 +66,11 @@ class Surrogate:
         self._added_counts = history.release_counts
         pending = [blocks for _, blocks in self._iterate_blocks(history.open_trials, 1)]
         self._posterior.solve_weights(pending)
+        self.set_reference(history.codes[0])
+
+    def set_reference(self, code: FloatArray) -> None:
+        blocks = self._build_new_blocks(code[None], [self._last_rung])
+        self._reference_variance = self._posterior.set_reference(blocks.points)
 
     def forecast_trials(self, trials: IntArray) -> Forecast:
         columns = np.zeros((len(Forecast._fields), len(trials)))
@@ -82,30 +92,57 @@ class Surrogate:
     def convert_to_scores(self, values: FloatArray) -> FloatArray:
         return self._warp.unwarp_values(values)
 
-    def _fit_warp_and_failures(self) -> None:
+    def _fit_failures(self) -> None:
         history = self._history
         is_released = ~np.isnan(history.scores)
         has_failed = history.has_failed | history.has_diverged
         trials, rungs = np.nonzero(is_released | has_failed)
         self._failures.fit_labels(self._features[trials], rungs, has_failed[trials, rungs])
-        is_fitted = is_released & ~history.has_diverged
-        self._warp = ScoreWarp(history.scores[is_fitted], history.noise_sds[is_fitted])
+
+    def _fit_warp(self) -> None:
+        history = self._history
+        releases = np.nonzero(~np.isnan(history.scores) & ~history.has_diverged)
+        scores = self._remove_offsets(history.scores[releases], history.compute_cohort_shares(*releases))
+        tops = np.full(history.rung_count, scores.min())
+        np.maximum.at(tops, releases[1], scores)
+        self._shifts = SHIFT * (scores.max() - np.maximum.accumulate(tops))
+        scores += self._shifts[releases[1]]
+        self._warp = ScoreWarp(scores, history.noise_sds[releases])
+        values = self._warp.warp_scores(scores)
+        self._typical_values = np.full(history.rung_count, -np.inf)
+        for rung in np.unique(releases[1]):
+            self._typical_values[rung:] = np.quantile(values[releases[1] == rung], LOW_QUANTILE)
         # A future release is assumed to be as good and as noisy as the best of its rung.
         rungs = np.minimum(np.arange(history.rung_count), history.release_counts.max() - 1)
         best = np.nanargmax(history.scores[:, rungs], axis=0), rungs
-        slopes = self._warp.compute_slopes(history.scores[best])
+        slopes = self._warp.compute_slopes(history.scores[best] + self._shifts)
         self._future_noise = (history.noise_sds[best] * slopes) ** 2
 
     def _fit_kernel(self, rng: np.random.Generator) -> None:
         trials, rungs = self._sample_releases(FITTED_RELEASE_COUNT, rng)
-        self._cohorts = CohortEmbedding(self._history.compute_cohort_shares(trials, rungs))
-        self._population = self._cohorts.embed_shares(self._history.population_shares)
-        points, targets, noise = self._build_released_blocks(trials, rungs[:, None])
-        self._kernel = self._fitter.fit_kernel(points, trials, targets[:, 0], noise[:, 0])
+        history = self._history
+        shares = history.compute_cohort_shares(trials, rungs)
+        self._cohorts = CohortEmbedding(shares)
+        self._population = self._cohorts.embed_shares(history.population_shares)
+        (points, targets, noise), shortfalls = self._warp_releases(trials, rungs[:, None])
+        # The warp is linearized at the previous fit's offsets.
+        slopes = self._warp.compute_slopes(self._remove_offsets(history.scores[trials, rungs], shares) + self._shifts[rungs])
+        design = slopes[:, None] * (shares - history.population_shares)
+        targets = targets[:, 0] + (design * self.group_offsets).sum(axis=1)
+        basis = self._cohorts.offset_basis
+        fit = self._fitter.fit_kernel(Sample(points, trials, targets, noise[:, 0], design @ basis, shortfalls[:, 0], self._encoder.compute_prior_means(points.features)))
+        basis = basis - history.population_shares @ basis
+        self._kernel, self.group_offsets = fit.kernel, basis @ fit.offset_means
+        variances = np.vecdot(basis @ fit.offset_covariance, basis)
+        self.group_sds: FloatArray = np.sqrt(variances + 0.1 * fit.kernel.offset_variance)
+
+    def _remove_offsets(self, scores: FloatArray, shares: FloatArray) -> FloatArray:
+        """Return what all sites would have scored, if the groups differed by their offsets only."""
+        return np.asarray(scores - (shares * self.group_offsets).sum(axis=-1))
 
     def _select_inducing_points(self, rng: np.random.Generator) -> None:
         trials, rungs = self._sample_releases(3 * INDUCING_COUNT, rng)
-        points, targets, _ = self._build_released_blocks(trials, rungs[:, None])
+        (points, targets, _), _ = self._warp_releases(trials, rungs[:, None])
         self._posterior = Posterior(self._kernel, points, expit(targets[:, 0]), INDUCING_COUNT)
 
     def _sample_releases(self, count: int, rng: np.random.Generator) -> tuple[IntArray, IntArray]:
@@ -133,19 +170,27 @@ class Surrogate:
                 yield rows, self._append_future_rungs(blocks, future_rungs)
 
     def _build_released_blocks(self, trials: IntArray, rungs: IntArray) -> Blocks:
+        (points, targets, noise), shortfalls = self._warp_releases(trials, rungs)
+        targets -= self._compute_prior_means(points.features)[:, None]
+        return Blocks(points, targets, noise + self._kernel.shortfall_variance * shortfalls**2)
+
+    def _compute_prior_means(self, features: FloatArray) -> FloatArray:
+        return self._kernel.mean_weight * self._encoder.compute_prior_means(features)
+
+    def _warp_releases(self, trials: IntArray, rungs: IntArray) -> tuple[Blocks, FloatArray]:
         history, features, releases = (
             self._history,
             self._features[trials],
             (trials[:, None], rungs),
         )
-        scores = history.scores[releases]
+        shares = history.compute_cohort_shares(*releases)
+        scores = self._remove_offsets(history.scores[releases], shares) + self._shifts[rungs]
         targets = self._warp.warp_scores(scores)
         noise = (history.noise_sds[releases] * self._warp.compute_slopes(scores)) ** 2
-        noise += LOW_NOISE * np.minimum(targets, 0) ** 2
-        targets -= self._encoder.compute_prior_means(features)[:, None]
         noise[history.has_diverged[releases]] = _IGNORED_VARIANCE
-        cohorts = self._cohorts.embed_shares(history.compute_cohort_shares(*releases))
-        return Blocks(Points(features, rungs, cohorts), targets, noise)
+        cohorts = self._cohorts.embed_shares(shares)
+        shortfalls = np.maximum(self._typical_values[rungs] - targets, 0.0)
+        return Blocks(Points(features, rungs, cohorts), targets, noise), shortfalls
 
     def _build_new_blocks(self, codes: FloatArray, rungs: list[int]) -> Blocks:
         return self._build_future_blocks(self._encoder.encode_codes(codes), rungs)
@@ -166,16 +211,24 @@ class Surrogate:
 
     def _forecast_blocks(self, blocks: Blocks) -> Forecast:
         features = blocks.points.features
-        means, covariances = self._posterior.predict_blocks(blocks)
+        means, covariances, references = self._posterior.predict_blocks(blocks)
         variances = np.maximum(covariances[:, -1, -1], _MIN_VARIANCE)
+        if not blocks.targets.shape[1]:
+            rungs = blocks.points.rungs[0]
+            own = self._kernel.trial_variance * self._kernel.rung_covariance[rungs, rungs[-1]]
+            covariances[:, :, -1] -= (1 - NEW_NUGGET) * own
+        differences = covariances[:, :, -1] - references
+        relative_variances = differences[:, -1] - references[:, -1] + self._reference_variance
+        relative_variances = np.maximum(relative_variances, _MIN_VARIANCE)
         noise = blocks.noise[:, blocks.targets.shape[1]] + self._kernel.release_variance
         risks = self._failures.predict_risks(features, self._last_rung)
         if release_count := blocks.targets.shape[1]:
             past_risks = self._failures.predict_risks(features, release_count - 1)
             risks = np.maximum(risks - past_risks, 0.0) / (1 - past_risks + _MIN_VARIANCE)
         return Forecast(
-            means[:, -1] + self._encoder.compute_prior_means(features),
+            means[:, -1] + self._compute_prior_means(features),
             np.sqrt(variances),
-            covariances[:, 0, -1] ** 2 / (variances * (covariances[:, 0, 0] + noise)),
+            np.sqrt(relative_variances),
+            differences[:, 0] ** 2 / (relative_variances * (covariances[:, 0, 0] + noise)),
             risks,
         )
