@@ -56,7 +56,7 @@ class DrivenStudy:
         self._find_failures = find_failures
         self._noise_sds = np.broadcast_to(noise_sds, len(spec.rung_epochs))
         self._rng = np.random.default_rng([spec.seed, 2])
-        self._enqueued = self.space.encode_params(spec.enqueued)
+        self._enqueued = self.space.complete_params(spec.enqueued)
         self._events: list[tuple[float, int, int]] = []
         self._count = 0
         costs = objective.site_costs

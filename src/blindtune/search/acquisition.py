@@ -1,13 +1,13 @@
-"""Finds the new configurations that are most worth starting."""
+"""Finds the new configurations in a region that are most worth starting."""
 
 import numpy as np
 
 from blindtune.schema.arrays import FloatArray
-from blindtune.schema.space import SearchSpace
 from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.mutation import sample_neighbors
 from blindtune.search.regions import Region
 
+PARENT_COUNT = 16
 GENERATION_COUNT = 2
 # Each generation has this many candidates, plus this many per requested proposal.
 BASE_CANDIDATE_COUNT = 100
@@ -18,41 +18,39 @@ INFORMATION_POWER = 0.5
 EXPLORATION = 1.0
 
 
-def propose_codes(
+def search_region(
     region: Region,
     surrogate: Surrogate,
-    parents: FloatArray,
     count: int,
     rng: np.random.Generator,
-    greed: float = 1.0,
+    exploration: float = 1.0,
 ) -> FloatArray:
     """Return candidates in `region`, of which the first `count` form a diverse batch.
 
-    An evolution raises the candidates' expected improvement over the best of `parents`.
+    An evolution raises the candidates' expected improvement over the region's best parent.
     """
+    exploration *= EXPLORATION
     size = BASE_CANDIDATE_COUNT + CANDIDATES_PER_PROPOSAL * count
-    points = np.nan_to_num(region.space.convert_to_unit(parents), nan=0.5)
-    parents = region._replace(excluded=parents[:0]).project_points(points)
+    parents = region.get_parents(PARENT_COUNT)
     forecast = surrogate.screen_codes(parents)
-    best = (forecast.means - 3 * forecast.risks).argmax()
+    best = forecast.compute_values().argmax()
     incumbent = forecast.means[best]
     surrogate.set_reference(parents[best])
     codes, improvements = parents[[best]], np.zeros(1)
     for _ in range(GENERATION_COUNT):
         points = sample_neighbors(region.space, rng.choice(parents, size), rng)
         rng.random(out=points[: size // SELECTION_RATIO])
-        children = np.vstack([codes[:1], region.project_points(points)])
-        codes = np.vstack([codes, children])
-        forecast = surrogate.screen_codes(children)
-        improvements = np.r_[improvements, forecast.compute_improvements(incumbent, greed * EXPLORATION)]
+        if len(children := region.project_points(points)):
+            gains = surrogate.screen_codes(children).compute_improvements(incumbent, exploration)
+            codes, improvements = np.vstack([codes, children]), np.r_[improvements, gains]
         rows = np.argsort(-improvements)[: size // 2]
         codes, improvements = codes[rows], improvements[rows]
         parents = codes[: size // SELECTION_RATIO]
-    return np.vstack([_select_batch(surrogate, codes, incumbent, count, greed), codes])
+    return np.vstack([_select_batch(surrogate, codes, incumbent, count, exploration), codes])
 
 
 def _select_batch(
-    surrogate: Surrogate, codes: FloatArray, incumbent: float, count: int, greed: float
+    surrogate: Surrogate, codes: FloatArray, incumbent: float, count: int, exploration: float
 ) -> FloatArray:
     """Pick greedily, as if each pick scored as predicted (Ginsbourger et al., 2010).
 
@@ -61,15 +59,16 @@ def _select_batch(
     forecast = surrogate.forecast_codes(codes)
     covariance = surrogate.predict_joint_covariance(codes)
     variances = forecast.relative_sds**2
-    floors = 1e-6 * variances
+    floors = 1e-6 * variances + 1e-9 * variances.max()
     weights = forecast.information**INFORMATION_POWER
     factor = np.zeros((count, len(codes)))
     rows = []
     for index in range(count):
-        sds = np.sqrt(variances) * EXPLORATION * greed
-        row = (weights * forecast._replace(relative_sds=sds).compute_improvements(incumbent)).argmax()
+        forecast = forecast._replace(relative_sds=np.sqrt(variances))
+        row = (weights * forecast.compute_improvements(incumbent, exploration)).argmax()
         rows.append(row)
         weights[row] = 0.0
-        factor[index] = (covariance[row] - factor[:, row] @ factor) / np.sqrt(variances[row])
+        column = (covariance[row] - factor[:, row] @ factor) / forecast.relative_sds[row]
+        factor[index] = np.clip(column, -forecast.relative_sds, forecast.relative_sds)
         variances = np.maximum(variances - factor[index] ** 2, floors)
     return codes[rows]

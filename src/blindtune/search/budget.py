@@ -5,31 +5,21 @@ import math
 
 import numpy as np
 
+from blindtune.privacy.planner import compute_evaluation_counts, count_confirmations
 from blindtune.schema.arrays import BoolArray, IntArray
 from blindtune.schema.study import EndReason, Outcome, StudySpec
 from blindtune.search.advice import SearchLimits
 from blindtune.search.results import StudyResults
-from blindtune.search.scheduler import compute_evaluation_counts
 
 # This many trials start before the first promotion, but at most half of all.
 INITIAL_TRIAL_COUNT = 16
 # The last trial starts when this fraction of the promotions' epochs is spent.
-LAST_START_FRACTION = 0.75
-# A rung's share of the promotions' epochs, relative to the nominal count, grows by this factor.
-RUNG_SHARE_GROWTH = 1.0
+LAST_START_FRACTION = 0.8
+# From each rung to the next, the planned count relative to successive halving falls by this factor.
+RUNG_SHARE_DECAY = 0.7
 # Confirmations start at this fraction of `max_seconds` at the latest.
 LAST_STEP_TIME_FRACTION = 0.9
-SHARES = (1, 1.5, 1, 0.3)
-
-
-def count_confirmations(spec: StudySpec) -> int:
-    count = CONFIRMATIONS if spec.trial_count > 50 else 1
-    return count + (spec.trial_count >= 1000) * 2 + (spec.baseline is not None)
-
-
-CONFIRMATIONS = 2
-LAST_END = 1.0
-SECOND_END = 0.9
+_EPSILON = 1e-9
 
 
 class Budget:
@@ -45,6 +35,9 @@ class Budget:
         epochs = np.diff(spec.rung_epochs, prepend=0)
         nominal_counts = np.array(compute_evaluation_counts(spec), dtype=np.float64)
         nominal_epochs = float(nominal_counts @ epochs)
+        # Confirmations replace last-rung promotions of as many epochs.
+        confirmation_epochs = count_confirmations(spec) * spec.rung_epochs[-1]
+        nominal_counts[-1] = max(nominal_counts[-1] - confirmation_epochs / epochs[-1], _EPSILON)
         queued_rungs = limits.queued.rungs[~limits.queued.is_confirmation]
         self.counts: IntArray = np.bincount(queued_rungs, minlength=len(epochs))
         self.counts += np.count_nonzero(results.outcomes != Outcome.NOT_STARTED.value, axis=0)
@@ -62,15 +55,14 @@ class Budget:
         self._remaining -= self.confirmation_count * confirmation_cost
 
         scale = min((spec.max_epochs or math.inf) / nominal_epochs, 1.0)
-        self._start_count = limits.trial_count - math.floor(
-            (1 - scale * SHARES[0]) * spec.trial_count
-        )
+        self._start_count = limits.trial_count - math.floor((1 - scale) * spec.trial_count)
         self._trial_count = limits.trial_count
+        self._end_fractions = np.linspace(LAST_START_FRACTION, 1.0, len(epochs))
         self._is_late = limits.time_fraction >= LAST_STEP_TIME_FRACTION
-        self._planned_counts = nominal_counts * np.resize(SHARES, len(epochs))
+        self._planned_counts = nominal_counts * RUNG_SHARE_DECAY ** np.arange(len(epochs))
         if len(epochs) > 1:
             spare = self._remaining - max(self._start_count, 0) * self._costs[0]
-            totals = np.maximum(spare + self.counts[1:] @ self._costs[1:], 1e-9)
+            totals = np.maximum(spare + self.counts[1:] @ self._costs[1:], _EPSILON)
             self._planned_counts *= (totals / (self._planned_counts[1:] @ self._costs[1:])).min()
         self._planned_counts[0] = max(self.counts[0] + self._start_count, 1)
 
@@ -104,11 +96,9 @@ class Budget:
         if self._is_late or not is_allowed.any():
             return None
         progress = (self.counts + 0.5) / self._planned_counts
-        progress[-1] *= LAST_END
-        progress[1:2] *= SECOND_END
         initial_count = min(INITIAL_TRIAL_COUNT, self._planned_counts[0] / 2)
         progress[0] = (self.counts[0] - initial_count) / (self._planned_counts[0] - initial_count)
-        progress[0] *= LAST_START_FRACTION
+        progress *= self._end_fractions
         return int(np.where(is_allowed, progress, np.inf).argmin())
 
     def _charge_step(self, rung: int) -> None:

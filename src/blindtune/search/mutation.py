@@ -5,7 +5,6 @@ import numpy as np
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
 
-AVERAGING_RATE = 0.5
 RADIUS_BOUNDS = (0.015, 0.3)
 # The probability that a numeric setting is drawn anew, per unit of radius.
 REDRAW_RATE = 0.4
@@ -14,7 +13,9 @@ REDRAW_RATE = 0.4
 BOUND_MARGIN = 0.25
 
 
-def sample_neighbors(space: SearchSpace, parents: FloatArray, rng: np.random.Generator) -> FloatArray:
+def sample_neighbors(
+    space: SearchSpace, parents: FloatArray, rng: np.random.Generator
+) -> FloatArray:
     """Return the unit coordinates of one neighbor per code in `parents`.
 
     A random subset of the numeric settings takes a Gaussian step, whose root mean square over all
@@ -23,8 +24,6 @@ def sample_neighbors(space: SearchSpace, parents: FloatArray, rng: np.random.Gen
     points = space.convert_to_unit(parents)
     radii = np.exp(rng.uniform(*np.log(RADIUS_BOUNDS), size=(len(points), 1)))
     is_categorical = space.choice_counts > 0
-    is_averaged = (rng.random(radii.shape) < AVERAGING_RATE) & ~is_categorical
-    points = np.where(is_averaged, (points + rng.permutation(points)) / 2, points)
     step_rates = rng.uniform(0.2, 1.0, radii.shape)
     is_stepped = (rng.random(points.shape) < step_rates) & ~is_categorical
     points += is_stepped * rng.standard_normal(points.shape) * (radii / np.sqrt(step_rates))

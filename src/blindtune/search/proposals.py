@@ -7,15 +7,23 @@ import numpy as np
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Outcome
-from blindtune.search import acquisition, budget
+from blindtune.search.acquisition import search_region
 from blindtune.search.advice import SearchLimits
 from blindtune.search.history import History
 from blindtune.search.initial_design import sample_initial_codes
 from blindtune.search.model.features import Predictor
 from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.ranking import Ranking
-from blindtune.search.regions import Region, sample_region
+from blindtune.search.regions import Region
 
+MIN_MODELED_TRIAL_COUNT = 12
+# The share of proposals from restricted regions tends to this as the remaining trials grow, and
+# is half of it with this many remaining.
+MAX_REGIONAL_SHARE = 0.6
+REGIONAL_TRIAL_COUNT = 100
+REGION_BATCH_SIZE = 16
+# The `exploration` of the search for a configuration that is confirmed without a trial.
+FINAL_EXPLORATION = 0.4
 MAX_ENUMERATED_COUNT = 200_000
 _RANDOM_BATCH_LIMIT = 20
 
@@ -46,12 +54,20 @@ class Proposer:
         released_count = np.count_nonzero(history.release_counts)
         if self._surrogate is None:
             preferred = self._space.sample_codes(rng, count)
-        elif ranking is None or released_count < MODEL_FRACTION * budget.INITIAL_TRIAL_COUNT:
+        elif ranking is None or released_count < MIN_MODELED_TRIAL_COUNT:
             preferred = sample_initial_codes(self._space, self._predictors, count, rng)
         else:
             preferred = self._search_regions(self._surrogate, history, ranking, limits, count, rng)
         planned = np.vstack([limits.queued.codes, enqueued])
         return np.vstack([enqueued, *self._select_untried(history, planned, preferred, count, rng)])
+
+    def predict_optimum(self, history: History, ranking: Ranking) -> FloatArray:
+        """Return one row with the surrogate's best configuration, or none without a surrogate."""
+        if self._surrogate is None or len(history.codes) < MIN_MODELED_TRIAL_COUNT:
+            return history.codes[:0]
+        region = Region(self._space, history.codes[ranking.trials])
+        rng = np.random.default_rng(0)
+        return search_region(region, self._surrogate, 1, rng, FINAL_EXPLORATION)[:1]
 
     def _search_regions(
         self,
@@ -63,16 +79,16 @@ class Proposer:
         rng: np.random.Generator,
     ) -> FloatArray:
         ranked_codes = history.codes[np.argsort(-ranking.scores)]
-        remaining_fraction = limits.trial_count / (limits.trial_count + len(ranked_codes))
-        regional_count = rng.binomial(count, REGIONAL_FRACTION * remaining_fraction**0.5)
+        share = limits.trial_count / (limits.trial_count + REGIONAL_TRIAL_COUNT)
+        regional_count = rng.binomial(count, MAX_REGIONAL_SHARE * share)
         batches = []
         for start in range(0, regional_count, REGION_BATCH_SIZE):
             size = min(REGION_BATCH_SIZE, regional_count - start)
-            region, parents = sample_region(self._space, ranked_codes, rng)
-            batches.append(acquisition.propose_codes(region, surrogate, parents[:16], size, rng)[:size])
-        if regional_count < count:
-            region = Region.create_unbounded(self._space)
-            batches.append(acquisition.propose_codes(region, surrogate, ranked_codes[:16], count - regional_count, rng))
+            region = Region(self._space, ranked_codes)
+            region.restrict_randomly(rng)
+            batches.append(search_region(region, surrogate, size, rng)[:size])
+        if size := count - regional_count:
+            batches.append(search_region(Region(self._space, ranked_codes), surrogate, size, rng))
         codes = np.vstack(batches)
         rng.shuffle(codes[:count])
         return codes
@@ -112,8 +128,3 @@ class Proposer:
             yield from self._space.sample_codes(rng, 2 * len(preferred) + 100)
         if is_enumerable:
             yield from rng.permutation(self._space.enumerate_codes())
-
-
-MODEL_FRACTION = 0.75
-REGIONAL_FRACTION = 0.5
-REGION_BATCH_SIZE = 16

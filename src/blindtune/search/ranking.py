@@ -9,17 +9,14 @@ from blindtune.schema.study import Outcome
 from blindtune.search.history import History
 from blindtune.search.model.forecast import Forecast, TrialModel
 
-LEADER_COUNT = 16
+# The forecasts of this many of the best trials are kept up to date.
+CONTENDER_COUNT = 32
 # Leaders are ordered by their mean less this many standard deviations.
 CAUTION_SDS = 0.5
 # A waiting trial is pruned if its mean plus this many standard deviations is below the best mean.
 PRUNING_SDS = 4.0
-# The waiting trials of a rung are limited to the larger of this and half of `concurrent_trials`.
+# The waiting trials of a rung are limited to the larger of this and a third of `concurrent_trials`.
 MIN_WAITING_COUNT = 10
-# What a failure loses, on the scale of a forecast.
-FAILURE_LOSS = 3.0
-INFORMATION_POWER = 0.0
-EXPLORATION = 1.0
 
 
 class Ranking(NamedTuple):
@@ -58,23 +55,19 @@ class Ranker:
         is_selected = history.release_counts > np.r_[self._release_counts, np.zeros(added_count)]
         self._release_counts = history.release_counts
         is_selected[history.find_trials(Outcome.WAITING)] = True
-        is_selected[np.argsort(-self._scores)[: 3 * LEADER_COUNT]] = True
+        is_selected[np.argsort(-self._scores)[:CONTENDER_COUNT]] = True
         trials = np.flatnonzero(is_selected & (history.release_counts > 0))
-        ranking = self._sort_trials(history, trials)
-        if ranking.trials[0] != self._leader:
-            self._leader = int(ranking.trials[0])
-            ranking = self._sort_trials(history, trials)
-        return ranking
-
-    def _sort_trials(self, history: History, trials: IntArray) -> Ranking:
         self._model.set_reference(history.codes[self._leader])
         forecast = self._model.forecast_trials(trials)
         forecast.risks[(history.has_failed[trials] | history.has_diverged[trials]).any(axis=1)] = 1
-        values = forecast.means - CAUTION_SDS * forecast.sds
-        values -= FAILURE_LOSS * forecast.risks / (1.1 - forecast.risks)
+        values = forecast.compute_values() - CAUTION_SDS * forecast.sds
+        values[forecast.risks == 1] = -np.inf
         self._scores[trials] = self._model.convert_to_scores(values)
         order = np.argsort(-values, kind="stable")
-        return Ranking(trials[order], Forecast(*(column[order] for column in forecast)), self._scores)
+        self._leader = int(trials[order[0]])
+        return Ranking(
+            trials[order], Forecast(*(column[order] for column in forecast)), self._scores
+        )
 
 
 def queue_promotions(
@@ -84,11 +77,10 @@ def queue_promotions(
     if ranking is None:
         return [waiting[:0]] * history.rung_count
     forecast = ranking.forecast
-    values = forecast.compute_improvements(ranking.incumbent, EXPLORATION)
-    values *= forecast.information**INFORMATION_POWER
+    values = forecast.compute_improvements(ranking.incumbent)
     is_kept = forecast.means + PRUNING_SDS * forecast.relative_sds >= ranking.incumbent
     is_kept &= (forecast.risks < 1) & np.isin(ranking.trials, waiting)
     trials = ranking.trials[is_kept][np.argsort(-values[is_kept], kind="stable")]
-    limit = max(MIN_WAITING_COUNT, concurrent_trials // 2)
+    limit = max(MIN_WAITING_COUNT, concurrent_trials // 3)
     rungs = history.release_counts[trials]
     return [trials[rungs == rung][:limit] for rung in range(history.rung_count)]

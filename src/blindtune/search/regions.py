@@ -1,64 +1,65 @@
 """Parts of the search space that are optimized on their own, so that other optima are found."""
 
-from typing import NamedTuple
-
 import numpy as np
 
 from blindtune.schema.arrays import BoolArray, FloatArray
 from blindtune.schema.space import SearchSpace
 
-# The radius around an excluded configuration: the root mean square of the unit coordinates.
+# The radius around an excluded configuration: a root mean square of numeric unit coordinates.
 SEPARATION = 0.2
 MAX_EXCLUDED_COUNT = 4
-FIXED_FRACTION = 0.5
+# The probability that a region fixes a setting. Otherwise it excludes the best optima.
+FIXING_PROBABILITY = 0.5
 
 
-class Region(NamedTuple):
-    """The configurations that have the `fixed` values, and are far from all `excluded` ones.
+class Region:
+    """The whole space at first. `ranked_codes` are those of the study's trials, best first."""
 
-    Attributes:
-        fixed: One unit coordinate per setting, or NaN if the setting is free.
-        excluded: Codes.
-    """
+    def __init__(self, space: SearchSpace, ranked_codes: FloatArray) -> None:
+        self.space, self._ranked_codes = space, ranked_codes
+        self._fixed_point = np.full(len(space.names), np.nan)
+        self._excluded_codes: list[FloatArray] = []
 
-    space: SearchSpace
-    fixed: FloatArray
-    excluded: FloatArray
+    def restrict_randomly(self, rng: np.random.Generator) -> None:
+        """Fix one setting to a choice or a bound, or exclude the best few optima."""
+        if rng.random() < FIXING_PROBABILITY:
+            weights = np.clip(self.space.choice_counts, 1, 4)
+            setting = rng.choice(len(weights), p=weights / weights.sum())
+            is_categorical = self.space.choice_counts[setting]
+            self._fix_setting(setting, rng.random() if is_categorical else float(rng.integers(2)))
+        else:
+            for _ in range(1 + rng.integers(MAX_EXCLUDED_COUNT)):
+                self._exclude_best_optimum()
 
-    @classmethod
-    def create_unbounded(cls, space: SearchSpace) -> "Region":
-        return cls(space, np.full(len(space.names), np.nan), np.zeros((0, len(space.names))))
+    def get_parents(self, count: int) -> FloatArray:
+        """Return up to `count` of the best known configurations in the region, and at least one."""
+        points = self.space.convert_to_unit(self._ranked_codes[:count])
+        return self._convert_points(np.nan_to_num(points, nan=0.5))
 
     def project_points(self, points: FloatArray) -> FloatArray:
-        """Return the codes of `points` with the fixed values, without those that are excluded."""
-        codes = self.space.convert_from_unit(np.where(np.isnan(self.fixed), points, self.fixed))
-        for center in self.excluded:
-            codes = codes[_select_distant(self.space, codes, center)]
+        """Return the codes of `points` with the fixed value, without those that are excluded."""
+        codes = self._convert_points(points)
+        for center in self._excluded_codes:
+            codes = codes[self._select_distant(codes, center)]
         return codes
 
+    def _fix_setting(self, setting: int, coordinate: float) -> None:
+        self._fixed_point[setting] = coordinate
+        moved_best = self.get_parents(1)
+        is_inside = self._ranked_codes[:, setting] == moved_best[0, setting]
+        self._ranked_codes = np.vstack([moved_best, self._ranked_codes[is_inside]])
 
-def sample_region(
-    space: SearchSpace, ranked_codes: FloatArray, rng: np.random.Generator
-) -> tuple[Region, FloatArray]:
-    """Return a region, and those of `ranked_codes`, best first, from which to search it.
-
-    It either fixes one setting to a choice or a bound, or excludes the best few optima.
-    """
-    region = Region.create_unbounded(space)
-    if rng.random() < FIXED_FRACTION:
-        setting = rng.choice(np.repeat(np.arange(len(space.names)), np.clip(space.choice_counts, 1, 4)))
-        region.fixed[setting] = rng.random() if space.choice_counts[setting] else rng.integers(2)
-        value = region.project_points(np.nan_to_num(space.convert_to_unit(ranked_codes[:1])))[0, setting]
-        # The best trials inside, and the best one outside, which is moved inside.
-        return region, np.vstack([ranked_codes[:1], ranked_codes[ranked_codes[:, setting] == value]])
-    for _ in range(1 + rng.integers(MAX_EXCLUDED_COUNT)):
-        is_distant = _select_distant(space, ranked_codes, ranked_codes[0])
+    def _exclude_best_optimum(self) -> None:
+        is_distant = self._select_distant(self._ranked_codes, self._ranked_codes[0])
         if is_distant.any():
-            region = region._replace(excluded=np.vstack([region.excluded, ranked_codes[0]]))
-            ranked_codes = ranked_codes[is_distant]
-    return region, ranked_codes
+            self._excluded_codes.append(self._ranked_codes[0])
+            self._ranked_codes = self._ranked_codes[is_distant]
 
+    def _convert_points(self, points: FloatArray) -> FloatArray:
+        is_free = np.isnan(self._fixed_point)
+        return self.space.convert_from_unit(np.where(is_free, points, self._fixed_point))
 
-def _select_distant(space: SearchSpace, codes: FloatArray, center: FloatArray) -> BoolArray:
-    offsets = (space.convert_to_unit(codes) - space.convert_to_unit(center))[:, space.choice_counts == 0]
-    return np.asarray(np.nansum(offsets**2, axis=1) > SEPARATION**2 * offsets.shape[1])
+    def _select_distant(self, codes: FloatArray, center: FloatArray) -> BoolArray:
+        offsets = self.space.convert_to_unit(codes) - self.space.convert_to_unit(center)
+        offsets = offsets[:, self.space.choice_counts == 0]
+        return np.asarray(np.nansum(offsets**2, axis=1) > SEPARATION**2 * offsets.shape[1])

@@ -16,7 +16,6 @@ from blindtune.schema.study import StudySpec
 from blindtune.search.history import History
 from blindtune.search.model.features import FeatureEncoder, Predictor
 from blindtune.search.model.surrogate import Surrogate
-from blindtune.search.ranking import FAILURE_LOSS
 from blindtune.search.results import StudyResults
 
 _REFERENCE_SAMPLE_SIZE = 256
@@ -39,8 +38,7 @@ def _fit_predictor(spec: StudySpec, history: History, space: SearchSpace) -> Pre
     surrogate.update_model(history)
 
     def predict_values(codes: FloatArray) -> FloatArray:
-        forecast = surrogate.screen_codes(codes)
-        return forecast.means - FAILURE_LOSS * forecast.risks
+        return surrogate.screen_codes(codes).compute_values()
 
     reference = predict_values(space.sample_codes(np.random.default_rng(0), _REFERENCE_SAMPLE_SIZE))
     center, scale = reference.mean(), reference.std() + 1e-9

@@ -8,6 +8,8 @@ from scipy.special import ndtr
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.search.history import History
 
+# What a failure loses, on the scale of a forecast.
+FAILURE_LOSS = 3.0
 # Below this standard score, the expected improvement would underflow.
 _MIN_STANDARD_SCORE = -30.0
 
@@ -27,16 +29,31 @@ class Forecast(NamedTuple):
     information: FloatArray
     risks: FloatArray
 
-    def compute_improvements(self, incumbent: float, scale: float = 1.0, power: float = 0.0) -> FloatArray:
-        """Return the expected improvements over `incumbent` (Jones et al., 1998)."""
-        sds = scale * self.relative_sds * (self.information + 1e-9) ** power
+    def compute_values(self) -> FloatArray:
+        """Return the means, less the expected loss from failures."""
+        return self.means - FAILURE_LOSS * self.risks
+
+    def compute_improvements(self, incumbent: float, exploration: float = 1.0) -> FloatArray:
+        """Return the expected improvements over `incumbent` (Jones et al., 1998).
+
+        `exploration` multiplies the standard deviations.
+        """
+        sds = exploration * self.relative_sds
         gaps = np.maximum((self.means - incumbent) / sds, _MIN_STANDARD_SCORE)
         densities = np.exp(-0.5 * gaps**2) / np.sqrt(2 * np.pi)
         return np.asarray((1 - self.risks) * sds * (gaps * ndtr(gaps) + densities))
 
 
 class TrialModel(Protocol):
-    """Predicts the trials that have started."""
+    """Predicts the trials that have started.
+
+    Attributes:
+        group_offsets: Each group's expected score minus the true score, as in `History.scores`.
+        group_sds: Their standard deviations.
+    """
+
+    group_offsets: FloatArray
+    group_sds: FloatArray
 
     def update_model(self, history: History) -> None:
         """Catch up with `history`, which has a release and extends the previous one."""

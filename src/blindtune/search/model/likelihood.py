@@ -4,7 +4,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
-from scipy.linalg import cho_solve, cholesky
+from scipy.linalg import cholesky
 from scipy.linalg.lapack import dpotri
 from scipy.optimize import minimize
 
@@ -14,7 +14,7 @@ from blindtune.search.model.kernel import Kernel, Points, compute_distances
 # Log-normal priors, as (median, standard deviation of the logarithm).
 RELEVANCE_PRIOR = (2.5, 0.5)  # The median is divided by the square root of the setting count.
 SCALE_PRIOR = (0.7, 0.7)
-SCALE_RATIO_PRIOR = (1.15, 0.25)  # Of consecutive rungs.
+SCALE_RATIO_PRIOR = (1.4, 0.25)  # Of consecutive rungs.
 RUNG_DISTANCE_PRIOR = (0.35, 0.6)  # Per unit of log(epochs).
 TREND_VARIANCE_PRIOR = (0.2, 1.0)
 COHORT_VARIANCE_PRIOR = (1.0, 2.0)
@@ -22,7 +22,7 @@ TRIAL_VARIANCE_PRIOR = (0.05, 1.2)
 RELEASE_VARIANCE_PRIOR = (0.005, 1.2)
 OFFSET_VARIANCE_PRIOR = (0.002, 1.5)  # Of a group's offset, in squared score ranges.
 SHORTFALL_VARIANCE_PRIOR = (0.15, 0.5)
-MEAN_WEIGHT_PRIOR = (1.0, 0.7)
+MEAN_WEIGHT_PRIOR = (1.0, 1.0)
 EVALUATION_LIMIT = 15
 # In prior standard deviations. It keeps the covariance matrix well conditioned.
 _MAX_DEVIATION = 5.0
@@ -96,7 +96,11 @@ class KernelFitter:
         covariances = kernel.offset_variance * sample.offset_design
         gains = covariances.T @ self._inverse
         prior = kernel.offset_variance * np.eye(len(gains))
-        return Fit(kernel, gains @ (sample.targets - kernel.mean_weight * sample.prior_means), prior - gains @ covariances)
+        return Fit(
+            kernel,
+            gains @ (sample.targets - kernel.mean_weight * sample.prior_means),
+            prior - gains @ covariances,
+        )
 
     def build_kernel(self, deviations: FloatArray) -> Kernel:
         """Return the kernel whose parameters have these standard scores under their priors."""

@@ -17,16 +17,17 @@ from blindtune.search.model.posterior import Blocks, Posterior
 from blindtune.search.model.warp import ScoreWarp
 
 INDUCING_COUNT = 320
-FITTED_RELEASE_COUNT = 320
+FITTED_RELEASE_COUNT = 256
 # The kernel is fitted again, and a sparse posterior is rebuilt, once the releases grow this much.
-GROWTH_FACTOR = 1.2
+GROWTH_FACTOR = 1.25
 _BLOCKS_PER_BATCH = 512
 _MIN_VARIANCE = 1e-12
 # The noise variance that removes a diverged release from the Gaussian process.
 _IGNORED_VARIANCE = 1e4
-LOW_QUANTILE = 0.9
-SHIFT = 0.0
-NEW_NUGGET = 0.0
+# Scores below this quantile of their rung count as noisier, so that the fit favors good ones.
+GOOD_QUANTILE = 0.9
+# The variance of a group's offset over the settings, relative to that of its constant part.
+OFFSET_VARIATION = 0.1
 
 
 class Surrogate:
@@ -102,20 +103,18 @@ class Surrogate:
     def _fit_warp(self) -> None:
         history = self._history
         releases = np.nonzero(~np.isnan(history.scores) & ~history.has_diverged)
-        scores = self._remove_offsets(history.scores[releases], history.compute_cohort_shares(*releases))
-        tops = np.full(history.rung_count, scores.min())
-        np.maximum.at(tops, releases[1], scores)
-        self._shifts = SHIFT * (scores.max() - np.maximum.accumulate(tops))
-        scores += self._shifts[releases[1]]
+        scores = self._remove_offsets(
+            history.scores[releases], history.compute_cohort_shares(*releases)
+        )
         self._warp = ScoreWarp(scores, history.noise_sds[releases])
         values = self._warp.warp_scores(scores)
-        self._typical_values = np.full(history.rung_count, -np.inf)
+        self._good_values = np.full(history.rung_count, -np.inf)
         for rung in np.unique(releases[1]):
-            self._typical_values[rung:] = np.quantile(values[releases[1] == rung], LOW_QUANTILE)
+            self._good_values[rung:] = np.quantile(values[releases[1] == rung], GOOD_QUANTILE)
         # A future release is assumed to be as good and as noisy as the best of its rung.
         rungs = np.minimum(np.arange(history.rung_count), history.release_counts.max() - 1)
         best = np.nanargmax(history.scores[:, rungs], axis=0), rungs
-        slopes = self._warp.compute_slopes(history.scores[best] + self._shifts)
+        slopes = self._warp.compute_slopes(history.scores[best])
         self._future_noise = (history.noise_sds[best] * slopes) ** 2
 
     def _fit_kernel(self, rng: np.random.Generator) -> None:
@@ -125,12 +124,23 @@ class Surrogate:
         self._cohorts = CohortEmbedding(shares)
         self._population = self._cohorts.embed_shares(history.population_shares)
         (points, targets, noise), shortfalls = self._warp_releases(trials, rungs[:, None])
-        # The warp is linearized at the previous fit's offsets.
-        slopes = self._warp.compute_slopes(self._remove_offsets(history.scores[trials, rungs], shares) + self._shifts[rungs])
+        # The warp is linearized per rung: a release's own slope would reveal its target.
+        slopes = np.bincount(rungs, self._warp.compute_slopes(history.scores[trials, rungs]))
+        slopes = slopes[rungs] / np.bincount(rungs)[rungs]
         design = slopes[:, None] * (shares - history.population_shares)
         targets = targets[:, 0] + (design * self.group_offsets).sum(axis=1)
         basis = self._cohorts.offset_basis
-        fit = self._fitter.fit_kernel(Sample(points, trials, targets, noise[:, 0], design @ basis, shortfalls[:, 0], self._encoder.compute_prior_means(points.features)))
+        fit = self._fitter.fit_kernel(
+            Sample(
+                points,
+                trials,
+                targets,
+                noise[:, 0],
+                design @ basis,
+                shortfalls[:, 0],
+                self._encoder.compute_prior_means(points.features),
+            )
+        )
         basis = basis - history.population_shares @ basis
         self._kernel, self.group_offsets = fit.kernel, basis @ fit.offset_means
         variances = np.vecdot(basis @ fit.offset_covariance, basis)
@@ -184,12 +194,12 @@ class Surrogate:
             (trials[:, None], rungs),
         )
         shares = history.compute_cohort_shares(*releases)
-        scores = self._remove_offsets(history.scores[releases], shares) + self._shifts[rungs]
+        scores = self._remove_offsets(history.scores[releases], shares)
         targets = self._warp.warp_scores(scores)
         noise = (history.noise_sds[releases] * self._warp.compute_slopes(scores)) ** 2
         noise[history.has_diverged[releases]] = _IGNORED_VARIANCE
         cohorts = self._cohorts.embed_shares(shares)
-        shortfalls = np.maximum(self._typical_values[rungs] - targets, 0.0)
+        shortfalls = np.maximum(self._good_values[rungs] - targets, 0.0)
         return Blocks(Points(features, rungs, cohorts), targets, noise), shortfalls
 
     def _build_new_blocks(self, codes: FloatArray, rungs: list[int]) -> Blocks:
@@ -214,9 +224,10 @@ class Surrogate:
         means, covariances, references = self._posterior.predict_blocks(blocks)
         variances = np.maximum(covariances[:, -1, -1], _MIN_VARIANCE)
         if not blocks.targets.shape[1]:
+            # A new trial's own term would reward near repeats of the best trial.
             rungs = blocks.points.rungs[0]
             own = self._kernel.trial_variance * self._kernel.rung_covariance[rungs, rungs[-1]]
-            covariances[:, :, -1] -= (1 - NEW_NUGGET) * own
+            covariances[:, :, -1] -= own
         differences = covariances[:, :, -1] - references
         relative_variances = differences[:, -1] - references[:, -1] + self._reference_variance
         relative_variances = np.maximum(relative_variances, _MIN_VARIANCE)
