@@ -22,6 +22,12 @@ LAST_STEP_TIME_FRACTION = 0.9
 _EPSILON = 1e-9
 
 
+def plan_confirmations(spec: StudySpec) -> int:
+    """Return the number of confirmations, which get at most half of `max_epochs`."""
+    limit = (spec.max_epochs or math.inf) / (2 * spec.rung_epochs[-1])
+    return int(min(count_confirmations(spec), limit))
+
+
 class Budget:
     """Accounts for the steps of one advice. It always keeps enough for `confirmation_count`.
 
@@ -36,7 +42,7 @@ class Budget:
         nominal_counts = np.array(compute_evaluation_counts(spec), dtype=np.float64)
         nominal_epochs = float(nominal_counts @ epochs)
         # Confirmations replace last-rung promotions of as many epochs.
-        confirmation_epochs = count_confirmations(spec) * spec.rung_epochs[-1]
+        confirmation_epochs = plan_confirmations(spec) * spec.rung_epochs[-1]
         nominal_counts[-1] = max(nominal_counts[-1] - confirmation_epochs / epochs[-1], _EPSILON)
         queued_rungs = limits.queued.rungs[~limits.queued.is_confirmation]
         self.counts: IntArray = np.bincount(queued_rungs, minlength=len(epochs))

@@ -21,7 +21,8 @@ def sample_initial_codes(
     if predictors:
         for row in np.flatnonzero(rng.integers(2, size=count)):
             candidates = _sample_hypercube(space, WARM_START_CANDIDATE_COUNT, rng)
-            codes[row] = candidates[predictors[rng.integers(len(predictors))](candidates).argmax()]
+            predict = predictors[int(rng.integers(len(predictors)))]
+            codes[row] = candidates[predict(candidates).argmax()]
     return codes
 
 

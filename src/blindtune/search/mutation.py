@@ -22,7 +22,8 @@ def sample_neighbors(
     of them is a log-uniform radius in unit coordinates. Larger radii also redraw more settings.
     """
     points = space.convert_to_unit(parents)
-    radii = np.exp(rng.uniform(*np.log(RADIUS_BOUNDS), size=(len(points), 1)))
+    smallest, largest = RADIUS_BOUNDS
+    radii = smallest * (largest / smallest) ** rng.random((len(points), 1))
     is_categorical = space.choice_counts > 0
     step_rates = rng.uniform(0.2, 1.0, radii.shape)
     is_stepped = (rng.random(points.shape) < step_rates) & ~is_categorical

@@ -51,13 +51,13 @@ class Proposer:
         count -= len(enqueued)
         if count == 0:
             return enqueued
-        released_count = np.count_nonzero(history.release_counts)
-        if self._surrogate is None:
-            preferred = self._space.sample_codes(rng, count)
-        elif ranking is None or released_count < MIN_MODELED_TRIAL_COUNT:
-            preferred = sample_initial_codes(self._space, self._predictors, count, rng)
-        else:
+        is_modeled = np.count_nonzero(history.release_counts) >= MIN_MODELED_TRIAL_COUNT
+        if self._surrogate is not None and ranking is not None and is_modeled:
             preferred = self._search_regions(self._surrogate, history, ranking, limits, count, rng)
+        elif self._surrogate is None or history.has_failed.sum() > history.release_counts.sum():
+            preferred = self._space.sample_codes(rng, count)
+        else:
+            preferred = sample_initial_codes(self._space, self._predictors, count, rng)
         planned = np.vstack([limits.queued.codes, enqueued])
         return np.vstack([enqueued, *self._select_untried(history, planned, preferred, count, rng)])
 

@@ -18,7 +18,7 @@ _INTERVAL_STANDARD_SCORES = ndtri(0.5 + COVERAGE * np.array([0.0, -0.5, 0.5]))
 def recommend_trial(
     spec: StudySpec, history: History, model: TrialModel, ranking: Ranking, is_settled: bool
 ) -> Recommendation:
-    """Return the confirmed result if confirmation `is_settled` with one, else the model's leader."""
+    """Return the confirmed result once `is_settled`, if there is one, or the model's leader."""
     predict_prior = partial(_predict_prior, history, model)
     if is_settled and (confirmed := recommend_confirmed(spec, history.results, predict_prior)):
         return confirmed

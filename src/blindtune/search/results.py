@@ -29,13 +29,6 @@ class StudyResults:
             release. Noise can put a mean outside the score range.
         noise_sds: Shape (trials, rungs): the standard deviation of each mean's privacy noise.
         outcomes: Shape (trials, rungs): `Outcome` values.
-        forecasts: The latest return value of `Proposer.forecast_scores`, if any. It is advice for
-            `decide_promotions`, is never logged, and may have fewer rows than the other arrays.
-        cohort_slowness: Shape (trials, rungs): the mean of `SiteSpeedTracker.get_slowness` over
-            the sites in each release. It is 0 for the whole consortium, and negative for a cohort
-            that lacks slow sites.
-        offset_sds: Shape (trials, rungs): the part of `noise_sds` that is one common error of all
-            fallback releases. It is 0 for a regular release.
         cohorts: Shape (trials, rungs, bytes): the sites in each release; see `unpack_cohorts`.
         split_weights: Shape (trials, rungs): the relative weight, in the release, of a member
             whose group is incomplete.
@@ -48,24 +41,15 @@ class StudyResults:
     means: FloatArray
     noise_sds: FloatArray
     outcomes: UInt8Array
-    forecasts: FloatArray | None = None
-    cohort_slowness: FloatArray | None = None
-    offset_sds: FloatArray | None = None
-    cohorts: UInt8Array = None  # type: ignore[assignment]
-    split_weights: FloatArray = None  # type: ignore[assignment]
-    is_complete: BoolArray = None  # type: ignore[assignment]
-    has_failed: BoolArray = None  # type: ignore[assignment]
-    is_confirmation: BoolArray = None  # type: ignore[assignment]
-    population: Population = None  # type: ignore[assignment]
+    cohorts: UInt8Array
+    split_weights: FloatArray
+    is_complete: BoolArray
+    has_failed: BoolArray
+    is_confirmation: BoolArray
+    population: Population
 
     def unpack_cohorts(self, trials: IntArray, rungs: IntArray | int) -> BoolArray:
         """Return the sites in each of these releases, with shape (releases, sites)."""
         site_count = len(self.population.weights)
         bitmaps = self.cohorts[trials, rungs]
         return np.unpackbits(bitmaps, axis=-1, count=site_count, bitorder="little").view(np.bool_)
-
-    def get_offset_sds(self) -> FloatArray:
-        """Return `offset_sds`, with 0 where there is no release."""
-        if self.offset_sds is None:
-            return np.zeros(self.means.shape)
-        return np.fmax(self.offset_sds, 0.0)

@@ -4,12 +4,11 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from blindtune.privacy.planner import count_confirmations
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import EndReason, Outcome, StudySpec
 from blindtune.search.advice import NEW_TRIAL, Advice, SearchLimits, Steps
-from blindtune.search.budget import Budget
+from blindtune.search.budget import Budget, plan_confirmations
 from blindtune.search.completeness import select_complete
 from blindtune.search.finalists import Finalists
 from blindtune.search.history import History
@@ -49,7 +48,7 @@ class Search:
         ranking = self._ranker.rank_trials(history)
         waiting = np.setdiff1d(history.find_trials(Outcome.WAITING), limits.queued.trials)
         promotions = queue_promotions(history, ranking, waiting, self._spec.concurrent_trials)
-        finalists = Finalists(history, limits.queued, count_confirmations(self._spec))
+        finalists = Finalists(history, limits.queued, plan_confirmations(self._spec))
         budget = Budget(self._spec, results, limits, finalists.missing_count)
 
         end_reason: EndReason | None

@@ -31,8 +31,10 @@ class Extrapolation:
         history = self._history
         rungs = history.release_counts[trials] - 1
         sds = np.sqrt(history.noise_sds[trials, rungs] ** 2 + self._variances[rungs])
+        # A trial without a release can have any score of the range.
+        sds = np.maximum(np.nan_to_num(sds, nan=0.5), 1e-12)
         return Forecast(
-            history.scores[trials, rungs] + self._gains[rungs],
+            np.nan_to_num(history.scores[trials, rungs], nan=0.5) + self._gains[rungs],
             sds,
             sds,
             1 / np.maximum(history.rung_count - 1 - rungs, 1),

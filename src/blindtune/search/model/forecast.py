@@ -39,7 +39,7 @@ class Forecast(NamedTuple):
         `exploration` multiplies the standard deviations.
         """
         sds = exploration * self.relative_sds
-        gaps = np.maximum((self.means - incumbent) / sds, _MIN_STANDARD_SCORE)
+        gaps = np.maximum((self.compute_values() - incumbent) / sds, _MIN_STANDARD_SCORE)
         densities = np.exp(-0.5 * gaps**2) / np.sqrt(2 * np.pi)
         return np.asarray((1 - self.risks) * sds * (gaps * ndtr(gaps) + densities))
 

@@ -68,7 +68,7 @@ class Kernel:
     @cached_property
     def level_covariance(self) -> FloatArray:
         variances = LEVEL_VARIANCE * np.arange(1, len(self.rung_scales) + 1)
-        return np.minimum.outer(variances, variances)
+        return np.asarray(np.minimum.outer(variances, variances))
 
     def compute_covariance(self, points: Points, others: Points) -> FloatArray:
         """Return shape (trials, block size, `others`), for `others` with a block size of 1."""

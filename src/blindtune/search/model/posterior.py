@@ -117,7 +117,7 @@ class Posterior:
 
     def predict_joint_covariance(self, points: Points) -> FloatArray:
         """Return the covariance of new trials' differences to the reference, for blocks of 1."""
-        points = Points(*map(np.concatenate, zip(self._reference, points, strict=True)))
+        points = Points._make(map(np.concatenate, zip(self._reference, points, strict=True)))
         basis = self._project_points(points)[0][:, 0]
         covariance = self._kernel.compute_covariance(points, points)[:, 0]
         covariance -= basis @ basis.T

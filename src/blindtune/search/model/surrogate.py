@@ -20,6 +20,7 @@ INDUCING_COUNT = 320
 FITTED_RELEASE_COUNT = 256
 # The kernel is fitted again, and a sparse posterior is rebuilt, once the releases grow this much.
 GROWTH_FACTOR = 1.25
+FAILURE_GROWTH_FACTOR = 1.1
 _BLOCKS_PER_BATCH = 512
 _MIN_VARIANCE = 1e-12
 # The noise variance that removes a diverged release from the Gaussian process.
@@ -40,7 +41,7 @@ class Surrogate:
         self._failures = FailureModel(feature_count, encoder.numeric_count, len(rung_epochs))
         self._features: FloatArray = np.zeros((0, feature_count))
         self._added_counts: IntArray = np.zeros(0, dtype=np.int64)
-        self._fitted_count = 0
+        self._fitted_count = self._fitted_failure_count = 0
         self.group_offsets: FloatArray = np.zeros(1)
 
     def update_model(self, history: History) -> None:
@@ -50,9 +51,12 @@ class Surrogate:
         added_counts = np.pad(self._added_counts, (0, len(new_features)))
         release_count = int(history.release_counts.sum())
         has_grown = release_count >= GROWTH_FACTOR * self._fitted_count
+        failure_count = int(np.count_nonzero(history.has_failed | history.has_diverged))
+        if has_grown or failure_count > FAILURE_GROWTH_FACTOR * self._fitted_failure_count:
+            self._fitted_failure_count = failure_count
+            self._fit_failures()
         if has_grown or added_counts.sum() < release_count <= INDUCING_COUNT:
             rng = np.random.default_rng(release_count)
-            self._fit_failures()
             if has_grown:
                 self._fitted_count = release_count
                 self._fit_warp()
@@ -125,8 +129,8 @@ class Surrogate:
         self._population = self._cohorts.embed_shares(history.population_shares)
         (points, targets, noise), shortfalls = self._warp_releases(trials, rungs[:, None])
         # The warp is linearized per rung: a release's own slope would reveal its target.
-        slopes = np.bincount(rungs, self._warp.compute_slopes(history.scores[trials, rungs]))
-        slopes = slopes[rungs] / np.bincount(rungs)[rungs]
+        sums = np.bincount(rungs, self._warp.compute_slopes(history.scores[trials, rungs]))
+        slopes = sums[rungs] / np.bincount(rungs)[rungs]
         design = slopes[:, None] * (shares - history.population_shares)
         targets = targets[:, 0] + (design * self.group_offsets).sum(axis=1)
         basis = self._cohorts.offset_basis
@@ -144,7 +148,9 @@ class Surrogate:
         basis = basis - history.population_shares @ basis
         self._kernel, self.group_offsets = fit.kernel, basis @ fit.offset_means
         variances = np.vecdot(basis @ fit.offset_covariance, basis)
-        self.group_sds: FloatArray = np.sqrt(variances + 0.1 * fit.kernel.offset_variance)
+        self.group_sds: FloatArray = np.sqrt(
+            variances + OFFSET_VARIATION * fit.kernel.offset_variance
+        )
 
     def _remove_offsets(self, scores: FloatArray, shares: FloatArray) -> FloatArray:
         """Return what all sites would have scored, if the groups differed by their offsets only."""
