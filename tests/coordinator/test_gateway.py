@@ -121,3 +121,8 @@ async def test_a_site_of_another_release_learns_who_must_upgrade(running, caplog
     assert raised.value.headers[version.VERSION_HEADER] == str(version.PROTOCOL_VERSION)
     assert "refused site 'site-0'" in caplog.text
     assert "the coordinator must upgrade" in caplog.text
+
+    close = await (await running.connect_site(1, protocols=[])).receive()
+    assert (close.type, close.data) == (aiohttp.WSMsgType.CLOSE, version.VERSION_CLOSE_CODE)
+    assert "the site must upgrade" in close.extra
+    assert not running.replicas[0].gateway.get_connected_mask().any()

@@ -10,11 +10,11 @@ import numpy as np
 
 from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.effects import LeaderEffects, ProposalRequest
-from blindtune.coordinator.leader.clock import TermClock, find_agreed_time
 from blindtune.coordinator.leader.commands import Command, NotLeaderError
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.leader.resignation import ResignationPolicy, count_reachable_datasets
 from blindtune.coordinator.runtime.gateway.hub import SiteGateway
+from blindtune.coordinator.runtime.leader_clock import LeaderClock
 from blindtune.coordinator.runtime.proposal_pool import ProposalPool
 from blindtune.coordinator.runtime.state_loader import StateLoader
 from blindtune.coordinator.runtime.unmasking_pool import UnmaskingPool
@@ -25,7 +25,7 @@ from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.messages import Ready, SiteMessage
 from blindtune.protocol.roster_changes import validate_successor
 from blindtune.schema.api import UnavailableError
-from blindtune.schema.arrays import BoolArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import BlindtuneError
 from blindtune.store.config import StoreConfig
 from blindtune.store.interface import LeadershipLostError, LogStore
@@ -54,6 +54,10 @@ class Replica:
         self._is_state_ahead = False
         self._core: LeaderCore | None = None
         self._resignation = ResignationPolicy()
+        self._clock = LeaderClock(
+            lambda: store.list_peer_times() + self.gateway.list_site_times(),
+            kit.roster.minimum_cohort_size,
+        )
         self._has_events = asyncio.Event()
         self._commands: list[tuple[Command, asyncio.Future[None]]] = []
 
@@ -70,6 +74,18 @@ class Replica:
         if self._core is not None:
             return self._core.sites.is_synchronized.copy()
         return self.gateway.get_connected_mask()
+
+    def get_slot_utilization(self) -> FloatArray:
+        """Return the fraction of each site's slots that is busy, or NaN where it is unknown."""
+        if self._core is not None:
+            return self._core.get_slot_utilization()
+        return np.full(self.kit.roster.site_count, np.nan)
+
+    def get_awaited_sites(self, dataset_name: str) -> IntArray:
+        """Return the sites without which the leader starts no new trial on the dataset."""
+        if self._core is not None:
+            return self._core.get_awaited_sites(dataset_name)
+        return np.zeros(0, np.int64)
 
     def describe_problem(self) -> str | None:
         """Return why this replica is not ready to stand in for another one, or None."""
@@ -106,22 +122,6 @@ class Replica:
         self._has_events.set()
         await future
 
-    def _get_time(self) -> float:
-        return self._clock.get_time(time.monotonic())
-
-    def _find_agreed_time(self) -> float | None:
-        local_time = time.time()
-        remote_times = self.store.list_peer_times() + self.gateway.list_site_times()
-        agreed_time = find_agreed_time(
-            local_time, remote_times, self.kit.roster.minimum_cohort_size
-        )
-        if agreed_time is not None and agreed_time != local_time:
-            logger.warning(
-                "ignoring this machine's clock: it is %+.0f s from most replicas and sites",
-                local_time - agreed_time,
-            )
-        return agreed_time
-
     def handle_connect(self, site_index: int) -> None:
         if self._core is not None:
             self._core.handle_connect(site_index)
@@ -133,7 +133,7 @@ class Replica:
 
     def handle_message(self, site_index: int, message: SiteMessage) -> None:
         if self._core is not None:
-            self._core.handle_message(site_index, message, self._get_time())
+            self._core.handle_message(site_index, message, self._clock.get_time())
             if not isinstance(message, Ready):
                 self._has_events.set()
 
@@ -201,7 +201,7 @@ class Replica:
         async with self._state_lock:
             self._is_state_ahead = True
             await self._start_clock(term)
-            core = LeaderCore(self._loader.state, self.kit.roster, term, self._get_time())
+            core = LeaderCore(self._loader.state, self.kit.roster, term, self._clock.get_time())
             self._core = core
             for site_index in np.flatnonzero(self.gateway.get_connected_mask()).tolist():
                 core.handle_connect(site_index)
@@ -239,22 +239,13 @@ class Replica:
         self._has_events.set()
 
     async def _start_clock(self, term: int) -> None:
-        state, agreed_time = self._loader.state, self._find_agreed_time()
-        self._clock = TermClock(state.time, time.time(), agreed_time, time.monotonic())
-        if (now := self._get_time()) < state.time:
+        state = self._loader.state
+        self._clock.start_term(state.time)
+        if (now := self._clock.get_time()) < state.time:
             logger.warning("moving the log's time back by %.0f s", state.time - now)
             payload = records.encode_record(now, records.ClockCorrected(now - state.time))
             state.apply_payload(payload)
             await self.store.append(term, state.log_index, [payload])
-
-    def _adjust_clock(self) -> None:
-        if self._clock.is_confirmed:
-            return
-        if (agreed_time := self._find_agreed_time()) is not None:
-            self._clock.confirm_time(agreed_time, time.monotonic())
-        elif self._commands:
-            # A study's time limit must not count from a time in the past.
-            self._clock.advance_to(time.time(), time.monotonic())
 
     def _find_resignation_reason(self, core: LeaderCore) -> str | None:
         if self._clock.is_ahead:
@@ -267,8 +258,8 @@ class Replica:
     async def _run_step(self, core: LeaderCore) -> LeaderEffects:
         """Run the core, append its records, and only then send its messages and answers."""
         self._is_state_ahead = True
-        self._adjust_clock()
-        now = self._get_time()
+        self._clock.adjust_time(has_commands=bool(self._commands))
+        now = self._clock.get_time()
         errors = [self._try_command(core, command, now) for command, _ in self._commands]
         effects = core.run_step(now)
         messages = self.gateway.bind_messages(effects.messages)

@@ -101,8 +101,7 @@ class _Worker:
         if transport is None:
             raise web.HTTPBadRequest
         site_index = self._authenticate_site(transport)
-        problem = version.find_site_version_problem(request.headers)
-        if problem and hdrs.SEC_WEBSOCKET_PROTOCOL in request.headers:
+        if problem := version.find_site_version_problem(request.headers):
             return await self._refuse_version(request, site_index, problem)
         self._version_problems.pop(site_index, None)
         websocket = web.WebSocketResponse(
