@@ -15,19 +15,23 @@ def show_status(
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Show replicas, sites and load. Exits with 1 if the consortium is degraded."""
-    from blindtune.cli.tables import build_site_list, build_status_view, create_console
+    """Show replicas, load and who offers which trainer. Exits with 1 if the consortium is degraded."""
+    from blindtune.cli.status_tables import build_offer_list, build_site_list, build_status_view
+    from blindtune.cli.tables import create_console
 
     with open_client(kit) as client:
         replicas = client.check_replicas()
         statuses = [replica.status for replica in replicas if replica.status is not None]
         leader = next((status for status in statuses if status.is_leader), None)
         sites = client.list_sites() if show_sites and leader is not None else None
+        offers = client.list_offers() if leader is not None else None
     if as_json:
-        print_json({"replicas": replicas, "sites": sites})
+        print_json({"replicas": replicas, "sites": sites, "offers": offers})
     else:
         console = create_console()
         console.print(build_status_view(replicas))
+        if offers:
+            console.print("", build_offer_list(offers))
         if sites is not None:
             console.print("", build_site_list(sites))
     has_quorum = leader is not None and leader.connected_site_count >= leader.minimum_cohort_size

@@ -21,6 +21,7 @@ WATCH_INTERVAL_SECONDS = 1.0
 
 app = typer.Typer(no_args_is_help=True, help="Create, follow, control and export studies.")
 
+WatchOption = Annotated[bool, typer.Option("--watch", help="Follow the study until it ends.")]
 NameArgument = Annotated[str, typer.Argument(help="The study's name.")]
 
 
@@ -38,7 +39,7 @@ class EnqueueFile(msgspec.Struct, forbid_unknown_fields=True):
 def create_study(
     study_file: Annotated[Path, typer.Argument(help="The study's TOML file.")],
     kit: KitOption,
-    watch: Annotated[bool, typer.Option("--watch", help="Follow the study until it ends.")] = False,
+    watch: WatchOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Create a study. Repeating the command with the same file changes nothing."""
@@ -58,7 +59,8 @@ def list_studies(
     kit: KitOption, as_json: JsonOption = False, allow_stale: StaleOption = False
 ) -> None:
     """List all studies with their progress and best scores."""
-    from blindtune.cli.tables import build_study_list, create_console
+    from blindtune.cli.study_tables import build_study_list
+    from blindtune.cli.tables import create_console
 
     with open_client(kit, allow_stale) as client:
         studies = client.list_studies()
@@ -106,6 +108,29 @@ def cancel_study(name: NameArgument, kit: KitOption, as_json: JsonOption = False
     """End a study and its open trials permanently. Its results stay available."""
     with open_client(kit) as client:
         _print_study(client.cancel_study(name), as_json)
+
+
+@app.command("extend")
+def extend_study(
+    name: NameArgument,
+    kit: KitOption,
+    trial_count: Annotated[int | None, typer.Option(help="The new total of trials.")] = None,
+    max_seconds: Annotated[
+        float | None, typer.Option(help="The new limit, counted from the study's creation.")
+    ] = None,
+    max_epochs: Annotated[int | None, typer.Option(help="The new total of epochs.")] = None,
+    watch: WatchOption = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Raise a study's limits, and run it again if it has ended. Its noise stays the same."""
+    with open_client(kit) as client:
+        study = client.extend_study(
+            name, trial_count=trial_count, max_seconds=max_seconds, max_epochs=max_epochs
+        )
+        if watch:
+            _watch_study(client, name, as_json)
+        else:
+            _print_study(study, as_json)
 
 
 @app.command("enqueue")
@@ -167,7 +192,8 @@ def _choose_export_format(output: Path | None) -> ExportFormat:
 
 
 def _print_study(study: "Study", as_json: bool) -> None:
-    from blindtune.cli.tables import build_study_view, create_console
+    from blindtune.cli.study_tables import build_study_view
+    from blindtune.cli.tables import create_console
 
     if as_json:
         print_json(study)
@@ -179,7 +205,8 @@ def _watch_study(client: "Client", name: str, as_json: bool) -> None:
     from rich.console import Console, Group
     from rich.live import Live
 
-    from blindtune.cli.tables import build_study_view, format_text
+    from blindtune.cli.study_tables import build_study_view
+    from blindtune.cli.tables import format_text
     from blindtune.schema.api import UnavailableError
     from blindtune.schema.study import StudyState
 

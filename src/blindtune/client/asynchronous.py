@@ -16,6 +16,7 @@ from blindtune.client.transport import FailoverTransport
 from blindtune.deployment.kits import UserKit, load_user_kit
 from blindtune.schema.api import (
     EnqueueRequest,
+    ExtendRequest,
     LogPage,
     RecommendedTrial,
     ReplicaHealth,
@@ -23,6 +24,7 @@ from blindtune.schema.api import (
     SiteStatus,
     Study,
     StudyAnalysis,
+    TrainerOffer,
 )
 from blindtune.schema.definitions import convert_to_builtins
 from blindtune.schema.errors import BlindtuneError, InputError
@@ -102,9 +104,21 @@ class AsyncClient:
         return await self._request_json("POST", _build_study_path(name) + "/cancel", Study)
 
     async def enqueue_trials(self, name: str, params: Sequence[Mapping[str, Any]]) -> Study:
-        """Run the configurations in `params` before further proposals."""
+        """Run the configurations in `params` before further proposals. Omitted settings are sampled."""
         request = EnqueueRequest([convert_to_builtins(configuration) for configuration in params])
         return await self._request_json("POST", _build_study_path(name) + "/queue", Study, request)
+
+    async def extend_study(
+        self,
+        name: str,
+        *,
+        trial_count: int | None = None,
+        max_seconds: float | None = None,
+        max_epochs: int | None = None,
+    ) -> Study:
+        """Raise a study's limits to new totals, and run it again if it has ended."""
+        request = ExtendRequest(trial_count, max_seconds, max_epochs)
+        return await self._request_json("POST", _build_study_path(name) + "/extend", Study, request)
 
     async def wait_for_study(self, name: str, poll_interval_seconds: float = 1.0) -> Study:
         """Return the study once it has reached a terminal state."""
@@ -150,6 +164,10 @@ class AsyncClient:
     async def list_sites(self) -> list[SiteStatus]:
         """Return every site's connection, participation and budget, in roster order."""
         return await self._request_json("GET", "/sites", list[SiteStatus])
+
+    async def list_offers(self) -> list[TrainerOffer]:
+        """Return the trainers of each dataset, with the sites that offer them."""
+        return await self._request_json("GET", "/offers", list[TrainerOffer])
 
     async def check_replicas(self) -> list[ReplicaHealth]:
         """Ask every replica for its own status once. This needs no leader."""

@@ -95,6 +95,7 @@ class Client:
     resume_study = _wrap_method(AsyncClient.resume_study)
     cancel_study = _wrap_method(AsyncClient.cancel_study)
     enqueue_trials = _wrap_method(AsyncClient.enqueue_trials)
+    extend_study = _wrap_method(AsyncClient.extend_study)
     wait_for_study = _wrap_method(AsyncClient.wait_for_study)
     list_recommendations = _wrap_method(AsyncClient.list_recommendations)
     download_evaluations = _wrap_method(AsyncClient.download_evaluations)
@@ -103,4 +104,5 @@ class Client:
     download_log = _wrap_method(AsyncClient.download_log)
     get_status = _wrap_method(AsyncClient.get_status)
     list_sites = _wrap_method(AsyncClient.list_sites)
+    list_offers = _wrap_method(AsyncClient.list_offers)
     check_replicas = _wrap_method(AsyncClient.check_replicas)

@@ -68,6 +68,8 @@ class FailoverTransport:
                     self._preferred_name = name
                     return result
             if time.monotonic() + RETRY_INTERVAL_SECONDS >= deadline:
+                if method != "GET":
+                    failures.append("The change may still take effect. It is safe to repeat.")
                 raise UnavailableError(
                     f"no replica served {method} {API_PREFIX}{path} within "
                     f"{self._timeout_seconds:g} s:\n  " + "\n  ".join(failures)

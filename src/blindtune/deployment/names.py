@@ -7,6 +7,7 @@ import unicodedata
 from blindtune.schema.errors import InputError
 
 MAX_NAME_LENGTH = 200
+MAX_LISTED_NAME_COUNT = 8
 MAX_SLUG_LENGTH = 48
 _LAYOUT_CHANGING_CLASSES = {"LRE", "RLE", "LRO", "RLO", "PDF", "LRI", "RLI", "FSI", "PDI"}
 
@@ -54,3 +55,9 @@ def format_fingerprint(content: bytes) -> str:
 def match_fingerprint(typed: str, actual: str) -> bool:
     """Compare two fingerprints, ignoring letter case and separators."""
     return re.sub(r"[\s:-]", "", typed.lower()) == actual.replace("-", "")
+
+
+def join_names(names: Sequence[str]) -> str:
+    omitted_count = len(names) - MAX_LISTED_NAME_COUNT
+    suffix = f" and {omitted_count} more" if omitted_count > 0 else ""
+    return ", ".join(names[:MAX_LISTED_NAME_COUNT]) + suffix

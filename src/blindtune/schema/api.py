@@ -9,7 +9,15 @@ import msgspec
 from msgspec import Meta
 
 from blindtune.schema.errors import BlindtuneError, InputError
-from blindtune.schema.study import StudySpec, StudyState
+from blindtune.schema.evaluations import Evaluation
+from blindtune.schema.study import (
+    EndReason,
+    Estimate,
+    PositiveFloat,
+    PositiveInt,
+    StudySpec,
+    StudyState,
+)
 
 API_PREFIX = "/api/v1"
 ALLOW_STALE_HEADER = "Blindtune-Allow-Stale"
@@ -22,7 +30,7 @@ class AuthenticationError(BlindtuneError):
 
 
 class AuthorizationError(BlindtuneError):
-    """The user's role does not permit the request."""
+    """The user's role does not permit the request, or the user does not own the study."""
 
 
 class NotFoundError(BlindtuneError):
@@ -61,8 +69,25 @@ class EnqueueRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     params: Annotated[list[dict[str, Any]], Meta(min_length=1, max_length=MAX_ENQUEUED_PER_REQUEST)]
 
 
+class ExtendRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A study's new limits, counted from its creation. An omitted limit stays."""
+
+    trial_count: Annotated[int, Meta(ge=1, le=1_000_000)] | None = None
+    max_seconds: PositiveFloat | None = None
+    max_epochs: PositiveInt | None = None
+
+    def __post_init__(self) -> None:
+        if self.trial_count is None and self.max_seconds is None and self.max_epochs is None:
+            raise InputError("give at least one of trial_count, max_seconds and max_epochs")
+
+
 class RecommendedTrial(msgspec.Struct, frozen=True, kw_only=True):
-    """A study's best configuration at `time`, with a 90% interval of its true score."""
+    """A study's best configuration at `time`, with a 90% interval of its true score.
+
+    `confirmation_count` fresh trials measured it, at all sites but `missing_sites`. With 0, it is
+    a model's estimate. `gain` is the improvement over the baseline, positive when better.
+    `metrics` and `baseline_metrics` hold `reported_metrics`, with intervals of the privacy noise.
+    """
 
     time: float
     trial: int
@@ -70,6 +95,12 @@ class RecommendedTrial(msgspec.Struct, frozen=True, kw_only=True):
     estimate: float
     lower_bound: float
     upper_bound: float
+    confirmation_count: int = 0
+    missing_sites: list[str] = []
+    is_baseline: bool = False
+    gain: Estimate | None = None
+    metrics: dict[str, Estimate] = {}
+    baseline_metrics: dict[str, Estimate] = {}
 
 
 class RungSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -86,13 +117,15 @@ class RungSummary(msgspec.Struct, frozen=True, kw_only=True):
     completed_count: int
     abandoned_count: int
     cancelled_count: int
+    waiting_count: int = 0
 
 
 class Study(msgspec.Struct, frozen=True, kw_only=True):
     """A study's definition and progress.
 
     `finished_trial_count` counts pruned and completed trials, and ends at `spec.trial_count`.
-    `notice` says why the study makes no progress or ended early.
+    `notice` says why the study makes no progress or ended early, and `result_summary` how well the
+    recommendation is confirmed. A waiting trial has a release, and is not yet promoted or pruned.
     """
 
     name: str
@@ -105,12 +138,19 @@ class Study(msgspec.Struct, frozen=True, kw_only=True):
     rungs: list[RungSummary]
     recommendation: RecommendedTrial | None
     notice: str | None = None
+    result_summary: str = ""
+    owner: str | None = None
+    dataset: str | None = None
+    waiting_trial_count: int = 0
+    expected_end_time: float | None = None
+    end_reason: EndReason | None = None
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     """The campaign as one replica sees it.
 
-    `fallback_release_count` counts the releases whose cohorts are not made of whole site groups.
+    `fallback_release_count` counts the releases that split a group. `slot_utilization` is the mean
+    of the sites' values. `problem` says why the replica is not ready.
     """
 
     consortium: str
@@ -128,7 +168,10 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     closed_evaluation_count: int
     release_count: int
     fallback_release_count: int
+    waiting_trial_count: int = 0
+    slot_utilization: float | None = None
     problem: str | None = None
+    replica_urls: dict[str, str] = {}
 
 
 class ReplicaHealth(msgspec.Struct, frozen=True, kw_only=True):
@@ -140,12 +183,25 @@ class ReplicaHealth(msgspec.Struct, frozen=True, kw_only=True):
     error: str | None
 
 
+class SiteDataset(msgspec.Struct, frozen=True):
+    """A site's group and budgets in one dataset.
+
+    The fractions are the log's mirror of the site's ledger, which is the authority. They are null
+    until the site has declared the dataset.
+    """
+
+    name: str
+    group: int
+    budget_fraction_spent: float | None = None
+    exposure_fraction_spent: float | None = None
+
+
 class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
     """One site's participation. It holds nothing that depends on the site's scores.
 
     A site that is revoked, or on standby while groups remain, is not active.
-    `budget_fraction_spent` is the log's mirror of the site's ledger, which is the authority. It is
-    null until the site has declared its budget.
+    `group` is that of its first dataset, and the spent fractions are the largest of `datasets`.
+    `slot_utilization` is the busy fraction of its training slots, which only the leader knows.
     """
 
     index: int
@@ -155,6 +211,21 @@ class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
     is_connected: bool
     release_count: int
     budget_fraction_spent: float | None
+    exposure_fraction_spent: float | None
+    slot_utilization: float | None
+    region: str | None
+    allowed_studies: tuple[str, ...] | None
+    datasets: list[SiteDataset]
+
+
+class TrainerOffer(msgspec.Struct, frozen=True, kw_only=True):
+    """The sites of a dataset that do and do not offer a trainer, and the metrics that all offer."""
+
+    dataset: str
+    trainer: str
+    metrics: list[str]
+    sites: list[str]
+    missing_sites: list[str]
 
 
 class LogPosition(msgspec.Struct, frozen=True):
@@ -185,6 +256,7 @@ class TrialCurve(msgspec.Struct, frozen=True, kw_only=True):
     params: dict[str, Any]
     coordinates: list[float | None]
     means: list[float]
+    is_recommended: bool
 
 
 class StudyAnalysis(msgspec.Struct, frozen=True, kw_only=True):
@@ -192,14 +264,16 @@ class StudyAnalysis(msgspec.Struct, frozen=True, kw_only=True):
 
     `trials` holds the best trials and a sample of the others, best first. `recommendations` and
     `final_releases`, the (time, mean) pairs of the last rung, are samples too. `final_noise_sd` is
-    the median standard deviation of those means' privacy noise.
+    the median standard deviation of those means' privacy noise. `explained_variance` is null while
+    there are too few releases to estimate the settings' effects.
     """
 
     study: Study
     released_trial_count: int
     final_noise_sd: float | None
-    explained_variance: float
+    explained_variance: float | None
     settings: list[SettingAnalysis]
     trials: list[TrialCurve]
     recommendations: list[RecommendedTrial]
     final_releases: list[tuple[float, float]]
+    confirmations: list[Evaluation]

@@ -18,13 +18,14 @@ class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
     """One (trial, rung) of a study.
 
     `cohort` is a hexadecimal integer whose bit i is site i. It is null without a release, as are
-    `mean` and `noise_sd`.
+    `mean`, `noise_sd` and `effective_cohort_size`. `is_fallback` means that the cohort splits a
+    group. The members of such a group weigh less, which lowers `effective_cohort_size`.
     """
 
     study: str
     trial: int
     epochs: int
-    outcome: Literal["open", "promoted", "pruned", "completed", "abandoned", "cancelled"]
+    outcome: Literal["open", "waiting", "promoted", "pruned", "completed", "abandoned", "cancelled"]
     mean: float | None
     noise_sd: float | None
     cohort_size: int
@@ -34,6 +35,8 @@ class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
     deadline_time: float
     closed_time: float | None
     params: dict[str, Any]
+    effective_cohort_size: float | None = None
+    is_confirmation: bool = False
 
 
 @dataclasses.dataclass(frozen=True)
@@ -48,7 +51,8 @@ class EvaluationColumns:
         means: Released cohort means; NaN without a release, as are `noise_sds`.
         cohorts: Shape (evaluations, ceil(sites / 8)): site `i` is bit `i % 8` of byte `i // 8`.
             All zero without a release.
-        is_fallback: Whether the cohort is not made of whole site groups.
+        effective_cohort_sizes: The size of a cohort of equal weights that averages as much.
+        is_fallback: Whether the cohort splits a group.
         closed_times: NaN while the evaluation is open.
     """
 
@@ -60,7 +64,9 @@ class EvaluationColumns:
     means: FloatArray
     noise_sds: FloatArray
     cohorts: UInt8Array
+    effective_cohort_sizes: FloatArray
     is_fallback: BoolArray
+    is_confirmation: BoolArray
     opened_times: FloatArray
     deadline_times: FloatArray
     closed_times: FloatArray
@@ -91,6 +97,8 @@ class EvaluationColumns:
             "noise_sd": replace_nan(self.noise_sds),
             "cohort_size": np.bitwise_count(self.cohorts).sum(axis=1).tolist(),
             "cohort": [cohort or None for cohort in self.format_cohorts()],
+            "effective_cohort_size": replace_nan(self.effective_cohort_sizes.round(2)),
+            "is_confirmation": self.is_confirmation.tolist(),
             "is_fallback": self.is_fallback.tolist(),
             "opened_time": self.opened_times.tolist(),
             "deadline_time": self.deadline_times.tolist(),
@@ -104,7 +112,12 @@ class EvaluationColumns:
 
     def select_trials(self, first_trial: int, trial_count: int) -> Self:
         """Return the rows of `trial_count` consecutive trials."""
-        rows = slice(*np.searchsorted(self.trials, [first_trial, first_trial + trial_count]))
+        return self.select_rows(
+            slice(*self.trials.searchsorted([first_trial, first_trial + trial_count]))
+        )
+
+    def select_rows(self, rows: slice | IntArray) -> Self:
+        """Return the given rows, with the codes of all trials."""
         columns = {name: array[rows] for name, array in vars(self).items() if name != "codes"}
         return dataclasses.replace(self, **columns)
 

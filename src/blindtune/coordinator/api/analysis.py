@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from blindtune.coordinator.api.importance import compute_importances
+from blindtune.coordinator.api.importance import MIN_TRIAL_COUNT, compute_importances
 from blindtune.schema.api import RecommendedTrial, SettingAnalysis, Study, StudyAnalysis, TrialCurve
 from blindtune.schema.arrays import IntArray
 from blindtune.schema.evaluations import EvaluationColumns, replace_nan
@@ -15,6 +15,7 @@ SAMPLED_TRIAL_COUNT = 320
 SAMPLED_RELEASE_COUNT = 600
 IMPORTANCE_TRIAL_COUNT = 10_000
 MAX_TICK_COUNT = 6
+MAX_CONFIRMATION_COUNT = 12
 
 
 def build_analysis(
@@ -23,7 +24,7 @@ def build_analysis(
     """Return the analysis of `study`. `recommendations` is already sampled."""
     space = SearchSpace(study.spec.search_space)
     is_released = ~np.isnan(columns.means)
-    first_rows = np.flatnonzero(is_released & (columns.rungs == 0))
+    first_rows = np.flatnonzero(is_released & (columns.rungs == 0) & ~columns.is_confirmation)
     final_rows = np.flatnonzero(is_released & (columns.rungs == len(study.rungs) - 1))
     final_rows = final_rows[sample_indices(len(final_rows), SAMPLED_RELEASE_COUNT)]
     # Only the first rung has every trial. Later rungs are selected by score.
@@ -34,11 +35,12 @@ def build_analysis(
         columns.means[fitted_rows],
     )
     final_times, final_means = columns.closed_times[final_rows], columns.means[final_rows]
+    confirmation_rows = np.flatnonzero(columns.is_confirmation)[-MAX_CONFIRMATION_COUNT:]
     return StudyAnalysis(
         study=study,
         released_trial_count=len(first_rows),
         final_noise_sd=float(np.median(columns.noise_sds[final_rows])) if len(final_rows) else None,
-        explained_variance=explained_variance,
+        explained_variance=explained_variance if len(fitted_rows) >= MIN_TRIAL_COUNT else None,
         settings=[
             SettingAnalysis(name=name, importance=importance, ticks=_build_ticks(space, index))
             for index, (name, importance) in enumerate(
@@ -47,6 +49,7 @@ def build_analysis(
         ],
         trials=_build_curves(study, space, columns),
         recommendations=recommendations,
+        confirmations=columns.select_rows(confirmation_rows).build_records(study.spec),
         final_releases=list(zip(final_times.tolist(), final_means.tolist(), strict=True)),
     )
 
@@ -62,13 +65,14 @@ def sample_indices(length: int, max_count: int) -> IntArray:
 
 def _build_curves(study: Study, space: SearchSpace, columns: EvaluationColumns) -> list[TrialCurve]:
     means = np.full((len(columns.codes), len(study.rungs)), np.nan)
-    means[columns.trials, columns.rungs] = columns.means
+    means[columns.trials, columns.rungs] = np.where(columns.is_confirmation, np.nan, columns.means)
     release_counts = np.count_nonzero(~np.isnan(means), axis=1)
     trials = np.flatnonzero(release_counts)
     sign = -1 if study.spec.direction == "maximize" else 1
     last_means = means[trials, release_counts[trials] - 1]
     order = np.lexsort((sign * last_means, -release_counts[trials]))
-    is_selected = trials == (study.recommendation.trial if study.recommendation else -1)
+    recommended_trial = _find_recommended_curve(study, columns, trials[order])
+    is_selected = trials == recommended_trial
     is_selected[order[:BEST_TRIAL_COUNT]] = True
     is_selected[sample_indices(len(trials), SAMPLED_TRIAL_COUNT)] = True
     selected = trials[order[is_selected[order]]]
@@ -77,6 +81,7 @@ def _build_curves(study: Study, space: SearchSpace, columns: EvaluationColumns) 
         TrialCurve(
             trial=trial,
             params=params,
+            is_recommended=trial == recommended_trial,
             coordinates=coordinates,
             means=means[trial, : release_counts[trial]].tolist(),
         )
@@ -87,6 +92,15 @@ def _build_curves(study: Study, space: SearchSpace, columns: EvaluationColumns) 
             strict=True,
         )
     ]
+
+
+def _find_recommended_curve(study: Study, columns: EvaluationColumns, trials: IntArray) -> int:
+    """Return the first of `trials` with the recommended settings: a confirmation has no curve."""
+    if study.recommendation is None:
+        return -1
+    bits = columns.codes.view(np.uint64)
+    matches = trials[(bits == bits[study.recommendation.trial]).all(axis=1)[trials]]
+    return int(matches[0]) if len(matches) else -1
 
 
 def _build_ticks(space: SearchSpace, index: int) -> list[tuple[float, Any]]:

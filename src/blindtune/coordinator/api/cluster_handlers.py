@@ -5,7 +5,7 @@ from typing import Annotated
 import msgspec
 from msgspec import Meta
 
-from blindtune.coordinator.api import views
+from blindtune.coordinator.api import site_views
 from blindtune.coordinator.api.context import ApiContext
 from blindtune.schema.api import (
     LogPage,
@@ -13,6 +13,7 @@ from blindtune.schema.api import (
     ReplicaHealth,
     ReplicaStatus,
     SiteStatus,
+    TrainerOffer,
     UnavailableError,
 )
 
@@ -30,13 +31,19 @@ class HealthResponse(msgspec.Struct, frozen=True):
 async def get_status(context: ApiContext) -> ReplicaStatus:
     """Return the leader's name, the number of connected sites and the campaign's counters."""
     async with context.replica.read_state() as state:
-        return views.build_status(context.replica, state)
+        return site_views.build_status(context.replica, state)
 
 
 async def list_sites(context: ApiContext) -> list[SiteStatus]:
     """List each site's connection, participation and budget, in roster order."""
     async with context.replica.read_state() as state:
-        return views.build_sites(context.replica, state)
+        return site_views.build_sites(context.replica, state)
+
+
+async def list_offers(context: ApiContext) -> list[TrainerOffer]:
+    """List the trainers of each dataset, with the sites that offer them."""
+    async with context.replica.read_state() as state:
+        return site_views.build_offers(state)
 
 
 async def check_replicas(context: ApiContext) -> list[ReplicaHealth]:

@@ -7,8 +7,8 @@ from typing import Protocol
 from blindtune.coordinator.api.peers import PeerClient
 from blindtune.coordinator.leader.commands import Command
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.deployment.kits import ReplicaKit
-from blindtune.schema.arrays import BoolArray
+from blindtune.deployment.kits import ReplicaKit, User
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.store.interface import LogStore
 
 
@@ -39,6 +39,12 @@ class ReplicaInterface(Protocol):
     def get_connected_mask(self) -> BoolArray:
         """Return, by index in the kit's roster, whether each site is connected to this replica."""
 
+    def get_slot_utilization(self) -> FloatArray:
+        """Return each site's busy fraction of its slots, or NaN if it is unknown."""
+
+    def get_awaited_sites(self, dataset_name: str) -> IntArray:
+        """Return the absent sites without which the leader starts no trial on the dataset."""
+
     def read_state(self) -> AbstractAsyncContextManager[CampaignState]:
         """Hold the committed state, which does not change until the context exits."""
 
@@ -52,4 +58,5 @@ class ApiContext:
 
     replica: ReplicaInterface
     peers: PeerClient
+    user: User
     token: str

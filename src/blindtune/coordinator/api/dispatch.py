@@ -34,6 +34,7 @@ CATCH_UP_TIMEOUT_SECONDS = 2.0
 CATCH_UP_INTERVAL_SECONDS = 0.005
 WRITING_ROLES = ("researcher", "operator")
 
+_ANONYMOUS_USER = User("", "viewer")
 _STATUSES_BY_ERROR_TYPE: dict[type[Exception], int] = {
     InputError: 400,
     AuthenticationError: 401,
@@ -82,7 +83,7 @@ class Dispatcher:
 
     async def _dispatch_request(self, route: Route, request: web.Request) -> web.Response:
         if route.access is Access.PUBLIC:
-            return await self._route_request(route, request, token="", user_name="")
+            return await self._route_request(route, request, token="", user=_ANONYMOUS_USER)
         token, user = self._authorize_request(route, request)
         if self._request_counts[user.name] >= MAX_CONCURRENT_REQUESTS_PER_USER:
             raise web.HTTPTooManyRequests(
@@ -91,12 +92,12 @@ class Dispatcher:
             )
         self._request_counts[user.name] += 1
         try:
-            return await self._route_request(route, request, token, user.name)
+            return await self._route_request(route, request, token, user)
         finally:
             self._request_counts[user.name] -= 1
 
     async def _route_request(
-        self, route: Route, request: web.Request, token: str, user_name: str
+        self, route: Route, request: web.Request, token: str, user: User
     ) -> web.Response:
         allows_stale = request.headers.get(ALLOW_STALE_HEADER, "").lower() == "true"
         is_local = route.server is Server.LOCAL or (allows_stale and route.access is Access.READ)
@@ -108,9 +109,9 @@ class Dispatcher:
             await self._wait_for_entry(await self._peers.fetch_log_index(leader_name, token))
         elif answers_as_leader and route.access is not Access.WRITE:
             await self._replica.confirm_leadership()
-        response = await self._call_handler(route, request, token)
+        response = await self._call_handler(route, request, token, user)
         if route.access is Access.WRITE:
-            logger.info("user %r: %s %s", user_name, route.method, request.rel_url.raw_path)
+            logger.info("user %r: %s %s", user.name, route.method, request.rel_url.raw_path)
         if answers_as_leader and not self._replica.is_leader:
             # A deposed leader reloads an older snapshot, which the handler may have read.
             raise UnavailableError(f"{self._replica.name} stopped leading during the request")
@@ -164,7 +165,9 @@ class Dispatcher:
                 )
             await asyncio.sleep(CATCH_UP_INTERVAL_SECONDS)
 
-    async def _call_handler(self, route: Route, request: web.Request, token: str) -> web.Response:
+    async def _call_handler(
+        self, route: Route, request: web.Request, token: str, user: User
+    ) -> web.Response:
         arguments: dict[str, Any] = dict(request.match_info)
         if route.body_type is not None:
             body = await _read_body(request)
@@ -175,7 +178,7 @@ class Dispatcher:
                 arguments["query"] = msgspec.convert(query, route.query_type, strict=False)
             except msgspec.ValidationError as error:
                 raise InputError(f"query {request.query_string[:200]!r}: {error}") from error
-        context = ApiContext(self._replica, self._peers, token)
+        context = ApiContext(self._replica, self._peers, user, token)
         async with self._expensive_lock if route.is_expensive else contextlib.nullcontext():
             result = await route.handler(context, **arguments)
         content = result if isinstance(result, bytes) else msgspec.json.encode(result)

@@ -51,12 +51,13 @@ def _collect_status(status: ReplicaStatus) -> Iterator[Metric]:
         ("connected_sites", "Sites connected to this replica.", status.connected_site_count),
         ("minimum_cohort_size", "The fewest sites in a release.", status.minimum_cohort_size),
         ("open_evaluations", "Evaluations that are open.", status.open_evaluation_count),
+        ("waiting_trials", "Trials that wait for a decision.", status.waiting_trial_count),
     ):
         yield GaugeMetricFamily(f"blindtune_{name}", description, value)
     yield CounterMetricFamily("blindtune_releases", "Released totals.", status.release_count)
     yield CounterMetricFamily(
         "blindtune_fallback_releases",
-        "Released totals whose cohorts are not made of whole site groups.",
+        "Released totals that split a group.",
         status.fallback_release_count,
     )
 
@@ -81,12 +82,17 @@ def _collect_sites(sites: list[SiteStatus]) -> Iterator[Metric]:
     releases = CounterMetricFamily(
         "blindtune_site_releases", "Released totals that include the site.", labels=["site"]
     )
-    budgets = GaugeMetricFamily(
-        "blindtune_site_budget_spent_ratio", "The spent fraction of the budget.", labels=["site"]
-    )
     for site in sites:
         connections.add_metric([site.name], site.is_connected)
         releases.add_metric([site.name], site.release_count)
-        if site.budget_fraction_spent is not None:
-            budgets.add_metric([site.name], site.budget_fraction_spent)
-    yield from (connections, releases, budgets)
+    yield from (connections, releases)
+    for name, description, attribute in (
+        ("budget_spent", "The spent fraction of the budget.", "budget_fraction_spent"),
+        ("exposure_spent", "The spent fraction of the exposure budget.", "exposure_fraction_spent"),
+        ("slots_busy", "The busy fraction of the training slots.", "slot_utilization"),
+    ):
+        ratios = GaugeMetricFamily(f"blindtune_site_{name}_ratio", description, labels=["site"])
+        for site in sites:
+            if (value := getattr(site, attribute)) is not None:
+                ratios.add_metric([site.name], value)
+        yield ratios

@@ -1,44 +1,79 @@
-"""Tells a researcher why a study makes no progress, or ended before its `trial_count`."""
+"""Tells a researcher why a study makes no progress or ended early, and what its result covers."""
 
 from blindtune.coordinator.api.context import ReplicaInterface
 from blindtune.coordinator.state.study import Study
+from blindtune.deployment.names import join_names
+from blindtune.schema.api import RecommendedTrial
 from blindtune.schema.study import EndReason, StudyState
+
+_EXTEND = "`blindtune study extend` continues it."
+_SITE_STATUS = "`blindtune site status` at a site has the details."
+# Format strings over the study's `spec` and the logged `detail`.
+_END_NOTICES = {
+    EndReason.TRIAL_COUNT: "",
+    EndReason.CANCELLED: "",
+    EndReason.MAX_SECONDS: "The study reached max_seconds = {spec.max_seconds}. " + _EXTEND,
+    EndReason.MAX_EPOCHS: "The study reached max_epochs = {spec.max_epochs}. " + _EXTEND,
+    EndReason.PLATEAU: (
+        "The recommendation did not improve in plateau_trials = {spec.plateau_trials} trials. "
+        + _EXTEND
+    ),
+    EndReason.SPACE_EXHAUSTED: (
+        "The study has tried every configuration of its search space, and more repeats would add "
+        "nothing."
+    ),
+    EndReason.SITE_BUDGETS: "The study ended because {detail}. See `blindtune status --sites`.",
+    EndReason.STUDY_BUDGET: (
+        "The study has spent its budget_fraction = {spec.budget_fraction:.4g}. " + _EXTEND
+    ),
+    EndReason.SITE_POLICIES: (
+        "The study ended because {detail}. It must fit the policy of trainer {spec.trainer!r}. "
+        + _SITE_STATUS
+    ),
+    EndReason.TRAINER_FAILURES: (
+        "The study ended because {detail}. Try trainer {spec.trainer!r} with `blindtune rehearse`. "
+        + _SITE_STATUS
+    ),
+    EndReason.CHECKPOINT_FAILURES: (
+        "The study ended because {detail}. Trainer {spec.trainer!r} must load the checkpoint that "
+        "it saved at the previous rung. " + _SITE_STATUS
+    ),
+    EndReason.DEADLINE_TOO_SHORT: (
+        "The study ended because {detail}. Create it again, under a new name, with more than "
+        "seconds_per_epoch = {spec.seconds_per_epoch:g}."
+    ),
+}
 
 
 def build_notice(replica: ReplicaInterface, study: Study, abandoned_count: int) -> str | None:
     """Return the cause and the remedy, or None for a study that proceeds normally."""
-    spec, progress = study.spec, study.progress
-    match progress.state:
-        case StudyState.INSUFFICIENT_SITES if progress.end_reason == EndReason.DEADLINE_TOO_SHORT:
-            return (
-                f"The study ended because {progress.end_detail}. The first rung's deadline is "
-                f"{study.deadline_seconds[0]:g} s. Create the study again, under a new name, with "
-                f"more than seconds_per_epoch = {spec.seconds_per_epoch:g}."
-            )
-        case StudyState.INSUFFICIENT_SITES:
-            return (
-                f"The study ended because {progress.end_detail}. Each site's log has the details. "
-                f"The study must fit the policy and the code of trainer {spec.trainer!r}."
-            )
-        case StudyState.BUDGET_EXHAUSTED:
-            return f"The study ended because {progress.end_detail}. See `blindtune status --sites`."
-        case StudyState.COMPLETED if progress.finished_count < spec.trial_count:
-            limits = {"max_seconds": spec.max_seconds, "max_epochs": spec.max_epochs}
-            names = [f"{name} = {limit:g}" for name, limit in limits.items() if limit is not None]
-            return f"The study reached {' or '.join(names)}." if names else None
-        case StudyState.RUNNING:
-            return _describe_stall(replica, study, abandoned_count)
+    progress = study.progress
+    if progress.state == StudyState.RUNNING:
+        return _describe_stall(replica, study, abandoned_count)
+    if progress.end_reason is not None:
+        notice = _END_NOTICES[progress.end_reason]
+        return notice.format(spec=study.spec, detail=progress.end_detail) or None
+    if progress.state in (StudyState.BUDGET_EXHAUSTED, StudyState.INSUFFICIENT_SITES):
+        return f"The study ended because {progress.end_detail}."
     return None
 
 
 def _describe_stall(replica: ReplicaInterface, study: Study, abandoned_count: int) -> str | None:
-    connected_count = int(replica.get_connected_mask().sum())
-    cohort_size = replica.kit.roster.minimum_cohort_size
-    if connected_count < cohort_size:
+    roster, dataset_name = replica.kit.roster, study.dataset.name
+    is_member = study.dataset.active_mask[: roster.site_count]
+    connected_count = int(replica.get_connected_mask()[: len(is_member)][is_member].sum())
+    if connected_count < roster.minimum_cohort_size:
         return (
             f"Waiting for sites: {connected_count} are connected to {replica.name}, and a release "
-            f"needs {cohort_size}. See `blindtune status --sites`."
+            f"needs {roster.minimum_cohort_size}. See `blindtune status --sites`."
         )
+    if awaited := [roster.sites[index].name for index in replica.get_awaited_sites(dataset_name)]:
+        return (
+            f"Waiting for {join_names(awaited)}: without them too few groups are whole, and "
+            "releases would be too noisy."
+        )
+    if study.search_error:
+        return f"The search fails and is being retried: {study.search_error}"
     if abandoned_count > study.progress.release_count:
         return (
             "Most evaluations were abandoned: trainers fail, or too few sites finish by the "
@@ -46,3 +81,22 @@ def _describe_stall(replica: ReplicaInterface, study: Study, abandoned_count: in
             f"seconds_per_epoch = {study.spec.seconds_per_epoch:g} is realistic."
         )
     return None
+
+
+def describe_result(study: Study, best: RecommendedTrial | None) -> str:
+    """Say how well the recommendation is confirmed, and which sites it describes."""
+    has_ended = study.progress.state.is_terminal
+    if best is None:
+        return (
+            "The study ended without a recommendation." if has_ended else "No recommendation yet."
+        )
+    if not (count := best.confirmation_count):
+        status = "Not confirmed" if has_ended else "Not confirmed yet"
+        return f"{status}: the score is a model's estimate, and slow sites may differ."
+    confirmed = f"Confirmed by {count} fresh {'trial' if count == 1 else 'trials'}"
+    if not best.missing_sites:
+        return f"{confirmed} at every site."
+    return (
+        f"{confirmed} without {join_names(best.missing_sites)}. "
+        "The score was measured only at the other sites."
+    )

@@ -9,7 +9,7 @@ from blindtune.coordinator.api.context import ApiContext
 from blindtune.coordinator.api.metrics import METRICS_MEDIA_TYPE, get_metrics
 from blindtune.coordinator.api.openapi import build_openapi_description
 from blindtune.coordinator.api.route import Access, Route, Server
-from blindtune.schema.api import API_PREFIX, EnqueueRequest
+from blindtune.schema.api import API_PREFIX, EnqueueRequest, ExtendRequest
 from blindtune.schema.study import StudySpec
 
 _STUDY = f"{API_PREFIX}/studies/{{name}}"
@@ -31,6 +31,7 @@ ROUTES = (
     _declare_write(f"{_STUDY}/pause", studies.pause_study),
     _declare_write(f"{_STUDY}/resume", studies.resume_study),
     _declare_write(f"{_STUDY}/cancel", studies.cancel_study),
+    _declare_write(f"{_STUDY}/extend", studies.extend_study, body_type=ExtendRequest),
     _declare_write(f"{_STUDY}/queue", studies.enqueue_trials, body_type=EnqueueRequest),
     _declare_read(f"{_STUDY}/recommendations", studies.list_recommendations, is_expensive=True),
     _declare_read(f"{_STUDY}/analysis", studies.get_analysis, is_expensive=True),
@@ -48,6 +49,7 @@ ROUTES = (
     ),
     _declare_read(f"{API_PREFIX}/status", cluster.get_status, server=Server.LEADER),
     _declare_read(f"{API_PREFIX}/sites", cluster.list_sites, server=Server.LEADER),
+    _declare_read(f"{API_PREFIX}/offers", cluster.list_offers),
     _declare_read(f"{API_PREFIX}/replicas", cluster.check_replicas, server=Server.LOCAL),
     _declare_public(f"{API_PREFIX}/log/position", cluster.get_log_position, server=Server.LEADER),
     _declare_read(

@@ -11,13 +11,22 @@ from msgspec import Meta
 from blindtune.coordinator.api import views
 from blindtune.coordinator.api.analysis import build_analysis, sample_indices
 from blindtune.coordinator.api.context import ApiContext
+from blindtune.coordinator.api.results import capture_recommendations
 from blindtune.coordinator.leader.commands import (
     CreateStudy,
     EnqueueTrials,
+    ExtendStudy,
     SetStudyState,
     find_study,
 )
-from blindtune.schema.api import EnqueueRequest, RecommendedTrial, Study, StudyAnalysis
+from blindtune.schema.api import (
+    AuthorizationError,
+    EnqueueRequest,
+    ExtendRequest,
+    RecommendedTrial,
+    Study,
+    StudyAnalysis,
+)
 from blindtune.schema.errors import InputError
 from blindtune.schema.evaluations import Evaluation, EvaluationColumns
 from blindtune.schema.study import StudySpec, StudyState
@@ -36,7 +45,7 @@ async def create_study(context: ApiContext, body: StudySpec) -> Study:
     """Create a study, or return the existing one if its definition is identical."""
     if body.name in (".", ".."):
         raise InputError(f"name = {body.name!r} must not be '.' or '..', which URLs cannot contain")
-    await context.replica.execute_command(CreateStudy(body))
+    await context.replica.execute_command(CreateStudy(body, context.user.name))
     return await get_study(context, body.name)
 
 
@@ -47,7 +56,7 @@ async def list_studies(context: ApiContext) -> list[Study]:
         async with context.replica.read_state() as state:
             deadline = time.monotonic() + MAX_STATE_HOLD_SECONDS
             for study in state.studies[len(studies) :]:
-                studies.append(views.build_study(context.replica, study))
+                studies.append(views.build_study(context.replica, state, study))
                 if time.monotonic() >= deadline:
                     break
             else:
@@ -58,53 +67,54 @@ async def list_studies(context: ApiContext) -> list[Study]:
 async def get_study(context: ApiContext, name: str) -> Study:
     """Return a study's definition, progress and recommendation."""
     async with context.replica.read_state() as state:
-        return views.build_study(context.replica, find_study(state, name))
+        return views.build_study(context.replica, state, find_study(state, name))
 
 
 async def pause_study(context: ApiContext, name: str) -> Study:
     """Start no further trial until the study is resumed."""
-    return await _set_state(context, name, StudyState.PAUSED)
+    return await _change_study(context, SetStudyState(name, StudyState.PAUSED))
 
 
 async def resume_study(context: ApiContext, name: str) -> Study:
     """Resume a paused study."""
-    return await _set_state(context, name, StudyState.RUNNING)
+    return await _change_study(context, SetStudyState(name, StudyState.RUNNING))
 
 
 async def cancel_study(context: ApiContext, name: str) -> Study:
     """End a study and its open trials permanently."""
-    return await _set_state(context, name, StudyState.CANCELLED)
+    return await _change_study(context, SetStudyState(name, StudyState.CANCELLED))
 
 
 async def enqueue_trials(context: ApiContext, name: str, body: EnqueueRequest) -> Study:
     """Run configurations before further proposals, except those that were enqueued before."""
-    await context.replica.execute_command(EnqueueTrials(name, body.params))
-    return await get_study(context, name)
+    return await _change_study(context, EnqueueTrials(name, body.params))
+
+
+async def extend_study(context: ApiContext, name: str, body: ExtendRequest) -> Study:
+    """Raise a study's limits, and run it again if it has ended."""
+    return await _change_study(context, ExtendStudy(name, **msgspec.structs.asdict(body)))
 
 
 async def list_recommendations(context: ApiContext, name: str) -> list[RecommendedTrial]:
     """List each recommended trial with the time of its recommendation and its last estimate."""
     async with context.replica.read_state() as state:
         study = find_study(state, name)
-        codes, history = study.trials["codes"], list(study.progress.recommendations)
-    return await asyncio.to_thread(views.build_recommendations, study.space, codes, history)
+        convert = capture_recommendations(study, state.roster, list(study.progress.recommendations))
+    return await asyncio.to_thread(convert)
 
 
 async def get_analysis(context: ApiContext, name: str) -> StudyAnalysis:
     """Return the importance of settings and a sample of learning curves."""
     async with context.replica.read_state() as state:
         study = find_study(state, name)
-        summary, history = views.build_study(context.replica, study), study.progress.recommendations
-        indices = sample_indices(len(history), SAMPLED_RECOMMENDATION_COUNT)
-        sampled_history = [history[index] for index in indices]
+        summary = views.build_study(context.replica, state, study)
+        history = study.progress.recommendations
+        sample = [history[i] for i in sample_indices(len(history), SAMPLED_RECOMMENDATION_COUNT)]
+        build_recommendations = capture_recommendations(study, state.roster, sample)
         join_evaluations = views.capture_evaluations(state, study)
-
-    def analyze_study() -> StudyAnalysis:
-        columns = join_evaluations()
-        recommendations = views.build_recommendations(study.space, columns.codes, sampled_history)
-        return build_analysis(summary, columns, recommendations)
-
-    return await asyncio.to_thread(analyze_study)
+    return await asyncio.to_thread(
+        lambda: build_analysis(summary, join_evaluations(), build_recommendations())
+    )
 
 
 async def list_evaluations(context: ApiContext, name: str, query: TrialRange) -> list[Evaluation]:
@@ -124,9 +134,23 @@ async def download_evaluations(context: ApiContext, name: str) -> bytes:
     return await asyncio.to_thread(lambda: join_evaluations().encode_npz())
 
 
-async def _set_state(context: ApiContext, name: str, state: StudyState) -> Study:
-    await context.replica.execute_command(SetStudyState(name, state))
-    return await get_study(context, name)
+async def _change_study(
+    context: ApiContext, command: SetStudyState | EnqueueTrials | ExtendStudy
+) -> Study:
+    async with context.replica.read_state() as state:
+        study = state.studies_by_name.get(command.name)
+    if study is None:
+        await context.replica.confirm_leadership()  # A deposed leader can lack the study.
+        async with context.replica.read_state() as state:
+            study = find_study(state, command.name)
+    user, owner = context.user, study.definition.owner
+    if user.role != "operator" and owner not in (None, user.name):
+        raise AuthorizationError(
+            f"user {user.name!r} cannot change study {command.name!r}; "
+            f"only its owner {owner!r} or an operator can"
+        )
+    await context.replica.execute_command(command)
+    return await get_study(context, command.name)
 
 
 async def _capture_evaluations(

@@ -1,0 +1,96 @@
+"""Terminal views of replicas, sites and what they offer."""
+
+from collections.abc import Sequence
+
+from rich.console import Group, RenderableType
+from rich.table import Table
+from rich.text import Text
+
+from blindtune.cli.tables import build_table, format_text
+from blindtune.deployment.names import join_names
+from blindtune.schema.api import ReplicaHealth, SiteStatus, TrainerOffer
+
+
+def build_status_view(replicas: Sequence[ReplicaHealth]) -> RenderableType:
+    rows: list[list[object]] = []
+    for replica in replicas:
+        row: list[object] = [replica.name, replica.address]
+        if (status := replica.status) is None:
+            row.append(format_text(f"error: {replica.error}", "red"))
+        else:
+            role = "follower" if status.leader_name else Text("no leader", "yellow")
+            row.append(Text("leader", "green") if status.is_leader else role)
+            row += [f"{status.log_index:,}", f"{status.connected_site_count} / {status.site_count}"]
+        rows.append(row)
+    table = build_table(["Replica", "Address", "Role"], ["Log index", "Connected sites"], rows)
+    statuses = [replica.status for replica in replicas if replica.status is not None]
+    if not statuses:
+        return table
+    status = max(statuses, key=lambda status: (status.is_leader, status.log_index))
+    lines = [
+        f"Consortium {status.consortium}: a release needs {status.minimum_cohort_size} sites",
+        f"Studies: {status.unfinished_study_count} unfinished of {status.study_count}",
+        f"Evaluations: {status.open_evaluation_count:,} open, "
+        f"{status.closed_evaluation_count:,} closed, {status.release_count:,} released "
+        f"({status.fallback_release_count:,} with a split group)",
+    ]
+    if status.slot_utilization is not None:
+        lines.append(f"Training slots: {status.slot_utilization:.0%} busy")
+    notices = [f"{s.replica_name} is not ready: {s.problem}" for s in statuses if s.problem]
+    if not status.is_leader:
+        notices.append(
+            "No leader. A new cluster needs all its replicas to start, and later a majority."
+        )
+    elif status.connected_site_count < status.minimum_cohort_size:
+        notices.append(f"No trial starts until {status.minimum_cohort_size} sites are connected.")
+        if any(other.connected_site_count >= status.minimum_cohort_size for other in statuses):
+            notices.append(
+                "The sites reach a follower. They cannot reach the leader, or they refuse it, "
+                "for example over its roster version: `blindtune site status` has the cause."
+            )
+    warnings = (format_text(notice, "yellow") for notice in notices)
+    return Group(*map(format_text, lines), *warnings, "", table)
+
+
+def build_site_list(sites: Sequence[SiteStatus]) -> Table:
+    def format_state(site: SiteStatus) -> Text:
+        if not site.is_active:
+            return Text("inactive", "dim")
+        return Text("connected", "green") if site.is_connected else Text("disconnected", "red")
+
+    rows = (
+        [
+            site.name,
+            format_state(site),
+            ", ".join(f"{dataset.name} ({dataset.group})" for dataset in site.datasets),
+            ", ".join(("*",) if site.allowed_studies is None else site.allowed_studies),
+            f"{site.release_count:,}",
+            _format_fraction(site.slot_utilization),
+            _format_fraction(site.budget_fraction_spent),
+            _format_fraction(site.exposure_fraction_spent),
+        ]
+        for site in sites
+    )
+    return build_table(
+        ["Site", "State", "Datasets (group)", "Allowed studies"],
+        ["Releases", "Slots busy", "Budget spent", "Exposure spent"],
+        rows,
+    )
+
+
+def build_offer_list(offers: Sequence[TrainerOffer]) -> Table:
+    rows = (
+        [
+            offer.dataset,
+            offer.trainer,
+            f"{len(offer.sites)} / {len(offer.sites) + len(offer.missing_sites)}",
+            ", ".join(offer.metrics) or "-",
+            join_names(offer.missing_sites) or "-",
+        ]
+        for offer in offers
+    )
+    return build_table(["Dataset", "Trainer", "Sites", "Metrics", "Not offered by"], [], rows)
+
+
+def _format_fraction(fraction: float | None) -> str:
+    return "-" if fraction is None else f"{fraction:.1%}"

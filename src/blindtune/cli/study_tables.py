@@ -1,0 +1,123 @@
+"""Terminal views of studies."""
+
+import math
+from collections.abc import Iterator, Sequence
+from datetime import datetime
+
+from rich.console import Group, RenderableType
+from rich.table import Table
+from rich.text import Text
+
+from blindtune.cli.tables import build_table, format_text
+from blindtune.schema.api import RecommendedTrial, Study
+from blindtune.schema.study import Estimate, StudyState
+
+_STATE_STYLES = {
+    StudyState.RUNNING: "cyan",
+    StudyState.PAUSED: "yellow",
+    StudyState.COMPLETED: "green",
+    StudyState.CANCELLED: "dim",
+    StudyState.BUDGET_EXHAUSTED: "yellow",
+    StudyState.INSUFFICIENT_SITES: "red",
+}
+_OUTCOMES = ("open", "waiting", "promoted", "pruned", "completed", "abandoned", "cancelled")
+
+
+def build_study_list(studies: Sequence[Study]) -> Table:
+    rows = (
+        [
+            study.name,
+            _format_state(study),
+            _format_progress(study),
+            f"{study.open_trial_count:,}",
+            *_format_estimate(study.recommendation, study.spec.score_range),
+            _format_time(study.expected_end_time),
+        ]
+        for study in studies
+    )
+    return build_table(
+        ["Study", "State"],
+        ["Trials", "Open", "Best score", "90% interval", "Expected finish"],
+        rows,
+    )
+
+
+def build_study_view(study: Study) -> RenderableType:
+    rung_rows = (
+        [
+            rung.epochs,
+            *(f"{getattr(rung, f'{outcome}_count'):,}" for outcome in _OUTCOMES),
+            f"{rung.total_noise:.3g}",
+        ]
+        for rung in study.rungs
+    )
+    summary_table = build_table(["", ""], [], _iterate_summary_rows(study))
+    summary_table.show_header = False
+    rung_headers = ["Epochs", *map(str.title, _OUTCOMES), "Total noise"]
+    notice: list[RenderableType] = ["", format_text(study.notice, "yellow")] if study.notice else []
+    return Group(summary_table, "", build_table([], rung_headers, rung_rows), *notice)
+
+
+def _iterate_summary_rows(study: Study) -> Iterator[tuple[str, object]]:
+    spec = study.spec
+    yield "Study", format_text(study.name, "bold")
+    yield "State", _format_state(study)
+    yield "Trainer", f"{spec.trainer} ({spec.direction} {spec.metric or 'score'})"
+    yield "Dataset", study.dataset
+    yield (
+        "Created",
+        _format_time(study.created_time) + (f" by {study.owner}" if study.owner else ""),
+    )
+    if spec.priority != 1:
+        yield "Priority", f"{spec.priority:g}"
+    if study.expected_end_time is not None:
+        yield "Expected finish", _format_time(study.expected_end_time)
+    unfinished = f"{study.open_trial_count:,} open, {study.waiting_trial_count:,} waiting"
+    yield "Trials", f"{_format_progress(study)} finished, {unfinished}"
+    yield "Result", study.result_summary
+    if (best := study.recommendation) is None:
+        return
+    yield "Best score", _describe_estimate(best, spec.score_range)
+    if best.is_baseline:
+        yield "Gain over baseline", "none: no trial beat the baseline"
+    elif best.gain is not None:
+        yield "Gain over baseline", _describe_estimate(best.gain, spec.score_range)
+    for name, value in best.metrics.items():
+        baseline = best.baseline_metrics.get(name)
+        suffix = f", baseline {baseline.estimate:.4f}" if baseline else ""
+        yield name, _describe_estimate(value) + suffix
+    yield "Best trial", best.trial
+    yield from ((f"  {name}", value) for name, value in best.params.items())
+
+
+def _format_state(study: Study) -> Text:
+    return Text(study.state.value, _STATE_STYLES[study.state])
+
+
+def _format_progress(study: Study) -> str:
+    return f"{study.finished_trial_count:,} / {study.spec.trial_count:,}"
+
+
+def _format_time(unix_time: float | None) -> str:
+    if unix_time is None:
+        return "-"
+    return datetime.fromtimestamp(unix_time).astimezone().isoformat(" ", "seconds")
+
+
+def _format_estimate(
+    value: Estimate | RecommendedTrial | None, score_range: tuple[float, float]
+) -> tuple[str, str]:
+    """Return the estimate and its interval, with a resolution of 1e-4 of `score_range`."""
+    if value is None:
+        return "-", "-"
+    style = f".{max(4 - math.floor(math.log10(score_range[1] - score_range[0])), 0)}f"
+    return (
+        f"{value.estimate:{style}}",
+        f"{value.lower_bound:{style}} to {value.upper_bound:{style}}",
+    )
+
+
+def _describe_estimate(
+    value: Estimate | RecommendedTrial, score_range: tuple[float, float] = (0, 1)
+) -> str:
+    return "{} (90% interval {})".format(*_format_estimate(value, score_range))
