@@ -1,5 +1,6 @@
 import json
 import math
+import re
 
 import pytest
 from typer.testing import CliRunner
@@ -63,17 +64,17 @@ def test_forecast_equals_the_noise_that_a_small_roster_reports(run_plan, absent_
     result = run_plan("--json", sites=sites, study="total_noise = 0.3")
     forecast = json.loads(result.stdout)
     assert forecast["cohorts"]["tolerated_absence_count"] == 0
-    key = "fallback_mean_noise" if absent_sites else "mean_noise"
+    key = "split_mean_noise" if absent_sites else "mean_noise"
     cluster = build_cluster({"total_noise": 0.3}, site_count=8, minimum_cohort_size=6, group_size=4)
     silence_sites(cluster, absent_sites, messages.Hello)
     noise_sds = run_without_failures(cluster).state.studies[0].get_results().noise_sds
     assert noise_sds[:, 0] == pytest.approx(forecast["studies"][0]["rungs"][0][key], rel=1e-3)
 
 
-def test_a_site_without_a_budget_can_make_every_release_a_fallback(run_plan):
+def test_a_site_without_a_budget_can_make_every_release_split_a_group(run_plan):
     sites = "".join(SITES.splitlines(keepends=True)[:8]) + "none,0,2000\n"
-    assert "every release is a fallback" in run_plan(sites=sites).stdout
-    assert "cohort of 6 sites" in run_plan("--group-size=1", sites=sites).stdout
+    assert "every release splits a group" in run_plan(sites=sites).stdout
+    assert "cohorts of 7 to 6 sites" in run_plan("--group-size=1", sites=sites).stdout
 
 
 def test_affordable_trial_count_is_the_last_within_the_target_noise(run_plan):
@@ -147,3 +148,20 @@ def test_shares_above_the_whole_budget_are_refused(run_plan, tmp_path):
     other_path.write_text(STUDY.replace("chest", "skin") + "budget_fraction = 0.7")
     with pytest.raises(InputError, match=r"sum to 1\.2"):
         run_plan(str(other_path), study="budget_fraction = 0.5")
+
+
+def test_output_says_when_the_floor_sets_the_noise(run_plan):
+    output = run_plan(study="trial_count = 10").stdout
+    assert "minimum_total_noise sets this noise" in output
+    # 25 / (0.1 / 0.2)**2 releases spend half of the exposure budget.
+    assert re.search(r"0\.200\* .* 100\n", output) and "exposure budget of 50" in output
+    assert "sets this noise" not in run_plan(study="trial_count = 900000").stdout
+
+
+def test_metric_is_planned_for_the_class_counts_of_its_dataset(run_plan):
+    sites = "name,epsilon,validation_records,positives,datasets\n"
+    sites += "".join(f"h{i},3,2000,20,{'ct;mri' if i < 9 else 'ct'}\n" for i in range(12))
+    result = run_plan(sites=sites, study='dataset = "mri"\nmetric = "auc"')
+    assert result.stdout.startswith("9 sites, K = 8")
+    assert result.exit_code == 1 and "needs allow_high_noise" in result.stdout
+    assert run_plan(sites=sites, study='dataset = "mri"').exit_code == 0

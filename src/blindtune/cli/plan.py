@@ -29,29 +29,18 @@ def show_plan(
 
     Exits with 1 if the budgets cannot finish a study.
     """
-    from blindtune.cli.plan_cohorts import forecast_cohorts
     from blindtune.cli.plan_inputs import load_campaign
     from blindtune.cli.plan_tables import build_forecast_view
     from blindtune.cli.tables import create_console
-    from blindtune.crypto.fixed_point import SCALE
+    from blindtune.coordinator.leader.study_creation import MAX_USEFUL_NOISE
     from blindtune.privacy.forecast import CampaignForecaster
-    from blindtune.privacy.planner import is_usable_budget
-    from blindtune.search.scheduler import compute_evaluation_counts
 
     if not 0 < target_noise <= 1:
         raise InputError(f"--target-noise {target_noise} must be in (0, 1]")
     campaign = load_campaign(
         campaign_file, study_files or [], minimum_cohort_size, colluder_count, group_size
     )
-    cohorts = forecast_cohorts(
-        campaign.groups,
-        list(map(is_usable_budget, campaign.budgets.values())),
-        campaign.minimum_cohort_size,
-        campaign.colluder_count,
-    )
-    forecast = CampaignForecaster(
-        campaign.budgets, cohorts, compute_evaluation_counts, SCALE
-    ).forecast_campaign(campaign.specs, target_noise)
+    forecast = CampaignForecaster(campaign, MAX_USEFUL_NOISE).forecast_campaign(target_noise)
     if as_json:
         print_json(forecast)
     else:

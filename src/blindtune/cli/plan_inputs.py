@@ -3,32 +3,22 @@
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
-from typing import NamedTuple
 
 import msgspec
+import numpy as np
 
-from blindtune.deployment.site_list import load_site_list
-from blindtune.privacy.planner import SiteBudget
+from blindtune.deployment.site_list import COUNT_COLUMNS, NUMBER_COLUMNS, SiteList, load_site_list
+from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
+from blindtune.privacy.forecast import Campaign
 from blindtune.protocol.roster import (
     assign_groups,
     compute_default_cohort_size,
     compute_default_colluder_count,
-    compute_default_group_size,
 )
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import convert_mapping, load_toml_file, read_toml_file
 from blindtune.schema.study import StudySpec
 from blindtune.site.policy import SitePolicy
-
-_BUDGET_FIELDS = ("epsilon", "delta", "validation_records", "minimum_total_noise")
-
-
-class Campaign(NamedTuple):
-    budgets: dict[str, SiteBudget]
-    specs: list[StudySpec]
-    minimum_cohort_size: int
-    colluder_count: int
-    groups: Sequence[int]
 
 
 def load_campaign(
@@ -46,7 +36,11 @@ def load_campaign(
             if is_scenario
             else f"{path} is not a scenario; give a list of sites and then at least one study file"
         )
-    campaign = _load_scenario(path) if is_scenario else _load_sites_and_studies(path, study_paths)
+    campaign = (
+        _load_scenario(path, group_size)
+        if is_scenario
+        else _load_sites_and_studies(path, study_paths, group_size)
+    )
     if minimum_cohort_size is None:
         minimum_cohort_size = campaign.minimum_cohort_size
     if colluder_count is None:
@@ -56,49 +50,65 @@ def load_campaign(
             f"minimum_cohort_size K = {minimum_cohort_size} and colluder_count c = "
             f"{colluder_count} must satisfy 2 <= c + 2 <= K <= {len(campaign.budgets)} (sites)"
         )
-    groups = campaign.groups
-    if group_size is not None:
-        groups = _assign_groups([1.0] * len(groups), group_size)
-    return Campaign(campaign.budgets, campaign.specs, minimum_cohort_size, colluder_count, groups)
+    return campaign._replace(minimum_cohort_size=minimum_cohort_size, colluder_count=colluder_count)
 
 
-def _assign_groups(speeds: Sequence[float], group_size: int | None = None) -> list[int]:
-    default_size = compute_default_group_size(len(speeds))
-    return assign_groups(speeds, default_size if group_size is None else group_size)
-
-
-def _load_scenario(path: Path) -> Campaign:
+def _load_scenario(path: Path, group_size: int | None) -> Campaign:
     from blindtune.simulation.campaign import build_site_budgets, build_studies
     from blindtune.simulation.scenario import load_scenario
 
     scenario = load_scenario(path)
+    if group_size is None:
+        group_size = scenario.sites.group_size
     return Campaign(
         {f"site {index}": budget for index, budget in enumerate(build_site_budgets(scenario))},
-        [study.spec for study in build_studies(scenario)],
+        DEFAULT_EXPOSURE_BUDGET,
+        np.array(assign_groups([1.0] * scenario.sites.count, group_size)),
         scenario.minimum_cohort_size,
         scenario.colluder_count,
-        _assign_groups([1.0] * scenario.sites.count, scenario.sites.group_size),
+        [study.spec for study in build_studies(scenario)],
     )
 
 
-def _load_sites_and_studies(path: Path, study_paths: Sequence[Path]) -> Campaign:
+def _load_sites_and_studies(
+    path: Path, study_paths: Sequence[Path], group_size: int | None
+) -> Campaign:
     listing = load_site_list(path)
-    ignored = f" (ignored columns: {list(listing.ignored_columns)})" * bool(listing.ignored_columns)
-    budgets = {}
-    for site in listing.sites:
-        values = msgspec.structs.asdict(site)
-        fields = {key: values[key] for key in _BUDGET_FIELDS if values[key] is not None}
-        source = f"{path}{ignored}, site {site.name!r}"
-        budgets[site.name] = convert_mapping(fields | {"trainers": {}}, SitePolicy, source).budget
     specs = [load_toml_file(study_path, StudySpec) for study_path in study_paths]
     name, count = Counter(spec.name for spec in specs).most_common(1)[0]
     if count > 1:
         raise InputError(f"{count} study files have name = {name!r}; names must be unique")
+    ignored = f" (ignored columns: {list(listing.ignored_columns)})" * bool(listing.ignored_columns)
+    members, profiles = _select_members(listing, specs), {}
+    for site in members.sites:
+        values = msgspec.structs.asdict(site)
+        fields = {
+            key: values[key] for key in NUMBER_COLUMNS + COUNT_COLUMNS if values[key] is not None
+        }
+        source = f"{path}{ignored}, site {site.name!r}"
+        policy = convert_mapping(fields | {"trainers": {}}, SitePolicy, source)
+        (profiles[site.name],) = policy.create_profiles().values()
+    speeds = members.get_relative_speeds() or [1.0] * len(profiles)
+    listed_groups = members.get_groups() if group_size is None else None
     return Campaign(
-        budgets,
+        {name: profile.budget for name, profile in profiles.items()},
+        min(profile.exposure_budget for profile in profiles.values()),
+        np.array(listed_groups or assign_groups(speeds, group_size, members.get_regions())),
+        compute_default_cohort_size(len(listing.sites)),
+        compute_default_colluder_count(len(listing.sites)),
         specs,
-        compute_default_cohort_size(len(budgets)),
-        compute_default_colluder_count(len(budgets)),
-        listing.get_groups()
-        or _assign_groups(listing.get_relative_speeds() or [1.0] * len(budgets)),
     )
+
+
+def _select_members(listing: SiteList, specs: Sequence[StudySpec]) -> SiteList:
+    """Return the sites that hold the studies' dataset."""
+    datasets = listing.get_dataset_members()
+    if len(datasets) <= 1:
+        return listing
+    name = specs[0].dataset
+    if name is None or name not in datasets or any(spec.dataset != name for spec in specs):
+        raise InputError(
+            "each dataset has its own budgets and plan, so all study files must set dataset to "
+            f"the same one of {', '.join(map(repr, datasets))}"
+        )
+    return SiteList(tuple(listing.sites[index] for index in datasets[name]))

@@ -9,6 +9,8 @@ from blindtune.privacy.forecast import CampaignForecast, CohortForecast, SiteFor
 
 MAX_SITE_ROW_COUNT = 10
 
+_FLOOR_NOTE = "* The sites' minimum_total_noise sets this noise, so more budget would not lower it."
+
 
 def build_forecast_view(forecast: CampaignForecast) -> RenderableType:
     study_table = build_table(
@@ -20,12 +22,13 @@ def build_forecast_view(forecast: CampaignForecast) -> RenderableType:
             "Evaluations",
             "Total noise",
             "Mean noise",
-            "Fallback",
+            "Split noise",
+            "Split releases",
         ],
         (row for study in forecast.studies for row in _iterate_study_rows(study)),
     )
     site_table = build_table(
-        ["Site", "Outlook"],
+        ["Site", "Forecast"],
         ["Records", "Budget needed"],
         map(_format_site, forecast.sites[:MAX_SITE_ROW_COUNT]),
     )
@@ -34,9 +37,11 @@ def build_forecast_view(forecast: CampaignForecast) -> RenderableType:
         for site in forecast.sites
     )
     lines = [
-        f"{len(forecast.sites)} sites, K = {forecast.cohorts.minimum_cohort_size}. Noise is a "
+        f"{len(forecast.sites)} sites, K = {forecast.minimum_cohort_size}. Noise is a "
         "standard deviation, as a fraction of the score range.",
         _describe_cohorts(forecast.cohorts),
+        f"Split releases spend half of the exposure budget of {forecast.exposure_budget:g}; "
+        "further ones get more noise.",
         f"Trials allowed keep the mean noise within {forecast.target_noise:g}, "
         "or at the sites' noise floor.",
     ]
@@ -44,6 +49,7 @@ def build_forecast_view(forecast: CampaignForecast) -> RenderableType:
         *lines,
         "",
         study_table,
+        *[_FLOOR_NOTE] * any(rung.is_at_floor for s in forecast.studies for rung in s.rungs),
         "",
         f"{finishing_count} of {len(forecast.sites)} sites can finish every study. "
         "The first to run out:",
@@ -53,11 +59,12 @@ def build_forecast_view(forecast: CampaignForecast) -> RenderableType:
 
 
 def _describe_cohorts(cohorts: CohortForecast) -> str:
-    if cohorts.regular is None:
-        return "The groups whose sites all have a budget miss K, so every release is a fallback."
+    if cohorts.tolerated_absence_count is None:
+        return "The groups whose sites all have a budget miss K, so every release splits a group."
     return (
-        f"Mean noise is for a cohort of {cohorts.regular.site_count} sites. With "
-        f"{cohorts.tolerated_absence_count + 1} or more sites absent, a release can be a fallback."
+        f"Mean noise is for cohorts of {cohorts.largest.site_count} to {cohorts.smallest.site_count} "
+        f"sites. With {cohorts.tolerated_absence_count + 1} or more sites absent, a release can "
+        "split a group."
     )
 
 
@@ -68,9 +75,10 @@ def _iterate_study_rows(study: StudyForecast) -> Iterator[list[object]]:
         heading = [name, f"{study.budget_fraction:.2%}", f"{study.affordable_trial_count:,}"]
     for rung in study.rungs:
         noise = [
-            f"{rung.total_noise:.3f}",
-            f"{rung.mean_noise:.4f}",
-            f"{rung.fallback_mean_noise:.4f}",
+            f"{rung.total_noise:.3f}{'*' if rung.is_at_floor else ''}",
+            f"{rung.lowest_mean_noise:.4f} to {rung.mean_noise:.4f}",
+            f"{rung.split_mean_noise:.4f}",
+            f"{rung.split_release_count:,}",
         ]
         yield [*heading, rung.epochs, f"{rung.evaluation_count:,}", *noise]
         heading = ["", "", ""]
@@ -79,14 +87,14 @@ def _iterate_study_rows(study: StudyForecast) -> Iterator[list[object]]:
 def _format_site(site: SiteForecast) -> list[object]:
     if site.required_fraction is None:
         return [site.name, "has no budget", f"{site.validation_records:,}", "-"]
-    outlook = []
+    problems = []
     if site.declined_study_count:
-        outlook.append(f"minimum_total_noise declines {site.declined_study_count} of the studies")
+        problems.append(f"minimum_total_noise declines {site.declined_study_count} of the studies")
     if site.required_fraction > 1:
-        outlook.append(f"runs out after {1 / site.required_fraction:.1%} of the evaluations")
+        problems.append(f"runs out after {1 / site.required_fraction:.1%} of the evaluations")
     return [
         site.name,
-        "; ".join(outlook) or "lasts",
+        "; ".join(problems) or "sufficient budget",
         f"{site.validation_records:,}",
         f"{site.required_fraction:,.0%}",
     ]

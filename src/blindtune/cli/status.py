@@ -15,7 +15,7 @@ def show_status(
     ] = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Show replicas, load and who offers which trainer. Exits with 1 if the consortium is degraded."""
+    """Show replicas, load and offered trainers. Exits with 1 if the consortium is degraded."""
     from blindtune.cli.status_tables import build_offer_list, build_site_list, build_status_view
     from blindtune.cli.tables import create_console
 

@@ -104,7 +104,7 @@ class AsyncClient:
         return await self._request_json("POST", _build_study_path(name) + "/cancel", Study)
 
     async def enqueue_trials(self, name: str, params: Sequence[Mapping[str, Any]]) -> Study:
-        """Run the configurations in `params` before further proposals. Omitted settings are sampled."""
+        """Run `params` before further proposals. Omitted settings are sampled."""
         request = EnqueueRequest([convert_to_builtins(configuration) for configuration in params])
         return await self._request_json("POST", _build_study_path(name) + "/queue", Study, request)
 

@@ -8,6 +8,7 @@ import unicodedata
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -22,6 +23,7 @@ DELIMITERS = ",;\t|"
 # The header must be among the first rows; the rows above it are a title.
 MAX_HEADER_ROW = 20
 NUMBER_COLUMNS = ("relative_speed", "epsilon", "delta", "minimum_total_noise", "exposure_budget")
+COUNT_COLUMNS = ("validation_records", "positive_records", "negative_records")
 COLUMN_ALIASES = {
     "name": ("name", "site_name", "hospital_name", "site", "hospital"),
     "relative_speed": ("relative_speed", "speed"),
@@ -32,6 +34,8 @@ COLUMN_ALIASES = {
     "epsilon": ("epsilon",),
     "delta": ("delta",),
     "validation_records": ("validation_records",),
+    "positive_records": ("positive_records", "positives"),
+    "negative_records": ("negative_records", "negatives"),
     "minimum_total_noise": ("minimum_total_noise",),
     "exposure_budget": ("exposure_budget",),
 }
@@ -54,6 +58,8 @@ class ListedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     epsilon: float | None = None
     delta: float | None = None
     validation_records: int | None = None
+    positive_records: int | None = None
+    negative_records: int | None = None
     minimum_total_noise: float | None = None
     exposure_budget: float | None = None
 
@@ -194,14 +200,18 @@ def _read_csv_sites(path: Path) -> tuple[list[tuple[str, ListedSite]], tuple[str
             )
         cells = {column: row[index] for column, index in columns.items() if index < len(row)}
         location = f"{path}, line {line}"
+        numbers: dict[str, Any] = {
+            key: parse_cell(key, cells.get(key, ""), location)
+            for keys, parse_cell in ((NUMBER_COLUMNS, _parse_number), (COUNT_COLUMNS, _parse_count))
+            for key in keys
+        }
         site = ListedSite(
             cells.get("name", ""),
             group=cells.get("group") or None,
             region=cells.get("region") or None,
             datasets=tuple(re.findall(r"[^,;|\s][^,;|\r\n]*", cells.get("datasets", ""))),
             fingerprint=cells.get("fingerprint") or None,
-            validation_records=_parse_record_count(cells.get("validation_records", ""), location),
-            **{key: _parse_number(key, cells.get(key, ""), location) for key in NUMBER_COLUMNS},
+            **numbers,
         )
         if _normalize_heading(site.name) in ("total", "totals", "grand_total", "sum"):
             raise InputError(f"{location}: {site.name!r} looks like a row of totals; delete it")
@@ -272,11 +282,11 @@ def _parse_number(column: str, text: str, location: str) -> float | None:
         raise InputError(f"{location}: {column} is {text[:40]!r}; it must be a number") from error
 
 
-def _parse_record_count(text: str, location: str) -> int | None:
+def _parse_count(column: str, text: str, location: str) -> int | None:
     """Parse an integer, with optional thousands separators or a fraction of one or two zeros."""
     if not text:
         return None
     match = re.fullmatch(r"(\d{1,15}|\d{1,3}(?:[,.'\s]\d{3}){1,4})(?:[.,]00?)?", text)
     if match is None:
-        raise InputError(f"{location}: validation_records is {text[:40]!r}; it must be an integer")
+        raise InputError(f"{location}: {column} is {text[:40]!r}; it must be an integer")
     return int(re.sub(r"\D", "", match[1]))

@@ -1,64 +1,68 @@
 """Predicts a campaign's noise and spending before it starts.
 
-It assumes that every site takes part in every evaluation, that every promotion quota is filled,
+It assumes that every site takes part in every evaluation, that the rungs have their nominal counts,
 that no trial is abandoned, and that the studies progress at the same relative rate.
 """
 
 import bisect
-import math
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
+from typing import NamedTuple
 
 import msgspec
 import numpy as np
 
-from blindtune.privacy.fallback import FALLBACK_NOISE_FACTOR, compute_fallback_variances
+from blindtune.crypto.fixed_point import SCALE
+from blindtune.metrics.catalog import count_effective_records
+from blindtune.metrics.weights import equalize_weights
+from blindtune.privacy.accounting import compute_evaluation_rho
+from blindtune.privacy.cohort_forecast import CohortForecast, forecast_cohorts
+from blindtune.privacy.exposure import MIN_SPLIT_WEIGHT
 from blindtune.privacy.planner import (
     SiteBudget,
-    compute_site_weights,
-    compute_unit_costs,
+    StudyPlan,
+    compute_evaluation_counts,
+    count_confirmations,
     is_usable_budget,
     plan_study,
 )
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import StudySpec
 
 MAX_TRIAL_COUNT = 1_000_000
 
 
-class CohortSize(msgspec.Struct, frozen=True):
-    """A usual cohort's sites, and the survivor floor to which their noise is calibrated."""
+class Campaign(NamedTuple):
+    """The sites of one dataset, with `budgets` by name, and the studies that they will serve."""
 
-    site_count: int
-    floor: int
-
-
-class CohortForecast(msgspec.Struct, frozen=True):
-    """The usual cohorts of a roster.
-
-    Attributes:
-        regular: None if the groups whose members all have a budget do not reach K.
-        tolerated_absence_count: With more absent sites, a release can be a fallback.
-    """
-
+    budgets: Mapping[str, SiteBudget]
+    exposure_budget: float
+    groups: IntArray
     minimum_cohort_size: int
     colluder_count: int
-    regular: CohortSize | None
-    fallback: CohortSize
-    tolerated_absence_count: int
+    specs: Sequence[StudySpec]
 
 
-class RungForecast(msgspec.Struct, frozen=True):
+class RungForecast(msgspec.Struct, frozen=True, kw_only=True):
     """Noise is a standard deviation, as a fraction of the score range.
 
     Attributes:
-        mean_noise: Of a regular release, or of a fallback release if there are no others.
+        is_at_floor: The sites' `minimum_total_noise` sets the noise, so more budget gains nothing.
+        lowest_mean_noise: Of the largest cohort.
+        mean_noise: Of the smallest cohort of whole groups.
+        split_mean_noise: Of a release that splits a group.
+        split_release_count: So many of those spend half of the smallest exposure budget. Their
+            noise grows from then on.
     """
 
     epochs: int
     evaluation_count: int
     total_noise: float
+    is_at_floor: bool
+    lowest_mean_noise: float
     mean_noise: float
-    fallback_mean_noise: float
+    split_mean_noise: float
+    split_release_count: int
 
 
 class StudyForecast(msgspec.Struct, frozen=True):
@@ -95,6 +99,8 @@ class SiteForecast(msgspec.Struct, frozen=True):
 class CampaignForecast(msgspec.Struct, frozen=True):
     """`sites` starts with those that run out first. A warning means that a study cannot finish."""
 
+    minimum_cohort_size: int
+    exposure_budget: float
     cohorts: CohortForecast
     target_noise: float
     studies: list[StudyForecast]
@@ -105,25 +111,20 @@ class CampaignForecast(msgspec.Struct, frozen=True):
 class CampaignForecaster:
     """Applies the coordinator's planner to a list of studies."""
 
-    def __init__(
-        self,
-        budgets: Mapping[str, SiteBudget],
-        cohorts: CohortForecast,
-        count_evaluations: Callable[[StudySpec], list[int]],
-        scale: int,
-    ) -> None:
-        self._names = list(budgets)
-        self._budgets = list(budgets.values())
+    def __init__(self, campaign: Campaign, max_useful_noise: float) -> None:
+        self._campaign = campaign
+        self._max_useful_noise = max_useful_noise
+        self._names = list(campaign.budgets)
+        self._budgets = list(campaign.budgets.values())
+        self._floors = np.array([budget.minimum_total_noise for budget in self._budgets])
         self._is_usable = np.array([is_usable_budget(budget) for budget in self._budgets])
-        self._cohorts = cohorts
-        self._minimum_cohort_size = cohorts.minimum_cohort_size
-        self._count_evaluations = count_evaluations
-        self._scale = scale
+        self._cohorts = forecast_cohorts(
+            campaign.groups, self._is_usable, campaign.minimum_cohort_size, campaign.colluder_count
+        )
 
-    def forecast_campaign(
-        self, specs: Sequence[StudySpec], target_noise: float
-    ) -> CampaignForecast:
-        """Return the forecast. Raise InputError if the coordinator would refuse a study."""
+    def forecast_campaign(self, target_noise: float) -> CampaignForecast:
+        """Return the forecast. Raise InputError if the studies' shares exceed the budgets."""
+        campaign, specs = self._campaign, self._campaign.specs
         planned_fraction = sum(spec.budget_fraction for spec in specs if spec.total_noise is None)
         if planned_fraction > 1 + 1e-9:
             raise InputError(
@@ -131,21 +132,17 @@ class CampaignForecaster:
             )
         similar_specs: dict[tuple[object, ...], list[StudySpec]] = {}
         for spec in specs:
-            terms = (spec.rung_epochs, spec.budget_fraction, spec.total_noise, spec.record_cap)
-            similar_specs.setdefault(
-                (*self._count_evaluations(spec), spec.concurrent_trials, *terms), []
-            ).append(spec)
+            similar_specs.setdefault(_get_planned_fields(spec), []).append(spec)
 
-        floors = np.array([budget.minimum_total_noise for budget in self._budgets])
         rho_budgets = np.where(self._is_usable, [b.rho_budget for b in self._budgets], np.inf)
-        required_fractions = np.zeros(len(floors))
-        declined_counts = np.zeros(len(floors), np.int64)
+        required_fractions = np.zeros(len(rho_budgets))
+        declined_counts = np.zeros(len(rho_budgets), np.int64)
         studies, acceptances = [], []
         for group in similar_specs.values():
             study = self._forecast_study(group, target_noise)
-            accepts = self._is_usable & (floors <= min(rung.total_noise for rung in study.rungs))
-            precision = sum(rung.evaluation_count / rung.total_noise**2 for rung in study.rungs)
-            costs = precision * compute_unit_costs(self._budgets, group[0].record_cap, self._scale)
+            accepts = self._select_serving_sites(group[0])
+            accepts &= self._floors <= min(rung.total_noise for rung in study.rungs)
+            costs = self._compute_costs(group[0])
             required_fractions += len(group) * accepts * costs / rho_budgets
             declined_counts += len(group) * ~accepts
             studies.append(study)
@@ -162,18 +159,25 @@ class CampaignForecaster:
         ]
         warnings = [
             warning
-            for study, accepts in zip(studies, acceptances, strict=True)
-            if (warning := self._describe_shortfall(study, sorted(required_fractions[accepts])))
+            for group, accepts in zip(similar_specs.values(), acceptances, strict=True)
+            for warning in self._list_warnings(group[0], sorted(required_fractions[accepts]))
         ]
-        return CampaignForecast(self._cohorts, target_noise, studies, sites, warnings)
+        return CampaignForecast(
+            campaign.minimum_cohort_size,
+            campaign.exposure_budget,
+            self._cohorts,
+            target_noise,
+            studies,
+            sites,
+            warnings,
+        )
 
     def _forecast_study(self, specs: Sequence[StudySpec], target_noise: float) -> StudyForecast:
         def compute_largest_noise(trial_count: int) -> float:
             resized = msgspec.structs.replace(spec, trial_count=trial_count, enqueued=())
             rungs = self._forecast_rungs(resized)
-            return max((r.mean_noise for r in rungs if r.total_noise not in floors), default=0.0)
+            return max((r.mean_noise for r in rungs if not r.is_at_floor), default=0.0)
 
-        floors = {budget.minimum_total_noise for budget in self._budgets}
         spec, affordable_count = specs[0], None
         if spec.total_noise is None:
             trial_counts = range(1, MAX_TRIAL_COUNT + 1)
@@ -186,36 +190,78 @@ class CampaignForecaster:
             self._forecast_rungs(spec),
         )
 
+    def _select_serving_sites(self, spec: StudySpec) -> BoolArray:
+        metrics = (spec.metric, *spec.reported_metrics)
+        counts = [[count_effective_records(m, budget) for m in metrics] for budget in self._budgets]
+        return np.asarray(self._is_usable & np.all(counts, axis=1))
+
+    def _plan_noise(self, spec: StudySpec) -> tuple[StudyPlan, FloatArray]:
+        """Return the coordinator's plan, and each site's weight."""
+        groups, is_serving = self._campaign.groups, self._select_serving_sites(spec)
+        budgets = [
+            b if serves else None for b, serves in zip(self._budgets, is_serving, strict=True)
+        ]
+        plan = plan_study(spec, budgets, groups, self._campaign.minimum_cohort_size)
+        return plan, equalize_weights(plan.site_weights, groups, np.ones(len(groups), np.bool_))
+
     def _forecast_rungs(self, spec: StudySpec) -> list[RungForecast]:
-        counts = self._count_evaluations(spec)
-        plan = plan_study(
-            spec, self._budgets, np.arange(len(self._budgets)), self._minimum_cohort_size
-        )
-        weights = compute_site_weights(self._budgets, spec.record_cap)
-        regular, fallback = self._cohorts.regular, self._cohorts.fallback
-        offset_variance = compute_fallback_variances(weights**2, 1).mean() / fallback.site_count
-
-        def compute_mean_noise(noise: float, cohort: CohortSize, variance: float = 0.0) -> float:
-            variance += noise**2 / cohort.site_count / (cohort.floor - self._cohorts.colluder_count)
-            return math.sqrt(variance) / float(weights.mean())
-
-        rungs = []
-        for epochs, count, noise in zip(spec.rung_epochs, counts, plan.total_noise, strict=True):
-            fallback_noise = compute_mean_noise(
-                FALLBACK_NOISE_FACTOR * noise, fallback, offset_variance
+        (plan, weights), cohorts = self._plan_noise(spec), self._cohorts
+        mean_weight, half_exposure = float(weights.mean()), self._campaign.exposure_budget / 2
+        return [
+            RungForecast(
+                epochs=epochs,
+                evaluation_count=count,
+                total_noise=noise,
+                is_at_floor=spec.total_noise is None and noise in self._floors,
+                lowest_mean_noise=noise * cohorts.largest.noise_ratio / mean_weight,
+                mean_noise=noise * cohorts.smallest.noise_ratio / mean_weight,
+                split_mean_noise=noise * cohorts.split.noise_ratio / mean_weight,
+                split_release_count=int(half_exposure * (noise / MIN_SPLIT_WEIGHT) ** 2),
             )
-            mean_noise = compute_mean_noise(noise, regular) if regular else fallback_noise
-            rungs.append(RungForecast(epochs, count, noise, mean_noise, fallback_noise))
-        return rungs
+            for epochs, count, noise in zip(
+                spec.rung_epochs, _count_evaluations(spec), plan.total_noise, strict=True
+            )
+        ]
 
-    def _describe_shortfall(self, study: StudyForecast, fractions: Sequence[float]) -> str | None:
-        """`fractions` are the sorted required fractions of the sites that accept `study`."""
-        name, minimum = study.names[0], self._minimum_cohort_size
+    def _compute_costs(self, spec: StudySpec) -> FloatArray:
+        """Return each site's rho for all of the study's evaluations."""
+        plan, weights = self._plan_noise(spec)
+        precisions = [(spec.metric, _count_evaluations(spec) @ np.array(plan.total_noise) ** -2.0)]
+        for name, noise in zip(spec.reported_metrics, plan.reported_noise, strict=True):
+            precisions.append((name, count_confirmations(spec) / noise**2))
+        costs = np.zeros(len(weights))
+        for index, budget in enumerate(self._budgets):
+            for metric, precision in precisions:
+                record_count = max(count_effective_records(metric, budget), 1)
+                costs[index] += precision * compute_evaluation_rho(
+                    1, record_count, weights[index], SCALE
+                )
+        return costs
+
+    def _list_warnings(self, spec: StudySpec, fractions: Sequence[float]) -> Iterator[str]:
+        """`fractions` are the sorted required fractions of the sites that accept the study."""
+        name, minimum = spec.name, self._campaign.minimum_cohort_size
         if len(fractions) < minimum:
-            return f"{len(fractions)} sites accept study {name!r}, fewer than K = {minimum}"
+            yield f"{len(fractions)} sites accept study {name!r}, fewer than K = {minimum}"
+            return
         if fractions[minimum - 1] > 1:
-            return (
+            yield (
                 f"study {name!r} has fewer than K = {minimum} sites with budget after "
                 f"{1 / fractions[minimum - 1]:.1%} of its evaluations"
             )
-        return None
+        plan, weights = self._plan_noise(spec)
+        is_too_noisy = plan.total_noise[-1] / weights.sum() > self._max_useful_noise
+        if is_too_noisy and spec.total_noise is None and not spec.allow_high_noise:
+            yield f"study {name!r} is too noisy to rank its trials, so it needs allow_high_noise"
+
+
+def _count_evaluations(spec: StudySpec) -> list[int]:
+    *counts, last_count = compute_evaluation_counts(spec)
+    return [*counts, last_count + count_confirmations(spec)]
+
+
+def _get_planned_fields(spec: StudySpec) -> tuple[object, ...]:
+    """Return a key that is equal for studies with the same forecast."""
+    counts = (*_count_evaluations(spec), spec.concurrent_trials, spec.rung_epochs)
+    noise = (spec.budget_fraction, spec.total_noise, spec.record_cap, spec.allow_high_noise)
+    return counts, noise, spec.metric, spec.reported_metrics

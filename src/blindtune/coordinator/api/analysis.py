@@ -4,7 +4,7 @@ from typing import Any
 
 import numpy as np
 
-from blindtune.coordinator.api.importance import MIN_TRIAL_COUNT, compute_importances
+from blindtune.coordinator.api.importance import compute_importances
 from blindtune.schema.api import RecommendedTrial, SettingAnalysis, Study, StudyAnalysis, TrialCurve
 from blindtune.schema.arrays import IntArray
 from blindtune.schema.evaluations import EvaluationColumns, replace_nan
@@ -40,7 +40,7 @@ def build_analysis(
         study=study,
         released_trial_count=len(first_rows),
         final_noise_sd=float(np.median(columns.noise_sds[final_rows])) if len(final_rows) else None,
-        explained_variance=explained_variance if len(fitted_rows) >= MIN_TRIAL_COUNT else None,
+        explained_variance=explained_variance,
         settings=[
             SettingAnalysis(name=name, importance=importance, ticks=_build_ticks(space, index))
             for index, (name, importance) in enumerate(

@@ -20,20 +20,22 @@ EFFECTIVE_SETTING_COUNT = 3
 
 def compute_importances(
     coordinates: FloatArray, choice_counts: IntArray, scores: FloatArray
-) -> tuple[FloatArray, float]:
+) -> tuple[FloatArray, float | None]:
     """Return each setting's share of the main effects, and the fraction of variance explained.
 
     Both are corrected for the variance that each term fits by chance, and are zero without
-    evidence of any effect.
+    evidence of any effect. The fraction is None if there are too few trials to tell.
 
     Args:
         coordinates: Shape (trials, settings): unit coordinates, NaN where a setting is inactive.
         choice_counts: Per setting, the number of choices of a category, or 0 for a number.
         scores: One finite score per trial.
     """
-    no_effects = np.zeros(len(choice_counts)), 0.0
-    if len(scores) == 0 or np.ptp(scores) == 0:
-        return no_effects
+    no_effects = np.zeros(len(choice_counts))
+    if len(scores) <= MIN_DEGREES_OF_FREEDOM:
+        return no_effects, None
+    if np.ptp(scores) == 0:
+        return no_effects, 0.0
     weights = _compute_weights(_assign_bins(coordinates, choice_counts, len(scores)))
     sample_size = 1 / float(weights @ weights)  # Kish's effective sample size.
     bins = _assign_bins(coordinates, choice_counts, sample_size)
@@ -41,7 +43,7 @@ def compute_importances(
     parameter_counts = np.array([np.count_nonzero(totals) - 1 for totals in bin_weights])
     degrees_of_freedom = sample_size - 1 - float(parameter_counts.sum())
     if degrees_of_freedom < MIN_DEGREES_OF_FREEDOM:
-        return no_effects
+        return no_effects, None
 
     residuals = _standardize_ranks(scores, weights)
     effects, active_masks = np.zeros(bins.shape), ~np.isnan(coordinates.T)
@@ -61,7 +63,7 @@ def compute_importances(
     chance_variances = parameter_counts * residual_variance / sample_size
     variances = np.maximum(effects**2 @ weights - chance_variances, 0.0)
     if residual_variance >= 1 or not variances.any():
-        return no_effects
+        return no_effects, 0.0
     return variances / variances.sum(), 1 - residual_variance
 
 
