@@ -87,7 +87,7 @@ def _load_sites_and_studies(
         }
         source = f"{path}{ignored}, site {site.name!r}"
         policy = convert_mapping(fields | {"trainers": {}}, SitePolicy, source)
-        (profiles[site.name],) = policy.create_profiles().values()
+        (profiles[site.name],) = policy.describe_datasets().values()
     speeds = members.get_relative_speeds() or [1.0] * len(profiles)
     listed_groups = members.get_groups() if group_size is None else None
     return Campaign(

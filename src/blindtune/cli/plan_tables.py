@@ -5,7 +5,8 @@ from collections.abc import Iterator
 from rich.console import Group, RenderableType
 
 from blindtune.cli.tables import build_table, format_text
-from blindtune.privacy.forecast import CampaignForecast, CohortForecast, SiteForecast, StudyForecast
+from blindtune.privacy.cohort_forecast import CohortForecast
+from blindtune.privacy.forecast import CampaignForecast, SiteForecast, StudyForecast
 
 MAX_SITE_ROW_COUNT = 10
 
@@ -62,9 +63,9 @@ def _describe_cohorts(cohorts: CohortForecast) -> str:
     if cohorts.tolerated_absence_count is None:
         return "The groups whose sites all have a budget miss K, so every release splits a group."
     return (
-        f"Mean noise is for cohorts of {cohorts.largest.site_count} to {cohorts.smallest.site_count} "
-        f"sites. With {cohorts.tolerated_absence_count + 1} or more sites absent, a release can "
-        "split a group."
+        f"Mean noise is for cohorts of {cohorts.largest.site_count} to "
+        f"{cohorts.smallest.site_count} sites. With {cohorts.tolerated_absence_count + 1} or more "
+        "sites absent, a release can split a group."
     )
 
 

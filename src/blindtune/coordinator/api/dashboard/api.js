@@ -1,4 +1,4 @@
-// Authenticated reads of the HTTP API. The token is kept for the lifetime of the browser tab.
+// Authenticated reads of the HTTP API. All tabs share the token until the user signs out.
 
 const TOKEN_KEY = "blindtune-token";
 const TIMEOUT_MILLISECONDS = 10000;
@@ -10,9 +10,9 @@ export class ApiError extends Error {
   }
 }
 
-export const getToken = () => sessionStorage.getItem(TOKEN_KEY);
-export const setToken = (token) => sessionStorage.setItem(TOKEN_KEY, token);
-export const clearToken = () => sessionStorage.removeItem(TOKEN_KEY);
+export const getToken = () => localStorage.getItem(TOKEN_KEY);
+export const setToken = (token) => localStorage.setItem(TOKEN_KEY, token);
+export const clearToken = () => localStorage.removeItem(TOKEN_KEY);
 
 export async function fetchJson(path, allowStale) {
   const response = await fetch(`/api/v1${path}`, {

@@ -1,6 +1,10 @@
 // Components that several pages use.
 
 import { createHtml, getElement } from "./dom.js";
+import { preserveFocus } from "./interaction.js";
+
+const NAME_TAIL_LENGTH = 8;
+const segmenter = new Intl.Segmenter();
 
 export const STUDY_TONES = {
   running: "accent",
@@ -18,6 +22,13 @@ export const createBadge = (text, tone) => createHtml("span", { class: "badge", 
 export const createStateBadge = (state) => createBadge(state.replace("_", " "), STUDY_TONES[state]);
 
 export const createPlaceholder = (text) => createHtml("p", { class: "placeholder" }, text);
+
+/** A name that is too long loses its middle, since similar names tend to differ at the end. */
+export function createName(name) {
+  const characters = [...segmenter.segment(name)].map(({ segment }) => segment);
+  const head = createHtml("span", { class: "truncated" }, characters.slice(0, -NAME_TAIL_LENGTH).join(""));
+  return createHtml("span", { class: "name", title: name }, head, characters.slice(-NAME_TAIL_LENGTH).join(""));
+}
 
 export function createPageHeader(title, badge, description) {
   return createHtml(
@@ -80,8 +91,14 @@ export function showTooltip(event, title, entries) {
   tooltip.hidden = false;
   const { width, height } = tooltip.getBoundingClientRect();
   const fitsRight = event.clientX + width + 28 < innerWidth;
-  tooltip.style.left = `${fitsRight ? event.clientX + 14 : event.clientX - width - 14}px`;
+  tooltip.style.left = `${fitsRight ? event.clientX + 14 : Math.max(event.clientX - width - 14, 8)}px`;
   tooltip.style.top = `${Math.max(Math.min(event.clientY + 14, innerHeight - height - 8), 8)}px`;
+}
+
+/** Return the position at which a keyboard's tooltip for `element` appears. */
+export function getTooltipAnchor(element) {
+  const { right, top } = element.getBoundingClientRect();
+  return { clientX: right, clientY: top };
 }
 
 export function hideTooltip() {
@@ -89,11 +106,12 @@ export function hideTooltip() {
 }
 
 /**
- * A column is {title, render(row), getKey(row)?, isNumeric?}; one with `getKey` is sortable.
+ * A column is {title, render(row), getKey(row)?, isNumeric?, isOptional?}. One with `getKey` is
+ * sortable, and an optional one is hidden on a narrow screen.
  * `order` ({title, sign}) is updated in place, so that the sort order survives a refresh.
  */
 export function createTable(columns, rows, order = {}) {
-  const getClass = (column) => (column.isNumeric ? "number" : null);
+  const getClass = (column) => `${column.isNumeric ? "number" : ""} ${column.isOptional ? "optional" : ""}`;
   const sortColumn = columns.find((column) => column.getKey && column.title === order.title);
   const compareRows = (left, right) => {
     const [leftKey, rightKey] = [sortColumn.getKey(left), sortColumn.getKey(right)];
@@ -103,7 +121,7 @@ export function createTable(columns, rows, order = {}) {
   const createHeaderCell = (column) => {
     const sortRows = () => {
       Object.assign(order, { title: column.title, sign: column === sortColumn ? -order.sign : 1 });
-      table.replaceWith(createTable(columns, rows, order));
+      preserveFocus(table.parentNode, () => table.replaceWith(createTable(columns, rows, order)));
     };
     const direction = order.sign > 0 ? "ascending" : "descending";
     return createHtml(

@@ -5,6 +5,7 @@ import {
   createCard,
   createLegend,
   createMeter,
+  createName,
   createPageHeader,
   createProperties,
   createTable,
@@ -19,17 +20,16 @@ const BUDGET_WARNING_FRACTION = 0.9;
 function describeSite(site) {
   if (!site.is_active) return ["inactive", "muted"];
   if (!site.is_connected) return ["disconnected", "bad"];
-  return site.budget_fraction_spent >= BUDGET_WARNING_FRACTION ? ["low budget", "warning"] : ["connected", "accent"];
+  const fraction = Math.max(site.budget_fraction_spent, site.exposure_fraction_spent);
+  return fraction >= BUDGET_WARNING_FRACTION ? ["low budget", "warning"] : ["connected", "accent"];
 }
 
 function describeReplica(status) {
   if (!status) return ["unreachable", "bad"];
+  if (status.problem) return ["not ready", "warning"];
   if (status.is_leader) return ["leader", "good"];
   return status.leader_name ? ["follower", "accent"] : ["no leader", "warning"];
 }
-
-const formatBudget = (site) =>
-  site.budget_fraction_spent === null ? "–" : formatPercent(site.budget_fraction_spent, 1);
 
 function createReplicaCard({ name, address, status, error }, replicaCount) {
   const entries = status
@@ -39,7 +39,8 @@ function createReplicaCard({ name, address, status, error }, replicaCount) {
       ]
     : [];
   const properties = createProperties([["Address", address], ...entries]);
-  const footnote = error && createHtml("p", { class: "footnote" }, error);
+  const problem = error ?? status.problem;
+  const footnote = problem && createHtml("p", { class: "footnote" }, problem);
   return createCard(name, createBadge(...describeReplica(status)), 12 / Math.min(replicaCount, 3), properties, footnote);
 }
 
@@ -51,48 +52,53 @@ function createSiteMap(sites, getParticipation) {
       onpointerenter: (event) =>
         showTooltip(event, site.name, [
           ["State", describeSite(site)[0]],
-          ["Budget spent", formatBudget(site)],
+          ["Budget spent", formatPercent(site.budget_fraction_spent, 1)],
+          ["Exposure spent", formatPercent(site.exposure_fraction_spent, 1)],
           ["Participation", formatPercent(getParticipation(site), 1)],
         ]),
       onpointerleave: hideTooltip,
     });
-  const groups = [...Map.groupBy(sites, (site) => site.group).values()];
+  const groups = [...Map.groupBy(sites, (site) => `${site.datasets[0]?.name} ${site.group}`).values()];
   return createHtml("div", { class: "site-map" }, groups.map((group) => createHtml("div", {}, group.map(createCell))));
 }
 
+function createFractionColumn(title, getFraction, isOptional) {
+  const render = (site) => formatPercent(getFraction(site), 1);
+  return { title, isNumeric: true, isOptional, getKey: (site) => getFraction(site) ?? 0, render };
+}
+
+function listBudgetColumns(title, key) {
+  const render = (site) => createMeter(site[key] ?? 0, site[key] >= BUDGET_WARNING_FRACTION ? "warning" : "accent");
+  return [createFractionColumn(title, (site) => site[key], false), { title: "", isOptional: true, render }];
+}
+
 function listColumns(getParticipation) {
-  const getBudget = (site) => site.budget_fraction_spent ?? 0;
+  const formatDatasets = (site) => site.datasets.map(({ name, group }) => `${name} (${group})`).join(", ");
   return [
-    { title: "Site", getKey: (site) => site.name, render: (site) => site.name },
+    { title: "Site", getKey: (site) => site.name, render: (site) => createName(site.name) },
     { title: "State", getKey: (site) => describeSite(site)[0], render: (site) => createBadge(...describeSite(site)) },
-    { title: "Group", isNumeric: true, getKey: (site) => site.group, render: (site) => String(site.group) },
-    {
-      title: "Releases",
-      isNumeric: true,
-      getKey: (site) => site.release_count,
-      render: (site) => formatCount(site.release_count),
-    },
-    {
-      title: "Participation",
-      isNumeric: true,
-      getKey: getParticipation,
-      render: (site) => formatPercent(getParticipation(site), 1),
-    },
-    { title: "", render: (site) => createMeter(getParticipation(site), "good") },
-    { title: "Budget spent", isNumeric: true, getKey: getBudget, render: formatBudget },
-    {
-      title: "",
-      render: (site) => createMeter(getBudget(site), getBudget(site) >= BUDGET_WARNING_FRACTION ? "warning" : "accent"),
-    },
+    { title: "Datasets (group)", isOptional: true, getKey: formatDatasets, render: formatDatasets },
+    createFractionColumn("Participation", getParticipation, true),
+    createFractionColumn("Busy slots", (site) => site.slot_utilization, true),
+    ...listBudgetColumns("Budget spent", "budget_fraction_spent"),
+    ...listBudgetColumns("Exposure spent", "exposure_fraction_spent"),
   ];
 }
+
+const OFFER_COLUMNS = [
+  { title: "Dataset", render: (offer) => offer.dataset },
+  { title: "Trainer", render: (offer) => createName(offer.trainer) },
+  { title: "Metrics", isOptional: true, render: (offer) => offer.metrics.join(", ") || "–" },
+  { title: "Not offered by", render: (offer) => createName(offer.missing_sites.join(", ") || "–") },
+  { title: "Sites", isNumeric: true, render: (offer) => formatCount(offer.sites.length) },
+];
 
 export function createConsortiumPage() {
   const order = {};
   return {
     title: "Consortium",
-    paths: ["/replicas", "/sites"],
-    render(container, { status, data: [replicas, sites] }) {
+    paths: ["/replicas", "/sites", "/offers"],
+    render(container, { status, data: [replicas, sites, offers] }) {
       const getParticipation = (site) => Math.min(site.release_count / (status.release_count || 1), 1);
       const legend = createLegend([
         ["connected", "var(--accent)"],
@@ -114,6 +120,7 @@ export function createConsortiumPage() {
           createSiteMap(sites, getParticipation),
           createHtml("p", { class: "footnote" }, footnote),
         ),
+        ...(offers.length ? [createCard("Trainers", "", 12, createTable(OFFER_COLUMNS, offers))] : []),
         createCard(
           "Sites",
           "participation is the fraction of releases that include the site",

@@ -6,22 +6,44 @@ export const formatCount = (count) => countFormat.format(count);
 
 export const formatQuantity = (count, noun) => `${formatCount(count)} ${noun}${count === 1 ? "" : "s"}`;
 
-export const formatPercent = (fraction, digitCount = 0) => `${(100 * fraction).toFixed(digitCount)}%`;
+export const formatPercent = (fraction, digitCount = 0) =>
+  fraction === null ? "–" : `${(100 * fraction).toFixed(digitCount)}%`;
 
-export const truncateText = (text, length) =>
-  text.length > length ? `${text.slice(0, Math.max(length - 1, 1))}…` : text;
-
-export function formatValue(value) {
-  if (value === undefined || value === null) return "–";
-  if (typeof value !== "number" || Number.isInteger(value)) return String(value);
-  return Math.abs(value) < 1e-3 ? Number(value.toPrecision(3)).toExponential() : String(Number(value.toPrecision(3)));
+/** Shorten `text` in the middle, since similar names tend to differ at the end. */
+export function truncateText(text, length) {
+  const characters = [...text];
+  if (characters.length <= length) return text;
+  const tailLength = Math.max(Math.floor(length / 3), 1);
+  return `${characters.slice(0, Math.max(length - tailLength - 1, 1)).join("")}…${characters.slice(-tailLength).join("")}`;
 }
+
+export const formatTime = (seconds) =>
+  new Date(1000 * seconds).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
+
+/** Format a setting's value. Only a float is rounded, to the digits that its range and step need. */
+export function formatValue(value, { type, low, high, step } = {}) {
+  if (typeof value === "string") return value;
+  if (type !== "float" || [low, high].includes(value)) return JSON.stringify(value);
+  const resolution = step ? step / 100 : (high - low) / 50;
+  const digitCount = Math.ceil(Math.log10(Math.abs(value))) - Math.floor(Math.log10(resolution));
+  const rounded = Number(value.toPrecision(Math.min(Math.max(digitCount, 3), 17)));
+  return rounded && Math.abs(rounded) < 1e-3 ? rounded.toExponential() : String(rounded);
+}
+
+/** Return [name, text] pairs. */
+export const formatParams = (params, spec) =>
+  Object.entries(params).map(([name, value]) => [name, formatValue(value, spec.search_space[name])]);
 
 /** Format `score` with a resolution of 1e-4 of the study's score range. */
 export function formatScore(score, spec) {
   if (score === undefined || score === null) return "–";
   const digitCount = 4 - Math.floor(Math.log10(spec.score_range[1] - spec.score_range[0]));
   return score.toFixed(Math.min(Math.max(digitCount, 0), 20));
+}
+
+/** The arrow points towards better scores. */
+export function formatBestScore({ recommendation, spec }) {
+  return `${formatScore(recommendation?.estimate, spec)} ${spec.direction === "maximize" ? "↑" : "↓"}`;
 }
 
 export const formatInterval = (recommendation, spec) =>

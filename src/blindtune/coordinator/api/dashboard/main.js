@@ -1,21 +1,24 @@
 // Sign-in, routing and polling. A page is {title, paths, render(container, snapshot)}.
 
 import { clearToken, fetchJson, getToken, setToken } from "./api.js";
-import { buildStudyLink, createBadge, createPlaceholder, createProgressMeter, hideTooltip } from "./components.js";
+import { renderBanner } from "./banner.js";
+import { buildStudyLink, createName, createPlaceholder, createProgressMeter, hideTooltip } from "./components.js";
 import { createConsortiumPage } from "./consortium-page.js";
 import { createHtml, getElement } from "./dom.js";
-import { formatScore } from "./format.js";
+import { formatBestScore } from "./format.js";
+import { isUserInteracting, preserveFocus } from "./interaction.js";
 import { createOverviewPage } from "./overview-page.js";
 import { createStudyPage } from "./study-page.js";
 
 const POLL_INTERVAL_MILLISECONDS = 2000;
-const TOOLTIP_HOLD_MILLISECONDS = 8000;
 
 let page = null;
+// The data of the current page, and that of the sidebar, which outlasts a navigation.
 let snapshot = null;
+let sidebarSnapshot = null;
+let confirmedTime = null;
 let pollTimer = null;
 let refreshCount = 0;
-let pointerMoveTime = 0;
 
 function createPage(hash) {
   if (hash === "#/consortium") return createConsortiumPage();
@@ -35,10 +38,6 @@ async function fetchSnapshot(paths, isStale) {
   }
 }
 
-function showBanner(text) {
-  Object.assign(getElement("banner"), { textContent: text, hidden: !text });
-}
-
 function showLogin(message) {
   clearToken();
   refreshCount += 1;
@@ -47,28 +46,22 @@ function showLogin(message) {
   getElement("application").hidden = true;
 }
 
-function describeProblem({ status, isStale }) {
-  if (isStale) return `The leader is unreachable. This is the log of ${status.replica_name}, which can be behind.`;
-  if (status.connected_site_count >= status.minimum_cohort_size) return "";
-  return `${status.connected_site_count} sites are connected. No trial starts until ${status.minimum_cohort_size} are.`;
-}
-
 function renderSidebar() {
-  const { status, studies, isStale } = snapshot;
+  const { status, studies } = sidebarSnapshot;
   const filter = getElement("study-filter").value.toLowerCase();
   const createLink = (study) =>
     createHtml(
       "a",
       { href: buildStudyLink(study.name), title: study.name },
-      createHtml("span", { class: "truncated" }, study.name),
-      createHtml("span", { class: "number" }, formatScore(study.recommendation?.estimate, study.spec)),
+      createName(study.name),
+      createHtml("span", { class: "number" }, formatBestScore(study)),
       createProgressMeter(study),
     );
   const matches = studies.filter((study) => study.name.toLowerCase().includes(filter));
-  getElement("study-links").replaceChildren(...matches.map(createLink));
+  const links = getElement("study-links");
+  preserveFocus(links, () => links.replaceChildren(...matches.map(createLink)));
   getElement("study-count").textContent = status.study_count;
   getElement("site-count").textContent = `${status.connected_site_count} / ${status.site_count}`;
-  getElement("connection").replaceChildren(isStale ? createBadge("No leader", "warning") : createBadge("Live", "good"));
   for (const link of document.querySelectorAll("aside nav a")) {
     link.ariaCurrent = link.hash === (location.hash || "#/") ? "page" : null;
   }
@@ -76,20 +69,27 @@ function renderSidebar() {
 
 function renderPage() {
   const container = getElement("page");
-  const tableOffset = container.querySelector(".table")?.scrollLeft;
+  const tableOffsets = [...container.querySelectorAll(".table")].map((table) => table.scrollLeft);
   // Charts are added after a layout pass. A fixed height keeps the scroll offset meanwhile.
   getElement("application").style.minHeight = `${document.body.scrollHeight}px`;
   hideTooltip();
-  page.render(container, snapshot);
+  preserveFocus(container, () => page.render(container, snapshot));
   getElement("application").style.minHeight = "";
-  container.querySelector(".table")?.scrollTo(tableOffset, 0);
+  container.querySelectorAll(".table").forEach((table, index) => table.scrollTo(tableOffsets[index], 0));
 }
 
-/** Whether replacing the content would interrupt a drag, a tooltip, a selection or keyboard use. */
-function isUserInteracting() {
-  const selector = "#application :active, #page :focus-visible, #study-links :focus-visible";
-  const hasTooltip = !getElement("tooltip").hidden && performance.now() - pointerMoveTime < TOOLTIP_HOLD_MILLISECONDS;
-  return hasTooltip || !getSelection().isCollapsed || document.querySelector(selector) !== null;
+/** A change of the leader is shown at once, whatever the user is doing. */
+function shouldHoldUpdate({ isStale, status }) {
+  return snapshot?.isStale === isStale && snapshot.status.leader_name === status.leader_name && isUserInteracting();
+}
+
+function showSnapshot(result) {
+  const isNewPage = snapshot === null;
+  snapshot = sidebarSnapshot = result;
+  if (!result.isStale) confirmedTime = Date.now();
+  renderSidebar();
+  renderPage();
+  if (isNewPage) scrollTo(0, 0);
 }
 
 async function refreshPage() {
@@ -103,38 +103,37 @@ async function refreshPage() {
   getElement("login").hidden = true;
   getElement("application").hidden = false;
   if (result.error?.status === 404) {
-    getElement("page").replaceChildren(createPlaceholder(result.error.message));
-  } else if (result.error) {
-    showBanner(`This replica does not answer (${result.error.message}). Retrying.`);
-    getElement("connection").replaceChildren(createBadge("Offline", "bad"));
-  } else if (snapshot !== null && isUserInteracting()) {
-    getElement("connection").replaceChildren(createBadge("Updates on hold", "muted"));
-  } else {
-    const isNewPage = snapshot === null;
-    snapshot = result;
-    showBanner(describeProblem(snapshot));
-    renderSidebar();
-    renderPage();
-    if (isNewPage) scrollTo(0, 0);
+    snapshot = null;
+    getElement("banner").hidden = true;
+    return getElement("page").replaceChildren(createPlaceholder(result.error.message));
   }
+  const isOnHold = !result.error && shouldHoldUpdate(result);
+  if (!result.error && !isOnHold) showSnapshot(result);
+  const ageSeconds = confirmedTime === null ? null : (Date.now() - confirmedTime) / 1000;
+  renderBanner(result, result.status ?? sidebarSnapshot?.status, ageSeconds, isOnHold);
 }
 
+// A fragment is never sent to the server, so a link can carry the token there.
+const parseFragment = (link) => new URLSearchParams(link.split("#")[1]);
+
 function openLocation() {
-  // A fragment is never sent to the server, so a link can carry the token there.
-  const token = new URLSearchParams(location.hash.slice(1)).get("token");
-  if (token) {
-    setToken(token);
-    history.replaceState(null, "", "#/");
+  const fragment = parseFragment(location.hash);
+  if (fragment.get("token")) {
+    setToken(fragment.get("token"));
+    history.replaceState(null, "", `#${fragment.get("page")?.slice(1) || "/"}`);
   }
   page = createPage(location.hash);
   snapshot = null;
+  getElement("page").replaceChildren(createPlaceholder(`Loading ${page.title}…`));
+  if (sidebarSnapshot) renderSidebar();
   document.title = `${page.title} · blindtune`;
   refreshPage();
 }
 
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
-  setToken(getElement("token").value.trim());
+  const [text] = getElement("token").value.trim().split(/\s|(?=https:)/);
+  setToken(parseFragment(text).get("token") ?? text);
   event.target.reset();
   openLocation();
 });
@@ -142,6 +141,6 @@ getElement("logout").addEventListener("click", () => showLogin(""));
 getElement("study-filter").addEventListener("input", () => snapshot && renderSidebar());
 document.addEventListener("visibilitychange", () => document.hidden || refreshPage());
 addEventListener("resize", () => snapshot && getToken() && renderPage());
-addEventListener("pointermove", (event) => (pointerMoveTime = event.timeStamp));
+addEventListener("storage", refreshPage);
 addEventListener("hashchange", openLocation);
 openLocation();

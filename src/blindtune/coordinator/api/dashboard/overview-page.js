@@ -3,6 +3,7 @@
 import {
   buildStudyLink,
   createCard,
+  createName,
   createPageHeader,
   createPlaceholder,
   createProgressMeter,
@@ -11,7 +12,7 @@ import {
   createTable,
 } from "./components.js";
 import { createHtml } from "./dom.js";
-import { formatCount, formatDuration, formatInterval, formatQuantity, formatScore } from "./format.js";
+import { formatBestScore, formatCount, formatDuration, formatInterval, formatPercent } from "./format.js";
 
 const RATE_WINDOW_SECONDS = 10;
 
@@ -21,10 +22,10 @@ function listColumns(currentTime) {
     {
       title: "Study",
       getKey: (study) => study.name,
-      render: (study) => createHtml("a", { href: buildStudyLink(study.name) }, study.name),
+      render: (study) => createHtml("a", { href: buildStudyLink(study.name) }, createName(study.name)),
     },
     { title: "State", getKey: (study) => study.state, render: (study) => createStateBadge(study.state) },
-    { title: "Trainer", getKey: (study) => study.spec.trainer, render: (study) => study.spec.trainer },
+    { title: "Trainer", isOptional: true, getKey: (study) => study.spec.trainer, render: (study) => study.spec.trainer },
     {
       title: "Progress",
       getKey: (study) => study.finished_trial_count / study.spec.trial_count,
@@ -33,12 +34,14 @@ function listColumns(currentTime) {
     {
       title: "Trials",
       isNumeric: true,
+      isOptional: true,
       getKey: (study) => study.finished_trial_count,
       render: (study) => `${formatCount(study.finished_trial_count)} / ${formatCount(study.spec.trial_count)}`,
     },
     {
       title: "Open",
       isNumeric: true,
+      isOptional: true,
       getKey: (study) => study.open_trial_count,
       render: (study) => formatCount(study.open_trial_count),
     },
@@ -46,15 +49,29 @@ function listColumns(currentTime) {
       title: "Best score",
       isNumeric: true,
       getKey: (study) => study.recommendation?.estimate ?? -Number.MAX_VALUE,
-      render: (study) => formatScore(study.recommendation?.estimate, study.spec),
+      render: formatBestScore,
     },
     {
       title: "90% interval",
       isNumeric: true,
+      isOptional: true,
       render: ({ recommendation, spec }) =>
         createHtml("span", { class: "muted" }, recommendation ? formatInterval(recommendation, spec) : "–"),
     },
-    { title: "Duration", isNumeric: true, getKey: getDuration, render: (study) => formatDuration(getDuration(study)) },
+    {
+      title: "Duration",
+      isNumeric: true,
+      isOptional: true,
+      getKey: getDuration,
+      render: (study) => formatDuration(getDuration(study)),
+    },
+    {
+      title: "Time left",
+      isNumeric: true,
+      isOptional: true,
+      getKey: (study) => study.expected_end_time ?? Number.MAX_VALUE,
+      render: ({ expected_end_time: time }) => (time === null ? "–" : formatDuration(time - currentTime)),
+    },
   ];
 }
 
@@ -72,13 +89,14 @@ export function createOverviewPage() {
         createPageHeader("Studies", null, status.consortium),
         createStatistics([
           ["Unfinished studies", formatCount(status.unfinished_study_count), `of ${formatCount(status.study_count)}`],
-          ["Open evaluations", formatCount(status.open_evaluation_count), "training or aggregating"],
+          ["Open evaluations", formatCount(status.open_evaluation_count), `${formatCount(status.waiting_trial_count)} trials waiting`],
+          ["Busy slots", formatPercent(status.slot_utilization), "mean over the sites"],
           [
             "Decisions per second",
             seconds > 0 ? formatCount(Number((decisionCount / seconds).toPrecision(3))) : "–",
             `${formatCount(status.closed_evaluation_count)} in total`,
           ],
-          ["Releases", formatCount(status.release_count), formatQuantity(status.fallback_release_count, "fallback release")],
+          ["Releases", formatCount(status.release_count), `${formatCount(status.fallback_release_count)} with a split group`],
           [
             "Connected sites",
             `${status.connected_site_count} / ${status.site_count}`,
@@ -87,7 +105,7 @@ export function createOverviewPage() {
         ]),
         createCard(
           "All studies",
-          "",
+          "↑ higher is better · ↓ lower is better",
           12,
           studies.length
             ? createTable(listColumns(status.time), studies, order)

@@ -1,13 +1,14 @@
 // The recommendation's estimate and interval over time, above the last rung's releases.
 
 import { computeScoreDomain, computeTimeTicks, createFrame, formatPath } from "./axes.js";
-import { createPlaceholder, hideTooltip, showTooltip } from "./components.js";
+import { createPlaceholder, getTooltipAnchor, hideTooltip, showTooltip } from "./components.js";
 import { createSvg } from "./dom.js";
 import { formatDuration, formatInterval, formatScore } from "./format.js";
+import { addArrowKeys } from "./interaction.js";
 
 export function createScoreChart(study, analysis, currentTime, width) {
   const history = analysis.recommendations;
-  if (!history.length) return createPlaceholder("No recommendation yet");
+  if (!history.length) return createPlaceholder(study.result_summary);
   const { spec, created_time: startTime } = study;
   const latest = history.at(-1);
   const duration = Math.max((study.ended_time ?? currentTime) - startTime, latest.time - startTime, 1);
@@ -39,20 +40,34 @@ export function createScoreChart(study, analysis, currentTime, width) {
     createSvg("path", { class: "estimate", d: formatPath(listSteps("estimate")) }),
     cursor,
   );
-  chart.addEventListener("pointermove", (event) => {
-    const x = getPointerX(event);
-    const entry = history.findLast((candidate) => getX(candidate.time) <= x) ?? history[0];
+  let cursorIndex = history.length;
+
+  function showEntry(index, x, event) {
+    cursorIndex = index;
+    const entry = history[index];
     cursor.setAttribute("transform", `translate(${x})`);
     cursor.setAttribute("visibility", "visible");
-    showTooltip(event, `Trial ${entry.trial}`, [
+    showTooltip(event ?? getTooltipAnchor(cursor), `Trial ${entry.trial}`, [
       ["Recommended after", formatDuration(entry.time - startTime)],
       ["Estimate", formatScore(entry.estimate, spec)],
       ["90% interval", formatInterval(entry, spec)],
     ]);
-  });
-  chart.addEventListener("pointerleave", () => {
+  }
+
+  function hideEntry() {
     cursor.setAttribute("visibility", "hidden");
     hideTooltip();
+  }
+
+  function followPointer(event) {
+    const x = getPointerX(event);
+    showEntry(Math.max(history.findLastIndex((entry) => getX(entry.time) <= x), 0), x, event);
+  }
+
+  Object.assign(chart, { onpointermove: followPointer, onclick: followPointer, onpointerleave: hideEntry, onblur: hideEntry });
+  addArrowKeys(chart, (offset) => {
+    const index = Math.min(Math.max(cursorIndex + offset, 0), history.length - 1);
+    showEntry(index, getX(history[index].time));
   });
   return chart;
 }

@@ -4,31 +4,26 @@ import {
   createCard,
   createLegend,
   createMeter,
+  createName,
   createPageHeader,
   createPlaceholder,
-  createProperties,
   createStateBadge,
-  createStatistics,
   createTable,
 } from "./components.js";
 import { createHtml } from "./dom.js";
-import {
-  formatCount,
-  formatDuration,
-  formatInterval,
-  formatPercent,
-  formatQuantity,
-  formatScore,
-  formatValue,
-} from "./format.js";
+import { formatCount, formatPercent, formatQuantity, formatScore, formatValue } from "./format.js";
+import { preserveFocus } from "./interaction.js";
 import { createScoreChart } from "./score-chart.js";
-import { createLearningCurves, createParallelCoordinates, createRungLegend } from "./trial-charts.js";
+import { createConfirmationCard, createSettingsCard, createSummary } from "./study-result.js";
+import { createEmptyPlaceholder, createLearningCurves, createParallelCoordinates, createRungLegend } from "./trial-charts.js";
+import { TrialSelection } from "./trial-selection.js";
 
 const BEST_TRIAL_COUNT = 10;
 const OUTCOME_COLORS = {
   promoted: "var(--accent)",
   completed: "var(--good)",
   pruned: "var(--ramp-low)",
+  waiting: "var(--warning)",
   open: "var(--highlight)",
   abandoned: "var(--bad)",
   cancelled: "var(--muted)",
@@ -73,9 +68,10 @@ function createFunnel(study) {
 
 function createImportance(analysis) {
   const settings = analysis.settings.toSorted((left, right) => right.importance - left.importance);
-  if (!settings[0].importance) return createPlaceholder("Too few releases to estimate effects");
+  if (analysis.explained_variance === null) return createPlaceholder("Too few releases to estimate effects");
+  if (!settings[0].importance) return createPlaceholder("No setting has a detectable effect");
   const rows = settings.map((setting) => [
-    createHtml("span", { class: "truncated", title: setting.name }, setting.name),
+    createName(setting.name),
     createMeter(setting.importance / settings[0].importance),
     createHtml("span", { class: "muted number" }, formatPercent(setting.importance)),
   ]);
@@ -83,53 +79,66 @@ function createImportance(analysis) {
   return [createHtml("div", { class: "importance" }, rows), createHtml("p", { class: "footnote" }, note)];
 }
 
-function createBestTrials({ spec }, analysis) {
-  if (!analysis.trials.length) return createPlaceholder("No release yet");
+function createBestTrials(study, analysis, selection, curveCard) {
+  if (!analysis.trials.length) return createEmptyPlaceholder(study);
+  const { spec } = study;
+  const createButton = ({ trial }) =>
+    createHtml("button", { class: "link", value: trial, "aria-pressed": trial === selection.trial }, String(trial));
   const columns = [
-    { title: "Trial", render: (trial) => String(trial.trial) },
+    { title: "Trial", render: createButton },
     { title: "Score", isNumeric: true, render: (trial) => formatScore(trial.means.at(-1), spec) },
     { title: "Epochs", isNumeric: true, render: (trial) => String(spec.rung_epochs[trial.means.length - 1]) },
     ...analysis.settings.map(({ name }) => ({
       title: name,
       isNumeric: true,
-      render: (trial) => formatValue(Object.hasOwn(trial.params, name) ? trial.params[name] : null),
+      render: ({ params }) => (Object.hasOwn(params, name) ? formatValue(params[name], spec.search_space[name]) : "–"),
     })),
   ];
-  return createTable(columns, analysis.trials.slice(0, BEST_TRIAL_COUNT));
+  function selectRow({ target }) {
+    const button = target.closest("tbody tr")?.querySelector("button");
+    if (!button || (target !== button && !getSelection().isCollapsed)) return;
+    selection.selectTrial(Number(button.value));
+    curveCard.scrollIntoView({ block: "nearest" });
+  }
+  const container = createHtml("div", { class: "selectable", onclick: selectRow });
+  selection.addListener(() => {
+    const trials = analysis.trials.filter((trial) => !selection.isExcluded(trial)).slice(0, BEST_TRIAL_COUNT);
+    preserveFocus(container, () => container.replaceChildren(createTable(columns, trials)));
+  });
+  return container;
 }
 
-function createSummary({ study, final_noise_sd: noiseSd }, currentTime) {
-  const { spec, recommendation, rungs } = study;
-  const abandonedCount = rungs.reduce((sum, rung) => sum + rung.abandoned_count, 0);
-  return createStatistics([
-    [
-      "Best score",
-      formatScore(recommendation?.estimate, spec),
-      recommendation ? `90% interval ${formatInterval(recommendation, spec)}` : "no recommendation yet",
-    ],
-    ["Finished trials", formatCount(study.finished_trial_count), `of ${formatCount(spec.trial_count)}`],
-    ["Open trials", formatCount(study.open_trial_count), `${formatCount(abandonedCount)} abandoned`],
-    [
-      "Duration",
-      formatDuration((study.ended_time ?? currentTime) - study.created_time),
-      `since ${new Date(1000 * study.created_time).toLocaleString([], { dateStyle: "medium", timeStyle: "short" })}`,
-    ],
-    [
-      "Privacy noise",
-      formatScore(noiseSd, spec),
-      `standard deviation at ${formatQuantity(rungs.at(-1).epochs, "epoch")}`,
-    ],
-  ]);
+function createCurveCaption({ study: { spec }, trials }, selection) {
+  const caption = createHtml("p", { class: "footnote" });
+  selection.addListener(() => {
+    const selected = trials.find((trial) => trial.trial === selection.trial);
+    const scores = selected?.means.map((mean) => formatScore(mean, spec)).join(" → ");
+    caption.textContent = selected ? `Trial ${selected.trial}: ${scores}` : "Select a trial to see its curve.";
+  });
+  return caption;
+}
+
+function describeStudy({ spec, dataset, owner }) {
+  const parts = [
+    `Trainer ${spec.trainer}`,
+    `dataset ${dataset}`,
+    formatQuantity(Object.keys(spec.search_space).length, "setting"),
+    `${spec.sampler.replace("_", " ")} sampler`,
+    spec.priority !== 1 && `priority ${spec.priority}`,
+    owner && `owner ${owner}`,
+  ];
+  return parts.filter(Boolean).join(" · ");
 }
 
 export function createStudyPage(name) {
-  const brushes = new Map();
+  const selection = new TrialSelection();
   return {
     title: name,
     paths: [`/studies/${encodeURIComponent(name)}/analysis`],
     render(container, { status, data: [analysis] }) {
       const { study } = analysis;
-      const { spec, recommendation } = study;
+      const { spec } = study;
+      selection.removeListeners();
       const scoreLegend = createLegend([
         ["estimate and 90% interval", "var(--accent)"],
         [`releases at ${formatQuantity(spec.rung_epochs.at(-1), "epoch")}`, "var(--ramp-low)"],
@@ -137,38 +146,32 @@ export function createStudyPage(name) {
       const scoreCard = createCard("Best score over time", scoreLegend, 8);
       const curveCard = createCard("Learning curves", "score by epochs", 4);
       const parallelCard = createCard("Parallel coordinates", createRungLegend(spec), 12);
-      const settingCount = formatQuantity(analysis.settings.length, "setting");
       container.replaceChildren(
-        createPageHeader(
-          study.name,
-          createStateBadge(study.state),
-          `Trainer ${spec.trainer} · ${spec.direction} · ${settingCount} · ${spec.sampler.replace("_", " ")} sampler`,
-        ),
+        createPageHeader(study.name, createStateBadge(study.state), describeStudy(study)),
         ...(study.notice ? [createHtml("p", { class: "notice" }, study.notice)] : []),
         createSummary(analysis, status.time),
         scoreCard,
+        createSettingsCard(study),
+        createConfirmationCard(analysis),
         createCard("Rung funnel", "", 4, createFunnel(study)),
-        curveCard,
         createCard("Importance of settings", "at the first rung", 4, createImportance(analysis)),
-        createCard(
-          "Recommended settings",
-          recommendation ? `trial ${recommendation.trial}` : "",
-          4,
-          recommendation
-            ? createProperties(Object.entries(recommendation.params).map(([key, value]) => [key, formatValue(value)]))
-            : createPlaceholder("No recommendation yet"),
-        ),
         parallelCard,
-        createCard("Best observed trials", "noise inflates the best observed scores", 12, createBestTrials(study, analysis)),
+        curveCard,
+        createCard(
+          "Best observed trials",
+          "noise inflates the best observed scores",
+          8,
+          createBestTrials(study, analysis, selection, curveCard),
+        ),
       );
       const [scoreWidth, curveWidth, parallelWidth] = [scoreCard, curveCard, parallelCard].map(
         (card) => card.firstChild.clientWidth,
       );
       const sampleSize = `${formatCount(analysis.trials.length)} of ${formatQuantity(analysis.released_trial_count, "trial")}`;
       scoreCard.append(createScoreChart(study, analysis, status.time, scoreWidth));
-      curveCard.append(createLearningCurves(study, analysis, curveWidth));
+      curveCard.append(createLearningCurves(study, analysis, curveWidth, selection), createCurveCaption(analysis, selection));
       parallelCard.append(
-        createParallelCoordinates(study, analysis, parallelWidth, brushes),
+        createParallelCoordinates(study, analysis, parallelWidth, selection),
         createHtml("p", { class: "footnote" }, `Showing ${sampleSize}. Drag along an axis to filter; click it to reset.`),
       );
     },

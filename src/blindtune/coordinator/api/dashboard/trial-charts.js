@@ -1,9 +1,10 @@
 // Charts with one line per trial, colored by the highest rung that the trial reached.
 
 import { computeScoreDomain, computeTicks, createFrame, createScale, formatPath } from "./axes.js";
-import { createLegend, createPlaceholder, hideTooltip, showTooltip } from "./components.js";
+import { createLegend, createPlaceholder, getTooltipAnchor, hideTooltip, showTooltip } from "./components.js";
 import { createSvg } from "./dom.js";
-import { formatQuantity, formatScore, formatValue, truncateText } from "./format.js";
+import { formatParams, formatQuantity, formatScore, formatValue, truncateText } from "./format.js";
+import { addArrowKeys } from "./interaction.js";
 
 const CHARACTER_WIDTH = 6.2;
 const MIN_AXIS_SPACING = 64;
@@ -22,34 +23,50 @@ export function createRungLegend(spec) {
   ]);
 }
 
-/** Return [trial, line] pairs in paint order: the worst first, the recommended trial last. */
-function createTrialLines(study, analysis, listPoints) {
-  const { spec } = study;
-  const isRecommended = (trial) => trial.trial === study.recommendation?.trial;
-  const trials = analysis.trials.toReversed().sort((left, right) => isRecommended(left) - isRecommended(right));
-  return trials.map((trial) => {
-    const points = listPoints(trial);
-    const describeTrial = (event) =>
-      showTooltip(event, `Trial ${trial.trial}`, [
-        ...trial.means.map((mean, rung) => [
-          `Score at ${formatQuantity(spec.rung_epochs[rung], "epoch")}`,
-          formatScore(mean, spec),
-        ]),
-        ...Object.entries(trial.params).map(([name, value]) => [name, formatValue(value)]),
-      ]);
-    const line = createSvg("path", {
-      class: `trial${isRecommended(trial) ? " recommended" : ""}${points.length === 1 ? " point" : ""}`,
-      d: `${formatPath(points)}h0`,
-      style: { "--tone": getRungColor(trial.means.length - 1, spec) },
-      onpointerenter: describeTrial,
-      onpointerleave: hideTooltip,
-    });
-    return [trial, line];
-  });
+export const createEmptyPlaceholder = (study) =>
+  createPlaceholder(study.ended_time === null ? "No release yet" : "The study ended without a release");
+
+function showTrialTooltip(position, trial, spec) {
+  const describeMean = (mean, rung) => [`Score at ${formatQuantity(spec.rung_epochs[rung], "epoch")}`, formatScore(mean, spec)];
+  showTooltip(position, `Trial ${trial.trial}`, [...trial.means.map(describeMean), ...formatParams(trial.params, spec)]);
 }
 
-export function createLearningCurves(study, analysis, width) {
-  if (!analysis.trials.length) return createPlaceholder("No release yet");
+/** Return the lines, which follow `selection`, and let the keyboard step through them in `chart`. */
+function createTrialLines(chart, { study: { spec }, trials }, selection, listPoints) {
+  const formatLine = (trial) => `${formatPath(listPoints(trial))}h0`;
+  const paintOrder = trials.toReversed().sort((left, right) => left.is_recommended - right.is_recommended);
+  const lines = paintOrder.map((trial) =>
+    createSvg("path", {
+      class: `trial${trial.is_recommended ? " recommended" : ""}${listPoints(trial).length === 1 ? " point" : ""}`,
+      d: formatLine(trial),
+      style: { "--tone": getRungColor(trial.means.length - 1, spec) },
+      onpointerenter: (event) => showTrialTooltip(event, trial, spec),
+      onpointerleave: hideTooltip,
+      onclick: (event) => {
+        selection.selectTrial(trial.trial);
+        showTrialTooltip(event, trial, spec);
+      },
+    }),
+  );
+  const selectedLine = createSvg("path", { class: "selected" });
+  selection.addListener(() => {
+    lines.forEach((line, index) => line.classList.toggle("excluded", selection.isExcluded(paintOrder[index])));
+    const selected = trials.find((trial) => trial.trial === selection.trial);
+    selectedLine.setAttribute("d", selected ? formatLine(selected) : "");
+  });
+  chart.onblur = hideTooltip;
+  addArrowKeys(chart, (offset) => {
+    const included = trials.filter((trial) => !selection.isExcluded(trial));
+    const trial = included[Math.max(included.findIndex((each) => each.trial === selection.trial) + offset, 0)];
+    if (!trial) return;
+    selection.selectTrial(trial.trial);
+    showTrialTooltip(getTooltipAnchor(selectedLine), trial, spec);
+  });
+  return [...lines, selectedLine];
+}
+
+export function createLearningCurves(study, analysis, width, selection) {
+  if (!analysis.trials.length) return createEmptyPlaceholder(study);
   const positions = study.spec.rung_epochs.map(Math.log);
   const padding = 0.03 * (positions.at(-1) - positions[0]) || 1;
   const { chart, plot, scaleX, scaleY } = createFrame({
@@ -61,7 +78,7 @@ export function createLearningCurves(study, analysis, width) {
     yDomain: computeScoreDomain(analysis.trials.flatMap((trial) => trial.means), study.spec, 0.04),
   });
   const listPoints = (trial) => trial.means.map((mean, rung) => [scaleX(positions[rung]), scaleY(mean)]);
-  plot.append(...createTrialLines(study, analysis, listPoints).map(([, line]) => line));
+  plot.append(...createTrialLines(chart, analysis, selection, listPoints));
   return chart;
 }
 
@@ -81,9 +98,8 @@ function listSettingAxes({ settings, trials }, maxCount) {
   return axes.slice(0, maxCount).sort((left, right) => left.key - right.key);
 }
 
-/** `brushes` maps an axis key to the selected unit interval, and is updated in place. */
-export function createParallelCoordinates(study, analysis, width, brushes) {
-  if (!analysis.trials.length) return createPlaceholder("No release yet");
+export function createParallelCoordinates(study, analysis, width, selection) {
+  if (!analysis.trials.length) return createEmptyPlaceholder(study);
   const scoreDomain = computeScoreDomain(analysis.trials.map((trial) => trial.means.at(-1)), study.spec, 0.04);
   const scaleScore = createScale(scoreDomain, [0, 1]);
   const scoreTicks = computeTicks(scoreDomain, 6).map(([value, label]) => [scaleScore(value), label]);
@@ -96,37 +112,30 @@ export function createParallelCoordinates(study, analysis, width, brushes) {
   const scaleX = createScale([0, axes.length - 1], [margin, width - margin]);
   const scaleY = createScale([0, 1], [bottom, top]);
   const labelLength = Math.floor(Math.min(scaleX(1) - scaleX(0), 4 * margin) / CHARACTER_WIDTH);
-  const lines = createTrialLines(study, analysis, (trial) =>
+  const chart = createSvg("svg", { width, height, role: "img", "aria-label": "Parallel coordinates" });
+  const lines = createTrialLines(chart, analysis, selection, (trial) =>
     axes.map((axis, index) => [scaleX(index), scaleY(axis.getCoordinate(trial))]),
   );
   const brushRectangles = axes.map(() => createSvg("rect", { class: "brush", x: -6, width: 12, rx: 3 }));
 
-  function applyBrushes() {
+  function drawBrushes() {
     brushRectangles.forEach((rectangle, index) => {
-      const [low, high] = brushes.get(axes[index].key) ?? [0, 0];
+      const { low = 0, high = 0 } = selection.brushes.get(axes[index].key) ?? {};
       rectangle.setAttribute("y", scaleY(high));
       rectangle.setAttribute("height", scaleY(low) - scaleY(high));
     });
-    for (const [trial, line] of lines) {
-      const isOutside = (axis) => {
-        const [low, high] = brushes.get(axis.key) ?? [-Infinity, Infinity];
-        return axis.getCoordinate(trial) < low || axis.getCoordinate(trial) > high;
-      };
-      line.classList.toggle("excluded", axes.some(isOutside));
-    }
   }
 
-  function startBrush(startEvent, key) {
+  function startBrush(startEvent, axis) {
     const getCoordinate = (event) => (bottom - event.clientY + chart.getBoundingClientRect().top) / (bottom - top);
     const area = startEvent.target;
     area.setPointerCapture(startEvent.pointerId);
     area.onpointermove = (event) => {
-      brushes.set(key, [startEvent, event].map(getCoordinate).sort((left, right) => left - right));
-      applyBrushes();
+      const [low, high] = [startEvent, event].map(getCoordinate).sort((left, right) => left - right);
+      selection.setBrush(axis.key, { low, high, getCoordinate: axis.getCoordinate });
     };
     area.onlostpointercapture = () => (area.onpointermove = null);
-    brushes.delete(key);
-    applyBrushes();
+    selection.setBrush(axis.key, null);
   }
 
   const createAxis = (axis, index) =>
@@ -145,7 +154,7 @@ export function createParallelCoordinates(study, analysis, width, brushes) {
         createSvg(
           "text",
           { class: "axis-label", y: scaleY(coordinate) + 3 },
-          truncateText(formatValue(value), labelLength),
+          truncateText(formatValue(value, study.spec.search_space[axis.name]), labelLength),
         ),
       ),
       createSvg("rect", {
@@ -154,15 +163,10 @@ export function createParallelCoordinates(study, analysis, width, brushes) {
         y: top - 8,
         width: 24,
         height: height - top + 8,
-        onpointerdown: (event) => startBrush(event, axis.key),
+        onpointerdown: (event) => startBrush(event, axis),
       }),
     );
-  const chart = createSvg(
-    "svg",
-    { width, height, role: "img", "aria-label": "Parallel coordinates" },
-    lines.map(([, line]) => line),
-    axes.map(createAxis),
-  );
-  applyBrushes();
+  chart.append(...lines, ...axes.map(createAxis));
+  selection.addListener(drawBrushes);
   return chart;
 }

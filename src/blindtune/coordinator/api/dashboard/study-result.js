@@ -1,0 +1,101 @@
+// A study's result: its key figures, recommended settings and confirmation.
+
+import { createBadge, createCard, createPlaceholder, createProperties, createStatistics, createTable } from "./components.js";
+import { createHtml } from "./dom.js";
+import {
+  formatCount,
+  formatDuration,
+  formatInterval,
+  formatParams,
+  formatQuantity,
+  formatScore,
+  formatTime,
+} from "./format.js";
+
+const UNIT_RANGE = { score_range: [0, 1] };
+
+function describeGain({ recommendation, spec }) {
+  if (recommendation?.is_baseline) return ["None", "no trial beat the baseline"];
+  const gain = recommendation?.gain;
+  if (!gain) return ["–", "not measured"];
+  return [formatScore(gain.estimate, spec), `90% interval ${formatInterval(gain, spec)}`];
+}
+
+function describeDuration(study, currentTime) {
+  const duration = formatDuration((study.ended_time ?? currentTime) - study.created_time);
+  if (study.expected_end_time === null) return ["Duration", duration, `since ${formatTime(study.created_time)}`];
+  return ["Expected finish", `in ${formatDuration(study.expected_end_time - currentTime)}`, `running for ${duration}`];
+}
+
+export function createSummary({ study, final_noise_sd: noiseSd }, currentTime) {
+  const { spec, recommendation, rungs } = study;
+  const abandonedCount = rungs.reduce((sum, rung) => sum + rung.abandoned_count, 0);
+  return createStatistics([
+    [
+      `Best ${spec.metric ?? "score"} (${spec.direction === "maximize" ? "higher" : "lower"} is better)`,
+      formatScore(recommendation?.estimate, spec),
+      recommendation ? `90% interval ${formatInterval(recommendation, spec)}` : "no recommendation",
+    ],
+    ...(spec.baseline ? [["Gain over baseline", ...describeGain(study)]] : []),
+    ["Finished trials", formatCount(study.finished_trial_count), `of ${formatCount(spec.trial_count)}`],
+    [
+      "Open trials",
+      formatCount(study.open_trial_count),
+      `${formatCount(study.waiting_trial_count)} waiting, ${formatCount(abandonedCount)} abandoned`,
+    ],
+    describeDuration(study, currentTime),
+    ["Privacy noise", formatScore(noiseSd, spec), `SD at ${formatQuantity(rungs.at(-1).epochs, "epoch")}`],
+  ]);
+}
+
+function createCopyButton(params) {
+  async function copyParams({ target }) {
+    try {
+      await navigator.clipboard.writeText(JSON.stringify(params, null, 2));
+      target.textContent = "Copied";
+    } catch {
+      target.textContent = "The browser refused to copy";
+    }
+  }
+  return createHtml("button", { class: "link", "aria-label": "Copy as JSON", onclick: copyParams }, "Copy as JSON");
+}
+
+export function createSettingsCard({ recommendation, spec, result_summary: summary }) {
+  const title = "Recommended settings";
+  if (!recommendation) return createCard(title, "", 4, createPlaceholder(summary));
+  const note = [`trial ${recommendation.trial} · `, createCopyButton(recommendation.params)];
+  return createCard(title, note, 4, createProperties(formatParams(recommendation.params, spec)));
+}
+
+function createConfirmationTable({ study: { spec, recommendation }, confirmations }) {
+  const matchParams = (params, other) =>
+    other && Object.keys(params).every((name) => JSON.stringify(params[name]) === JSON.stringify(other[name]));
+  const describeRole = ({ params }) => {
+    if (matchParams(params, recommendation?.params)) return createBadge("winner", "good");
+    return matchParams(params, spec.baseline) ? createBadge("baseline", "muted") : createBadge("candidate", "accent");
+  };
+  const columns = [
+    { title: "Trial", render: (row) => String(row.trial) },
+    { title: "Settings", render: describeRole },
+    { title: "Score", isNumeric: true, render: (row) => (row.mean === null ? row.outcome : formatScore(row.mean, spec)) },
+    { title: "Sites", isNumeric: true, render: (row) => String(row.cohort_size || "–") },
+  ];
+  return createTable(columns, confirmations);
+}
+
+export function createConfirmationCard(analysis) {
+  const { recommendation, result_summary: summary } = analysis.study;
+  const metrics = Object.entries(recommendation?.metrics ?? {}).map(([name, value]) => {
+    const baseline = recommendation.baseline_metrics[name];
+    const suffix = baseline ? ` (baseline ${formatScore(baseline.estimate, UNIT_RANGE)})` : "";
+    return [name, formatScore(value.estimate, UNIT_RANGE) + suffix];
+  });
+  return createCard(
+    "Confirmation",
+    "",
+    4,
+    createHtml("p", { class: recommendation?.missing_sites.length ? "summary notice" : "summary" }, summary),
+    createProperties(metrics),
+    analysis.confirmations.length ? createConfirmationTable(analysis) : null,
+  );
+}
