@@ -14,6 +14,7 @@ def open_page(width=1440, height=900, **options):
     with sync_playwright() as playwright:
         browser = playwright.chromium.launch(executable_path=executable)
         # The browser does not have the test consortium's CA certificate.
-        yield browser.new_page(
+        context = browser.new_context(
             ignore_https_errors=True, viewport={"width": width, "height": height}, **options
         )
+        yield context.new_page()

@@ -5,13 +5,22 @@ import time
 import numpy as np
 
 from blindtune.crypto.fixed_point import SCALE
+from blindtune.privacy.exposure import MIN_SPLIT_WEIGHT
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import encode_bitmap
-from blindtune.protocol.messages import Plan, Session, SiteProfile
+from blindtune.protocol.messages import DatasetProfile, Plan, Session, SiteProfile
+from blindtune.protocol.plan_builder import add_split_members, create_plan
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
 from blindtune.schema.space import SearchSpace
-from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, Recommendation, StudySpec, StudyState
+from blindtune.schema.study import (
+    MAX_RUNG_COUNT,
+    Estimate,
+    Outcome,
+    Recommendation,
+    StudySpec,
+    StudyState,
+)
 
 SEARCH_SPACE = {
     "learning_rate": {"type": "float", "low": 1e-5, "high": 1e-1, "log": True},
@@ -20,6 +29,7 @@ SEARCH_SPACE = {
     "optimizer": {"type": "categorical", "choices": ["adam", "sgd"]},
     "momentum": {"type": "float", "low": 0.0, "high": 0.99, "when": {"optimizer": ["sgd"]}},
 }
+PARAMS = {"learning_rate": 0.001, "batch_size": 32, "dropout": 0.3, "optimizer": "adam"}
 TOTAL_NOISE = 0.5
 VALIDATION_RECORDS = 2000
 
@@ -42,14 +52,14 @@ class CampaignWriter:
         self._rng = np.random.default_rng(0)
         self._time = time.time() - 86400
         self._next_trial_id = self._round_id = IDS_PER_ROSTER_VERSION
-        site_count = cluster.roster.site_count
-        session = Session(bytes(32), bytes(64))
-        profile = SiteProfile(SiteBudget(rho_budget, VALIDATION_RECORDS, 0.2), 0)
-        self._append_event(
-            records.SitesJoined(
-                list(range(site_count)), [session] * site_count, [profile] * site_count
-            )
-        )
+        self._budget = SiteBudget(rho_budget, VALIDATION_RECORDS, 0.2)
+        self.join_sites(range(cluster.roster.site_count))
+
+    def join_sites(self, indices, trainers=None, allowed_studies=None):
+        datasets = {"default": DatasetProfile(self._budget, trainers=trainers)}
+        profiles = [SiteProfile(self._budget, 0, datasets, allowed_studies)] * len(indices)
+        sessions = [Session(bytes(32), bytes(64))] * len(indices)
+        self._append_event(records.SitesJoined(list(indices), sessions, profiles))
 
     def add_study(self, spec, batch_count, batch_size, open_count=0, abandoned_count=0):
         """Finish `batch_count * batch_size` trials, then abandon some and leave some open."""
@@ -80,6 +90,47 @@ class CampaignWriter:
         else:
             self._append_event(records.StudyStateChanged(index, StudyState.COMPLETED))
 
+    def confirm_study(self, name, winner_values, baseline_values, missing_site):
+        """Release the recommendation and the baseline, with a score and each reported metric."""
+        replica = self.cluster.replicas[-1]
+        replica.apply_entries()
+        state, roster = replica.state, self.cluster.roster
+        study = state.studies_by_name[name]
+        trial, params = len(self.params[name]), self.params[name][study.recommendation.trial]
+        self.params[name] += [params, study.spec.baseline]
+        codes = study.space.encode_params(self.params[name][-2:]).ravel()
+        first_id, self._next_trial_id = self._next_trial_id, self._next_trial_id + 2
+        studies, kinds = np.full(2, study.index), np.full(2, records.EvaluationKind.CONFIRMATION)
+        self._append_event(records.TrialsStarted(first_id, studies, codes, kinds.astype(np.uint8)))
+
+        ids = (first_id + np.arange(2)) * MAX_RUNG_COUNT + len(study.spec.rung_epochs) - 1
+        ready = np.tile(np.arange(roster.site_count) != missing_site, (2, 1))
+        balances = state.exposure.get_balances(study.dataset.name, state.profiles)
+        cohorts = add_split_members(study.dataset, ready, roster.site_count, balances)
+        self._round_id += 1
+        plan = create_plan(
+            self._round_id, ready[0], study.dataset, ids, studies, cohorts, 0, state.catalog,
+            balances, is_confirmation=np.ones(2, bool),
+        )  # fmt: skip
+        weight = ready[0].sum() - (1 - MIN_SPLIT_WEIGHT) * cohorts.split_members[0].sum()
+        values = [winner_values[0], baseline_values[0], *winner_values[1:], *baseline_values[1:]]
+        self._release_plan(plan, weight * np.array(values), np.full(2, Outcome.COMPLETED))
+
+        margins = np.array([0, -0.004, 0.004])
+        score, gain = (values[0] + margins).tolist(), (values[0] - values[1] + margins).tolist()
+        result = Recommendation(trial, *score, 1, (missing_site,), gain=Estimate(*gain))
+        self._append_event(records.RecommendationChanged(study.index, result))
+
+    def _release_plan(self, plan, sums, outcomes):
+        round_id, totals = plan.round_id, np.rint(sums * SCALE).astype(np.int64).view(np.uint64)
+        for event in (
+            records.RoundOpened(round_id),
+            records.RoundPlanned(plan),
+            records.RoundCommitted(round_id, plan.participants, b"", totals, b"", []),
+            records.RoundReleased(round_id, plan.evaluation_ids, totals, outcomes.astype(np.uint8)),
+        ):
+            self._append_event(event)
+
     def _append_event(self, event):
         self._time += 1.0
         self.cluster.append_event(event, self._time)
@@ -107,17 +158,10 @@ class CampaignWriter:
         if rung == len(spec.rung_epochs) - 1:
             outcomes[:] = Outcome.COMPLETED.value
         scores = scores if spec.direction == "maximize" else 1 - scores
-        totals = np.rint(scores * (site_count - 1) * SCALE).astype(np.int64).view(np.uint64)
         ids, all_sites = first_rung_ids + rung, encode_bitmap(self.cluster.roster.active_mask)
         round_id = self._round_id = self._round_id + 1
         plan = Plan(round_id, all_sites, False, 0, ids, encode_bitmap(cohorts), bytes(32))
-        for event in (
-            records.RoundOpened(round_id),
-            records.RoundPlanned(plan, np.zeros(count)),
-            records.RoundCommitted(round_id, all_sites, b"", totals, b"", []),
-            records.RoundReleased(round_id, ids, totals, outcomes.astype(np.uint8)),
-        ):
-            self._append_event(event)
+        self._release_plan(plan, scores * (site_count - 1), outcomes)
         low, high = spec.score_range
         for trial, outcome, score, cohort in zip(trials, outcomes, scores, cohorts, strict=True):
             release = Outcome(outcome).name.lower(), low + (high - low) * score, cohort

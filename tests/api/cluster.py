@@ -6,6 +6,7 @@ import socket
 import threading
 import time
 
+import numpy as np
 from aiohttp import web
 
 from blindtune.coordinator.api.app import create_api_application
@@ -47,6 +48,12 @@ class MockReplica:
 
     def get_connected_mask(self):
         return self.cluster.connected_mask
+
+    def get_slot_utilization(self):
+        return np.where(self.cluster.connected_mask, 0.75, np.nan)
+
+    def get_awaited_sites(self, dataset_name):
+        return self.cluster.awaited_sites
 
     def apply_entries(self):
         for entry in self.cluster.entries[self.state.log_index :]:
@@ -99,6 +106,7 @@ class MockCluster:
         self.urls = [address.api_url for address in addresses]
         self.leader_name = addresses[-1].name
         self.connected_mask = self.roster.active_mask.copy()
+        self.awaited_sites = []
         self.page_size = page_size
         self.entries = []
         self.append_event(RosterAdopted(self.roster))

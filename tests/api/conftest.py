@@ -1,7 +1,7 @@
 import pytest
 
 from blindtune.client import Client
-from tests.api.campaign import SEARCH_SPACE, CampaignWriter, build_spec
+from tests.api.campaign import PARAMS, SEARCH_SPACE, CampaignWriter, build_spec
 from tests.api.cluster import MockCluster
 from tests.api.names import MARKUP_NAME, SITE_NAMES
 
@@ -27,6 +27,15 @@ def campaign(cluster):
     )
     writer.add_study(spec, 2, 30, open_count=5)
     return writer
+
+
+@pytest.fixture
+def confirmed_study(campaign):
+    """A study whose confirmation lacks hospital-9."""
+    metrics = {"metric": "accuracy", "reported_metrics": ("dice",)}
+    campaign.add_study(build_spec("confirmed", baseline=PARAMS, **metrics), 1, 30, open_count=1)
+    campaign.confirm_study("confirmed", [0.9, 0.7], [0.8, 0.6], missing_site=9)
+    return "confirmed"
 
 
 @pytest.fixture

@@ -10,9 +10,8 @@ import pytest
 from optuna.storages.journal import JournalFileBackend, JournalStorage
 
 from blindtune.cli import study as study_commands
-from blindtune.coordinator.leader.study_driver import OVERDUE_REASON
 from blindtune.protocol.records import StudyStateChanged
-from blindtune.schema.study import StudyState
+from blindtune.schema.study import EndReason
 from tests.api.campaign import build_spec
 from tests.api.names import MARKUP_NAME
 
@@ -40,6 +39,7 @@ def test_study_file_of_the_guide_runs_through_every_state(campaign, run_command)
     assert "running" in run_command("study", "resume", "côte")
     run_command("study", "enqueue", "côte", "trials.toml")
     assert len(campaign.cluster.replicas[-1].state.studies_by_name["côte"].enqueued_codes) == 2
+    assert "0 / 250" in run_command("study", "extend", "côte", "--trial-count", 250)
     assert "cancelled" in run_command("study", "cancel", "côte")
 
 
@@ -81,31 +81,59 @@ def test_show_explains_why_a_study_makes_no_progress(cluster, campaign, client, 
     )
     assert "seconds_per_epoch = 0.5" in run_command("study", "show", "slow")
 
+    for replica in cluster.replicas:
+        replica.apply_entries()
+        replica.state.studies[-1].search_error = "MemoryError"
+    assert "being retried: MemoryError" in run_command("study", "show", "slow")
+    cluster.awaited_sites = [2, 7]
+    assert "Waiting for hospital-2, hospital-7" in run_command("study", "show", "slow")
     cluster.connected_mask[:5] = False
     assert "Waiting for sites: 6 are connected" in run_command("study", "show", "slow")
     assert client.get_study("chest").notice is None
 
 
-@pytest.mark.parametrize(
-    ("state", "expected"),
-    [
-        (StudyState.INSUFFICIENT_SITES, "because 4 sites decline. Each site's log"),
-        (StudyState.BUDGET_EXHAUSTED, "because 4 sites decline. See `blindtune status"),
-        (StudyState.COMPLETED, "reached max_epochs = 40"),
-    ],
-)
-def test_show_explains_why_a_study_ended_early(cluster, client, run_command, state, expected):
-    client.create_study(build_spec(max_epochs=40))
-    cluster.append_event(StudyStateChanged(0, state, "4 sites decline"))
+def test_show_explains_why_a_study_ended(cluster, client, run_command):
+    expected_texts = {
+        EndReason.TRIAL_COUNT: "completed",
+        EndReason.CANCELLED: "ended without a recommendation",
+        EndReason.MAX_SECONDS: "reached max_seconds = 9",
+        EndReason.MAX_EPOCHS: "reached max_epochs = 40",
+        EndReason.PLATEAU: "plateau_trials = 7",
+        EndReason.SPACE_EXHAUSTED: "every configuration",
+        EndReason.STUDY_BUDGET: "budget_fraction = 0.1",
+        EndReason.DEADLINE_TOO_SHORT: "more than seconds_per_epoch = 60",
+    }
+    for index, reason in enumerate(EndReason):
+        client.create_study(
+            build_spec(reason.value, max_seconds=9, max_epochs=40, plateau_trials=7)
+        )
+        cluster.append_event(StudyStateChanged(index, reason.state, "4 sites fail", reason))
 
-    assert expected in run_command("study", "show", "chest")
+        expected = expected_texts.get(reason, "because 4 sites fail")
+        assert expected in run_command("study", "show", reason.value)
 
 
-def test_show_names_the_setting_that_gave_too_short_deadlines(cluster, client, run_command):
-    client.create_study(build_spec(seconds_per_epoch=0.5))
-    cluster.append_event(StudyStateChanged(0, StudyState.INSUFFICIENT_SITES, OVERDUE_REASON))
+def test_show_has_the_confirmed_result(confirmed_study, run_command):
+    output = run_command("study", "show", confirmed_study)
 
-    assert "more than seconds_per_epoch = 0.5" in run_command("study", "show", "chest")
+    assert "Confirmed by 1 fresh trial without hospital-9" in output
+    assert re.search(r"Gain over baseline +0.1000 \(90% interval 0.0960 to 0.1040\)", output)
+    assert re.search(r"dice +0.7000 .* baseline 0.6000", output)
+
+
+def test_status_lists_the_offers_for_which_create_refuses_a_study(campaign, run_command):
+    campaign.join_sites(range(11), {"unet": ("dice",)})
+    campaign.join_sites(range(7), {"unet": ("dice", "brier"), "resnet": ()})
+    text = re.sub(r'trainer = ".*?"', 'trainer = "resnet"', STUDY_FILE.replace('"chest"', '"new"'))
+    Path("study.toml").write_text(text)
+
+    output = run_command("status")
+
+    assert re.search(r"default +resnet +7 / 11 +- +hospital-7, .*hospital-10", output)
+    assert re.search(r"default +unet +11 / 11 +dice +-", output)
+    assert "Training slots: 75% busy" in output
+    error = run_command("study", "create", "study.toml", expected_exit_code=2)
+    assert "4 do not offer trainer 'resnet'" in error
 
 
 def test_export_writes_through_a_link_and_refuses_an_unknown_suffix(campaign, client, run_command):

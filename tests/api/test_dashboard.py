@@ -1,3 +1,6 @@
+import json
+import re
+
 import pytest
 from playwright.sync_api import Error, expect
 
@@ -10,7 +13,7 @@ expect.set_options(timeout=60_000)
 
 @pytest.fixture
 def page(cluster):
-    """A page that fails the test on a script error or a request to another origin."""
+    """A page that fails the test on a script error or a request to anything but a replica."""
     errors, urls = [], []
     with open_page() as page:
         page.on("pageerror", lambda error: errors.append(error.message))
@@ -18,7 +21,7 @@ def page(cluster):
         page.on("request", lambda request: urls.append(request.url))
         yield page
     assert errors == []
-    assert all(url.startswith(cluster.urls[0] + "/") for url in urls)
+    assert all(url.startswith(tuple(f"{origin}/" for origin in cluster.urls)) for url in urls)
 
 
 def sign_in(page, cluster):
@@ -35,7 +38,8 @@ def test_study_page_shows_every_view_and_filters_trials(cluster, campaign, clien
     assert page.locator(".interval").bounding_box()["height"] > 10
     expect(page.get_by_role("region", name="Rung funnel")).to_contain_text("182 trials")
     expect(page.locator(".importance span").first).to_have_text("learning_rate")
-    expect(page.get_by_role("img", name="Learning curves").locator(".trial")).to_have_count(180)
+    curves = page.get_by_role("img", name="Learning curves")
+    expect(curves.locator(".trial")).to_have_count(180)
 
     page.evaluate("scrollTo(0, document.body.scrollHeight)")
     axis = page.locator(".brush-area").nth(3).bounding_box()
@@ -45,12 +49,13 @@ def test_study_page_shows_every_view_and_filters_trials(cluster, campaign, clien
     page.mouse.up()
     released_params = campaign.params["chest"][:180]
     adam_count = sum(params["optimizer"] == "adam" for params in released_params)
-    expect(page.locator(".excluded")).to_have_count(adam_count)
+    expect(curves.locator(".excluded")).to_have_count(adam_count)
+    expect(page.get_by_role("region", name="Best observed")).not_to_contain_text("adam")
 
     scroll_offset = page.evaluate("scrollY")
     client.create_study(build_spec("added"))
     expect(page.locator("#study-links a")).to_have_count(3)
-    expect(page.locator(".excluded")).to_have_count(adam_count)
+    expect(curves.locator(".excluded")).to_have_count(adam_count)
     assert page.evaluate("scrollY") == scroll_offset > 0
 
     page.locator("#study-links a", has_text="added").click()
@@ -80,11 +85,106 @@ def test_consortium_page_follows_failures(cluster, campaign, page):
     expect(page.locator("tbody td:first-child")).to_have_text(SITE_NAMES)
     expect(page.locator("tr", has_text="hospital-4")).to_contain_text("disconnected")
     expect(page.get_by_role("region", name="replica-2")).to_contain_text("leader")
-    page.get_by_role("button", name="State").click()
+    page.get_by_role("button", name="State").press("Enter")
+    expect(page.get_by_role("button", name="State")).to_be_focused()
     expect(page.locator("tbody td:first-child").last).to_have_text("hospital-4")
 
+    page.evaluate("getSelection().selectAllChildren(document.querySelector('h1'))")
     cluster.stop_replica("replica-2")
     expect(page.get_by_role("region", name="replica-2")).to_contain_text("unreachable")
-    expect(page.get_by_role("status")).to_contain_text("The leader is unreachable")
+    expect(page.get_by_role("status")).to_contain_text(re.compile(r"is unreachable.* \d+s ago"))
+    expect(page.get_by_role("button", name="State")).to_be_focused()
+
+
+def test_page_of_a_dead_replica_links_to_the_others(cluster, campaign, page):
+    sign_in(page, cluster)
+    page.locator("td a", has_text="chest").click()
+    expect(page.locator("h1")).to_have_text("chest")
+
     cluster.stop_replica("replica-0")
+    page.evaluate("scrollTo(0, document.body.scrollHeight)")
     expect(page.get_by_role("status")).to_contain_text("does not answer")
+    expect(page.get_by_role("status")).to_be_in_viewport()
+    page.locator("#study-links a", has_text="=1+1").click()
+    expect(page.locator("#page")).not_to_contain_text("learning_rate")
+
+    page.get_by_role("link", name="Open replica-1").click()
+    expect(page.locator("h1")).to_have_text(MARKUP_NAME)
+    assert page.url.startswith(cluster.urls[1]) and "token" not in page.url
+
+
+def test_pasted_link_signs_in_every_tab_until_one_signs_out(cluster, campaign, page):
+    bookmark = cluster.urls[0] + "/#/studies/chest"
+    page.goto(bookmark)
+    page.get_by_label("Access token").fill(
+        f"{cluster.urls[1]}/#token={cluster.kits['viewer'].token}"
+    )
+    page.keyboard.press("Enter")
+    expect(page.locator("h1")).to_have_text("chest")
+
+    new_tab = page.context.new_page()
+    new_tab.goto(bookmark)
+    expect(new_tab.locator("h1")).to_have_text("chest")
+    new_tab.get_by_role("button", name="Sign out").click()
+    expect(page.get_by_label("Access token")).to_be_visible()
+
+
+def test_narrow_range_keeps_its_digits_and_copies_exactly(cluster, campaign, client, page):
+    space = {"beta": {"type": "float", "low": 0.999, "high": 0.9999}}
+    campaign.add_study(build_spec("narrow", search_space=space), 1, 9)
+    params = client.get_study("narrow").recommendation.params
+    page.context.grant_permissions(["clipboard-read", "clipboard-write"])
+    sign_in(page, cluster)
+    page.locator("td a", has_text="narrow").click()
+
+    settings = page.get_by_role("region", name="Recommended settings")
+    expect(settings.locator("dd")).to_have_text(f"{params['beta']:.5g}")
+    settings.get_by_role("button", name="Copy as JSON").click()
+    assert json.loads(page.evaluate("navigator.clipboard.readText()")) == params
+
+
+def test_result_and_curves_are_reachable_by_mouse_and_keyboard(
+    cluster, confirmed_study, client, page
+):
+    trials = client.get_analysis(confirmed_study).trials
+    sign_in(page, cluster)
+    expect(page.locator(".statistics")).to_contain_text("Busy slots75%")
+    page.locator("td a", has_text=confirmed_study).click()
+
+    expect(page.locator(".statistics")).to_contain_text("Gain over baseline0.1000")
+    expect(page.get_by_role("region", name="Confirmation")).to_contain_text(
+        re.compile(r"without hospital-9.*dice0.7000.*winner0.9000.*baseline0.8000")
+    )
+    page.locator(".selectable tbody tr").nth(1).click()
+    curves = page.get_by_role("region", name="Learning curves")
+    expect(curves).to_contain_text(f"Trial {trials[1].trial}: {trials[1].means[0]:.4f}")
+    expect(curves.locator(".selected")).to_be_in_viewport()
+    curves.get_by_role("img").press("ArrowDown")
+    expect(page.get_by_role("tooltip")).to_contain_text(f"{trials[2].means[0]:.4f}")
+    page.get_by_role("img", name="Best score over time").press("ArrowLeft")
+    expect(page.get_by_role("tooltip")).to_contain_text("Estimate0.9000")
+
+
+def test_phone_shows_distinct_names_scores_and_accurate_texts(cluster, campaign, client, page):
+    names = [f"{'a-very-long-study-name-' * 3}fold-{number}" for number in (1, 2)]
+    constant = {"only": {"type": "categorical", "choices": ["value"]}}
+    campaign.add_study(build_spec(names[0], search_space=constant, direction="minimize"), 1, 60)
+    client.cancel_study(client.create_study(build_spec(names[1])).name)
+    page.set_viewport_size({"width": 360, "height": 740})
+    sign_in(page, cluster)
+
+    row = page.locator("tr", has_text=names[0])
+    row.scroll_into_view_if_needed()
+    expect(row.get_by_role("meter")).to_be_in_viewport(ratio=1)
+    expect(row.get_by_text("↓")).to_be_in_viewport(ratio=0.99)
+    expect(row.locator(".truncated")).not_to_contain_text("fold-1")
+    assert row.locator(".name").evaluate("name => name.scrollWidth === name.clientWidth")
+    row.get_by_role("link").click()
+    expect(page.get_by_text("Best score (lower is better)")).to_be_in_viewport()
+    expect(page.get_by_text("Finished trials")).to_be_in_viewport()
+    expect(page.locator("#page")).to_contain_text("No setting has a detectable effect")
+    assert page.evaluate("document.documentElement.scrollWidth") == 360
+
+    page.goto(f"{cluster.urls[0]}/#/studies/{names[1]}")
+    expect(page.locator("#page")).to_contain_text("ended without a recommendation")
+    expect(page.locator("#page")).not_to_contain_text("yet")

@@ -3,16 +3,16 @@ from collections import Counter
 
 import msgspec
 import numpy as np
+import optuna
 import pytest
 
 from blindtune.client import AsyncClient, Client, StudyState
 from blindtune.coordinator.api import study_handlers
-from blindtune.schema.api import NotFoundError, StudyConflictError
+from blindtune.coordinator.api.finish_time import estimate_end_time
+from blindtune.schema.api import AuthorizationError, NotFoundError, StudyConflictError
 from blindtune.schema.errors import InputError
-from tests.api.campaign import TOTAL_NOISE, VALIDATION_RECORDS, build_spec
+from tests.api.campaign import PARAMS, TOTAL_NOISE, VALIDATION_RECORDS, build_spec
 from tests.api.names import MARKUP_NAME, SITE_NAMES
-
-PARAMS = {"learning_rate": 0.001, "batch_size": 32, "dropout": 0.3, "optimizer": "adam"}
 
 
 def test_create_is_idempotent_and_refuses_another_definition(cluster, client):
@@ -157,3 +157,80 @@ def test_blocking_client_has_every_method():
         return {name for name in vars(client_type) if not name.startswith("_")}
 
     assert list_methods(Client) == list_methods(AsyncClient)
+
+
+def test_only_the_owner_or_an_operator_changes_a_study(cluster, client):
+    with Client(cluster.kits["operator"]) as operator:
+        assert operator.create_study(build_spec("theirs")).owner == "operator"
+        client.create_study(build_spec("own"))
+        for call in (
+            client.pause_study,
+            client.resume_study,
+            client.cancel_study,
+            lambda name: client.enqueue_trials(name, [PARAMS]),
+            lambda name: client.extend_study(name, trial_count=500),
+        ):
+            with pytest.raises(AuthorizationError, match="only its owner 'operator'"):
+                call("theirs")
+        assert operator.cancel_study("own").state == StudyState.CANCELLED
+
+
+def test_extension_runs_a_finished_study_again_and_can_be_repeated(cluster, campaign, client):
+    entry_count = len(cluster.entries)
+
+    for _ in range(2):
+        study = client.extend_study("chest", trial_count=300)
+
+    assert (study.state, study.spec.trial_count, study.ended_time) == ("running", 300, None)
+    assert len(cluster.entries) == entry_count + 1
+    with pytest.raises(InputError, match="at least one of"):
+        client.extend_study("chest")
+
+
+def test_spec_takes_optuna_distributions_numpy_values_and_partial_configurations(cluster, client):
+    space = {
+        "rate": optuna.distributions.FloatDistribution(1e-4, 1, log=True),
+        "sizes": {"type": "categorical", "choices": [None, (64, 32), np.array([8])]},
+    }
+    spec = build_spec(search_space=space, enqueued=({"sizes": (64, 32)},))
+
+    assert client.create_study(spec).spec == spec
+
+    study = cluster.replicas[-1].state.studies[0]
+    (params,) = study.space.decode_params(study.enqueued_codes)
+    assert params["sizes"] == [64, 32] and 1e-4 <= params["rate"] <= 1
+
+
+def test_confirmed_result_has_its_gain_metrics_and_missing_sites(client, confirmed_study):
+    export = client.export_study(confirmed_study)
+
+    best, last_row = export.study.recommendation, export.evaluations[-1]
+    assert (best.missing_sites, best.gain.estimate) == (["hospital-9"], pytest.approx(0.1))
+    assert best.metrics["dice"].estimate == pytest.approx(0.7, abs=1e-5)
+    assert best.baseline_metrics["dice"].estimate == pytest.approx(0.6, abs=1e-5)
+    assert (last_row.is_confirmation, last_row.is_fallback, last_row.cohort_size) == (
+        True,
+        True,
+        10,
+    )
+    # A whole group of 6, and 4 sites with a weight of 0.1.
+    assert last_row.effective_cohort_size == round(6.4**2 / 6.04, 2)
+    exposure = 4 * (0.1 / TOTAL_NOISE) ** 2 / 50
+    fractions = [site.exposure_fraction_spent for site in client.list_sites()]
+    assert fractions == pytest.approx([0] * 6 + [exposure] * 3 + [0, exposure])
+    (curve,) = (each for each in client.get_analysis(confirmed_study).trials if each.is_recommended)
+    assert curve.params == best.params
+    assert export.build_optuna_study().trials[best.trial].params == best.params
+
+
+def test_finish_time_extrapolates_the_rate_of_trials(cluster, campaign, client):
+    campaign.add_study(build_spec("half", trial_count=200), 10, 10, open_count=1)
+    campaign.add_study(build_spec("whole", trial_count=200), 20, 10)
+    whole, state = client.get_study("whole"), cluster.replicas[-1].state
+    half = state.studies_by_name["half"]
+
+    duration = estimate_end_time(half, state.history, now=0) - half.progress.created_time
+
+    assert duration == pytest.approx(whole.ended_time - whole.created_time, rel=0.05)
+    assert client.get_study("half").expected_end_time is not None
+    assert client.pause_study("half").expected_end_time is whole.expected_end_time is None

@@ -54,7 +54,9 @@ class StudyExport(msgspec.Struct, frozen=True):
         import pandas
 
         frame = pandas.DataFrame(self._list_rows(), columns=self._list_column_names())
-        frame = frame.astype(dict.fromkeys(("mean", "noise_sd", *_TIME_FIELDS), float))
+        frame = frame.astype(
+            dict.fromkeys(("mean", "noise_sd", "effective_cohort_size", *_TIME_FIELDS), float)
+        )
         for name in _TIME_FIELDS:
             frame[name] = pandas.to_datetime(frame[name], unit="s", utc=True)
         return frame

@@ -31,7 +31,7 @@ _STATES_BY_OUTCOME = {
     "abandoned": TrialState.FAIL,
     "cancelled": TrialState.FAIL,
 }
-_TRIAL_ATTRIBUTES = ("outcome", "noise_sd")
+_TRIAL_ATTRIBUTES = ("outcome", "noise_sd", "effective_cohort_size", "is_confirmation")
 # The operation codes of Optuna's journal format.
 _CREATE_STUDY, _SET_STUDY_USER_ATTRIBUTE, _CREATE_TRIAL = 0, 2, 4
 
