@@ -1,16 +1,17 @@
 """Times every API call, researcher command and dashboard page on a small and a full campaign.
 
-    uv run python -m benchmarks.api_latency
+    uv run python -m benchmarks.api_latency [small] [full]
 
-A child process serves the production API and campaign state of three replicas over TLS, from a
-synthetic log without a round engine or a disk. Requests go to a follower, which is the longer path.
-`stall` is the longest time for which the servers' event loop ran no timer during a call.
+A real replica serves the log of a scenario that ran in virtual time. No site is connected.
+`stall` is the slowest answer to `/healthz`, which another process polls during a call.
 """
 
-import asyncio
+import contextlib
+import http.client
 import itertools
 import multiprocessing
 import os
+import shutil
 import statistics
 import subprocess
 import sys
@@ -20,68 +21,83 @@ import urllib.request
 from pathlib import Path
 
 import numpy as np
-import uvloop
+from msgspec.structs import replace
+from playwright.sync_api import sync_playwright
 
-from blindtune.client import Client
+from blindtune.client import Client, StudySpec
+from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.deployment.kits import load_user_kit
+from blindtune.deployment.provisioning import provision_consortium
+from blindtune.protocol import records
 from blindtune.schema.space import SearchSpace
-from tests.api.browser import open_page
-from tests.api.campaign import SEARCH_SPACE, CampaignWriter, build_spec
-from tests.api.cluster import MockCluster
+from blindtune.simulation.cluster.replicas import reserve_addresses
+from blindtune.simulation.model.campaign import ModelCampaign
+from blindtune.simulation.scenario import load_scenario
+from blindtune.store.log_file import LogFile, chain_payloads
 
 REPEAT_COUNT = 5
-TIMER_SECONDS = 0.001
-# (sites, studies, batches per study, trials per batch, open trials per study)
-CAMPAIGNS = {"small": (12, 2, 5, 18, 10), "full": (240, 40, 23, 200, 400)}
-WIDE_SPACE = SEARCH_SPACE | {
-    f"setting_{index}": {"type": "float", "low": 0.0, "high": 1.0} for index in range(7)
-}
+POLL_INTERVAL_SECONDS = 0.002
+EXPORTED_TRIAL_COUNT = 200_000
+SCENARIOS = {"small": "scenarios/quickstart.toml", "full": "scenarios/consortium.toml"}
+BLINDTUNE = [sys.executable, "-m", "blindtune"]
 STUDY_FILE = """name = "{name}"
-trainer = "classifier"
+trainer = "{trainer}"
 total_noise = 0.5
 search_space.x = {{ type = "float", low = 0, high = 1 }}
 """
+CATEGORY = {"type": "categorical", "choices": list(range(256))}
+CATEGORICAL_SPACE = {f"s{index}": CATEGORY for index in range(20)}
+CONDITIONAL_SPACE = {"parent": CATEGORY} | {
+    f"s{index}": CATEGORY | {"when": {"parent": list(range(1, 256))}} for index in range(63)
+}
 
 
-def serve_campaign(directory, size, connection):
-    """Reply to each message with the longest stall since the previous one."""
-    site_count, study_count, *shape = CAMPAIGNS[size]
-    asyncio.set_event_loop_policy(uvloop.EventLoopPolicy())
-    site_names = [f"hospital-{index}" for index in range(site_count)]
-    with MockCluster(directory / "consortium", site_names, page_size=512) as cluster:
-        writer = CampaignWriter(cluster)
-        for index in range(study_count):
-            spec = build_spec(f"study-{index}", search_space=WIDE_SPACE, trial_count=100_000)
-            writer.add_study(spec, *shape)
-        del writer
-        for replica in cluster.replicas:
-            replica.apply_entries()
-        stalls = [0.0]
-
-        async def record_stalls():
-            while True:
-                start = time.perf_counter()
-                await asyncio.sleep(TIMER_SECONDS)
-                stalls[0] = max(stalls[0], time.perf_counter() - start - TIMER_SECONDS)
-
-        monitor = asyncio.run_coroutine_threadsafe(record_stalls(), cluster.loop)
-        connection.send(cluster.kits["researcher"].directory)
-        while connection.recv():
-            connection.send(stalls[0])
-            stalls[0] = 0.0
-        monitor.cancel()
+@contextlib.contextmanager
+def serve_log(payloads, directory):
+    """Yield an operator's kit for a replica with this log, under a newly provisioned roster."""
+    first_record = records.decode_record(payloads[0])
+    roster = first_record.event.roster
+    with reserve_addresses(1) as addresses:
+        consortium = provision_consortium(
+            directory / "consortium",
+            [site.name for site in roster.sites],
+            addresses,
+            minimum_cohort_size=roster.minimum_cohort_size,
+            colluder_count=roster.colluder_count,
+            groups=[site.group for site in roster.sites],
+        )
+        adoption = records.encode_record(
+            first_record.time, records.RosterAdopted(consortium.roster)
+        )
+        with contextlib.closing(LogFile(directory / "log", is_writable=True)) as file:
+            file.insert_entries(chain_payloads(GENESIS_HASH, 1, [adoption, *payloads[1:]]))
+        subprocess.run([*BLINDTUNE, "log", "restore", "log", "data"], cwd=directory, check=True)
+        (replica_kit,) = consortium.replica_kit_directories.values()
+        command = [*BLINDTUNE, "coordinator", replica_kit, "--data-directory", "data"]
+        with subprocess.Popen(command, cwd=directory, stderr=subprocess.DEVNULL) as process:
+            try:
+                yield load_user_kit(consortium.user_kit_directories["operator"])
+            finally:
+                process.terminate()
 
 
 def list_api_calls(client, kit, name, directory):
-    space, rng = SearchSpace(WIDE_SPACE), np.random.default_rng(1)
+    space, rng = SearchSpace(CATEGORICAL_SPACE), np.random.default_rng(1)
+    spec = client.get_study(name).spec
+
+    def create_study(new_name, search_space):
+        limits = {"total_noise": 0.5, "trial_count": 2000}
+        client.create_study(
+            StudySpec(name=new_name, trainer=spec.trainer, search_space=search_space, **limits)
+        )
 
     def fetch_path(path):
         headers = {"Authorization": f"Bearer {kit.token}"}
         request = urllib.request.Request(kit.replicas[0].api_url + path, headers=headers)
         urllib.request.urlopen(request, context=kit.create_ssl_context()).read()
 
-    def enqueue_trials(count):
-        client.enqueue_trials(name, space.decode_params(space.sample_codes(rng, count)))
+    def enqueue_trials(index, count):
+        client.enqueue_trials(f"api-{index}", space.decode_params(space.sample_codes(rng, count)))
 
     def download_campaign():
         for study in client.list_studies():
@@ -94,6 +110,7 @@ def list_api_calls(client, kit, name, directory):
         "list_recommendations": lambda _: client.list_recommendations(name),
         "get_analysis": lambda _: client.get_analysis(name),
         "list_sites": lambda _: client.list_sites(),
+        "list_offers": lambda _: client.list_offers(),
         "GET replicas": lambda _: fetch_path("/api/v1/replicas"),
         "GET evaluations": lambda _: fetch_path(f"/api/v1/studies/{name}/evaluations"),
         "GET metrics": lambda _: fetch_path("/metrics"),
@@ -102,24 +119,32 @@ def list_api_calls(client, kit, name, directory):
         "download_evaluations": lambda _: client.download_evaluations(name),
         "download_evaluations, all studies": lambda _: download_campaign(),
         "download_log": lambda index: client.download_log(directory / f"api-{index}.sqlite"),
-        "create_study": lambda index: client.create_study(build_spec(f"api-{index}")),
+        "create_study": lambda index: create_study(f"api-{index}", CATEGORICAL_SPACE),
+        "create_study, 63 conditions of 255 values": lambda index: create_study(
+            f"conditional-{index}", CONDITIONAL_SPACE
+        ),
+        "enqueue_trials, 1": lambda index: enqueue_trials(index, 1),
+        "enqueue_trials, 1,000": lambda index: enqueue_trials(index, 1000),
+        "extend_study": lambda index: client.extend_study(
+            name, trial_count=spec.trial_count + 1 + index
+        ),
         "pause_study": lambda index: client.pause_study(f"api-{index}"),
         "resume_study": lambda index: client.resume_study(f"api-{index}"),
         "cancel_study": lambda index: client.cancel_study(f"api-{index}"),
-        "enqueue_trials, 1": lambda _: enqueue_trials(1),
-        "enqueue_trials, 500": lambda _: enqueue_trials(500),
     }
 
 
-def list_commands(kit, name, directory):
+def list_commands(kit, name, trainer, directory):
     for index in range(REPEAT_COUNT):
-        (directory / f"cli-{index}.toml").write_text(STUDY_FILE.format(name=f"cli-{index}"))
+        (directory / f"cli-{index}.toml").write_text(
+            STUDY_FILE.format(name=f"cli-{index}", trainer=trainer)
+        )
     (directory / "trials.toml").write_text("enqueued = [{ x = 0.5 }]")
 
     def build_call(template):
         def run_command(index):
             arguments = [word.format(name=name, index=index) for word in template.split()]
-            command = [sys.executable, "-m", "blindtune", *arguments, "--kit", kit.directory]
+            command = [*BLINDTUNE, *arguments, "--kit", kit.directory]
             subprocess.run(command, cwd=directory, check=True, capture_output=True)
 
         return run_command
@@ -134,6 +159,7 @@ def list_commands(kit, name, directory):
         "study pause cli-{index}",
         "study resume cli-{index}",
         "study enqueue cli-{index} trials.toml",
+        "study extend cli-{index} --trial-count 200",
         "study cancel cli-{index}",
         "study export {name} --format csv",
         "study export {name} --format json",
@@ -161,51 +187,75 @@ def list_pages(page, kit, name):
     }
 
 
-def measure_calls(calls, read_stall):
+def measure_calls(calls, stall):
     for label, call in calls:
         durations, stalls = [], []
         for index in range(REPEAT_COUNT):
-            read_stall()
+            stall.value = 0
             start = time.perf_counter()
             call(index)
             durations.append(1000 * (time.perf_counter() - start))
-            stalls.append(1000 * read_stall())
+            stalls.append(1000 * stall.value)
         figures = (f(values) for values in (durations, stalls) for f in (statistics.median, max))
         print(f"{label:<50}" + "".join(f"{figure:>10.0f}" for figure in figures), flush=True)
 
 
-def measure_campaign(size, directory):
-    connection, child_connection = multiprocessing.Pipe()
-    server = multiprocessing.get_context("spawn").Process(
-        target=serve_campaign, args=(directory, size, child_connection), daemon=True
-    )
-    server.start()
-    child_connection.close()
-    kit = load_user_kit(connection.recv())
+def list_large_exports(export):
+    """Repeat a study's trials up to `EXPORTED_TRIAL_COUNT`, and convert them in the client."""
+    trial_count = export.evaluations[-1].trial + 1
+    rows = [
+        replace(row, trial=offset + row.trial)
+        for offset in range(0, EXPORTED_TRIAL_COUNT, trial_count)
+        for row in export.evaluations
+    ]
+    large = replace(export, evaluations=rows)
+    return {
+        f"{name}, {EXPORTED_TRIAL_COUNT:,} trials": lambda _, name=name: getattr(large, name)()
+        for name in ("encode_optuna_journal", "build_optuna_study", "encode_csv")
+    }
 
-    def read_stall():
-        connection.send(True)
-        return connection.recv()
 
-    with Client(kit) as client:
-        status = client.get_status()
+def poll_health(kit, stall):
+    address, context = kit.replicas[0], kit.create_ssl_context()
+    connection = http.client.HTTPSConnection(address.host, address.api_port, context=context)
+    connection.connect()
+    while True:
+        start = time.perf_counter()
+        connection.request("GET", "/healthz")
+        connection.getresponse().read()
+        stall.value = max(stall.value, time.perf_counter() - start)
+        time.sleep(POLL_INTERVAL_SECONDS)
+
+
+def measure_campaign(kit, directory):
+    context = multiprocessing.get_context("spawn")
+    stall = context.Value("d")
+    poller = context.Process(target=poll_health, args=(kit, stall), daemon=True)
+    with Client(kit, timeout_seconds=300) as client:
+        status, spec = client.get_status(), client.list_studies()[0].spec
+        poller.start()
+        while not stall.value:
+            time.sleep(POLL_INTERVAL_SECONDS)
         print(
-            f"\n{size}: {status.site_count} sites, {status.study_count} studies, "
-            f"{status.closed_evaluation_count:,} closed and "
-            f"{status.open_evaluation_count:,} open evaluations"
+            f"{status.site_count} sites, {status.study_count} studies, "
+            f"{status.closed_evaluation_count:,} closed evaluations"
         )
         print(f"{'milliseconds':<50}{'median':>10}{'max':>10}{'stall':>10}{'max stall':>10}")
-        calls = list_api_calls(client, kit, "study-0", directory).items()
-        commands = list_commands(kit, "study-0", directory).items()
-        measure_calls(itertools.chain(calls, commands), read_stall)
-    with open_page() as page:
-        measure_calls(list_pages(page, kit, "study-0").items(), read_stall)
-    print(f"load average {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores")
-    connection.send(False)
-    server.join()
+        calls = list_api_calls(client, kit, spec.name, directory).items()
+        commands = list_commands(kit, spec.name, spec.trainer, directory).items()
+        measure_calls(itertools.chain(calls, commands), stall)
+        if status.closed_evaluation_count >= EXPORTED_TRIAL_COUNT:
+            measure_calls(list_large_exports(client.export_study(spec.name)).items(), stall)
+    with sync_playwright() as playwright:
+        browser = playwright.chromium.launch(executable_path=shutil.which("chromium"))
+        page = browser.new_page(ignore_https_errors=True)
+        measure_calls(list_pages(page, kit, spec.name).items(), stall)
+    poller.terminate()
+    print(f"load average {os.getloadavg()[0]:.0f} on {os.cpu_count()} cores\n")
 
 
 if __name__ == "__main__":
-    for campaign_size in CAMPAIGNS:
-        with tempfile.TemporaryDirectory() as directory_name:
-            measure_campaign(campaign_size, Path(directory_name))
+    for size in sys.argv[1:] or SCENARIOS:
+        result = ModelCampaign(load_scenario(Path(SCENARIOS[size]))).run_campaign()
+        with tempfile.TemporaryDirectory() as name, serve_log(result.payloads, Path(name)) as kit:
+            measure_campaign(kit, Path(name))
