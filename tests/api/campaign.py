@@ -66,7 +66,8 @@ class CampaignWriter:
         index = len(self.params)
         self.params[spec.name] = []
         noise = (TOTAL_NOISE,) * len(spec.rung_epochs)
-        self._append_event(records.StudyCreated(spec, noise, None))
+        reported_noise = (TOTAL_NOISE,) * len(spec.reported_metrics)
+        self._append_event(records.StudyCreated(spec, noise, reported_noise=reported_noise))
         best_quality = -np.inf
         for batch in range(batch_count):
             first_trial = len(self.params[spec.name])

@@ -159,7 +159,7 @@ def test_result_and_curves_are_reachable_by_mouse_and_keyboard(
     curves = page.get_by_role("region", name="Learning curves")
     expect(curves).to_contain_text(f"Trial {trials[1].trial}: {trials[1].means[0]:.4f}")
     expect(curves.locator(".selected")).to_be_in_viewport()
-    curves.get_by_role("img").press("ArrowDown")
+    curves.get_by_role("img", name="Learning curves").press("ArrowDown")
     expect(page.get_by_role("tooltip")).to_contain_text(f"{trials[2].means[0]:.4f}")
     page.get_by_role("img", name="Best score over time").press("ArrowLeft")
     expect(page.get_by_role("tooltip")).to_contain_text("Estimate0.9000")

@@ -14,6 +14,7 @@ from blindtune.cli import (
     kit,
     log,
     plan,
+    rehearse,
     simulate,
     site,
     status,
@@ -44,6 +45,7 @@ app.add_typer(kit.app, name="kit")
 app.add_typer(log.app, name="log")
 app.add_typer(study.app, name="study")
 app.command("plan")(plan.show_plan)
+app.command("rehearse")(rehearse.rehearse_study)
 app.command("simulate")(simulate.simulate_scenario)
 app.add_typer(simulate.app, name="simulation")
 app.command("status")(status.show_status)

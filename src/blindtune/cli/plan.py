@@ -32,7 +32,6 @@ def show_plan(
     from blindtune.cli.plan_inputs import load_campaign
     from blindtune.cli.plan_tables import build_forecast_view
     from blindtune.cli.tables import create_console
-    from blindtune.coordinator.leader.study_creation import MAX_USEFUL_NOISE
     from blindtune.privacy.forecast import CampaignForecaster
 
     if not 0 < target_noise <= 1:
@@ -40,7 +39,7 @@ def show_plan(
     campaign = load_campaign(
         campaign_file, study_files or [], minimum_cohort_size, colluder_count, group_size
     )
-    forecast = CampaignForecaster(campaign, MAX_USEFUL_NOISE).forecast_campaign(target_noise)
+    forecast = CampaignForecaster(campaign).forecast_campaign(target_noise)
     if as_json:
         print_json(forecast)
     else:

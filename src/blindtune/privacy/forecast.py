@@ -18,6 +18,7 @@ from blindtune.privacy.accounting import compute_evaluation_rho
 from blindtune.privacy.cohort_forecast import CohortForecast, forecast_cohorts
 from blindtune.privacy.exposure import MIN_SPLIT_WEIGHT
 from blindtune.privacy.planner import (
+    MAX_USEFUL_NOISE,
     SiteBudget,
     StudyPlan,
     compute_evaluation_counts,
@@ -111,9 +112,8 @@ class CampaignForecast(msgspec.Struct, frozen=True):
 class CampaignForecaster:
     """Applies the coordinator's planner to a list of studies."""
 
-    def __init__(self, campaign: Campaign, max_useful_noise: float) -> None:
+    def __init__(self, campaign: Campaign) -> None:
         self._campaign = campaign
-        self._max_useful_noise = max_useful_noise
         self._names = list(campaign.budgets)
         self._budgets = list(campaign.budgets.values())
         self._floors = np.array([budget.minimum_total_noise for budget in self._budgets])
@@ -212,7 +212,8 @@ class CampaignForecaster:
                 epochs=epochs,
                 evaluation_count=count,
                 total_noise=noise,
-                is_at_floor=spec.total_noise is None and noise in self._floors,
+                is_at_floor=spec.total_noise is None
+                and bool(np.isclose(noise, self._floors).any()),
                 lowest_mean_noise=noise * cohorts.largest.noise_ratio / mean_weight,
                 mean_noise=noise * cohorts.smallest.noise_ratio / mean_weight,
                 split_mean_noise=noise * cohorts.split.noise_ratio / mean_weight,
@@ -250,7 +251,7 @@ class CampaignForecaster:
                 f"{1 / fractions[minimum - 1]:.1%} of its evaluations"
             )
         plan, weights = self._plan_noise(spec)
-        is_too_noisy = plan.total_noise[-1] / weights.sum() > self._max_useful_noise
+        is_too_noisy = plan.total_noise[-1] / weights.sum() > MAX_USEFUL_NOISE
         if is_too_noisy and spec.total_noise is None and not spec.allow_high_noise:
             yield f"study {name!r} is too noisy to rank its trials, so it needs allow_high_noise"
 
