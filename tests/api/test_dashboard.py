@@ -180,7 +180,8 @@ def test_phone_shows_distinct_names_scores_and_accurate_texts(cluster, campaign,
     expect(row.locator(".truncated")).not_to_contain_text("fold-1")
     assert row.locator(".name").evaluate("name => name.scrollWidth === name.clientWidth")
     row.get_by_role("link").click()
-    expect(page.get_by_text("Best score (lower is better)")).to_be_in_viewport()
+    expect(page.locator(".page-header")).to_contain_text("lower is better")
+    expect(page.locator(".statistics").get_by_text("↓")).to_be_in_viewport()
     expect(page.get_by_text("Finished trials")).to_be_in_viewport()
     expect(page.locator("#page")).to_contain_text("No setting has a detectable effect")
     assert page.evaluate("document.documentElement.scrollWidth") == 360

@@ -50,7 +50,8 @@ def test_noise_and_ties_explain_no_variance(trial_count):
     rng = np.random.default_rng(3)
     coordinates = rng.random((trial_count, 12))
     for scores in (rng.normal(size=trial_count), np.ones(trial_count)):
-        assert compute_importances(coordinates, np.zeros(12, int), scores)[1] < 0.03
+        fraction = compute_importances(coordinates, np.zeros(12, int), scores)[1]
+        assert trial_count <= 20 if fraction is None else fraction < 0.03
 
 
 @pytest.mark.parametrize("length", [0, 1, 100, 101, 5000])

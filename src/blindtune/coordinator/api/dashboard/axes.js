@@ -50,7 +50,7 @@ export function createFrame({ label, width, height, xDomain, xTicks, yDomain }) 
   const plotHeight = height - MARGIN.top - MARGIN.bottom;
   const scaleX = createScale(xDomain, [0, plotWidth]);
   const scaleY = createScale(yDomain, [plotHeight, 0]);
-  const plot = createSvg("svg", { x: MARGIN.left, y: MARGIN.top, width: plotWidth, height: plotHeight });
+  const plot = createSvg("svg", { x: MARGIN.left, y: MARGIN.top, width: plotWidth, height: plotHeight, role: "none" });
   const chart = createSvg(
     "svg",
     { width, height, role: "img", "aria-label": label },

@@ -121,6 +121,7 @@ function createCurveCaption({ study: { spec }, trials }, selection) {
 function describeStudy({ spec, dataset, owner }) {
   const parts = [
     `Trainer ${spec.trainer}`,
+    `${spec.direction === "maximize" ? "higher" : "lower"} is better`,
     `dataset ${dataset}`,
     formatQuantity(Object.keys(spec.search_space).length, "setting"),
     `${spec.sampler.replace("_", " ")} sampler`,

@@ -3,6 +3,7 @@
 import { createBadge, createCard, createPlaceholder, createProperties, createStatistics, createTable } from "./components.js";
 import { createHtml } from "./dom.js";
 import {
+  formatBestScore,
   formatCount,
   formatDuration,
   formatInterval,
@@ -18,31 +19,29 @@ function describeGain({ recommendation, spec }) {
   if (recommendation?.is_baseline) return ["None", "no trial beat the baseline"];
   const gain = recommendation?.gain;
   if (!gain) return ["–", "not measured"];
-  return [formatScore(gain.estimate, spec), `90% interval ${formatInterval(gain, spec)}`];
+  return [formatScore(gain.estimate, spec), `90%: ${formatInterval(gain, spec)}`];
 }
 
 function describeDuration(study, currentTime) {
   const duration = formatDuration((study.ended_time ?? currentTime) - study.created_time);
   if (study.expected_end_time === null) return ["Duration", duration, `since ${formatTime(study.created_time)}`];
-  return ["Expected finish", `in ${formatDuration(study.expected_end_time - currentTime)}`, `running for ${duration}`];
+  const seconds = study.expected_end_time - currentTime;
+  return ["Expected finish", seconds < 1 ? "soon" : `in ${formatDuration(seconds)}`, `running for ${duration}`];
 }
 
 export function createSummary({ study, final_noise_sd: noiseSd }, currentTime) {
   const { spec, recommendation, rungs } = study;
   const abandonedCount = rungs.reduce((sum, rung) => sum + rung.abandoned_count, 0);
+  const abandoned = abandonedCount ? `, ${formatCount(abandonedCount)} abandoned` : "";
   return createStatistics([
     [
-      `Best ${spec.metric ?? "score"} (${spec.direction === "maximize" ? "higher" : "lower"} is better)`,
-      formatScore(recommendation?.estimate, spec),
-      recommendation ? `90% interval ${formatInterval(recommendation, spec)}` : "no recommendation",
+      `Best ${spec.metric ?? "score"}`,
+      formatBestScore(study),
+      recommendation ? `90%: ${formatInterval(recommendation, spec)}` : "no recommendation",
     ],
     ...(spec.baseline ? [["Gain over baseline", ...describeGain(study)]] : []),
-    ["Finished trials", formatCount(study.finished_trial_count), `of ${formatCount(spec.trial_count)}`],
-    [
-      "Open trials",
-      formatCount(study.open_trial_count),
-      `${formatCount(study.waiting_trial_count)} waiting, ${formatCount(abandonedCount)} abandoned`,
-    ],
+    ["Finished trials", formatCount(study.finished_trial_count), `of ${formatCount(spec.trial_count)}${abandoned}`],
+    ["Open trials", formatCount(study.open_trial_count), `${formatCount(study.waiting_trial_count)} waiting`],
     describeDuration(study, currentTime),
     ["Privacy noise", formatScore(noiseSd, spec), `SD at ${formatQuantity(rungs.at(-1).epochs, "epoch")}`],
   ]);
