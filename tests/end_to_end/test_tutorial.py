@@ -1,6 +1,7 @@
-"""Runs the shell blocks of the digits tutorial as they are written."""
+"""Runs the shell blocks of the tutorials as they are written."""
 
 import contextlib
+import csv
 import os
 import re
 import shutil
@@ -15,9 +16,9 @@ REPOSITORY = Path(__file__).parents[2]
 PORT_COUNT = 15
 
 
-def run_tutorial(directory):
+def run_tutorial(name, directory):
     shutil.copytree(REPOSITORY / "examples", directory / "examples")
-    text = (REPOSITORY / "docs/tutorial-digits.md").read_text()
+    text = (REPOSITORY / f"docs/tutorial-{name}.md").read_text()
     script = "".join(re.findall(r"```bash\n(.*?)```", text, re.DOTALL))
     environment = os.environ | {
         "PATH": f"{Path(sys.executable).parent}:{os.environ['PATH']}",
@@ -44,10 +45,21 @@ def run_tutorial(directory):
 
 
 def test_tuned_classifier_beats_its_defaults(tmp_path):
-    output = run_tutorial(tmp_path)
+    output = run_tutorial("digits", tmp_path)
     accuracies = dict(re.findall(r"(\w+) settings, 27 epochs: ([\d.]+)", output))
     assert float(accuracies["tuned"]) > float(accuracies["default"]) + 0.1
     assert "passed    hash chain, P1, P2 and P3" in output
     logs = list((tmp_path / "output/digits").glob("**/*.log"))
     assert len(logs) >= 3 + 8
+    assert [path for path in logs if "Traceback" in path.read_text()] == []
+
+
+def test_auc_study_has_little_noise_and_leaves_every_hospital_its_model(tmp_path):
+    output = run_tutorial("screening", tmp_path)
+    scores = dict(re.findall(r"AUC of the (\w+), mean of 12 hospitals: ([\d.]+)", output))
+    assert float(scores["winner"]) > float(scores["baseline"]) + 0.1
+    with (tmp_path / "output/screening/releases.csv").open() as file:
+        last_rung_rows = [row for row in csv.DictReader(file) if row["epochs"] == "9"]
+    assert max(float(row["noise_sd"]) for row in last_rung_rows if row["noise_sd"]) <= 0.03
+    logs = (tmp_path / "output/screening").glob("**/*.log")
     assert [path for path in logs if "Traceback" in path.read_text()] == []

@@ -92,6 +92,8 @@ def test_datasets_have_their_own_or_a_shared_budget(load_text):
     assert ct.budget.rho_budget == pet.budget.rho_budget > mri.budget.rho_budget
     assert (ct.budget.negative_records, pet.budget.validation_records) == (600, 300)
     assert (ct.trainers, pet.trainers) == ({"model": ("auc", "brier")}, {})
+    upper_case_text = DATASETS_TEXT.replace("datasets.ct", "datasets.CT").replace('"ct"', '"CT"')
+    assert load_text(upper_case_text) == load_text(DATASETS_TEXT)
 
 
 @pytest.mark.parametrize(

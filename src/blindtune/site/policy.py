@@ -7,6 +7,7 @@ from typing import Annotated, Any, NamedTuple
 
 import msgspec
 from msgspec import Meta
+from msgspec.structs import force_setattr
 
 from blindtune.metrics.catalog import parse_metric
 from blindtune.privacy.accounting import MAX_EPSILON, compute_rho_budget
@@ -54,6 +55,10 @@ class DatasetPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     negative_records: PositiveInt | None = None
     trainers: dict[str, TrainerPolicy] = {}
 
+    def __post_init__(self) -> None:
+        if self.shares_budget_with:
+            force_setattr(self, "shares_budget_with", self.shares_budget_with.lower())
+
     def get_record_counts(self) -> DeclaredCounts:
         total, positive = self.validation_records or 0, self.positive_records or 0
         default = max(int(DEFAULT_NEGATIVE_FRACTION * (total - positive)), 1) if positive else 0
@@ -89,7 +94,7 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
         consented_cohort_size: The lowest K that the site accepts below the safe default.
         consented_group_size: The lowest effective group size that the site accepts.
         allowed_studies: Shell-style patterns of study names.
-        allowed_record_caps: The values of `record_cap` that a study may have, besides none.
+        allowed_record_caps: Applies only to studies of log format 1, which have a `record_cap`.
     """
 
     format_version: int = 1
@@ -108,6 +113,17 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
         if self.proxy is not None and not _PROXY_URL.fullmatch(self.proxy):
             # The value can contain a password, so the message omits it.
             raise InputError("proxy must have the form http://[user:password@]host:port")
+        super().__post_init__()
+        # The roster has the names in lower case.
+        datasets = {name.lower(): dataset for name, dataset in self.datasets.items()}
+        if len(datasets) < len(self.datasets):
+            raise InputError(
+                f"two of the datasets {list(self.datasets)} differ only in letter case"
+            )
+        force_setattr(self, "datasets", datasets)
+        self._check_datasets()
+
+    def _check_datasets(self) -> None:
         datasets = self.get_datasets()
         for name, dataset in datasets.items():
             try:
