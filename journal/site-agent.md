@@ -5,6 +5,8 @@ of about 20. Variants alternate, three runs each. A second run at a load of 80 t
 
 ## Starting a Python trainer
 
+journal/trainer-processes.md replaces the default that this section chose.
+
 An early rung of a small model trains for milliseconds, and importing scikit-learn takes over a second.
 
 | Option | One epoch of the digits trainer | Verdict |

@@ -228,7 +228,7 @@ class ReplicaConnection:
                 compress=0,
                 autoping=False,
                 protocols=[SUBPROTOCOL],
-                headers=create_clock_header(),
+                headers=create_clock_header(time.time()),
             )
             if websocket.protocol != SUBPROTOCOL:
                 raise ConnectionDroppedError(describe_replica_version(None))

@@ -1,0 +1,45 @@
+# AUC, balanced accuracy and sensitivity
+
+These are not means over records. At `cf0e848`, a site had to declare its minority count as its record count, and declaring all
+records overspent the budget unnoticed. The agent now computes the metric from predictions, so it can enforce the sensitivity.
+
+## A sensitivity that does not depend on the labels
+
+The usual bound for AUC, 1 / min(P, N), uses the true class sizes. A charge or a refusal that follows from them would reveal them, and
+a changed label changes them. So a site declares lower bounds p and q, and a smaller class is padded with records that tie with all others.
+
+- **AUC** is a mean over pairs of a kernel in [0, 1]. A replacement within a class moves it by at most 1/p or 1/q. Let A be the value without
+  the record. A changed label, with neither class padded, moves it by at most (1 - A)/P + A/(N + 1), which is within the same bound. If
+  the positives are padded, the record is replaced by a tie (1/2p) and joins more than n - p negatives (1/(n - p)). Both classes cannot be
+  short, because p + q <= n.
+- **Balanced accuracy** is half the sum of two padded means: 1/2p + 1/2q.
+- **Sensitivity at one threshold** has a bound of 1, since one negative can move the threshold past all positives. The mean of the curve over a
+  window of width w has 1/p + 1/wq. On 4,000 records it was within 0.02 of the curve at specificities 0.8, 0.9 and 0.95.
+
+A NaN prediction is the worst value for its own record only. Making the score NaN would give one record a sensitivity of 1.
+`tests/metrics/test_sensitivity.py` checks the encoded contributions against the charge, for any declaration.
+
+## How to combine the sites
+
+`python experiments/auc_designs.py`: 500 consortia of 12 sites with 100 to 5,000 records and 10 to 30% positives. A release costs 1/25 of epsilon 3.
+Entries are the standard deviation of the error against the plain mean of the sites' scores, and the bias where it exceeds 0.005.
+They are at the guaranteed noise; real releases have more, for colluders and dropouts.
+
+| Design | AUC | Balanced accuracy | Sensitivity at 0.9 | Keeps P0 |
+|---|---|---|---|---|
+| Equal weights | 0.047 | 0.025 | 0.142 | Yes |
+| **Weights equal within random groups** | 0.032 | 0.019 | 0.094 | Yes |
+| The same, with groups formed by size | 0.022 | 0.018 | 0.045 | Yes |
+| Weights per site | 0.024 | 0.025 | 0.028 | No: every release splits every group |
+| Summed histograms, 2 x 16 bins | 0.020, bias -0.023 | 0.020 | 0.048, bias -0.050 | No: far below the noise floor for the largest site |
+| The same, with that floor | 0.052, bias -0.018 | 0.044 | 0.096, bias -0.048 | Not analyzed |
+
+Histograms looked best beforehand, because a record moves one count at any site. But each hospital trains its own model, and pooling
+differently calibrated scores lowers the AUC. They also need 32 values per evaluation, and lose their advantage once the largest site gets the
+protection that the others have. Group weights need no change to the rounds.
+
+A group's weight is its lowest count over the median group's. A higher reference would lower the noise further, but the result would then describe mostly
+one group. The first rule ignored the noise floor, below which a lower weight only shrinks the divisor: balanced accuracy with groups by size had
+0.024, no better than equal weights. `max_gain` stops at the floor, and gives 0.018.
+
+Sensitivity at a specificity stays too noisy to tune for at this size, unless the groups are formed by size.
