@@ -91,3 +91,9 @@ def test_fingerprint_column_is_recognized(tmp_path, heading):
     path = tmp_path / "sites.csv"
     path.write_text(f"name,{heading}\na,12ab\nb,34cd\n")
     assert [site.fingerprint for site in load_site_list(path).sites] == ["12ab", "34cd"]
+
+
+def test_regions_ignore_letter_case_and_punctuation(tmp_path):
+    path = tmp_path / "sites.csv"
+    path.write_text("name,region\na,South-East.\nb,south east\n")
+    assert load_site_list(path).get_regions() == ["south east"] * 2

@@ -82,7 +82,9 @@ class SiteList(msgspec.Struct, frozen=True):
         return [numbers[label] for label in labels] or None
 
     def get_regions(self) -> list[str] | None:
-        return [_normalize_label(s.region) for s in self.sites if s.region is not None] or None
+        """Return each site's region, ignoring letter case and punctuation."""
+        regions = [str(site.region) for site in self.sites if site.region is not None]
+        return [_normalize_label(re.sub(r"[-.,_]", " ", region)) for region in regions] or None
 
     def get_dataset_members(self) -> dict[str, list[int]]:
         """Return the indices of the sites that hold each dataset."""

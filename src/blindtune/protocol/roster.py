@@ -215,10 +215,6 @@ def compute_default_colluder_count(active_count: int) -> int:
     return active_count // 10
 
 
-def compute_default_group_size(site_count: int) -> int:
-    return min(DEFAULT_GROUP_SIZE, site_count)
-
-
 def assign_groups(
     relative_speeds: Sequence[float], group_size: int | None, regions: Sequence[str] | None = None
 ) -> list[int]:

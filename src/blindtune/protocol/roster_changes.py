@@ -35,11 +35,6 @@ _SUFFICIENT_MEMBER_COUNT = 3
 _PROJECTION_TOLERANCE = 1e-9
 
 
-def list_all_groups(roster: Roster) -> list[Group]:
-    """Return the groups of this and every earlier version."""
-    return roster.datasets[0].list_all_groups()
-
-
 def compute_exposures(sites: Sequence[RosterSite], groups: Iterable[Group]) -> dict[str, float]:
     """Return the exposure of every site in `groups`.
 
