@@ -16,7 +16,7 @@ INITIAL_TRIAL_COUNT = 16
 # The last trial starts when this fraction of the promotions' epochs is spent.
 LAST_START_FRACTION = 0.8
 # From each rung to the next, the planned count relative to successive halving falls by this factor.
-RUNG_SHARE_DECAY = 0.7
+RUNG_SHARE_DECAY = 0.55
 # Confirmations start at this fraction of `max_seconds` at the latest.
 LAST_STEP_TIME_FRACTION = 0.9
 _EPSILON = 1e-9

@@ -5,7 +5,7 @@ import numpy as np
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
 
-RADIUS_BOUNDS = (0.015, 0.3)
+RADIUS_BOUNDS = (0.03, 0.4)
 # The probability that a numeric setting is drawn anew, per unit of radius.
 REDRAW_RATE = 0.4
 # A redrawn number is uniform on the unit range widened by this margin, then clipped: the best

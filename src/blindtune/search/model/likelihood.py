@@ -13,8 +13,8 @@ from blindtune.search.model.kernel import Kernel, Points, compute_distances
 
 # Log-normal priors, as (median, standard deviation of the logarithm).
 RELEVANCE_PRIOR = (2.5, 0.5)  # The median is divided by the square root of the setting count.
-SCALE_PRIOR = (0.7, 0.7)
-SCALE_RATIO_PRIOR = (1.4, 0.25)  # Of consecutive rungs.
+SCALE_PRIOR = (0.5, 0.7)
+SCALE_RATIO_PRIOR = (1.6, 0.3)  # Of consecutive rungs.
 RUNG_DISTANCE_PRIOR = (0.35, 0.6)  # Per unit of log(epochs).
 TREND_VARIANCE_PRIOR = (0.2, 1.0)
 COHORT_VARIANCE_PRIOR = (1.0, 2.0)
@@ -148,7 +148,7 @@ class KernelFitter:
         offsets = kernel.rung_positions[:, None] - kernel.rung_positions
         position_terms = -(rung_terms * offsets / (1 + np.abs(offsets))).sum(axis=1)
         gradient = np.r_[
-            np.bincount(self._feature_settings, matern_terms * 5 / 3 + trend_terms),
+            np.bincount(self._feature_settings, trend_terms - matern_terms * 5 / 3),
             _sum_suffixes(rung_terms.sum(axis=1)),
             _sum_suffixes(position_terms)[1:] * np.diff(kernel.rung_positions),
             0.5 * trend_terms.sum(),

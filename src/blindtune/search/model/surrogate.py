@@ -46,9 +46,10 @@ class Surrogate:
 
     def update_model(self, history: History) -> None:
         self._history = history
-        new_features = self._encoder.encode_codes(history.codes[len(self._features) :])
-        self._features = np.vstack([self._features, new_features])
-        added_counts = np.pad(self._added_counts, (0, len(new_features)))
+        new_codes = history.codes[len(self._features) :]
+        if len(new_codes):
+            self._features = np.vstack([self._features, self._encoder.encode_codes(new_codes)])
+        added_counts = np.pad(self._added_counts, (0, len(new_codes)))
         release_count = int(history.release_counts.sum())
         has_grown = release_count >= GROWTH_FACTOR * self._fitted_count
         failure_count = int(np.count_nonzero(history.has_failed | history.has_diverged))
