@@ -10,7 +10,7 @@ import numpy as np
 
 from blindtune.coordinator.effects import ProposalRequest, ProposalResult
 from blindtune.coordinator.leader.commands import Command, CreateStudy, SetStudyState
-from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.leader.core import ACTIVE_STEP_SECONDS, LeaderCore
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.keys import IdentityKey
@@ -39,6 +39,8 @@ _MODELLED_FAULTS = (
     faults.CancelStudy,
 )
 _TICKS_PER_EPOCH = 20
+# For this long before a deadline, the leader steps as often as it asks to.
+_EXACT_TIMER_SECONDS = 15.0
 _MIN_ROUND_TRIP_SECONDS = 0.01
 _HANDSHAKE_ROUND_TRIPS = 3
 
@@ -203,7 +205,9 @@ class ModelCampaign:
             self.loop.call_later(self._round_trip / 2, self._deliver_to_sites, effects.messages)
         for request in effects.proposal_requests:
             self.leader.handle_proposals(self._answer_request(request))
-        self._request_step(max(self.leader.get_step_interval(), self._tick_seconds))
+        exact_time = self.leader.state.trials.deadline.min(initial=math.inf) - _EXACT_TIMER_SECONDS
+        tick_seconds = min(self._tick_seconds, exact_time - time)
+        self._request_step(max(self.leader.get_step_interval(), tick_seconds, ACTIVE_STEP_SECONDS))
 
     def _deliver_to_sites(self, sent: list[tuple[list[int], CoordinatorMessage]]) -> None:
         for site_indices, message in sent:
