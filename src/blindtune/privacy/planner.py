@@ -18,7 +18,7 @@ import numpy as np
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.metrics.catalog import count_effective_records, parse_metric
 from blindtune.metrics.weights import equalize_weights, plan_site_weights
-from blindtune.privacy.accounting import compute_evaluation_rho, compute_site_weight
+from blindtune.privacy.accounting import compute_evaluation_rho
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import MAX_TOTAL_NOISE, StudySpec
 
@@ -161,10 +161,8 @@ def plan_rungs(
     if not usable:
         return np.full(len(counts), MAX_TOTAL_NOISE), 0.0
     spendable = np.array([budget.rho_budget for budget in usable]) * (1 - _ROUNDING_MARGIN)
-    capacities = np.maximum(
-        budget_fraction * spendable / compute_unit_costs(usable, None, SCALE),
-        MAX_TOTAL_NOISE**-2,
-    )
+    unit_costs = [compute_evaluation_rho(1, site.validation_records, 1, SCALE) for site in usable]
+    capacities = np.maximum(budget_fraction * spendable / unit_costs, MAX_TOTAL_NOISE**-2)
     floors = np.array([budget.minimum_total_noise for budget in usable])
     is_included = ~_select_outliers(
         np.maximum(np.sqrt(counts.sum() / capacities), floors),
@@ -174,24 +172,6 @@ def plan_rungs(
     capacity = float(capacities[is_included].min())
     noise = divide_capacity(capacity, counts, floors[is_included].max())
     return np.clip(noise, 1 / SCALE, MAX_TOTAL_NOISE), capacity
-
-
-def compute_site_weights(budgets: Sequence[SiteBudget], record_cap: int | None) -> FloatArray:
-    """Return each site's weight in a total."""
-    return np.array([compute_site_weight(site.validation_records, record_cap) for site in budgets])
-
-
-def compute_unit_costs(
-    budgets: Sequence[SiteBudget], record_cap: int | None, scale: int
-) -> FloatArray:
-    """Return each site's rho for one evaluation with a total noise of 1."""
-    weights = compute_site_weights(budgets, record_cap).tolist()
-    return np.array(
-        [
-            compute_evaluation_rho(1.0, budget.validation_records, weight, scale)
-            for budget, weight in zip(budgets, weights, strict=True)
-        ]
-    )
 
 
 def divide_capacity(

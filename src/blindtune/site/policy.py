@@ -14,9 +14,10 @@ from blindtune.privacy.accounting import MAX_EPSILON, compute_rho_budget
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol.messages import DatasetProfile, Exposure, StudyTerms
-from blindtune.protocol.roster import DEFAULT_GROUP_SIZE, Roster, compute_default_cohort_size
+from blindtune.protocol.roster import Roster, compute_default_cohort_size
 from blindtune.protocol.roster_changes import compute_effective_group_size
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
+from blindtune.protocol.roster_groups import DEFAULT_GROUP_SIZE
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import convert_mapping, read_toml_file
 from blindtune.schema.study import MAX_TOTAL_NOISE, Name, PositiveInt

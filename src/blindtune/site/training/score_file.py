@@ -3,6 +3,7 @@
 import json
 import math
 import zipfile
+import zlib
 from pathlib import Path
 
 import numpy as np
@@ -47,7 +48,7 @@ def _parse_score_file(path: Path) -> float | Predictions:
             values, labels = (np.array(arrays[key], float) for key in ("predictions", "labels"))
         else:
             return float(text)
-    except (OSError, ValueError, TypeError, KeyError, zipfile.BadZipFile):
+    except (OSError, ValueError, TypeError, KeyError, EOFError, zlib.error, zipfile.BadZipFile):
         # The cause quotes the file, which may hold a score, so it is dropped.
         raise TrainingError(
             "the trainer's result is neither one number nor numeric arrays named "
