@@ -62,7 +62,5 @@ async def test_ledger_opens_from_its_checkpoint_and_from_its_entries(samples, ex
 
 
 def test_log_and_ledger_pass_the_audit(samples, expected):
-    report = audit_log(
-        samples / "log.sqlite", samples / "ledger.sqlite", rho_budget=None, allow_older_log=False
-    )
+    report = audit_log(samples / "log.sqlite", samples / "ledger.sqlite", allow_older_log=False)
     assert (report.findings, report.release_count) == ([], expected["state"]["release_count"])

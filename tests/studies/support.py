@@ -1,0 +1,89 @@
+"""Runs the study drivers and the search without sites: the test closes each evaluation."""
+
+import numpy as np
+from msgspec.structs import replace
+
+from blindtune.coordinator.effects import Outbox
+from blindtune.coordinator.leader.commands import CreateStudy, convert_command
+from blindtune.coordinator.leader.drivers import StudyDrivers
+from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
+from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.crypto.fixed_point import SCALE
+from blindtune.privacy.planner import SiteBudget
+from blindtune.protocol import messages, records
+from blindtune.protocol.roster import build_roster
+from blindtune.schema.study import Outcome, StudySpec
+
+SITE_COUNT = 8
+PROFILE = messages.SiteProfile(SiteBudget(0.185, 2000, 0.01), 0)
+SPACE = {name: {"type": "float", "low": 0, "high": 1} for name in "xy"}
+
+
+class ScriptedCampaign:
+    def __init__(self, profile=PROFILE):
+        self.state = CampaignState()
+        self.outbox = Outbox(self.state)
+        self.drivers = StudyDrivers(self.state, self.outbox)
+        self.answer_request = ProposalWorker().answer_request
+        self.requests = []
+        self.now = 1e9
+        indices = list(range(SITE_COUNT))
+        keys = [bytes([index]) * 32 for index in indices]
+        roster = build_roster("test", [f"site-{index}" for index in indices], keys)
+        sessions = [messages.Session(key, bytes(64)) for key in keys]
+        self.log_event(records.RosterAdopted(roster))
+        self.log_event(records.SitesJoined(indices, sessions, [profile] * SITE_COUNT))
+
+    def log_event(self, event):
+        self.outbox.log_event(event, self.now)
+
+    def execute_command(self, command):
+        if event := convert_command(self.state, command):
+            self.log_event(event)
+        return event
+
+    def create_study(self, name="study", **fields):
+        defaults = {"trainer": "net", "search_space": SPACE, "trial_count": 30}
+        defaults |= {"concurrent_trials": 4, "rung_epochs": (1, 3, 9)}
+        self.execute_command(CreateStudy(StudySpec(name=name, **defaults | fields)))
+        return self.state.studies_by_name[name]
+
+    def open_evaluations(self):
+        self.now += 1
+        for driver in self.drivers.list_drivers(self.now):
+            driver.drive(driver.count_demand(self.now), np.zeros(SITE_COUNT, int), self.now)
+        for request in self.outbox.collect_effects().proposal_requests:
+            self.requests.append(request)
+            self.drivers.add_result(self.answer_request(request))
+        drivers = self.drivers.list_drivers(self.now)
+        selections = [(driver, np.arange(len(driver.get_steps(self.now)))) for driver in drivers]
+        self.drivers.open_steps(selections, self.now)
+
+    def fail_evaluations(self, ids):
+        if len(ids):
+            self.log_event(records.EvaluationsClosed(ids, Outcome.ABANDONED, has_failed=True))
+
+    def release_evaluations(self):
+        trials, round_id = self.state.trials, self.state.highest_round_id + 1
+        if not len(ids := trials.evaluation_ids.copy()):
+            return
+        scores = 0.9 - 0.5 * (np.clip(trials.codes[:, 0], 0, 1) - 0.3) ** 2
+        totals = (scores * SITE_COUNT * SCALE).astype(np.uint64)
+        plan = messages.Plan(round_id, b"\xff", True, 0, ids, b"\x03" * len(ids))
+        self.log_event(records.RoundOpened(round_id))
+        self.log_event(records.RoundPlanned(replace(plan, version=messages.PLAN_VERSION)))
+        self.log_event(records.RoundCommitted(round_id, b"\xff", b"", totals, b"", []))
+        outcomes = self.state.get_release_outcomes(ids)
+        self.log_event(records.RoundReleased(round_id, ids, totals, outcomes))
+
+    def run_steps(self, step_count, select_failing=None):
+        for _ in range(step_count):
+            self.open_evaluations()
+            if select_failing and len(trials := self.state.trials):
+                self.fail_evaluations(trials.evaluation_ids[select_failing(trials)])
+            self.release_evaluations()
+
+    def run_to_end(self, select_failing=None):
+        self.run_steps(500, select_failing)
+        assert all(study.progress.state.is_terminal for study in self.state.studies)
+        assert len(self.state.trials) == len(self.state.waiting) == 0
