@@ -1,3 +1,5 @@
+import cProfile
+import pstats
 import tomllib
 
 import numpy as np
@@ -194,3 +196,13 @@ def test_omitted_settings_are_sampled_reproducibly_and_activate_the_given_ones()
     assert {(row["decay"], row["depth"]) for row in params[:20]} == {(0.3, 2), (0.3, 3)}
     with pytest.raises(InputError, match="must omit decay"):
         space.complete_params([{"decay": 0.3, "optimizer": "adam"}])
+
+
+def test_work_per_value_does_not_grow_with_the_number_of_choices():
+    def count_calls(choice_count):
+        space = SearchSpace({"x": {"type": "categorical", "choices": list(range(choice_count))}})
+        with cProfile.Profile() as profile:
+            space.encode_params([{"x": choice_count - 1}] * 1000)
+        return pstats.Stats(profile).total_calls
+
+    assert count_calls(256) < 2 * count_calls(2)
