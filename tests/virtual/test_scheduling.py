@@ -11,9 +11,9 @@ from blindtune.protocol import messages, records
 from blindtune.protocol.plan import PlanCohorts
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, get_trial_ids
 from blindtune.schema.study import StudyState
-from blindtune.simulation.virtual.cluster import VirtualCluster
-from blindtune.simulation.virtual.event_loop import START_TIME
-from blindtune.simulation.virtual.scenario import (
+from blindtune.simulation.virtual_loop import START_TIME
+from tests.deterministic.cluster import VirtualCluster
+from tests.deterministic.scenario import (
     LARGE_BUDGET,
     TOTAL_NOISE,
     Fault,

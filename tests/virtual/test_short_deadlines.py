@@ -7,10 +7,10 @@ import pytest
 from blindtune.coordinator.leader.study_driver import OVERDUE_REASON
 from blindtune.protocol import messages
 from blindtune.schema.study import StudyState
-from blindtune.simulation.virtual import site as virtual_site
-from blindtune.simulation.virtual.cluster import VirtualCluster
-from blindtune.simulation.virtual.event_loop import START_TIME
-from blindtune.simulation.virtual.scenario import (
+from blindtune.simulation.virtual_loop import START_TIME
+from tests.deterministic import site as virtual_site
+from tests.deterministic.cluster import VirtualCluster
+from tests.deterministic.scenario import (
     Fault,
     FaultKind,
     VirtualScenario,
