@@ -1,76 +1,82 @@
-"""Accepts, charges and tracks a site's evaluations. This is the privacy filter (P2)."""
+"""A site's queue: accepts and charges its assigned evaluations, and starts them by deadline."""
 
 import enum
-import itertools
 from collections import defaultdict
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Mapping
 
 import numpy as np
 
-from blindtune.crypto.fixed_point import SCALE
-from blindtune.privacy.accounting import (
-    compute_evaluation_rho,
-    compute_site_weight,
-    convert_budget_to_units,
-    count_rho_units,
-)
 from blindtune.protocol.codec import encode_struct
-from blindtune.protocol.messages import Decline, DeclineReason, Ready, StudyTerms
-from blindtune.protocol.trial_table import get_rungs, get_trial_ids, group_indices_by_value
+from blindtune.protocol.messages import (
+    NO_IDS,
+    Assignment,
+    Decline,
+    DeclineReason,
+    Ready,
+    StudyTerms,
+    Update,
+)
+from blindtune.protocol.trial_table import (
+    find_sorted,
+    get_rungs,
+    get_trial_ids,
+    group_indices_by_value,
+)
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.space import SearchSpace
-from blindtune.schema.study import MAX_RUNG_COUNT
+from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.effects import SiteEffects, SiteRules, TrainingBatch
-from blindtune.site.ledger.entries import EvaluationsCharged, LedgerEntry, ScoresStored
-from blindtune.site.ledger.state import LOCKED, SCORED, LedgerState
+from blindtune.site.ledger.entries import LedgerEntry, ScoresStored
+from blindtune.site.ledger.state import CONFIRMATION, FAILED, LOCKED, SCORED, LedgerState
 
 
 class _Status(enum.IntEnum):
     """The volatile `status` column. A declined evaluation has its `DeclineReason` instead."""
 
-    NEW = 0
     READY = 1
-    TRAINING = 10
-    LOCKED = 11
+    UNASSIGNED = 10
+    ASSIGNED = 11
+    QUEUED = 12
+    RUNNING = 13
 
 
 class Assignments:
-    """Turns open evaluations into charges and trainings, and results into reports."""
+    """Turns assignments into charges and trainings, and results into reports.
+
+    A running training whose evaluation is released goes on until its trial ends, because the
+    trial's next rung resumes from its checkpoint.
+    """
 
     def __init__(
-        self, rules: SiteRules, ledger: LedgerState, persist: Callable[[LedgerEntry], None]
+        self,
+        rules: SiteRules,
+        ledger: LedgerState,
+        budgets: SiteBudgets,
+        persist: Callable[[LedgerEntry], None],
     ) -> None:
         self._rules = rules
         self._ledger = ledger
+        self._budgets = budgets
         self._persist = persist
-        self._budget_units = convert_budget_to_units(rules.budget.rho_budget)
         self._accepted_spaces: dict[bytes, SearchSpace | None] = {}
         self._spaces: dict[bytes, SearchSpace] = {}
-        self._cost_table: FloatArray = np.zeros((0, MAX_RUNG_COUNT))
-        self._costed_terms: list[StudyTerms] = []
-        ledger.trials.add_column("status", np.uint8, _Status.NEW)
+        # Running trainings of the earlier rungs of promoted trials.
+        self._trailing_ids = NO_IDS
+        self._reported_running_ids = NO_IDS
+        ledger.trials.add_column("status", np.uint8, _Status.UNASSIGNED)
         ledger.trials.add_column("is_reported", np.bool_, False)
+        ledger.trials.add_column("deadline", np.float64, 0.0)
+        ledger.trials.add_column("trial_number", np.int64, 0)
 
-    def compute_costs(
-        self, studies: Sequence[StudyTerms], study_indices: IntArray, evaluation_ids: IntArray
-    ) -> FloatArray:
-        """Return each evaluation's cost in rho, or NaN for a rung that its study lacks."""
-        if self._costed_terms != studies:
-            self._costed_terms = list(studies)
-            self._cost_table = np.full((len(studies), MAX_RUNG_COUNT), np.nan)
-            record_count = self._rules.budget.validation_records
-            for terms in studies:
-                weight = compute_site_weight(record_count, terms.record_cap)
-                self._cost_table[terms.index, : len(terms.total_noise)] = [
-                    compute_evaluation_rho(noise, record_count, weight, SCALE)
-                    for noise in terms.total_noise
-                ]
-        return self._cost_table[study_indices, get_rungs(evaluation_ids)]
+    def _find_rows(self, status: _Status) -> IntArray:
+        return np.flatnonzero(self._ledger.trials["status"] == status.value)
 
-    def select_training(self, evaluation_ids: IntArray) -> BoolArray:
-        """Return whether each evaluation is open and in training."""
-        return self._select_status(evaluation_ids, _Status.TRAINING)
+    def _select_status(self, evaluation_ids: IntArray, status: _Status) -> BoolArray:
+        rows = self._ledger.trials.find_rows(evaluation_ids)
+        is_selected: BoolArray = rows >= 0
+        is_selected[is_selected] = self._ledger.trials["status"][rows[is_selected]] == status.value
+        return is_selected
 
     def select_servable(self, evaluation_ids: IntArray) -> BoolArray:
         """Return whether each evaluation is accepted, charged, scored and not locked."""
@@ -79,48 +85,87 @@ class Assignments:
         is_servable[is_servable] = ~self._ledger.select_flag(rows, LOCKED)
         return is_servable
 
-    def _select_status(self, evaluation_ids: IntArray, status: _Status) -> BoolArray:
-        rows = self._ledger.trials.find_rows(evaluation_ids)
-        is_selected: BoolArray = rows >= 0
-        is_selected[is_selected] = self._ledger.trials["status"][rows[is_selected]] == status.value
-        return is_selected
+    def close_evaluations(self, update: Update) -> tuple[IntArray, IntArray]:
+        """Return the trainings to cancel and the trials that end. The ledger follows afterwards."""
+        closed_ids = update.closed_ids[self._ledger.trials.find_rows(update.closed_ids) >= 0]
+        if not len(closed_ids):
+            return NO_IDS, NO_IDS
+        trial_ids = np.sort(get_trial_ids(closed_ids))
+        ended_trial_ids = trial_ids[find_sorted(get_trial_ids(update.opened_ids), trial_ids) < 0]
+        running_ids = np.concatenate(
+            [self._trailing_ids, closed_ids[self._select_status(closed_ids, _Status.RUNNING)]]
+        )
+        has_ended = find_sorted(ended_trial_ids, get_trial_ids(running_ids)) >= 0
+        self._trailing_ids = running_ids[~has_ended]
+        return running_ids[has_ended], ended_trial_ids
 
-    def store_scores(self, evaluation_ids: IntArray, scores: FloatArray) -> None:
-        """Store the results of trainings that are still needed."""
-        is_needed = self.select_training(evaluation_ids)
-        if is_needed.any():
-            needed_ids = evaluation_ids[is_needed]
-            self._persist(ScoresStored(needed_ids, scores[is_needed].astype(np.float64)))
-            self._ledger.trials["status"][self._ledger.trials.find_rows(needed_ids)] = _Status.READY
+    def add_assignment(self, assignment: Assignment) -> None:
+        """Note evaluations that the site must train."""
+        trials = self._ledger.trials
+        is_new = self._select_status(assignment.evaluation_ids, _Status.UNASSIGNED)
+        rows = trials.find_rows(assignment.evaluation_ids[is_new])
+        trials["status"][rows] = _Status.ASSIGNED.value
+        trials["deadline"][rows] = assignment.deadline
+        trials["trial_number"][rows] = assignment.trial_numbers[is_new]
+
+    def remove_assignment(self, assignment: Assignment) -> IntArray:
+        """Dequeue evaluations that only other sites train. Return the trainings to cancel."""
+        trials, evaluation_ids = self._ledger.trials, assignment.evaluation_ids
+        running_ids = evaluation_ids[self._select_status(evaluation_ids, _Status.RUNNING)]
+        rows = trials.find_open_rows(evaluation_ids)
+        trials["status"][rows] = np.minimum(trials["status"][rows], _Status.UNASSIGNED.value)
+        return running_ids
+
+    def _end_trainings(self, evaluation_ids: IntArray, status: int) -> BoolArray:
+        """Free the slots of trainings. Return which of their evaluations the ledger still has."""
+        if len(self._trailing_ids):
+            is_running = find_sorted(np.sort(evaluation_ids), self._trailing_ids) < 0
+            self._trailing_ids = self._trailing_ids[is_running]
+        is_open = self._select_status(evaluation_ids, _Status.RUNNING)
+        trials = self._ledger.trials
+        trials["status"][trials.find_rows(evaluation_ids[is_open])] = status
+        return is_open
+
+    def store_scores(
+        self,
+        evaluation_ids: IntArray,
+        scores: FloatArray,
+        reported_scores: Mapping[int, FloatArray],
+    ) -> None:
+        """Store the results of trainings."""
+        is_open = self._end_trainings(evaluation_ids, _Status.READY.value)
+        if is_open.any():
+            ids = evaluation_ids[is_open]
+            reported = {
+                int(key): row.tolist() for key, row in reported_scores.items() if key in ids
+            }
+            self._persist(ScoresStored(ids, scores[is_open].astype(np.float64), reported))
 
     def decline_failures(self, evaluation_ids: IntArray) -> None:
-        """Decline evaluations whose trainer crashed or timed out."""
-        rows = self._ledger.trials.find_rows(evaluation_ids[self.select_training(evaluation_ids)])
-        self._ledger.trials["status"][rows] = DeclineReason.TRAINER_FAILURE
+        """Decline evaluations whose training failed. They stay charged."""
+        is_open = self._end_trainings(evaluation_ids, DeclineReason.TRAINER_FAILURE.value)
+        self._budgets.record_failures(evaluation_ids[is_open])
 
-    def process_new_evaluations(self, effects: SiteEffects) -> None:
-        """Check the policy and the budget for each new evaluation, charge it, and train it."""
-        trials = self._ledger.trials
-        status = trials["status"]
-        rows = np.flatnonzero(status == _Status.NEW.value)
+    def accept_evaluations(self, effects: SiteEffects) -> None:
+        """Check the policy and the budget for each new assignment, charge it, and queue it."""
+        ledger, status = self._ledger, self._ledger.trials["status"]
+        if not len(rows := self._drop_locked(self._find_rows(_Status.ASSIGNED))):
+            return
+        status[rows] = DeclineReason.POLICY.value
+        rows = self._select_allowed_rows(rows, effects)
+        status[rows] = DeclineReason.TRAINER_FAILURE.value
+        rows = rows[~ledger.select_flag(rows, FAILED) & ~self._select_blocked(rows)]
+        status[rows] = DeclineReason.BUDGET.value
+        rows = rows[self._budgets.charge_evaluations(rows)]
+        is_scored = ledger.select_flag(rows, SCORED)
+        status[rows] = np.where(is_scored, _Status.READY.value, _Status.QUEUED.value)
+
+    def _drop_locked(self, rows: IntArray) -> IntArray:
         if not len(rows):
-            return
-        status[rows] = np.where(
-            self._ledger.select_flag(rows, LOCKED), _Status.LOCKED.value, DeclineReason.POLICY.value
-        )
-        rows = self._select_allowed_rows(rows[status[rows] == DeclineReason.POLICY.value], effects)
-        status[rows] = DeclineReason.BUDGET
-        if self._is_overdrawn():
-            return
-        self._charge_within_budget(rows[trials["cost"][rows] == 0])
-        rows = rows[trials["cost"][rows] > 0]
-        is_scored = self._ledger.select_flag(rows, SCORED)
-        status[rows] = np.where(is_scored, _Status.READY.value, _Status.TRAINING.value)
-        effects.trainings.extend(self._create_training_batches(rows[~is_scored]))
-
-    def _is_overdrawn(self) -> bool:
-        """Charges restored from the log bypass the filter, so they can exceed the budget."""
-        return self._ledger.spent_units > self._budget_units
+            return rows
+        is_locked = self._ledger.select_flag(rows, LOCKED)
+        self._ledger.trials["status"][rows[is_locked]] = _Status.UNASSIGNED.value
+        return rows[~is_locked]
 
     def _select_allowed_rows(self, rows: IntArray, effects: SiteEffects) -> IntArray:
         trials = self._ledger.trials
@@ -134,6 +179,14 @@ class Assignments:
             indices = np.concatenate(parts)
             is_allowed[indices] = space.validate_codes(codes[indices, : len(space.names)])
         return rows[is_allowed]
+
+    def _select_blocked(self, rows: IntArray) -> BoolArray:
+        trials, catalog = self._ledger.trials, self._ledger.catalog
+        is_blocked = np.zeros(len(rows), np.bool_)
+        for study_index, indices in group_indices_by_value(trials.study_indices[rows]):
+            codes = trials.codes[rows[indices], : catalog.setting_counts[study_index]]
+            is_blocked[indices] = self._rules.select_blocked(catalog.terms[study_index], codes)
+        return is_blocked
 
     def _get_accepted_space(self, study_index: int, effects: SiteEffects) -> SearchSpace | None:
         """Return the search space of a study, or None if the policy declines the study."""
@@ -149,71 +202,69 @@ class Assignments:
 
     def _check_study(self, terms: StudyTerms) -> SearchSpace:
         space = SearchSpace(terms.search_space)
-        noise_floor = self._rules.budget.minimum_total_noise
-        if min(terms.total_noise) < noise_floor:
-            raise InputError(
-                f"total_noise = {min(terms.total_noise):g} is below "
-                f"minimum_total_noise = {noise_floor:g}"
-            )
+        self._budgets.check_study(terms)
         if reason := self._rules.check_study(terms):
             raise InputError(reason)
         # Studies that share a search space are validated together.
         return self._spaces.setdefault(encode_struct(terms.search_space), space)
 
-    def _charge_within_budget(self, rows: IntArray) -> None:
+    def start_trainings(self) -> list[TrainingBatch]:
+        """Fill the free slots, earliest deadline first. A trial runs one training at a time."""
         trials = self._ledger.trials
-        evaluation_ids = trials.evaluation_ids[rows]
-        costs = self.compute_costs(
-            self._ledger.catalog.terms, trials.study_indices[rows], evaluation_ids
-        )
-        remaining_units = self._budget_units - self._ledger.spent_units
-        is_affordable = np.ones(len(rows), np.bool_)
-        if count_rho_units(costs) > remaining_units:
-            for cost in np.unique(costs)[::-1]:
-                indices = np.flatnonzero(costs == cost)
-                cost_units = count_rho_units(costs[indices[:1]])
-                accepted_count = min(len(indices), max(remaining_units, 0) // cost_units)
-                remaining_units -= accepted_count * cost_units
-                is_affordable[indices[accepted_count:]] = False
-        if is_affordable.any():
-            self._persist(EvaluationsCharged(evaluation_ids[is_affordable], costs[is_affordable]))
-
-    def _create_training_batches(self, rows: IntArray) -> list[TrainingBatch]:
-        trials, catalog = self._ledger.trials, self._ledger.catalog
-        rows = rows[np.argsort(trials.study_indices[rows], kind="stable")]
-        evaluation_ids, codes = trials.evaluation_ids[rows], trials.codes.take(rows, axis=0)
-        trial_ids, study_indices = get_trial_ids(evaluation_ids), trials.study_indices[rows]
-        epochs = catalog.rung_epochs[study_indices, get_rungs(evaluation_ids)]
-        starts = np.flatnonzero(np.diff(study_indices, prepend=-1))
-        bounds = itertools.pairwise([*starts.tolist(), len(rows)])
+        if not len(rows := self._drop_locked(self._find_rows(_Status.QUEUED))):
+            return []
+        busy_trial_ids = np.sort(get_trial_ids(self._trailing_ids))
+        rows = rows[find_sorted(busy_trial_ids, get_trial_ids(trials.evaluation_ids[rows])) < 0]
+        if slot_count := self._rules.training_slots:
+            free_count = slot_count - len(self._list_running_ids())
+            rows = rows[np.argsort(trials["deadline"][rows], kind="stable")[:free_count]]
+        trials["status"][rows] = _Status.RUNNING.value
         return [
-            TrainingBatch(
-                catalog.terms[study_index],
-                evaluation_ids[start:end],
-                trial_ids[start:end],
-                codes[start:end, : catalog.setting_counts[study_index]],
-                epochs[start:end],
-            )
-            for study_index, (start, end) in zip(
-                study_indices[starts].tolist(), bounds, strict=True
-            )
+            self._create_batch(study_index, rows[indices])
+            for study_index, indices in group_indices_by_value(trials.study_indices[rows])
         ]
 
+    def _create_batch(self, study_index: int, rows: IntArray) -> TrainingBatch:
+        trials, catalog = self._ledger.trials, self._ledger.catalog
+        evaluation_ids = trials.evaluation_ids[rows]
+        return TrainingBatch(
+            terms=catalog.terms[study_index],
+            evaluation_ids=evaluation_ids,
+            trial_ids=get_trial_ids(evaluation_ids),
+            codes=trials.codes[rows, : catalog.setting_counts[study_index]],
+            epochs=catalog.rung_epochs[study_index, get_rungs(evaluation_ids)],
+            trial_numbers=trials["trial_number"][rows],
+            is_confirmation=self._ledger.select_flag(rows, CONFIRMATION),
+        )
+
+    def _list_running_ids(self) -> IntArray:
+        """Return `Ready.running_ids`. Without a slot limit, all of them would fill the link."""
+        rows, evaluation_ids = self._find_rows(_Status.RUNNING), self._ledger.trials.evaluation_ids
+        if not self._rules.training_slots:
+            return evaluation_ids[rows[self._ledger.select_flag(rows, CONFIRMATION)]]
+        return np.sort(np.concatenate([self._trailing_ids, evaluation_ids[rows]]))
+
     def reset_reports(self) -> None:
-        """Report every evaluation again, to a leader that has no record of earlier reports."""
+        """Report everything again, to a leader that has no record of earlier reports."""
         self._ledger.trials["is_reported"][:] = False
+        self._reported_running_ids = NO_IDS
 
     def create_reports(self) -> list[Ready | Decline]:
         """Return the reports that the leader has not received."""
         trials = self._ledger.trials
         status, is_reported = trials["status"], trials["is_reported"]
-        is_final = (status != _Status.NEW.value) & (status < _Status.TRAINING.value)
-        rows = np.flatnonzero(is_final & ~is_reported)
+        rows = np.flatnonzero((status < _Status.UNASSIGNED.value) & ~is_reported)
         is_reported[rows] = True
-        reports: list[Ready | Decline] = []
-        for value in np.flatnonzero(np.bincount(status[rows])).tolist():
-            ids = trials.evaluation_ids[rows[status[rows] == value]]
-            reports.append(
-                Ready(ids) if value == _Status.READY else Decline(ids, DeclineReason(value))
-            )
+        rows = rows[~self._ledger.select_flag(rows, LOCKED)]
+        ids_by_status = {
+            value: trials.evaluation_ids[rows[status[rows] == value]]
+            for value in np.flatnonzero(np.bincount(status[rows])).tolist()
+        }
+        ready_ids, running_ids = ids_by_status.pop(_Status.READY, NO_IDS), self._list_running_ids()
+        reports: list[Ready | Decline] = [
+            Decline(ids, DeclineReason(value)) for value, ids in ids_by_status.items()
+        ]
+        if len(ready_ids) or not np.array_equal(running_ids, self._reported_running_ids):
+            self._reported_running_ids = running_ids
+            reports.append(Ready(ready_ids, running_ids))
         return reports

@@ -1,20 +1,23 @@
 """The site's state machine. It does no I/O: see `SiteEffects` for what the caller must do."""
 
 import os
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 
 import numpy as np
+from msgspec.structs import replace
 
 from blindtune.crypto.keys import IdentityKey
 from blindtune.privacy.noise import NoiseSource, sample_discrete_gaussian
 from blindtune.protocol import messages
+from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.roster import Roster
-from blindtune.protocol.site_round import InvalidMacError, RuleViolationError
+from blindtune.protocol.share_holder import InvalidMacError, RuleViolationError
 from blindtune.protocol.trial_table import find_sorted, get_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError
 from blindtune.site.core.assignments import Assignments
+from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.effects import SiteEffects, SiteRules
 from blindtune.site.core.rounds import SiteRounds
 from blindtune.site.core.update_rules import (
@@ -22,7 +25,7 @@ from blindtune.site.core.update_rules import (
     check_update,
     convert_sync_to_update,
 )
-from blindtune.site.ledger.entries import ChargesRestored, LedgerEntry, ScoresStored, UpdateReceived
+from blindtune.site.ledger.entries import LedgerEntry, ScoresStored, UpdateReceived
 from blindtune.site.ledger.state import LedgerState
 
 
@@ -53,19 +56,20 @@ class SiteCore:
                 f"{ledger.position.roster_version}; install the current roster"
             )
         self._roster = roster
-        self._profile = messages.SiteProfile(rules.budget, rules.training_slots)
+        self._site_index = site_index
         self.ledger = ledger
         self.leader: int | None = None
         self.is_synchronized = False
         self._term = 0
         self._effects = SiteEffects()
         self._cancelled_ids = messages.NO_IDS
-        self._assignments = Assignments(rules, ledger, self._persist)
+        self._budgets = SiteBudgets(roster, site_index, rules, ledger, self._persist)
+        self._assignments = Assignments(rules, ledger, self._budgets, self._persist)
         self._rounds = SiteRounds(
             roster,
             site_index,
             identity_key,
-            rules.budget.validation_records,
+            self._budgets,
             ledger,
             self._assignments,
             self._persist,
@@ -88,9 +92,14 @@ class SiteCore:
         if replica == self.leader:
             self.leader, self.is_synchronized = None, False
 
-    def handle_results(self, evaluation_ids: IntArray, scores: FloatArray) -> None:
-        """Take the trainer's scores. NaN stands for a diverged run."""
-        self._assignments.store_scores(evaluation_ids, scores)
+    def handle_results(
+        self,
+        evaluation_ids: IntArray,
+        scores: FloatArray,
+        reported_scores: Mapping[int, FloatArray] | None = None,
+    ) -> None:
+        """Take the trainer's scores, and each confirmation's further values. NaN means diverged."""
+        self._assignments.store_scores(evaluation_ids, scores, reported_scores or {})
 
     def handle_failures(self, evaluation_ids: IntArray) -> None:
         """Decline evaluations whose trainer crashed or timed out."""
@@ -107,7 +116,7 @@ class SiteCore:
                 self._synchronize(message)
             elif isinstance(message, messages.Update):
                 self._require_synchronized()
-                check_update(message, self.ledger, self._roster.version)
+                check_update(message, self.ledger, self._roster)
                 self._apply_update(message)
             else:
                 self._answer_round_request(replica, message)
@@ -119,7 +128,9 @@ class SiteCore:
     def collect_effects(self) -> SiteEffects:
         """Return what the events since the last call require."""
         if self.leader is not None and self.is_synchronized:
-            self._assignments.process_new_evaluations(self._effects)
+            # Without a leader, a queued trial may have been pruned (P3).
+            self._assignments.accept_evaluations(self._effects)
+            self._effects.trainings += self._assignments.start_trainings()
             for report in self._assignments.create_reports():
                 self._effects.messages.append((self.leader, report))
         effects, self._effects = self._effects, SiteEffects()
@@ -159,11 +170,12 @@ class SiteCore:
         hello = messages.Hello(
             term=lead.term,
             session=self._rounds.session.session,
-            profile=self._profile,
+            profile=self._budgets.create_profile(),
             log_index=position.index,
             ledger_roster_version=position.roster_version,
             trial_limit=self.ledger.trials.trial_limit,
             study_count=len(self.ledger.catalog.terms) if is_same_roster else 0,
+            held_round_ids=self._rounds.list_held_round_ids(),
         )
         self._effects.messages.append((replica, hello))
 
@@ -172,15 +184,11 @@ class SiteCore:
             raise RuleViolationError("a second synchronization arrived")
         self._check_log_history(sync)
         update = convert_sync_to_update(sync, self.ledger)
-        studies = check_update(update, self.ledger, self._roster.version)
+        studies = check_update(update, self.ledger, self._roster)
         check_restored_charges(sync, update, self.ledger, len(studies))
-        costs = self._assignments.compute_costs(
-            studies, sync.charged_study_indices, sync.charged_ids
-        )
-        if np.isnan(costs).any():
-            raise RuleViolationError("a restored charge is for a rung that its study lacks")
-        self._persist(ChargesRestored(sync.charged_ids, costs, sync.locked_ids))
+        self._budgets.restore_charges(sync, studies)
         self._apply_update(update)
+        self._budgets.restore_exposure(sync)
         self._rounds.retain_rounds(sync.active_round_ids)
         self._assignments.reset_reports()
         self.is_synchronized = True
@@ -202,15 +210,18 @@ class SiteCore:
 
     def _apply_update(self, update: messages.Update) -> None:
         effects = self._effects
-        closed_ids = update.closed_ids[self.ledger.trials.find_rows(update.closed_ids) >= 0]
-        cancelled_ids = closed_ids[self._assignments.select_training(closed_ids)]
-        closed_trial_ids = get_trial_ids(closed_ids)
-        has_ended = find_sorted(get_trial_ids(update.opened_ids), closed_trial_ids) < 0
-        self._cancelled_ids = np.concatenate([self._cancelled_ids, cancelled_ids])
-        effects.ended_trial_ids = np.concatenate(
-            [effects.ended_trial_ids, closed_trial_ids[has_ended]]
-        )
-        self._persist(UpdateReceived(update))
+        cancelled_ids, ended_trial_ids = self._assignments.close_evaluations(update)
+        effects.ended_trial_ids = np.concatenate([effects.ended_trial_ids, ended_trial_ids])
+        effects.study_ends += update.study_ends
+        # Every `Sync` repeats the assignments.
+        self._persist(UpdateReceived(replace(update, assignments=[])))
+        cancelled = [self._cancelled_ids, cancelled_ids]
+        for assignment in update.assignments:
+            if decode_bitmap(assignment.sites, self._roster.site_count)[self._site_index]:
+                self._assignments.add_assignment(assignment)
+            else:
+                cancelled.append(self._assignments.remove_assignment(assignment))
+        self._cancelled_ids = np.concatenate(cancelled)
         self._rounds.end_rounds(update.ended_round_ids)
 
     def _answer_round_request(

@@ -3,8 +3,10 @@
 import msgspec
 import numpy as np
 
+from blindtune.protocol.bitmaps import count_bitmap_bytes
 from blindtune.protocol.messages import MAX_OPEN_EVALUATIONS, StudyTerms, Sync, Update
-from blindtune.protocol.site_round import RuleViolationError
+from blindtune.protocol.roster import Roster
+from blindtune.protocol.share_holder import RuleViolationError
 from blindtune.protocol.trial_table import (
     IDS_PER_ROSTER_VERSION,
     find_sorted,
@@ -30,10 +32,10 @@ def convert_sync_to_update(sync: Sync, ledger: LedgerState) -> Update:
     )
 
 
-def check_update(update: Update, ledger: LedgerState, roster_version: int) -> list[StudyTerms]:
+def check_update(update: Update, ledger: LedgerState, roster: Roster) -> list[StudyTerms]:
     """Raise `RuleViolationError` unless `update` only moves forward. Return all study terms."""
-    is_same_roster = ledger.position.roster_version == roster_version
-    if update.position.roster_version != roster_version:
+    is_same_roster = ledger.position.roster_version == roster.version
+    if update.position.roster_version != roster.version:
         raise RuleViolationError("an update is for another roster version")
     if is_same_roster and update.position.index < ledger.position.index:
         raise RuleViolationError(
@@ -47,7 +49,7 @@ def check_update(update: Update, ledger: LedgerState, roster_version: int) -> li
         )
     if not ledger.trials.trial_limit <= update.trial_limit:
         raise RuleViolationError("an update lowers the limit of trial ids")
-    if update.trial_limit // IDS_PER_ROSTER_VERSION != roster_version:
+    if update.trial_limit // IDS_PER_ROSTER_VERSION != roster.version:
         raise RuleViolationError("an update has trial ids of another roster version")
     studies = (ledger.catalog.terms if is_same_roster else []) + update.studies
     if any(terms.index != index for index, terms in enumerate(studies)):
@@ -66,6 +68,7 @@ def check_update(update: Update, ledger: LedgerState, roster_version: int) -> li
     if len(ledger.trials) - closed_count + len(update.opened_ids) > MAX_OPEN_EVALUATIONS:
         raise RuleViolationError(f"more than {MAX_OPEN_EVALUATIONS} evaluations are open")
     _check_opened_evaluations(update, ledger, studies)
+    _check_assignments(update, roster)
     return studies
 
 
@@ -90,6 +93,16 @@ def check_restored_charges(
     rows = find_sorted(trial_ids, get_trial_ids(sync.charged_ids))
     if (trial_studies[rows[rows >= 0]] != study_indices[rows >= 0]).any():
         raise RuleViolationError("a restored charge names another study than its trial has")
+
+
+def _check_assignments(update: Update, roster: Roster) -> None:
+    for assignment in update.assignments:
+        if (
+            len(assignment.sites) != count_bitmap_bytes(roster.site_count)
+            or len(assignment.trial_numbers) != len(assignment.evaluation_ids)
+            or (assignment.trial_numbers < 0).any()
+        ):
+            raise RuleViolationError("an assignment has an invalid bitmap or invalid trial numbers")
 
 
 def _check_opened_evaluations(
