@@ -3,45 +3,60 @@
 from collections.abc import Sequence
 
 import numpy as np
+from msgspec.structs import replace
 
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.tables import EvaluationTable
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import select_rows_with_member
-from blindtune.protocol.messages import NO_IDS, Hello, Sync, Update
-from blindtune.protocol.trial_table import get_trial_ids
-from blindtune.schema.arrays import IntArray, UInt8Array
-from blindtune.schema.study import Outcome
+from blindtune.protocol.messages import NO_BYTES, NO_IDS, Assignment, Hello, Sync, Update
+from blindtune.protocol.trial_table import group_indices_by_value
+from blindtune.schema.arrays import IntArray
+from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
 
-_NO_OUTCOMES: UInt8Array = np.zeros(0, np.uint8)
 _MAX_SYNC_PREFIX_COUNT = 256
 
 
-def _find_rows_from(state: CampaignState, trial_limit: int) -> IntArray:
-    first_row = get_trial_ids(state.trials.evaluation_ids).searchsorted(trial_limit)
-    return np.arange(first_row, len(state.trials))
+def _list_assignments(trials: EvaluationTable, rows: IntArray) -> list[Assignment]:
+    deadlines, bitmaps = trials.deadline[rows], trials.assigned[rows]
+    keys = np.hstack([deadlines[:, None].view(np.uint8), bitmaps])
+    batches = np.unique(keys.view(f"V{keys.shape[1]}").ravel(), return_inverse=True)[1]
+    return [
+        Assignment(
+            evaluation_ids=trials.evaluation_ids[rows[positions]],
+            sites=bitmaps[positions[0]].tobytes(),
+            deadline=float(deadlines[positions[0]]),
+            trial_numbers=trials.trial_number[rows[positions]],
+        )
+        for _, positions in group_indices_by_value(batches)
+    ]
 
 
-def _build_update(
-    state: CampaignState,
-    study_count: int,
-    old_trial_rows: IntArray,
-    new_trial_rows: IntArray,
-    closed: tuple[IntArray, UInt8Array] = (NO_IDS, _NO_OUTCOMES),
-    ended_round_ids: Sequence[int] = (),
-    hash_prefixes: bytes = b"",
-) -> Update:
-    trials = state.trials
+def _announce_trials(state: CampaignState, trial_limit: int) -> Update:
+    """Return an update that opens the unfinished trials from the id `trial_limit` on."""
+    new, setting_counts = EvaluationTable(), state.catalog.setting_counts
+    for table in (state.trials, state.waiting):
+        rows = np.arange(
+            table.evaluation_ids.searchsorted(trial_limit * MAX_RUNG_COUNT), len(table)
+        )
+        new.insert_evaluations(
+            table.evaluation_ids[rows],
+            table.study_indices[rows],
+            table.concatenate_codes(rows, setting_counts),
+            setting_counts,
+            is_confirmation=table.is_confirmation[rows],
+        )
     return Update(
         position=state.get_position(),
-        trial_limit=trials.trial_limit,
-        studies=state.catalog.terms[study_count:],
-        closed_ids=closed[0],
-        outcomes=closed[1],
-        opened_ids=trials.evaluation_ids[np.concatenate([old_trial_rows, new_trial_rows])],
-        study_indices=trials.study_indices[new_trial_rows],
-        codes=trials.concatenate_codes(new_trial_rows, state.catalog.setting_counts),
-        ended_round_ids=list(ended_round_ids),
-        hash_prefixes=hash_prefixes,
+        trial_limit=state.trials.trial_limit,
+        studies=[],
+        closed_ids=NO_IDS,
+        outcomes=NO_BYTES,
+        opened_ids=new.evaluation_ids,
+        study_indices=new.study_indices,
+        codes=new.concatenate_codes(np.arange(len(new)), setting_counts),
+        ended_round_ids=[],
+        confirmation_ids=new.evaluation_ids[new.is_confirmation],
     )
 
 
@@ -52,73 +67,110 @@ def build_update(
 
     `announced_index` is the position of the previous update.
     """
-    closed_ids, outcomes = [NO_IDS], [_NO_OUTCOMES]
+    changed_ids, changes, assigned_ids = [NO_IDS], [NO_BYTES], [NO_IDS]
     ended_round_ids: list[int] = []
-    study_count, trial_limit = len(state.studies), state.trials.trial_limit
+    study_count, trial_limit, has_news = len(state.studies), state.trials.trial_limit, False
     for event in events:
         match event:
-            case records.RoundReleased():
-                closed_ids.append(event.evaluation_ids)
-                outcomes.append(event.outcomes)
-                ended_round_ids.append(event.round_id)
+            case records.RoundReleased() | records.TrialsDecided():
+                changed_ids.append(event.evaluation_ids)
+                changes.append(event.outcomes)
+                if isinstance(event, records.RoundReleased):
+                    ended_round_ids.append(event.round_id)
             case records.EvaluationsClosed():
-                closed_ids.append(event.evaluation_ids)
-                outcomes.append(np.full(len(event.evaluation_ids), event.outcome, np.uint8))
+                changed_ids.append(event.evaluation_ids)
+                changes.append(np.full(len(event.evaluation_ids), event.outcome, np.uint8))
+            case records.EvaluationsAssigned():
+                assigned_ids.append(event.evaluation_ids)
             case records.RoundsAborted():
                 ended_round_ids += event.round_ids
             case records.StudyCreated():
                 study_count -= 1
             case records.TrialsStarted():
                 trial_limit = min(trial_limit, event.first_trial_id)
-    is_unchanged = (study_count, trial_limit) == (len(state.studies), state.trials.trial_limit)
-    if is_unchanged and len(closed_ids) == 1 and not ended_round_ids:
+            case records.StudyStateChanged() if event.state.is_terminal:
+                pass
+            case _:
+                continue
+        has_news = True
+    if not has_news:
         return None
-    closed = np.concatenate(closed_ids), np.concatenate(outcomes)
-    promoted_ids = np.sort(closed[0][closed[1] == Outcome.PROMOTED.value]) + 1
-    return _build_update(
-        state,
-        study_count,
-        state.trials.find_open_rows(promoted_ids),
-        _find_rows_from(state, trial_limit),
-        closed,
-        ended_round_ids,
-        state.get_hash_prefixes(announced_index),
+    trials, ids, outcomes = state.trials, np.concatenate(changed_ids), np.concatenate(changes)
+    is_waiting = outcomes == Outcome.WAITING.value
+    promoted_rows = trials.find_open_rows(np.sort(ids[outcomes == Outcome.PROMOTED.value]) + 1)
+    assigned_rows = trials.find_open_rows(np.unique(np.concatenate(assigned_ids)))
+    update = _announce_trials(state, trial_limit)
+    return replace(
+        update,
+        studies=state.catalog.terms[study_count:],
+        closed_ids=ids[~is_waiting],
+        outcomes=outcomes[~is_waiting],
+        opened_ids=np.concatenate([trials.evaluation_ids[promoted_rows], update.opened_ids]),
+        ended_round_ids=ended_round_ids,
+        hash_prefixes=state.get_hash_prefixes(announced_index),
+        waiting_ids=state.waiting.evaluation_ids[state.waiting.find_open_rows(ids[is_waiting])],
+        assignments=_list_assignments(trials, assigned_rows),
+        study_ends=state.list_study_ends(announced_index),
     )
 
 
-def build_sync(state: CampaignState, site_index: int, hello: Hello) -> Sync:
-    """Return the open evaluations, and the charges and locks that the site's ledger may lack."""
-    trials, history = state.trials, state.history
-    new_trial_rows = _find_rows_from(state, hello.trial_limit)
-    old_trial_rows = np.arange(len(trials) - len(new_trial_rows))
-    # After a restore from a backup, the ledger's index can refer to entries that this log lacks.
-    newer_rosters = [
-        index for version, index in state.roster_indices if version > hello.ledger_roster_version
-    ]
-    known_index = min([hello.log_index, *newer_rosters])
-    # History is in the order of closing, and an evaluation closes after its last plan.
-    first_row = history["closed_index"].searchsorted(known_index)
-    closed_rows = first_row + np.flatnonzero(
-        (history["plan_index"][first_row:] > known_index)
-        & select_rows_with_member(history["charged"][first_row:], site_index)
-    )
-    open_rows = np.flatnonzero(
-        (trials["plan_index"] > known_index)
-        & select_rows_with_member(trials["charged"], site_index)
-    )
-    committed_ids = [round_id for round_id, logged in state.rounds.items() if logged.commit]
-    prefixes = state.get_hash_prefixes(max(known_index, state.log_index - _MAX_SYNC_PREFIX_COUNT))
-    return Sync(
-        update=_build_update(
-            state, hello.study_count, old_trial_rows, new_trial_rows, hash_prefixes=prefixes
-        ),
-        site_entry_hash=state.get_entry_hash(hello.log_index),
-        charged_ids=np.concatenate(
-            [history["evaluation_id"][closed_rows], trials.evaluation_ids[open_rows]]
-        ),
-        charged_study_indices=np.concatenate(
-            [history["study_index"][closed_rows], trials.study_indices[open_rows]]
-        ),
-        locked_ids=trials.evaluation_ids[np.isin(trials["round_id"], committed_ids)],
-        active_round_ids=list(state.rounds),
-    )
+class SyncBuilder:
+    """Answers the `Hello` messages of one step, and computes what they share only once."""
+
+    def __init__(self, state: CampaignState) -> None:
+        self._state = state
+        trials = state.trials
+        self._opened_ids = np.sort(np.r_[trials.evaluation_ids, state.waiting.evaluation_ids])
+        self._waiting_ids = state.waiting.evaluation_ids.copy()
+        self._assignments = _list_assignments(trials, np.arange(len(trials)))
+        committed_ids = [round_id for round_id, logged in state.rounds.items() if logged.commit]
+        self._locked_ids = trials.evaluation_ids[np.isin(trials.round_id, committed_ids)]
+        self._new_trials: dict[int, Update] = {}
+
+    def build_sync(self, site_index: int, hello: Hello) -> Sync:
+        """Return the unfinished trials, and the charges and locks that the ledger may lack."""
+        state, trials, history = self._state, self._state.trials, self._state.history
+        # After a restore from a backup, the ledger's index can refer to entries that this log lacks.
+        newer_rosters = [
+            index
+            for version, index in state.roster_indices
+            if version > hello.ledger_roster_version
+        ]
+        known_index = min([hello.log_index, *newer_rosters])
+        # History is in the order of closing, and an evaluation closes after its last plan.
+        first_row = history.closed_index.searchsorted(known_index)
+        closed_rows = first_row + np.flatnonzero(
+            (history.plan_index[first_row:] > known_index)
+            & select_rows_with_member(history.charged[first_row:], site_index)
+        )
+        open_rows = np.flatnonzero(
+            (trials.plan_index > known_index) & select_rows_with_member(trials.charged, site_index)
+        )
+        charged_ids = np.r_[history.evaluation_id[closed_rows], trials.evaluation_ids[open_rows]]
+        is_confirmation = np.r_[
+            history.is_confirmation[closed_rows], trials.is_confirmation[open_rows]
+        ]
+        if hello.trial_limit not in self._new_trials:
+            self._new_trials[hello.trial_limit] = _announce_trials(state, hello.trial_limit)
+        update = self._new_trials[hello.trial_limit]
+        prefix_index = max(known_index, state.log_index - _MAX_SYNC_PREFIX_COUNT)
+        return Sync(
+            update=replace(
+                update,
+                studies=state.catalog.terms[hello.study_count :],
+                opened_ids=self._opened_ids,
+                hash_prefixes=state.get_hash_prefixes(prefix_index),
+                waiting_ids=self._waiting_ids,
+                assignments=self._assignments,
+                confirmation_ids=np.union1d(update.confirmation_ids, charged_ids[is_confirmation]),
+                study_ends=state.list_study_ends(known_index),
+            ),
+            site_entry_hash=state.get_entry_hash(hello.log_index),
+            charged_ids=charged_ids,
+            charged_study_indices=np.concatenate(
+                [history.study_index[closed_rows], trials.study_indices[open_rows]]
+            ),
+            locked_ids=self._locked_ids,
+            active_round_ids=list(state.rounds),
+            exposure=state.exposure.create_statement(site_index, state.roster, trials),
+        )

@@ -3,28 +3,24 @@
 import numpy as np
 
 from blindtune.coordinator.effects import LeaderEffects, Outbox, ProposalResult
-from blindtune.coordinator.leader.announcements import build_sync, build_update
+from blindtune.coordinator.leader.announcements import SyncBuilder, build_update
 from blindtune.coordinator.leader.commands import Command, convert_command
-from blindtune.coordinator.rounds.committed_round import UnmaskingResponse
-from blindtune.coordinator.rounds.round_engine import RoundEngine
-from blindtune.coordinator.rounds.round_pool import RoundPool
+from blindtune.coordinator.leader.decisions import prune_waiting_trials
+from blindtune.coordinator.leader.drivers import StudyDrivers
+from blindtune.coordinator.rounds.engine import SecureRoundEngine
+from blindtune.coordinator.rounds.interface import RoundEngineFactory
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
-from blindtune.coordinator.scheduling.admission import Admission
-from blindtune.coordinator.scheduling.readiness import READY, Readiness
-from blindtune.coordinator.scheduling.round_planner import RoundPlanner
+from blindtune.coordinator.scheduling.config import SchedulerConfig
+from blindtune.coordinator.scheduling.context import SchedulerContext
+from blindtune.coordinator.scheduling.scheduler import Scheduler
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import messages, records
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_changes import validate_successor
-from blindtune.schema.arrays import BoolArray, UInt64Array
-from blindtune.schema.study import Outcome, StudyState
+from blindtune.schema.arrays import FloatArray, IntArray, UInt64Array
+from blindtune.schema.study import Outcome
 
 ACTIVE_STEP_SECONDS = 0.02
-IDLE_STEP_SECONDS = 0.1
-# An evaluation is abandoned this long before its deadline, which leaves time to log that.
-_DEADLINE_MARGIN_SECONDS = 0.3
-# The interval of the work that is proportional to the number of open evaluations.
-_SCAN_SECONDS = 0.1
 
 
 class LeaderCore:
@@ -35,7 +31,15 @@ class LeaderCore:
     and starts at `state.time` or later.
     """
 
-    def __init__(self, state: CampaignState, roster: Roster, term: int, now: float) -> None:
+    def __init__(
+        self,
+        state: CampaignState,
+        roster: Roster,
+        term: int,
+        now: float,
+        create_round_engine: RoundEngineFactory = SecureRoundEngine,
+        config: SchedulerConfig | None = None,
+    ) -> None:
         validate_successor(state.adopted_roster or roster, roster)
         self.state = state
         self.term = term
@@ -44,34 +48,40 @@ class LeaderCore:
         if state.adopted_roster is None or state.roster.digest != roster.digest:
             self._adopt_roster(roster, now)
         self.sites = sites = SiteDirectory(roster)
-        self._readiness = readiness = Readiness(state)
-        self._pool = RoundPool(state, sites, outbox)
-        self._planner = RoundPlanner(state, sites, readiness, self._pool, outbox)
-        self._engine = RoundEngine(state, sites, self._planner, outbox, now)
-        self._admission = Admission(state, sites, readiness, self._planner, outbox)
-        self._next_study_time = self._next_scan_time = now
-        self._has_closed_evaluations = True
-        self._may_have_cancelled = True
+        self._engine = create_round_engine(state, sites, outbox, now)
+        self._drivers = StudyDrivers(state, outbox)
+        context = SchedulerContext(state, sites, self._engine, outbox, config or SchedulerConfig())
+        self.scheduler = Scheduler(context, self._drivers)
+        self.scheduler.cancel_evaluations(now)
 
     def _adopt_roster(self, roster: Roster, now: float) -> None:
         """Quorums of different rosters need not intersect, so nothing stays open."""
-        self._close_evaluations(np.ones(len(self.state.trials), np.bool_), Outcome.ABANDONED, now)
-        if self.state.rounds:
-            self._outbox.log_event(records.RoundsAborted(list(self.state.rounds)), now)
-        self._outbox.log_event(records.RosterAdopted(roster), now)
+        state, outbox = self.state, self._outbox
+        if len(evaluation_ids := state.trials.evaluation_ids):
+            outbox.log_event(records.EvaluationsClosed(evaluation_ids, Outcome.ABANDONED), now)
+        for study_index in np.unique(state.waiting.study_indices).tolist():
+            prune_waiting_trials(outbox, state.studies[study_index], now)
+        if state.rounds:
+            outbox.log_event(records.RoundsAborted(list(state.rounds)), now)
+        outbox.log_event(records.RosterAdopted(roster), now)
 
     def get_step_interval(self) -> float:
         """Return the longest time until the next `run_step`, in seconds."""
-        is_active = self._engine.is_active or self._planner.has_waiting_evaluations
-        return ACTIVE_STEP_SECONDS if is_active or self._pool.is_preparing else IDLE_STEP_SECONDS
+        return ACTIVE_STEP_SECONDS if self._engine.is_active else self.scheduler.step_interval
 
-    def lacks_sites(self) -> bool:
-        """Return whether a study needs sites, and fewer than K respond to this leader."""
-        state = self.state
-        return bool(self.sites.select_responding().sum() < state.roster.minimum_cohort_size) and (
-            len(state.trials) > 0
-            or any(study.progress.state == StudyState.RUNNING for study in state.studies)
-        )
+    def get_slot_utilization(self) -> FloatArray:
+        """Return the fraction of each site's slots that is busy, or NaN if that is unknown."""
+        progress = self.scheduler.progress
+        is_known = self.sites.is_synchronized & np.isfinite(progress.slot_counts)
+        fractions = np.minimum(progress.running_counts / progress.slot_counts, 1)
+        return np.where(is_known, fractions, np.nan)
+
+    def get_awaited_sites(self, dataset_name: str) -> IntArray:
+        """Return the missing sites, if no trial starts because releases would be too noisy."""
+        for study_index, sites in self.scheduler.admission.awaited_sites.items():
+            if self.state.studies[study_index].terms.dataset == dataset_name:
+                return sites
+        return messages.NO_IDS
 
     def handle_connect(self, site_index: int) -> None:
         """Start a connection with an authenticated site. It replaces any earlier one."""
@@ -83,33 +93,27 @@ class LeaderCore:
 
     def handle_message(self, site_index: int, message: messages.SiteMessage, now: float) -> None:
         """Process a message. On `RemoteProtocolError` the caller closes that site's connection."""
-        sites = self.sites
+        sites, progress = self.sites, self.scheduler.progress
         sites.record_message(site_index, now)
         if isinstance(message, messages.Hello):
             if message.term == self.term:
                 sites.accept_hello(site_index, message, now)
-        elif isinstance(message, UnmaskingResponse):
-            self._engine.handle_response(site_index, message)
-        elif not sites.is_synchronized[site_index]:
+        elif not isinstance(message, messages.Ready | messages.Decline):
+            self._engine.handle_response(site_index, message, now)
+        if not sites.is_synchronized[site_index]:
             return
-        elif isinstance(message, messages.Ready):
-            self._readiness.add_report(site_index, message.evaluation_ids, READY)
+        if isinstance(message, messages.Ready):
+            progress.add_ready(site_index, message, now)
         elif isinstance(message, messages.Decline):
-            self._readiness.add_report(site_index, message.evaluation_ids, message.reason.value)
+            progress.add_report(site_index, message.evaluation_ids, message.reason.value)
         elif isinstance(message, messages.Abstain):
             reason = messages.DeclineReason.TRAINER_FAILURE.value
-            self._readiness.add_report(site_index, message.evaluation_ids, reason)
-            sites.timing.record_response((message.round_id, messages.Submit), site_index, now)
-        else:
-            if isinstance(message, messages.Submit):
-                self._engine.handle_response(site_index, message)
-            else:
-                self._pool.handle_response(site_index, message)
-            sites.timing.record_response((message.round_id, type(message)), site_index, now)
+            progress.add_report(site_index, message.evaluation_ids, reason)
 
     def handle_proposals(self, result: ProposalResult) -> None:
         """Take the result of a `ProposalRequest` of this term."""
-        self._admission.add_result(result)
+        self._drivers.add_result(result)
+        self.scheduler.has_news = True
 
     def handle_totals(self, round_id: int, totals: UInt64Array) -> None:
         """Take the result of a `MaskRemoval` of this term."""
@@ -119,31 +123,23 @@ class LeaderCore:
         """Log a command, or raise its error. It is durable with the effects of the next step."""
         if event := convert_command(self.state, command):
             self._outbox.log_event(event, now)
-            self._may_have_cancelled = True
-            self._next_study_time = self._next_scan_time = now
+            self.scheduler.cancel_evaluations(now)
 
     def run_step(self, now: float) -> LeaderEffects:
         """Act on the events since the last step, and on the time."""
         self._start_handshakes(now)
-        if now >= self._next_scan_time or self._planner.is_due(now):
-            self._next_scan_time = now + _SCAN_SECONDS
-            self._readiness.apply_reports(now)
-            self.sites.timing.update_lags(now)
-            self._close_unreleasable_evaluations(now)
+        self.scheduler.close_evaluations(now)
         release_count = self.state.release_count
-        self._engine.advance_rounds(now)
-        self._pool.advance_rounds(now, self._planner.has_waiting_evaluations)
-        # Decisions travel ahead of new trials. Without working rounds, those would be abandoned.
-        if self.state.release_count == release_count and not self._pool.has_timed_out:
-            self._admission.start_trials(now)
+        if self._engine.advance_rounds(now):
+            self.scheduler.planner.expedite_retry()
+        # A release is logged and announced ahead of the settings of new trials.
+        if self.state.release_count == release_count:
+            self.scheduler.assign_evaluations(now)
         self._announce_changes()
         self._synchronize_sites(now)
         # Plans follow the update, so that a site at an update's position has every earlier plan.
-        self._engine.start_rounds(now)
-        self._pool.refill_pool(now)
-        if now >= self._next_study_time:
-            self._next_study_time = now + self._planner.interval / 2
-            self._admission.drive_studies(now)
+        self.scheduler.plan_rounds(now)
+        self._engine.open_rounds(now)
         return self._outbox.collect_effects()
 
     def _start_handshakes(self, now: float) -> None:
@@ -151,37 +147,7 @@ class LeaderCore:
             sites, roster = self.sites.start_handshakes(now), self.state.roster
             lead = messages.Lead(self.term, self.state.log_index, roster.version, roster.digest)
             self._outbox.broadcast_message(sites, lead)
-            self._engine.resend_commits(sites)
-
-    def _close_evaluations(self, is_closed: BoolArray, outcome: Outcome, now: float) -> None:
-        if is_closed.any():
-            evaluation_ids = self.state.trials.evaluation_ids[is_closed]
-            self._outbox.log_event(records.EvaluationsClosed(evaluation_ids, outcome), now)
-            self._has_closed_evaluations = True
-
-    def _close_unreleasable_evaluations(self, now: float) -> None:
-        trials, roster = self.state.trials, self.state.roster
-        if self._may_have_cancelled:
-            self._may_have_cancelled = False
-            cancelled = [
-                study.index
-                for study in self.state.studies
-                if study.progress.state == StudyState.CANCELLED
-            ]
-            self._close_evaluations(
-                np.isin(trials.study_indices, cancelled), Outcome.CANCELLED, now
-            )
-        is_declined = trials["declined_count"] > roster.active_count - roster.minimum_cohort_size
-        if is_declined.any():
-            is_declined &= trials["round_id"] == 0
-            self._admission.record_failures(trials.study_indices[is_declined])
-        is_late = trials["deadline"] <= now + _DEADLINE_MARGIN_SECONDS
-        # Until their deadline, these would occupy training slots that new trials can use.
-        is_unfinishable = np.isin(trials["round_id"], self._engine.find_unfinishable_round_ids(now))
-        self._close_evaluations(is_declined | is_late | is_unfinishable, Outcome.ABANDONED, now)
-        if self._has_closed_evaluations:
-            self._has_closed_evaluations = False
-            self._engine.abort_closed_rounds(now)
+            self._engine.handle_handshakes(sites)
 
     def _announce_changes(self) -> None:
         events, self._outbox.unannounced_events = self._outbox.unannounced_events, []
@@ -194,24 +160,26 @@ class LeaderCore:
         hellos, sites.pending_hellos = sites.pending_hellos, {}
         if not hellos:
             return
-        restarted = {
+        joined, restarted = np.zeros((2, len(sites.is_synchronized)), np.bool_)
+        for index, hello in hellos.items():
+            joined[index], restarted[index] = True, hello.session != state.sessions[index]
+        changed = {
             index: hello
             for index, hello in hellos.items()
-            if (hello.session, hello.profile) != (state.sessions[index], state.profiles[index])
+            if restarted[index] or hello.profile != state.profiles[index]
         }
-        if restarted:
+        if changed:
             event = records.SitesJoined(
-                list(restarted),
-                [hello.session for hello in restarted.values()],
-                [hello.profile for hello in restarted.values()],
+                list(changed),
+                [hello.session for hello in changed.values()],
+                [hello.profile for hello in changed.values()],
             )
             self._outbox.log_event(event, now)
-        joined = np.zeros_like(sites.is_synchronized)
-        joined[list(hellos)] = True
-        for site_index, hello in hellos.items():
-            self._readiness.reset_site(site_index)
-            self._pool.handle_synchronized(site_index, site_index in restarted)
-            self._outbox.send_messages([(site_index, build_sync(state, site_index, hello))])
+        builder = SyncBuilder(state)
+        self._outbox.send_messages(
+            (index, builder.build_sync(index, hello)) for index, hello in hellos.items()
+        )
+        self.scheduler.progress.reset_sites(joined, now)
         sites.is_synchronized |= joined
         sites.joined_times[joined] = now
-        self._engine.resend_plans(joined)
+        self._engine.handle_synchronized(joined, restarted)

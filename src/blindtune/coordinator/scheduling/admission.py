@@ -1,195 +1,192 @@
-"""Starts trials as fast as the links and the sites' training slots allow, fairly among studies."""
+"""Opens the studies' next steps, and shares the slot time among studies by their priority."""
 
-import heapq
 import math
+from dataclasses import dataclass
 
 import numpy as np
 
-from blindtune.coordinator.effects import Outbox, ProposalResult
+from blindtune.coordinator.leader.drivers import StudyDrivers
 from blindtune.coordinator.leader.study_driver import StudyDriver
-from blindtune.coordinator.rounds.site_directory import SiteDirectory
-from blindtune.coordinator.scheduling.overdue_trainings import OverdueDetector
-from blindtune.coordinator.scheduling.readiness import Readiness
-from blindtune.coordinator.scheduling.round_planner import RoundPlanner
-from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.protocol import records
+from blindtune.coordinator.scheduling.assignment import Assigner, Batch
+from blindtune.coordinator.scheduling.context import SchedulerContext
+from blindtune.coordinator.scheduling.progress import Progress
+from blindtune.coordinator.scheduling.window import InFlightWindow
+from blindtune.coordinator.state.study import Study
 from blindtune.protocol.messages import MAX_OPEN_EVALUATIONS
-from blindtune.protocol.trial_table import group_indices_by_value
-from blindtune.schema.arrays import BoolArray, IntArray
+from blindtune.protocol.plan_builder import estimate_noise_ratio
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.search.advice import NEW_TRIAL, Steps
 
-# New trials per second. The rate halves at the tolerated queueing delay, and falls with its square.
-_MAX_TRIAL_RATE = 2500.0
-_MAX_TRIALS_PER_ROUND_TRIP = 2000
-# Trials that start together share a round and end together, and a large round is slow. So above
-# the base rate, trials start at most this much faster than their recent average.
-_BASE_TRIAL_RATE = 1000.0
-_MAX_RATE_GROWTH = 1.3
-_RATE_AVERAGE_SECONDS = 3.0
-# A round's messages queue behind the settings of a burst, so bursts are small and evenly spaced.
-_MAX_BURST_TRIALS = 500
-_MIN_BURST_SECONDS = 0.05
-_MAX_BURST_SECONDS = 0.9
-# With this many slots, a site's queue is short enough that it can hold a second set of trials.
-_MIN_SLOTS_FOR_QUEUEING = 4
+# A batch takes at most this fraction of a typical site's slots.
+_BATCH_SLOT_FRACTION = 0.25
 
 
-def share_fairly(open_counts: list[int], demands: list[int], total_count: int) -> list[int]:
-    """Give each of `total_count` trials to the demanding study with the fewest open trials."""
-    if sum(demands) <= total_count:
-        return demands
-    shares = [0] * len(demands)
-    queue = [(count, index) for index, count in enumerate(open_counts) if demands[index]]
-    heapq.heapify(queue)
-    for _ in range(total_count):
-        count, index = heapq.heappop(queue)
-        shares[index] += 1
-        if shares[index] < demands[index]:
-            heapq.heappush(queue, (count + 1, index))
-    return shares
+@dataclass
+class _Offer:
+    """A study's steps. `indices` lists those that are not admitted yet."""
+
+    driver: StudyDriver
+    steps: Steps
+    indices: IntArray
+
+
+@dataclass(frozen=True)
+class _Admitted:
+    driver: StudyDriver
+    indices: IntArray
+    log_costs: FloatArray
+    sites: BoolArray
 
 
 class Admission:
-    """Owns the drivers of the studies that have not ended."""
+    """Start-time fair queueing (Goyal et al., 1996) over the predicted slot time.
 
-    def __init__(
-        self,
-        state: CampaignState,
-        sites: SiteDirectory,
-        readiness: Readiness,
-        planner: RoundPlanner,
-        outbox: Outbox,
-    ) -> None:
-        self._state = state
-        self._sites = sites
-        self._readiness = readiness
-        self._planner = planner
-        self._outbox = outbox
-        self._drivers: dict[int, StudyDriver] = {}
-        self._overdue_detector = OverdueDetector(state, sites)
-        self._known_study_count = 0
-        self._next_burst_time = self._average_time = -np.inf
-        self._average_rate = 0.0
+    Attributes:
+        awaited_sites: By study, the sites without which its releases would be too noisy.
+    """
 
-    @property
-    def _trial_rate(self) -> float:
-        relative_delay = self._sites.timing.queueing_delay / self._planner.tolerated_delay
-        window_rate = _MAX_TRIALS_PER_ROUND_TRIP / max(self._sites.timing.round_trip, 0.1)
-        smooth_rate = max(_BASE_TRIAL_RATE, _MAX_RATE_GROWTH * self._average_rate)
-        return min(_MAX_TRIAL_RATE / (1 + relative_delay**2), window_rate, smooth_rate)
+    def __init__(self, context: SchedulerContext, progress: Progress, drivers: StudyDrivers):
+        self._context = context
+        self._progress = progress
+        self._drivers = drivers
+        self.window = InFlightWindow(context.config)
+        self.awaited_sites: dict[int, IntArray] = {}
+        self._virtual_times: dict[int, float] = {}
+        self._virtual_time = 0.0
 
-    def _refresh_drivers(self) -> list[StudyDriver]:
-        for study in self._state.studies[self._known_study_count :]:
-            self._drivers[study.index] = StudyDriver(self._state, study, self._outbox)
-        self._known_study_count = len(self._state.studies)
-        self._drivers = {
-            index: driver
-            for index, driver in self._drivers.items()
-            if not driver.study.progress.state.is_terminal
-        }
-        # Among studies with equally many open trials, the one with the fewest trials goes first.
-        return sorted(self._drivers.values(), key=lambda driver: len(driver.study.trials))
-
-    def add_result(self, result: ProposalResult) -> None:
-        """Pass a worker's result to its study, unless that has ended."""
-        if driver := self._drivers.get(result.study_index):
-            driver.add_result(result)
-
-    def record_failures(self, study_indices: IntArray) -> None:
-        """Count evaluations that too many sites declined."""
-        for study_index, count in enumerate(np.bincount(study_indices).tolist()):
-            if count and study_index in self._drivers:
-                self._drivers[study_index].record_failures(count)
-
-    def _record_overdue_trainings(self, responding: BoolArray, now: float) -> None:
-        trials = self._state.trials
-        rows = self._overdue_detector.find_overdue_rows(self._count_slots(responding), now)
-        for study_index, indices in group_indices_by_value(trials.study_indices[rows]):
-            if driver := self._drivers.get(study_index):
-                driver.record_overdue_trainings(trials["opened_time"][rows[indices]], now)
-
-    def _count_slots(self, responding: BoolArray) -> int:
-        """Return how many training slots nine in ten of the responding sites have."""
-        slot_counts = sorted(
-            profile.training_slots or MAX_OPEN_EVALUATIONS
-            for profile, is_responding in zip(self._state.profiles, responding, strict=True)
-            if profile and is_responding
+    def open_evaluations(self, assigner: Assigner, seconds: float, now: float) -> None:
+        """Open what the window admits in an interval of `seconds`, and the sites have time for."""
+        context, progress, trials = self._context, self._progress, self._context.state.trials
+        is_travelling = trials.opened_time > now - context.engine.get_durations().release
+        in_flight_count = np.count_nonzero(is_travelling | np.isfinite(progress.due_time))
+        free_count = self.window.count_free(int(in_flight_count), seconds)
+        free_count = min(
+            free_count, MAX_OPEN_EVALUATIONS - len(trials) - len(context.state.waiting)
         )
-        return slot_counts[len(slot_counts) // 10] if slot_counts else 0
-
-    def _count_free_slots(self, responding: BoolArray) -> int:
-        """Return how many more evaluations nine in ten of the responding sites have room for."""
-        slot_count = self._count_slots(responding)
-        limit = slot_count * (2 if slot_count >= _MIN_SLOTS_FOR_QUEUEING else 1)
-        return max(min(limit, MAX_OPEN_EVALUATIONS) - len(self._state.trials), 0)
-
-    def start_trials(self, now: float) -> None:
-        """Start the next burst of trials that the rate, the slots and the studies' limits admit.
-
-        A burst has whole shares of few studies, because a site pays per study in an update.
-        """
-        if now < self._next_burst_time:
-            return
-        self._next_burst_time = now + _MIN_BURST_SECONDS
-        self._average_rate *= math.exp((self._average_time - now) / _RATE_AVERAGE_SECONDS)
-        self._average_time = now
-        responding = self._sites.select_responding()
-        drivers = [driver for driver in self._refresh_drivers() if driver.count_startable()]
-        drivers.sort(key=lambda driver: driver.study.progress.open_count)
-        demands = [
-            min(
-                driver.count_startable(),
-                driver.count_demand(self._get_declines(driver), responding, now),
-            )
-            for driver in drivers
+        offers = self._collect_offers(assigner, now)
+        admitted = self._admit_offers(assigner, offers, free_count)
+        is_full = bool(offers) and sum(len(each.indices) for each in admitted) >= free_count
+        self.window.adapt_size(context.congestion, is_full, seconds)
+        by_driver: dict[StudyDriver, list[_Admitted]] = {}
+        for each in admitted:
+            by_driver.setdefault(each.driver, []).append(each)
+        selections = [
+            (driver, np.concatenate([each.indices for each in batches]))
+            for driver, batches in by_driver.items()
         ]
-        if not any(demands):
-            return
-        open_counts = [driver.study.progress.open_count for driver in drivers]
-        total_count = min(
-            int(self._trial_rate * self._planner.interval) + 1, self._count_free_slots(responding)
-        )
-        ends = np.cumsum(share_fairly(open_counts, demands, total_count))
-        shares = np.diff(np.minimum(ends, _MAX_BURST_TRIALS), prepend=0).tolist()
-        if any(shares):
-            pairs = [pair for pair in zip(drivers, shares, strict=True) if pair[1]]
-            event = records.TrialsStarted(
-                self._state.trials.trial_limit,
-                np.repeat([driver.study.index for driver in drivers], shares),
-                np.concatenate([driver.take_codes(share).ravel() for driver, share in pairs]),
-            )
-            self._outbox.log_event(event, now)
-            self._average_rate += sum(shares) / _RATE_AVERAGE_SECONDS
-            spacing = min(self._planner.interval / 2.5, _MAX_BURST_SECONDS)
-            self._next_burst_time = now + max(sum(shares) / self._trial_rate, spacing)
+        opened_ids = self._drivers.open_steps(selections, now)
+        for batches, all_ids in zip(by_driver.values(), opened_ids, strict=True):
+            ends = np.cumsum([len(each.indices) for each in batches])
+            for each, ids in zip(batches, np.split(all_ids, ends[:-1]), strict=True):
+                progress.log_cost[trials.find_rows(ids)] = each.log_costs
+                assigner.assign_sites(ids, each.sites)
 
-    def _get_declines(self, driver: StudyDriver) -> IntArray:
-        return self._readiness.get_study_declines(driver.study.index)
+    def _collect_offers(self, assigner: Assigner, now: float) -> list[_Offer]:
+        context, drivers = self._context, self._drivers.list_drivers(now)
+        # An idle study saves up no slot time.
+        self._virtual_times = {
+            each.study.index: max(self._virtual_times.get(each.study.index, 0), self._virtual_time)
+            for each in drivers
+        }
+        responding, offers, self.awaited_sites = context.sites.select_responding(), [], {}
+        for driver in [] if context.engine.is_stalled else drivers:
+            if not len(steps := driver.get_steps(now)):
+                continue
+            eligible = assigner.select_eligible(driver.study)
+            if (eligible & responding).sum() >= context.state.roster.minimum_cohort_size:
+                may_open = (steps.trials != NEW_TRIAL) | self._has_useful_cohort(
+                    driver.study, eligible
+                )
+                offers.append(_Offer(driver, steps, np.flatnonzero(may_open)))
+        return [offer for offer in offers if len(offer.indices)]
+
+    def _has_useful_cohort(self, study: Study, eligible: BoolArray) -> bool:
+        groups, config = self._context.groups[study.terms.dataset], self._context.config
+        dataset, size, noise = groups.dataset, groups.minimum_size, study.terms.total_noise[0]
+        is_serving = self._progress.get_study_declines(study.index) == 0
+        missing = np.flatnonzero(dataset.active_mask & is_serving & ~eligible)
+        if not len(missing) or groups.count_whole(eligible) >= min(
+            size, groups.count_whole(is_serving)
+        ):
+            return True
+        balances = self._context.get_balances(dataset.name)
+        ratio = estimate_noise_ratio(dataset, eligible, size, noise, balances)
+        if ratio > config.max_split_noise_ratio and ratio * noise / size > config.max_split_noise:
+            self.awaited_sites[study.index] = missing
+        return study.index not in self.awaited_sites
+
+    def _admit_offers(
+        self, assigner: Assigner, offers: list[_Offer], count: int
+    ) -> list[_Admitted]:
+        """While a study waits for slots, others get ahead by at most its deadline in slot time."""
+        times, offers, admitted, limit = self._virtual_times, list(offers), [], math.inf
+        demand, slot_count = sum(len(offer.indices) for offer in offers), self._count_slots()
+        if offers:
+            self._virtual_time = min(times[offer.driver.study.index] for offer in offers)
+        while offers and count > 0:
+            offer = min(offers, key=lambda each: times[each.driver.study.index])
+            study = offer.driver.study
+            if times[study.index] > limit:
+                break
+            size = min(count, math.ceil(_BATCH_SLOT_FRACTION * slot_count))
+            if batch := self._admit_next_batch(assigner, offer, size, demand):
+                admitted.append(batch)
+                count -= len(batch.indices)
+                offer.indices = np.setdiff1d(offer.indices, batch.indices, assume_unique=True)
+            else:
+                seconds = float(study.compute_deadline_seconds(study.added_epochs).max())
+                limit = min(limit, times[study.index] + seconds * slot_count / study.spec.priority)
+            if not batch or not len(offer.indices):
+                offers = [each for each in offers if each is not offer]
+        return admitted
+
+    def _admit_next_batch(
+        self, assigner: Assigner, offer: _Offer, size: int, demand: int
+    ) -> _Admitted | None:
+        """Admit the best kind of steps that fits. A long deadline can fit where a short cannot."""
+        context, progress, study = self._context, self._progress, offer.driver.study
+        kinds = 3 * offer.steps.rungs + offer.steps.is_complete + offer.steps.is_confirmation
+        for kind in dict.fromkeys(kinds[offer.indices].tolist()):
+            indices = offer.indices[kinds[offer.indices] == kind][:size]
+            steps = offer.steps[indices]
+            rows = offer.driver.get_waiting_rows(steps)
+            has_checkpoint = np.zeros((len(rows), context.state.roster.site_count), np.bool_)
+            bitmaps = context.state.waiting.checkpoint_sites[rows[rows >= 0]]
+            has_checkpoint[rows >= 0] = context.unpack_sites(bitmaps)
+            log_costs = progress.timing.costs[study.index].predict_costs(steps.trials, steps.codes)
+            epochs = progress.count_epochs(study.index, steps.rungs, has_checkpoint)
+            added_epochs = study.count_epochs(steps.rungs, steps.is_confirmation)
+            batch = Batch(
+                study,
+                progress.timing.predict_seconds(study.index, log_costs, epochs),
+                float(study.compute_deadline_seconds(added_epochs)[0]),
+                bool(steps.is_complete[0]),
+                bool(steps.is_confirmation[0]),
+            )
+            if (sites := assigner.admit_batch(batch, demand)) is not None:
+                slot_seconds = float(batch.seconds.sum(axis=0) @ sites) / len(sites)
+                self._virtual_times[study.index] += slot_seconds / study.spec.priority
+                return _Admitted(offer.driver, indices, log_costs, sites)
+        return None
+
+    def _count_slots(self) -> float:
+        """Return the slots of the median connected site, up to half of the window."""
+        counts = np.sort(self._progress.slot_counts[self._context.sites.is_synchronized])
+        return min(float(counts[len(counts) // 2]) if len(counts) else 0, self.window.size / 2)
 
     def drive_studies(self, now: float) -> None:
-        """Log recommendations and the ends of studies, and request the next proposals."""
-        state, responding = self._state, self._sites.select_responding()
-        planned_counts = np.bincount(
-            state.trials.study_indices[state.trials["round_id"] != 0], minlength=len(state.studies)
-        )
-        drivers = self._refresh_drivers()
-        self._record_overdue_trainings(responding, now)
-        for driver in drivers:
-            driver.log_progress(self._get_declines(driver), now)
-        drivers = self._refresh_drivers()
-        freed_counts = [
-            driver.count_prefetched(planned_counts[driver.study.index]) for driver in drivers
-        ]
-        demands = [
-            driver.count_demand(self._get_declines(driver), responding, now, freed_count)
-            for driver, freed_count in zip(drivers, freed_counts, strict=True)
-        ]
-        # Proposals that cannot start soon would only go stale.
-        total_count = min(
-            int(4 * self._trial_rate * self._planner.interval),
-            self._count_free_slots(responding) + sum(freed_counts),
-        )
-        open_counts = [driver.study.progress.open_count for driver in drivers]
-        shares = share_fairly(open_counts, demands, total_count)
-        unfinished_study_indices = frozenset(self._drivers)
-        for driver, share in zip(drivers, shares, strict=True):
-            driver.request_proposals(share, unfinished_study_indices, now)
+        """Let each study prepare its share of the steps that can open soon. More would go stale."""
+        roster, trials = self._context.state.roster, self._context.state.trials
+        planned = np.unique(trials.study_indices[trials.round_id != 0], return_counts=True)
+        planned_counts = dict(zip(planned[0].tolist(), planned[1].tolist(), strict=True))
+        demands = {
+            driver: driver.count_demand(now, planned_counts.get(driver.study.index, 0))
+            for driver in self._drivers.list_drivers(now)
+        }
+        total_count = self._count_slots() * roster.active_count / roster.minimum_cohort_size
+        total_count = min(total_count, self.window.size / 2)
+        priority_sum = sum(each.study.spec.priority for each, count in demands.items() if count)
+        for driver, demand in demands.items():
+            study = driver.study
+            share = math.ceil(total_count * study.spec.priority / (priority_sum or 1))
+            driver.drive(min(demand, share), self._progress.get_study_declines(study.index), now)

@@ -1,0 +1,140 @@
+"""Chooses the groups that train an evaluation, and replaces those that drop out."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from blindtune.coordinator.scheduling.forecast import Forecast
+from blindtune.coordinator.scheduling.groups import Groups
+from blindtune.coordinator.scheduling.progress import READY
+from blindtune.coordinator.state.study import Study
+from blindtune.protocol import records
+from blindtune.protocol.bitmaps import encode_bitmap, pack_rows
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+
+
+@dataclass(frozen=True)
+class Batch:
+    """Evaluations that open together. `seconds` has their training times, by site."""
+
+    study: Study
+    seconds: FloatArray
+    deadline_seconds: float
+    is_complete: bool
+    is_confirmation: bool
+
+
+class Assigner:
+    """Makes the assignments of one step, each on the queues that the earlier ones leave."""
+
+    def __init__(self, forecast: Forecast) -> None:
+        self._forecast = forecast
+        self._context, self._progress = forecast.context, forecast.progress
+        self._queues = forecast.queues
+        self._reserved = np.zeros_like(forecast.reachable)
+        self._assigned_ids: dict[bytes, list[IntArray]] = {}
+
+    def select_eligible(self, study: Study) -> BoolArray:
+        """Return the sites that can train for `study`."""
+        members = self._context.groups[study.terms.dataset].dataset.active_mask
+        is_serving = self._progress.get_study_declines(study.index) == 0
+        return members & is_serving & self._forecast.reachable & self._context.sites.is_synchronized
+
+    def admit_batch(self, batch: Batch, demand: int) -> BoolArray | None:
+        """The admission test. Return the batch's sites, or None if their queues are too long.
+
+        A group with free slots for the whole `demand` of evaluations trains even if not needed.
+        """
+        context, config, timing = self._context, self._context.config, self._progress.timing
+        study, deadline, queues = batch.study, batch.deadline_seconds, self._queues
+        groups, seconds = context.groups[study.terms.dataset], batch.seconds.max(axis=0)
+        allowed_seconds = deadline - context.compute_reserve(deadline)
+        eligible = self.select_eligible(study)
+        if (capable := eligible & (seconds <= allowed_seconds)).sum() < groups.minimum_size:
+            capable = eligible
+        idle_times = np.where(capable, seconds, np.inf)
+        limit = float(idle_times[self._select_earliest(groups, idle_times)].max())
+        safety = max(config.deadline_safety, np.exp(2 * timing.costs[study.index].variance ** 0.5))
+        waits = queues.predict_waits(deadline)
+        must_wait = queues.select_endangered(deadline, seconds, config.deadline_safety)
+        if timing.has_samples(study.index):
+            ahead = (1 + config.lookahead) * limit + context.engine.get_durations().retry
+            limit = max(limit, min(ahead, allowed_seconds / safety))
+        else:
+            must_wait |= waits > 0
+        waits[must_wait] += limit + deadline
+        sites = self._select_earliest(groups, idle_times + waits)
+        if (idle_times + waits)[sites].max() > limit:
+            return None
+        if batch.is_complete:
+            is_timely = capable & (safety * waits + seconds <= np.maximum(allowed_seconds, seconds))
+            if batch.is_confirmation and (late := groups.select_whole(capable) & ~is_timely).any():
+                self._reserved |= late
+                return None
+            sites |= groups.select_whole(is_timely & (batch.is_confirmation | ~self._reserved))
+        sites |= groups.select_whole(eligible & (queues.free_counts >= demand))
+        self._queues = queues.add_trainings(deadline, batch.seconds * sites)
+        is_free = np.isinf(queues.slot_counts) | (
+            self._progress.get_study_declines(study.index) > 0
+        )
+        return sites | (is_free & groups.dataset.active_mask)
+
+    def _select_earliest(self, groups: Groups, times: FloatArray) -> BoolArray:
+        size, factor = self._context.assignment_size, self._context.config.straggler_factor
+        return groups.select_earliest(times, size, factor)
+
+    def widen_assignments(self) -> None:
+        """Restore the margin of the evaluations that have lost sites."""
+        context, trials = self._context, self._context.state.trials
+        for groups, rows in context.split_by_dataset(np.flatnonzero(trials.round_id == 0)):
+            rows = rows[
+                (trials.assigned[rows] != pack_rows(groups.dataset.active_mask)).any(axis=1)
+            ]
+            if not len(rows):
+                continue
+            ready = (self._progress.site_status[rows] == READY) & self._forecast.reachable
+            viable = ready | self._forecast.select_expected(rows)
+            is_enough = groups.count_whole(ready) >= groups.minimum_size
+            is_enough |= groups.count_whole(viable) >= context.assignment_size
+            for index in np.flatnonzero(~is_enough | trials.is_confirmation[rows]):
+                self._widen_assignment(groups, rows[index : index + 1], viable[index])
+
+    def _widen_assignment(self, groups: Groups, row: IntArray, viable: BoolArray) -> None:
+        context, progress, now = self._context, self._progress, self._forecast.now
+        trials = context.state.trials
+        study = context.state.studies[trials.study_indices[row[0]]]
+        assigned = context.unpack_sites(trials.assigned[row[0]])
+        deadline, seconds = trials.deadline[row[0]] - now, progress.predict_seconds(row)[0]
+        times = self._queues.predict_waits(deadline) + seconds
+        candidates = self.select_eligible(study) & ~assigned
+        if viable.sum() >= groups.minimum_size:
+            candidates &= times <= context.compute_cutoffs(row) - now
+            candidates &= ~self._queues.select_endangered(deadline, seconds, 1.0)
+        times = np.where(viable, 0, np.where(candidates, times, np.inf))
+        selected = self._select_earliest(groups, times)
+        if trials.is_confirmation[row[0]]:
+            selected |= groups.select_whole(viable | candidates)
+        self._queues = self._queues.add_trainings(deadline, seconds[None] * (selected & ~assigned))
+        sites = assigned | selected | (progress.get_study_declines(study.index) > 0)
+        # The other members of a group with a dropout start nothing that will close without them.
+        is_intact = groups.select_whole(progress.site_status[row[0]] <= READY)
+        is_queued = progress.select_pending(row)[0] & np.isnan(progress.start_age[row[0]])
+        kept = sites & (is_intact | ~is_queued | np.isinf(progress.slot_counts))
+        remaining = kept & (viable | selected)
+        has_cohort = groups.count_whole(remaining) >= groups.minimum_size
+        if has_cohort and remaining.sum() >= context.assignment_size:
+            sites = kept
+        if (sites != assigned).any():
+            self.assign_sites(trials.evaluation_ids[row], sites)
+
+    def assign_sites(self, evaluation_ids: IntArray, sites: BoolArray) -> None:
+        """Note an assignment for `log_assignments`."""
+        self._assigned_ids.setdefault(encode_bitmap(sites), []).append(evaluation_ids)
+
+    def log_assignments(self) -> None:
+        """Log one record for each distinct set of sites."""
+        context, now = self._context, self._forecast.now
+        for sites, parts in self._assigned_ids.items():
+            ids = np.sort(np.concatenate(parts))
+            context.outbox.log_event(records.EvaluationsAssigned(ids, sites), now)
+            self._progress.assigned_time[context.state.trials.find_rows(ids)] = now

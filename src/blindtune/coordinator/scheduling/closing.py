@@ -1,0 +1,95 @@
+"""Decides which evaluations stop waiting for sites, and how large their cohorts are."""
+
+import numpy as np
+
+from blindtune.coordinator.scheduling.forecast import Forecast
+from blindtune.coordinator.scheduling.groups import Groups
+from blindtune.coordinator.scheduling.packing import DueEvaluations
+from blindtune.coordinator.scheduling.progress import READY
+from blindtune.schema.arrays import BoolArray, IntArray
+
+
+def _select_finished(
+    forecast: Forecast, groups: Groups, rows: IntArray, ready: BoolArray
+) -> tuple[BoolArray, BoolArray]:
+    """Return which evaluations wait for no more training, and which could still gain a group."""
+    context, progress, size = forecast.context, forecast.progress, groups.minimum_size
+    trials = context.state.trials
+    ages, assigned = (
+        forecast.now - trials.opened_time[rows],
+        context.unpack_sites(trials.assigned[rows]),
+    )
+    ready_counts, assigned_counts = ready.sum(axis=1), (assigned & forecast.reachable).sum(axis=1)
+    has_majority = 3 * ready_counts >= 2 * (assigned_counts - progress.declined_count[rows])
+    majority_ages = np.minimum(progress.majority_age[rows], np.where(has_majority, ages, np.inf))
+    progress.majority_age[rows] = majority_ages
+    expected = forecast.select_expected(rows)
+    whole_counts, viable_counts = groups.count_whole(ready), groups.count_whole(ready | expected)
+    may_grow = viable_counts > whole_counts
+    # Where slots are short, only groups that keep up are assigned, and all of them are awaited.
+    is_rationed = assigned_counts < (groups.dataset.active_mask & forecast.reachable).sum()
+    has_stragglers = ages >= context.config.straggler_factor * majority_ages
+    leaves_stragglers = has_stragglers & ~trials.is_complete[rows] & ~is_rationed
+    is_finished = np.where(
+        viable_counts >= size,
+        (whole_counts >= size) & (~may_grow | leaves_stragglers),
+        np.where(may_grow, leaves_stragglers, has_stragglers | ~expected.any(axis=1)),
+    )
+    return is_finished, may_grow
+
+
+def select_due(
+    forecast: Forecast, groups: Groups, rows: IntArray, available: BoolArray
+) -> DueEvaluations:
+    """Return those of `rows` that should be planned now, with the `available` sites."""
+    context, progress, now = forecast.context, forecast.progress, forecast.now
+    trials, config, size = context.state.trials, context.config, groups.minimum_size
+    durations, timing = context.engine.get_durations(), context.sites.timing
+    reported = (
+        (progress.site_status[rows] == READY) & forecast.reachable & groups.dataset.active_mask
+    )
+    is_finished, may_grow = _select_finished(forecast, groups, rows, reported)
+    plan_counts, is_in_reserve = trials.plan_count[rows], context.compute_cutoffs(rows) <= now
+    is_due = is_finished | is_in_reserve
+    due_times = np.where(is_due, np.minimum(progress.due_time[rows], now), np.inf)
+    progress.due_time[rows] = due_times
+    # Congestion is left out, because it passes, and the exposure of a last attempt does not.
+    attempt_seconds = 1 + 8 * (timing.round_trip - timing.queueing_delay)
+    is_last_attempt = is_in_reserve & (trials.deadline[rows] <= now + attempt_seconds)
+    is_last_attempt |= plan_counts >= config.retry_count
+
+    ready = reported & available
+    largest_size = max(int(groups.count_whole(ready).max()), size)
+    slack = groups.compute_slack(
+        largest_size, context.engine.dropout_probability, config.abort_probability
+    )
+    is_slow = timing.lags > config.tolerated_delay
+    if is_slow.any():
+        is_optional = groups.count_whole(ready & ~is_slow) >= size + slack
+        ready[is_optional & (is_in_reserve | ~trials.is_complete[rows])] &= ~is_slow
+    ready_counts, whole_counts = ready.sum(axis=1), groups.count_whole(ready)
+    # A risky cohort waits a round's time for another group. A ready site that the round lacks is
+    # awaited longer, if its group would be split or missing from a confirmation.
+    is_held = may_grow & (whole_counts < size + slack) & (now < due_times + durations.submission)
+    needs_all = (whole_counts < size) | trials.is_confirmation[rows]
+    lacks_group = needs_all & (whole_counts < groups.count_whole(reported))
+    is_held |= lacks_group & (now < due_times + context.compute_reserve(np.inf))
+    if (is_due & (lacks_group | (ready_counts < size))).any():
+        context.engine.request_rounds(1, now)
+    is_due &= (ready_counts >= size) & (is_in_reserve | ~is_held)
+
+    # Split members cost exposure, so a first attempt has a margin of just one typical loss.
+    typical_loss = groups.compute_slack(size, context.engine.dropout_probability, 0.1)
+    split_sizes = np.minimum(ready_counts, size + np.where(plan_counts > 0, slack, typical_loss))
+    is_split = (whole_counts < size) | (plan_counts >= config.retry_count - 1)
+    sizes = np.where(is_split, np.maximum(split_sizes, whole_counts), whole_counts)
+    return DueEvaluations(
+        rows=rows[is_due],
+        ready=ready[is_due],
+        margins=(np.where(is_last_attempt, ready_counts, sizes) - size)[is_due],
+        slack=slack,
+        deadlines=trials.deadline[rows[is_due]],
+        is_urgent=(is_in_reserve | (plan_counts > 0))[is_due],
+        is_last_attempt=is_last_attempt[is_due],
+        has_slow_links=ready[is_due][:, is_slow].any(axis=1),
+    )

@@ -1,0 +1,84 @@
+"""Which assigned sites will still report in time: it tells slow sites from silent ones."""
+
+from functools import cached_property
+
+import numpy as np
+
+from blindtune.coordinator.scheduling.context import SchedulerContext
+from blindtune.coordinator.scheduling.progress import Progress
+from blindtune.coordinator.scheduling.queues import SiteQueues
+from blindtune.protocol.bitmaps import pack_rows
+from blindtune.schema.arrays import BoolArray, IntArray
+
+
+class Forecast:
+    """Predictions at one time, which are valid until an evaluation opens or closes."""
+
+    def __init__(self, context: SchedulerContext, progress: Progress, now: float) -> None:
+        self.context = context
+        self.progress = progress
+        self.now = now
+        self._has_queue = np.isfinite(progress.slot_counts) & context.sites.is_synchronized
+
+    @cached_property
+    def _queue_rows(self) -> IntArray:
+        trials = self.context.state.trials
+        if not self._has_queue.any():
+            return np.zeros(0, np.int64)
+        rows = np.flatnonzero((trials.assigned & pack_rows(self._has_queue)).any(axis=1))
+        return rows[np.argsort(trials.deadline[rows], kind="stable")]
+
+    @cached_property
+    def queues(self) -> SiteQueues:
+        """Its first rows are the trainings of released evaluations, which still hold slots."""
+        context, progress, rows, now = self.context, self.progress, self._queue_rows, self.now
+        trials, timing = context.state.trials, context.sites.timing
+        pending = progress.select_pending(rows) & self._has_queue
+        seconds = progress.predict_seconds(rows)
+        elapsed = now - trials.opened_time[rows, None] - progress.start_age[rows]
+        is_running = pending & ~np.isnan(elapsed)
+        # A training that overruns, or has no prediction, is expected to take as long again.
+        latency = timing.round_trip + 2 * context.config.scan_seconds
+        running = np.where(is_running, np.abs(seconds - elapsed) + 1e-3, 0)
+        released_counts = np.minimum(progress.running_counts, progress.slot_counts)
+        released_counts = (released_counts - is_running.sum(axis=0)) * self._has_queue
+        released = np.arange(released_counts.max())[:, None] < released_counts
+        # A site with a free slot has started everything that has reached it.
+        is_idle = (progress.running_counts < progress.slot_counts) & (released_counts == 0)
+        sent_times = np.maximum(progress.assigned_time[rows, None], context.sites.joined_times)
+        is_silent = is_idle & (sent_times < now - timing.hard_timeout - timing.lags)
+        return SiteQueues(
+            progress.slot_counts,
+            np.concatenate([np.zeros(len(released)), trials.deadline[rows] - now]),
+            np.vstack([released * (now - progress.report_times + latency), running]),
+            np.vstack([np.zeros(released.shape), seconds * (pending & ~is_running & ~is_silent)]),
+            latency,
+        )
+
+    def select_expected(self, rows: IntArray) -> BoolArray:
+        """Return the pending sites that are predicted to report before the deadline's reserve."""
+        context, progress, now = self.context, self.progress, self.now
+        trials, sites = context.state.trials, context.sites
+        studies, ages = trials.study_indices[rows], now - trials.opened_time[rows, None]
+        remaining = context.compute_cutoffs(rows)[:, None] - now
+        seconds, counts = progress.predict_seconds(rows), progress.timing.sample_counts[studies]
+        deviations = context.config.overdue_deviations * progress.timing.get_deviations(studies)
+        link_seconds = sites.timing.round_trip + sites.timing.lags + 3 * context.config.scan_seconds
+        elapsed = np.minimum(ages, now - sites.joined_times) - link_seconds
+        is_overdue = (elapsed > seconds * np.exp(deviations)[:, None]) & (counts > 0)
+        is_overdue &= np.isnan(progress.start_age[rows])
+        is_expected = ~is_overdue & ((seconds <= ages + remaining) | (counts == 0))
+        if len(self._queue_rows):
+            positions = np.zeros(len(trials), np.int64)
+            positions[self._queue_rows] = np.arange(-len(self._queue_rows), 0)
+            times = self.queues.finish_times[positions[rows]]
+            is_timely = (times > 0) & ((times <= remaining) | (counts == 0))
+            is_expected = np.where(self._has_queue, is_timely, is_expected)
+        is_expected &= progress.select_pending(rows) & self.reachable & (remaining > 0)
+        return np.asarray(is_expected)
+
+    @cached_property
+    def reachable(self) -> BoolArray:
+        """The sites that respond, or did within the time of a reconnection and a round."""
+        grace_seconds = self.context.compute_reserve(np.inf)
+        return np.asarray(self.progress.responding_times >= self.now - grace_seconds)

@@ -1,0 +1,70 @@
+"""Arithmetic on a dataset's groups, whose members enter and leave a cohort together."""
+
+import functools
+import math
+
+import numpy as np
+
+from blindtune.protocol.roster_datasets import Dataset
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+
+
+@functools.lru_cache(maxsize=256)
+def _compute_binomial_quantile(trial_count: int, probability: float, tail_bound: float) -> int:
+    """Return the least count that is exceeded with a probability of at most `tail_bound`."""
+    log_mass, tail = trial_count * math.log1p(-probability), 1.0
+    for count in range(trial_count):
+        tail -= math.exp(log_mass)
+        if tail <= tail_bound:
+            return count
+        log_mass += math.log((trial_count - count) / (count + 1) * probability / (1 - probability))
+    return trial_count
+
+
+class Groups:
+    """The last axis of every array is over roster positions."""
+
+    def __init__(self, dataset: Dataset, minimum_size: int) -> None:
+        self.dataset = dataset
+        self.minimum_size = minimum_size
+        self._indices = dataset.group_indices
+        self._is_grouped = dataset.active_mask & dataset.has_groups
+        self._membership = np.eye(self._indices.max() + 1, dtype=np.float32)[self._indices]
+        self._membership *= self._is_grouped[:, None]
+        self._sizes = self._membership.sum(axis=0)
+
+    def _select_groups(self, sites: BoolArray) -> BoolArray:
+        return np.asarray((~sites).astype(np.float32) @ self._membership == 0)
+
+    def select_whole(self, sites: BoolArray) -> BoolArray:
+        """Return those of `sites` whose group has all its members in `sites`."""
+        return self._select_groups(sites).take(self._indices, axis=-1) & self._is_grouped
+
+    def count_whole(self, sites: BoolArray) -> IntArray:
+        """Return the number of sites in `select_whole`."""
+        return np.asarray(self._select_groups(sites).astype(np.float32) @ self._sizes, np.int64)
+
+    def compute_slack(self, site_count: int, dropout_probability: float, tail_bound: float) -> int:
+        """Return the most sites that a cohort loses in a round, but for `tail_bound`."""
+        size = max(int(self._sizes.max()), 1)
+        probability = min(max(round(1 - (1 - dropout_probability) ** size, 3), 0.001), 0.9)
+        return size * _compute_binomial_quantile(-(-site_count // size), probability, tail_bound)
+
+    def select_earliest(self, times: FloatArray, size: int, straggler_factor: float) -> BoolArray:
+        """Return at least `size` sites, or all whose finish `times` are finite.
+
+        These are the earliest whole groups that reach K. Further groups that keep up with them
+        fill the margin as far as they fit in it, and the earliest single sites fill the rest.
+        """
+        group_times = np.zeros(len(self._sizes))
+        np.maximum.at(group_times, self._indices[self._is_grouped], times[self._is_grouped])
+        order = np.argsort(group_times, kind="stable")[: np.isfinite(group_times).sum()]
+        ends = self._sizes[order].cumsum()
+        is_needed = ends - self._sizes[order] < self.minimum_size
+        limit = straggler_factor * group_times[order[is_needed]].max(initial=0)
+        is_used = np.zeros(len(self._sizes), np.bool_)
+        is_used[order] = is_needed | ((ends <= size) & (group_times[order] <= limit))
+        selected: BoolArray = is_used[self._indices] & self._is_grouped
+        others = np.flatnonzero(np.isfinite(times) & ~selected)
+        selected[others[np.argsort(times[others])[: max(size - selected.sum(), 0)]]] = True
+        return selected

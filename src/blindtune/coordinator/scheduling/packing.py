@@ -1,0 +1,63 @@
+"""Packs the evaluations that close into rounds. One short cohort aborts its whole round (P4)."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from blindtune.protocol.bitmaps import pack_rows
+from blindtune.protocol.messages import MAX_PLAN_EVALUATIONS
+from blindtune.protocol.trial_table import group_indices_by_value
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+
+
+@dataclass(frozen=True)
+class DueEvaluations:
+    """Evaluations of one dataset that wait only for a round.
+
+    Attributes:
+        ready: Shape (evaluations, sites): the sites that a cohort may have.
+        margins: The size of each cohort above K.
+        slack: A round loses more sites only with `SchedulerConfig.abort_probability`.
+        is_urgent: The evaluation is in its deadline's reserve, or a round with it was aborted.
+        is_last_attempt: Every group is planned as split, so that any K survivors suffice.
+        has_slow_links: The cohort has sites for which other rounds do not wait.
+    """
+
+    rows: IntArray
+    ready: BoolArray
+    margins: IntArray
+    slack: int
+    deadlines: FloatArray
+    is_urgent: BoolArray
+    is_last_attempt: BoolArray
+    has_slow_links: BoolArray
+
+
+def pack_rounds(due: DueEvaluations, extra_round_count: int) -> list[IntArray]:
+    """Return the positions in `due` of each round's evaluations. The others wait.
+
+    Cohorts with a margin of `slack` share a round. Riskier ones, last attempts and slow links are
+    kept apart from it, and from each other. As far as `extra_round_count` allows, an urgent one of
+    these shares a round only with identical cohorts, or else with cohorts of its size.
+    """
+    is_risky = due.margins < due.slack
+    kinds = np.where(due.is_last_attempt, 4, is_risky + 2 * due.has_slow_links)
+    is_isolated = due.is_urgent & (is_risky | due.is_last_attempt)
+    rounds = [each for _, each in group_indices_by_value(kinds)]
+    if is_isolated.any():
+        cohorts = np.unique(pack_rows(due.ready[is_isolated]), axis=0, return_inverse=True)[1]
+        sizes = np.unique(due.margins[is_isolated], return_inverse=True)[1]
+        spare_count = max(extra_round_count - len(rounds), 0)
+        for classes in (cohorts.ravel(), np.minimum(sizes, spare_count)):
+            labels = kinds.copy()
+            labels[is_isolated] += 5 * (classes + 1)
+            if len(finer := group_indices_by_value(labels)) <= 1 + extra_round_count:
+                rounds = [each for _, each in finer]
+                break
+    # The largest round always runs, and the earliest deadlines get the extra rounds.
+    largest = max(rounds, key=len, default=None)
+    rounds.sort(key=lambda each: (each is not largest, due.deadlines[each].min()))
+    return [
+        np.sort(each[np.argsort(due.deadlines[each])[:MAX_PLAN_EVALUATIONS]])
+        for each in rounds[: 1 + extra_round_count]
+    ]

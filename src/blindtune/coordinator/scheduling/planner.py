@@ -1,0 +1,116 @@
+"""Decides when to plan rounds, and turns the evaluations that close into plans."""
+
+import numpy as np
+
+from blindtune.coordinator.rounds.interface import PreparedRound
+from blindtune.coordinator.scheduling.closing import select_due
+from blindtune.coordinator.scheduling.context import SchedulerContext
+from blindtune.coordinator.scheduling.forecast import Forecast
+from blindtune.coordinator.scheduling.groups import Groups
+from blindtune.coordinator.scheduling.packing import DueEvaluations, pack_rounds
+from blindtune.protocol.plan_builder import add_split_members, create_plan, split_all_groups
+from blindtune.schema.arrays import IntArray
+
+# Extra rounds take about this much link time at once, within the following number of rounds.
+_EXTRA_ROUND_SECONDS = 2.0
+_EXTRA_ROUND_RANGE = (2, 16)
+
+
+class RoundPlanner:
+    """Plans one round per dataset and interval, and extra rounds once per round's duration."""
+
+    def __init__(self, context: SchedulerContext) -> None:
+        self._context = context
+        self.attempt_time = self.next_plan_time = self._next_extra_time = -np.inf
+
+    def expedite_retry(self) -> None:
+        """Let the evaluations of an aborted round be planned again without waiting."""
+        if self._context.congestion <= 1:
+            self.next_plan_time = self._next_extra_time = -np.inf
+
+    def plan_rounds(self, forecast: Forecast) -> None:
+        """Start the rounds that are due."""
+        context, now = self._context, forecast.now
+        trials, durations = context.state.trials, context.engine.get_durations()
+        self.attempt_time, self.next_plan_time = now, now + context.config.scan_seconds
+        has_time = trials.deadline > now + durations.release - durations.queueing_delay
+        has_sites = forecast.progress.ready_count >= context.state.roster.minimum_cohort_size
+        rows = np.flatnonzero(has_sites & has_time & (trials.round_id == 0))
+        extra_count = (
+            _EXTRA_ROUND_SECONDS / context.round_interval / max(context.congestion, 1) ** 2
+        )
+        extra_count = int(np.clip(extra_count, *_EXTRA_ROUND_RANGE)) * (
+            now >= self._next_extra_time
+        )
+        datasets = context.split_by_dataset(rows)
+        for groups, each in sorted(datasets, key=lambda pair: trials.deadline[pair[1]].min()):
+            round_count = self._plan_dataset(forecast, groups, each, extra_count)
+            if round_count:
+                # Congested links or processors get fewer, fuller rounds.
+                interval = context.round_interval + durations.queueing_delay / 2
+                self.next_plan_time = now + max(interval, durations.release / 4)
+            if round_count > 1:
+                self._next_extra_time = now + max(durations.release, 3 * context.round_interval)
+
+    def _plan_dataset(
+        self, forecast: Forecast, groups: Groups, rows: IntArray, extra_count: int
+    ) -> int:
+        engine, now = self._context.engine, forecast.now
+        if not (prepared := engine.get_next_round()):
+            engine.request_rounds(1, now)
+            return 0
+        available = prepared.participants & self._context.sites.select_responding()
+        due = select_due(forecast, groups, rows, available)
+        rounds = pack_rounds(due, extra_count)
+        for count, positions in enumerate(rounds):
+            prepared = engine.get_next_round()
+            if not prepared or not self._start_round(forecast, groups, prepared, due, positions):
+                engine.request_rounds(len(rounds) - count, now)
+                return count
+        return len(rounds)
+
+    def _start_round(
+        self,
+        forecast: Forecast,
+        groups: Groups,
+        prepared: PreparedRound,
+        due: DueEvaluations,
+        positions: IntArray,
+    ) -> bool:
+        """Return False if the round's participants give no evaluation its cohort."""
+        context, dataset = self._context, groups.dataset
+        trials, balances = context.state.trials, context.get_balances(dataset.name)
+        ready, slack = due.ready[positions] & prepared.participants, due.slack
+        # A site without exposure budget can only be in a whole group.
+        may_split = ready & (balances.remaining > 0)
+        is_split = due.is_last_attempt[positions] & (may_split.sum(axis=1) >= groups.minimum_size)
+        if is_split.any():
+            is_planned, slack = is_split, len(prepared.participants)
+            cohorts = split_all_groups(dataset, ready[is_planned], balances)
+        else:
+            sizes = groups.minimum_size + due.margins[positions]
+            sizes[groups.count_whole(due.ready[positions]) >= sizes] = 0
+            members = groups.select_whole(ready) | (may_split & (sizes > 0)[:, None])
+            is_planned = members.sum(axis=1) >= groups.minimum_size
+            cohorts = add_split_members(dataset, ready[is_planned], sizes[is_planned], balances)
+        if not len(rows := due.rows[positions[is_planned]]):
+            return False
+        plan = create_plan(
+            prepared.round_id,
+            prepared.participants,
+            dataset,
+            trials.evaluation_ids[rows],
+            trials.study_indices[rows],
+            cohorts,
+            slack,
+            context.state.catalog,
+            balances,
+            trials.is_confirmation[rows],
+        )
+        forecast.progress.record_closings(rows[trials.plan_count[rows] == 0], forecast.now)
+        timing = context.sites.timing
+        lag = min(2 * float(timing.lags[ready.any(axis=0)].max()), timing.hard_timeout)
+        context.engine.start_round(plan, max(lag, context.config.tolerated_delay), forecast.now)
+        if plan.split_members:
+            context.clear_balances()
+        return True

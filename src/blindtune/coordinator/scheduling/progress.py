@@ -1,0 +1,187 @@
+"""What each site has reported about each open evaluation, and what it is expected to report."""
+
+import numpy as np
+
+from blindtune.coordinator.scheduling.context import SchedulerContext
+from blindtune.coordinator.scheduling.timing import TimingModel
+from blindtune.coordinator.state.columns import Column, list_columns
+from blindtune.protocol.messages import DeclineReason, Ready
+from blindtune.protocol.trial_table import get_rungs, group_indices_by_value
+from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
+
+# The values of `Progress.site_status`, besides those of `DeclineReason`.
+PENDING, READY, SILENT = 0, 1, 255
+
+_Reports = list[tuple[int, IntArray]]
+
+
+class Progress:
+    """Volatile columns of the open evaluations. Reports are buffered and applied together.
+
+    Attributes:
+        start_age: Per site, the evaluation's age when the site reported that it runs, or NaN.
+        majority_age: Its age when K sites, and two thirds of the assigned ones, were ready.
+        due_time: Since when it has waited only for a round.
+        slot_counts: Infinite for a site that has declared no limit.
+    """
+
+    site_status = Column(np.uint8, PENDING)
+    start_age = Column(np.float32, np.nan)
+    ready_count = Column(np.int64)
+    declined_count = Column(np.int64)
+    log_cost = Column(np.float64)
+    cost_sample_count = Column(np.int64)
+    assigned_time = Column(np.float64)
+    majority_age = Column(np.float64, np.inf)
+    due_time = Column(np.float64, np.inf)
+    is_examined = Column(np.bool_)
+
+    def __init__(self, context: SchedulerContext) -> None:
+        self._context = context
+        self._trials = context.state.trials
+        self._site_count = site_count = context.state.roster.site_count
+        self.timing = TimingModel(site_count)
+        for column in list_columns(Progress):
+            shape = (site_count,) if column.name in ("site_status", "start_age") else ()
+            self._trials.add_column(column.name, column.dtype, column.default, shape)
+        self._reports: dict[int, _Reports] = {}
+        self._study_declines: dict[int, IntArray] = {}
+        self._running_ids: list[set[int]] = [set() for _ in range(site_count)]
+        self.report_times = np.zeros(site_count)
+        self.responding_times = np.full(site_count, -np.inf)
+        self.running_counts = np.zeros(site_count, np.int64)
+        self.slot_counts = np.array([self._get_slot_count(index) for index in range(site_count)])
+
+    def __getitem__(self, name: str) -> AnyArray:
+        return self._trials[name]
+
+    def _get_slot_count(self, site_index: int) -> float:
+        profile = self._context.state.profiles[site_index]
+        return float(profile.training_slots) if profile and profile.training_slots else np.inf
+
+    def add_report(self, site_index: int, evaluation_ids: IntArray, status: int) -> None:
+        """Buffer a report. `PENDING` stands for the start of a training."""
+        if len(evaluation_ids):
+            self._reports.setdefault(status, []).append((site_index, evaluation_ids))
+
+    def add_ready(self, site_index: int, message: Ready, now: float) -> None:
+        """Buffer results. A training that has left its slot without a report is silent."""
+        self.add_report(site_index, message.evaluation_ids, READY)
+        self.report_times[site_index] = now
+        earlier, running = self._running_ids[site_index], set(message.running_ids.tolist())
+        if running != earlier:
+            self._running_ids[site_index], self.running_counts[site_index] = running, len(running)
+            self.add_report(site_index, np.fromiter(running - earlier, np.int64), PENDING)
+            self.add_report(site_index, np.fromiter(earlier - running, np.int64), SILENT)
+
+    def reset_sites(self, sites: BoolArray, now: float) -> None:
+        """Forget the reports of `sites`, which repeat them after every `Sync`."""
+        self.apply_reports(now)
+        rows = np.flatnonzero(self.site_status[:, sites].any(axis=1))
+        self.site_status[:, sites], self.start_age[:, sites] = PENDING, np.nan
+        self._count_reports(rows)
+        self.running_counts[sites], self.responding_times[sites] = 0, now
+        for index in np.flatnonzero(sites).tolist():
+            self._running_ids[index], self.slot_counts[index] = set(), self._get_slot_count(index)
+        for reasons in self._study_declines.values():
+            reasons[sites] = PENDING
+
+    def get_study_declines(self, study_index: int) -> IntArray:
+        """Return, per site, the `DeclineReason` for which it serves no more of the study, or 0."""
+        return self._study_declines.get(study_index, np.zeros(self._site_count, np.int64))
+
+    def apply_reports(self, now: float) -> None:
+        """Apply the buffered reports. A decline is final until the site's next `Sync`."""
+        reports, self._reports = self._reports, {}
+        for status in sorted(reports):
+            rows, sites = self._find_cells(reports[status])
+            if status in (PENDING, READY, SILENT):
+                previous = self.site_status[rows, sites]
+                is_new = (previous == PENDING) | (previous == SILENT)
+                rows, sites = rows[is_new], sites[is_new]
+            self.site_status[rows, sites] = status
+            if status == PENDING:
+                ages = self.report_times[sites] - self._trials.opened_time[rows]
+                self.start_age[rows, sites] = ages
+            elif status == READY:
+                self.ready_count[:] += np.bincount(rows, minlength=len(self._trials))
+                self._measure_trainings(rows, sites, now)
+            elif status != SILENT:
+                self._record_declines(rows, sites, status)
+
+    def _find_cells(self, reports: _Reports) -> tuple[IntArray, IntArray]:
+        rows = self._trials.find_rows(np.concatenate([ids for _, ids in reports]))
+        sites = np.repeat([index for index, _ in reports], [len(ids) for _, ids in reports])
+        # Sorting removes repetitions, and makes the accesses to the matrices sequential.
+        cells = np.sort((rows * self._site_count + sites)[rows >= 0])
+        return np.divmod(cells[np.diff(cells, prepend=-1) > 0], self._site_count)
+
+    def _count_reports(self, rows: IntArray) -> None:
+        status = self.site_status[rows]
+        self.ready_count[rows] = (status == READY).sum(axis=1)
+        self.declined_count[rows] = ((status > READY) & (status < SILENT)).sum(axis=1)
+
+    def _record_declines(self, rows: IntArray, sites: IntArray, reason: int) -> None:
+        self._count_reports(np.unique(rows))
+        if reason != DeclineReason.TRAINER_FAILURE:
+            for index, positions in group_indices_by_value(self._trials.study_indices[rows]):
+                reasons = self._study_declines[index] = self.get_study_declines(index)
+                reasons[sites[positions]] = reason
+
+    def _measure_trainings(self, rows: IntArray, sites: IntArray, now: float) -> None:
+        """A site without a queue starts a training when it arrives."""
+        trials, directory = self._trials, self._context.sites
+        opened_times, start_ages = trials.opened_time[rows], self.start_age[rows, sites]
+        link_seconds = directory.timing.round_trip + directory.timing.lags
+        arrival_ages = np.where(np.isinf(self.slot_counts), link_seconds, np.nan)[sites]
+        start_times = opened_times + np.where(np.isnan(start_ages), arrival_ages, start_ages)
+        joined_times = directory.joined_times[sites]
+        is_measured = (opened_times >= joined_times) & ~np.isnan(start_times)
+        is_measured |= start_times > joined_times + directory.timing.hard_timeout
+        seconds = (self.report_times[sites] - start_times)[is_measured]
+        rows, sites = rows[is_measured], sites[is_measured]
+        if len(rows):
+            studies, rungs = trials.study_indices[rows], get_rungs(trials.evaluation_ids)[rows]
+            has_checkpoint = trials.checkpoint_sites[rows, sites >> 3] >> (sites & 7) & 1 > 0
+            epochs = self.count_epochs(studies, rungs, has_checkpoint[:, None])[:, 0]
+            seconds = np.maximum(seconds, self._context.config.scan_seconds)
+            costs = self.log_cost, self.cost_sample_count
+            self.timing.record_trainings((rows, studies, sites), seconds, epochs, costs, now)
+
+    def count_epochs(
+        self, studies: IntArray | int, rungs: IntArray, has_checkpoint: BoolArray
+    ) -> FloatArray:
+        """Return the epochs since each site's checkpoint, in the shape (evaluations, sites)."""
+        table = self._context.state.catalog.rung_epochs
+        earlier = np.where(rungs > 0, table[studies, rungs - 1], 0).astype(np.float32)
+        total = table[studies, rungs].astype(np.float32)
+        return np.asarray(total[:, None] - earlier[:, None] * has_checkpoint)
+
+    def predict_seconds(self, rows: IntArray) -> FloatArray:
+        """Return each site's whole training time for the open evaluations in `rows`."""
+        trials = self._trials
+        studies, rungs = trials.study_indices[rows], get_rungs(trials.evaluation_ids[rows])
+        has_checkpoint = self._context.unpack_sites(trials.checkpoint_sites[rows])
+        epochs = self.count_epochs(studies, rungs, has_checkpoint)
+        return self.timing.predict_seconds(studies, self.log_cost[rows], epochs)
+
+    def select_pending(self, rows: IntArray) -> BoolArray:
+        """Return the assigned sites that have not reported."""
+        is_assigned = self._context.unpack_sites(self._trials.assigned[rows])
+        return is_assigned & (self.site_status[rows] == PENDING)
+
+    def record_closings(self, rows: IntArray, now: float) -> None:
+        """Learn from evaluations that wait no longer: their costs, and which sites are slower."""
+        trials, state, directory = self._trials, self._context.state, self._context.sites
+        measured = rows[self.cost_sample_count[rows] > 0]
+        for index, positions in group_indices_by_value(trials.study_indices[measured]):
+            if model := self.timing.costs.get(index):
+                each = measured[positions]
+                codes = trials.codes[each, : state.catalog.setting_counts[index]]
+                model.record_costs(trials.trial_number[each], codes, self.log_cost[each])
+        opened_times = trials.opened_time[rows]
+        is_running = self.select_pending(rows) & (directory.joined_times <= opened_times[:, None])
+        is_running &= np.isinf(self.slot_counts) & directory.select_responding()
+        seconds = now - directory.timing.round_trip - opened_times
+        ratios = seconds[:, None] / self.predict_seconds(rows)
+        self.timing.record_overruns(trials.study_indices[rows], opened_times, ratios, is_running)

@@ -1,0 +1,140 @@
+"""Predicts a training's time as a site's epoch time x the configuration's cost x its epochs."""
+
+import math
+
+import numpy as np
+
+from blindtune.coordinator.state.study import Study
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.study import MAX_STUDY_COUNT
+from blindtune.search.features import FeatureEncoder
+
+# An estimate averages about this many samples.
+_MEMORY = 20
+# Standard deviations of log times.
+_PRIOR_DEVIATION, _MIN_DEVIATION = 0.3, 0.1
+# Reports are batched, so shorter trainings say little about the deviation.
+_RESOLUTION_SECONDS = 1.0
+
+
+class _CostModel:
+    """A study's log costs: measured for trials that have run, and by ridge regression otherwise."""
+
+    def __init__(self, study: Study) -> None:
+        self.workload = study.terms.dataset, study.terms.trainer
+        self.prior_seconds = study.spec.seconds_per_epoch
+        self.variance = _PRIOR_DEVIATION**2
+        self._encoder = FeatureEncoder(study.space)
+        self._gram = _PRIOR_DEVIATION**2 * np.eye(self._encoder.feature_count + 1)
+        self._moments, self._weights = np.zeros((2, len(self._gram)))
+        self._measured: dict[int, float] = {}
+
+    def _encode_codes(self, codes: FloatArray) -> FloatArray:
+        return np.column_stack([self._encoder.encode_codes(codes), np.ones(len(codes))])
+
+    def predict_costs(self, numbers: IntArray, codes: FloatArray) -> FloatArray:
+        predicted = (self._encode_codes(codes) @ self._weights).tolist()
+        return np.array(list(map(self._measured.get, numbers.tolist(), predicted)))
+
+    def record_costs(self, numbers: IntArray, codes: FloatArray, costs: FloatArray) -> None:
+        features = self._encode_codes(codes)
+        squared_errors = (costs - features @ self._weights) ** 2
+        self.variance += float((squared_errors - self.variance).sum()) / (len(costs) + _MEMORY)
+        self._gram += features.T @ features
+        self._moments += features.T @ costs
+        self._weights = np.linalg.solve(self._gram, self._moments)
+        self._measured.update(zip(numbers.tolist(), costs.tolist(), strict=True))
+
+
+class TimingModel:
+    """Its tables are indexed by study and site, and use memory only for the studies that run.
+
+    Attributes:
+        sample_counts: 0 for a site without a measurement, and -1 if there is only a lower bound.
+    """
+
+    def __init__(self, site_count: int) -> None:
+        self.costs: dict[int, _CostModel] = {}
+        shape = MAX_STUDY_COUNT, site_count
+        self.sample_counts = np.zeros(shape, np.int8)
+        self._epoch_seconds = np.zeros(shape, np.float32)
+        self._sample_times = np.zeros(shape)
+        self._variances = np.full(MAX_STUDY_COUNT, _PRIOR_DEVIATION**2)
+
+    def retain_studies(self, studies: list[Study]) -> None:
+        """Keep only `studies`. A new one takes its relative site speeds from the same workload."""
+        for study in studies:
+            if study.index not in self.costs:
+                model, speeds = _CostModel(study), np.ones(1)
+                for index, other in self.costs.items():
+                    if other.workload == model.workload and self.has_samples(index):
+                        speeds = self._epoch_seconds[index]
+                if not self.has_samples(study.index):
+                    relative = speeds / np.median(speeds)
+                    self._epoch_seconds[study.index] = model.prior_seconds * relative
+                self.costs[study.index] = model
+        self.costs = {study.index: self.costs[study.index] for study in studies}
+
+    def has_samples(self, study_index: int) -> bool:
+        return bool((self.sample_counts[study_index] > 0).any())
+
+    def get_deviations(self, studies: IntArray) -> FloatArray:
+        """Return the standard deviation of the log time of a training whose cost is known."""
+        return np.maximum(np.sqrt(self._variances[studies]), _MIN_DEVIATION)
+
+    def predict_seconds(
+        self, studies: IntArray | int, log_costs: FloatArray, epochs: FloatArray
+    ) -> FloatArray:
+        """Return training times in the shape of `epochs`: (evaluations, sites)."""
+        costs = np.exp(log_costs, dtype=np.float32)[:, None]
+        return np.asarray(self._epoch_seconds[studies] * costs * epochs)
+
+    def record_trainings(
+        self,
+        cells: tuple[IntArray, IntArray, IntArray],
+        seconds: FloatArray,
+        epochs: FloatArray,
+        costs: tuple[FloatArray, IntArray],
+        now: float,
+    ) -> None:
+        """Learn from trainings, given by their evaluations, studies and sites in `cells`.
+
+        `costs` has each evaluation's log cost and its number of samples, which this updates.
+        """
+        (rows, studies, sites), (log_costs, cost_counts) = cells, costs
+        errors = np.log(seconds / epochs / self._epoch_seconds[studies, sites]) - log_costs[rows]
+        is_known = self.sample_counts[studies, sites] > 0
+        cost_counts += np.bincount(rows[is_known], minlength=len(log_costs))
+        changes = np.bincount(rows, errors * is_known, len(log_costs)) / (cost_counts + 0.5)
+        log_costs += changes
+        errors -= changes[rows]
+
+        indices, studies = np.unique(studies, return_inverse=True)
+        squares = (errors * seconds / (seconds + _RESOLUTION_SECONDS)) ** 2
+        excess = np.bincount(studies, is_known * (squares - self._variances[indices][studies]))
+        self._variances[indices] += excess / (np.bincount(studies, is_known) + _MEMORY)
+
+        counts, table = self.sample_counts[indices], np.log(self._epoch_seconds[indices])
+        keys = np.ravel_multi_index((studies, sites), table.shape)
+        added = np.bincount(keys, minlength=table.size).reshape(table.shape)
+        totals = np.maximum(counts, 0) + added
+        table += np.bincount(keys, errors, table.size).reshape(table.shape) / np.maximum(totals, 1)
+        counts = np.where(added, np.minimum(totals, _MEMORY), counts)
+        typical = table.mean(axis=1, where=counts > 0, keepdims=True)
+        self._epoch_seconds[indices] = np.exp(np.where(counts == 0, typical, table))
+        self.sample_counts[indices] = counts
+        self._sample_times[indices[studies], sites] = now
+
+    def record_overruns(
+        self, studies: IntArray, opened_times: FloatArray, ratios: FloatArray, pending: BoolArray
+    ) -> None:
+        """Learn from `pending` trainings that have taken `ratios` times their predicted time.
+
+        A site that has reported nothing else of the study meanwhile is slow rather than silent.
+        """
+        is_quiet = self._sample_times[studies] < opened_times[:, None]
+        rows, sites = np.nonzero(pending & is_quiet & (ratios > 1))
+        cells = studies[rows], sites
+        bounds = self._epoch_seconds[cells] * ratios[rows, sites] * math.exp(_MIN_DEVIATION)
+        np.maximum.at(self._epoch_seconds, cells, bounds)
+        self.sample_counts[cells] = -1
