@@ -130,7 +130,7 @@ class SyncBuilder:
     def build_sync(self, site_index: int, hello: Hello) -> Sync:
         """Return the unfinished trials, and the charges and locks that the ledger may lack."""
         state, trials, history = self._state, self._state.trials, self._state.history
-        # After a restore from a backup, the ledger's index can refer to entries that this log lacks.
+        # After a restore from a backup, the ledger's index can refer to entries not in this log.
         newer_rosters = [
             index
             for version, index in state.roster_indices

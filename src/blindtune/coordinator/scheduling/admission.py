@@ -103,9 +103,9 @@ class Admission:
     def _has_useful_cohort(self, study: Study, eligible: BoolArray) -> bool:
         groups, config = self._context.groups[study.terms.dataset], self._context.config
         dataset, size, noise = groups.dataset, groups.minimum_size, study.terms.total_noise[0]
-        is_serving = self._progress.get_study_declines(study.index) == 0
+        is_serving = ~self._progress.select_decliners(study.index)
         missing = np.flatnonzero(dataset.active_mask & is_serving & ~eligible)
-        if not len(missing) or groups.count_whole(eligible) >= min(
+        if not len(missing) or groups.count_whole(eligible) >= np.minimum(
             size, groups.count_whole(is_serving)
         ):
             return True

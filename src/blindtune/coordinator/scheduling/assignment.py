@@ -1,5 +1,6 @@
 """Chooses the groups that train an evaluation, and replaces those that drop out."""
 
+import math
 from dataclasses import dataclass
 
 import numpy as np
@@ -37,7 +38,7 @@ class Assigner:
     def select_eligible(self, study: Study) -> BoolArray:
         """Return the sites that can train for `study`."""
         members = self._context.groups[study.terms.dataset].dataset.active_mask
-        is_serving = self._progress.get_study_declines(study.index) == 0
+        is_serving = ~self._progress.select_decliners(study.index)
         return members & is_serving & self._forecast.reachable & self._context.sites.is_synchronized
 
     def admit_batch(self, batch: Batch, demand: int) -> BoolArray | None:
@@ -48,13 +49,15 @@ class Assigner:
         context, config, timing = self._context, self._context.config, self._progress.timing
         study, deadline, queues = batch.study, batch.deadline_seconds, self._queues
         groups, seconds = context.groups[study.terms.dataset], batch.seconds.max(axis=0)
-        allowed_seconds = deadline - context.compute_reserve(deadline)
+        allowed_seconds = deadline - float(context.compute_reserve(deadline))
         eligible = self.select_eligible(study)
         if (capable := eligible & (seconds <= allowed_seconds)).sum() < groups.minimum_size:
             capable = eligible
         idle_times = np.where(capable, seconds, np.inf)
         limit = float(idle_times[self._select_earliest(groups, idle_times)].max())
-        safety = max(config.deadline_safety, np.exp(2 * timing.costs[study.index].variance ** 0.5))
+        safety = max(
+            config.deadline_safety, math.exp(2 * timing.costs[study.index].variance ** 0.5)
+        )
         waits = queues.predict_waits(deadline)
         must_wait = queues.select_endangered(deadline, seconds, config.deadline_safety)
         if timing.has_samples(study.index):
@@ -74,9 +77,7 @@ class Assigner:
             sites |= groups.select_whole(is_timely & (batch.is_confirmation | ~self._reserved))
         sites |= groups.select_whole(eligible & (queues.free_counts >= demand))
         self._queues = queues.add_trainings(deadline, batch.seconds * sites)
-        is_free = np.isinf(queues.slot_counts) | (
-            self._progress.get_study_declines(study.index) > 0
-        )
+        is_free = np.isinf(queues.slot_counts) | (self._progress.select_decliners(study.index))
         return sites | (is_free & groups.dataset.active_mask)
 
     def _select_earliest(self, groups: Groups, times: FloatArray) -> BoolArray:
@@ -115,7 +116,7 @@ class Assigner:
         if trials.is_confirmation[row[0]]:
             selected |= groups.select_whole(viable | candidates)
         self._queues = self._queues.add_trainings(deadline, seconds[None] * (selected & ~assigned))
-        sites = assigned | selected | (progress.get_study_declines(study.index) > 0)
+        sites = assigned | selected | (progress.select_decliners(study.index))
         # The other members of a group with a dropout start nothing that will close without them.
         is_intact = groups.select_whole(progress.site_status[row[0]] <= READY)
         is_queued = progress.select_pending(row)[0] & np.isnan(progress.start_age[row[0]])

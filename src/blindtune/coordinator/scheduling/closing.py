@@ -3,10 +3,13 @@
 import numpy as np
 
 from blindtune.coordinator.scheduling.forecast import Forecast
-from blindtune.coordinator.scheduling.groups import Groups
+from blindtune.coordinator.scheduling.groups import Groups, compute_slack
 from blindtune.coordinator.scheduling.packing import DueEvaluations
 from blindtune.coordinator.scheduling.progress import READY
 from blindtune.schema.arrays import BoolArray, IntArray
+
+# Split members cost exposure, so their first attempt has a smaller margin.
+_SPLIT_ABORT_PROBABILITY = 0.1
 
 
 def _select_finished(
@@ -60,9 +63,8 @@ def select_due(
 
     ready = reported & available
     largest_size = max(int(groups.count_whole(ready).max()), size)
-    slack = groups.compute_slack(
-        largest_size, context.engine.dropout_probability, config.abort_probability
-    )
+    losses = groups.largest_size, context.engine.dropout_probability
+    slack = compute_slack(largest_size, *losses, config.abort_probability)
     is_slow = timing.lags > config.tolerated_delay
     if is_slow.any():
         is_optional = groups.count_whole(ready & ~is_slow) >= size + slack
@@ -78,8 +80,7 @@ def select_due(
         context.engine.request_rounds(1, now)
     is_due &= (ready_counts >= size) & (is_in_reserve | ~is_held)
 
-    # Split members cost exposure, so a first attempt has a margin of just one typical loss.
-    typical_loss = groups.compute_slack(size, context.engine.dropout_probability, 0.1)
+    typical_loss = compute_slack(size, *losses, _SPLIT_ABORT_PROBABILITY)
     split_sizes = np.minimum(ready_counts, size + np.where(plan_counts > 0, slack, typical_loss))
     is_split = (whole_counts < size) | (plan_counts >= config.retry_count - 1)
     sizes = np.where(is_split, np.maximum(split_sizes, whole_counts), whole_counts)

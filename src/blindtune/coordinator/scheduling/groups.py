@@ -21,6 +21,15 @@ def _compute_binomial_quantile(trial_count: int, probability: float, tail_bound:
     return trial_count
 
 
+def compute_slack(
+    site_count: int, group_size: int, dropout_probability: float, tail_bound: float
+) -> int:
+    """Return the most sites that a cohort loses in a round, but for `tail_bound`."""
+    probability = min(max(round(1 - (1 - dropout_probability) ** group_size, 3), 0.001), 0.9)
+    group_count = math.ceil(site_count / group_size)
+    return group_size * _compute_binomial_quantile(group_count, probability, tail_bound)
+
+
 class Groups:
     """The last axis of every array is over roster positions."""
 
@@ -32,6 +41,7 @@ class Groups:
         self._membership = np.eye(self._indices.max() + 1, dtype=np.float32)[self._indices]
         self._membership *= self._is_grouped[:, None]
         self._sizes = self._membership.sum(axis=0)
+        self.largest_size = max(int(self._sizes.max()), 1)
 
     def _select_groups(self, sites: BoolArray) -> BoolArray:
         return np.asarray((~sites).astype(np.float32) @ self._membership == 0)
@@ -43,12 +53,6 @@ class Groups:
     def count_whole(self, sites: BoolArray) -> IntArray:
         """Return the number of sites in `select_whole`."""
         return np.asarray(self._select_groups(sites).astype(np.float32) @ self._sizes, np.int64)
-
-    def compute_slack(self, site_count: int, dropout_probability: float, tail_bound: float) -> int:
-        """Return the most sites that a cohort loses in a round, but for `tail_bound`."""
-        size = max(int(self._sizes.max()), 1)
-        probability = min(max(round(1 - (1 - dropout_probability) ** size, 3), 0.001), 0.9)
-        return size * _compute_binomial_quantile(-(-site_count // size), probability, tail_bound)
 
     def select_earliest(self, times: FloatArray, size: int, straggler_factor: float) -> BoolArray:
         """Return at least `size` sites, or all whose finish `times` are finite.

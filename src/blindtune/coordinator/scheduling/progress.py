@@ -90,6 +90,9 @@ class Progress:
         """Return, per site, the `DeclineReason` for which it serves no more of the study, or 0."""
         return self._study_declines.get(study_index, np.zeros(self._site_count, np.int64))
 
+    def select_decliners(self, study_index: int) -> BoolArray:
+        return self.get_study_declines(study_index) > 0
+
     def apply_reports(self, now: float) -> None:
         """Apply the buffered reports. A decline is final until the site's next `Sync`."""
         reports, self._reports = self._reports, {}
@@ -168,7 +171,7 @@ class Progress:
     def select_pending(self, rows: IntArray) -> BoolArray:
         """Return the assigned sites that have not reported."""
         is_assigned = self._context.unpack_sites(self._trials.assigned[rows])
-        return is_assigned & (self.site_status[rows] == PENDING)
+        return np.asarray(is_assigned & (self.site_status[rows] == PENDING))
 
     def record_closings(self, rows: IntArray, now: float) -> None:
         """Learn from evaluations that wait no longer: their costs, and which sites are slower."""

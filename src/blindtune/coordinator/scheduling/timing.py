@@ -42,7 +42,7 @@ class _CostModel:
         self.variance += float((squared_errors - self.variance).sum()) / (len(costs) + _MEMORY)
         self._gram += features.T @ features
         self._moments += features.T @ costs
-        self._weights = np.linalg.solve(self._gram, self._moments)
+        self._weights[:] = np.linalg.solve(self._gram, self._moments)
         self._measured.update(zip(numbers.tolist(), costs.tolist(), strict=True))
 
 
@@ -80,7 +80,7 @@ class TimingModel:
 
     def get_deviations(self, studies: IntArray) -> FloatArray:
         """Return the standard deviation of the log time of a training whose cost is known."""
-        return np.maximum(np.sqrt(self._variances[studies]), _MIN_DEVIATION)
+        return np.asarray(np.maximum(np.sqrt(self._variances[studies]), _MIN_DEVIATION))
 
     def predict_seconds(
         self, studies: IntArray | int, log_costs: FloatArray, epochs: FloatArray
