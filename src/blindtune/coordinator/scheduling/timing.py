@@ -7,7 +7,7 @@ import numpy as np
 from blindtune.coordinator.state.study import Study
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import MAX_STUDY_COUNT
-from blindtune.search.features import FeatureEncoder
+from blindtune.search.model.features import FeatureEncoder
 
 # An estimate averages about this many samples.
 _MEMORY = 20
