@@ -25,7 +25,7 @@ class _CostModel:
         self.prior_seconds = study.spec.seconds_per_epoch
         self.variance = _PRIOR_DEVIATION**2
         self._encoder = FeatureEncoder(study.space)
-        self._gram = _PRIOR_DEVIATION**2 * np.eye(self._encoder.feature_count + 1)
+        self._gram = _PRIOR_DEVIATION**2 * np.eye(len(self._encoder.feature_settings) + 1)
         self._moments, self._weights = np.zeros((2, len(self._gram)))
         self._measured: dict[int, float] = {}
 

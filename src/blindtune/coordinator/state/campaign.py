@@ -379,9 +379,12 @@ class CampaignState:
     def _release_round(self, event: records.RoundReleased) -> None:
         trials = self.trials
         release = self.compute_release(event.round_id, event.evaluation_ids, event.totals)
+        # In log format 1, a release also promotes.
+        is_promoted = event.outcomes == Outcome.PROMOTED.value
+        outcomes = np.where(is_promoted, Outcome.WAITING.value, event.outcomes)
         for study, positions, numbers, rungs in self._update_studies(trials, release.rows):
             study.store_release(numbers, rungs, release, positions)
-            study.apply_decisions(numbers, rungs, event.outcomes[positions])
+            study.apply_decisions(numbers, rungs, outcomes[positions])
         self.release_count += len(release.rows)
         self.fallback_release_count += int(release.is_split.sum())
         self.site_release_counts += release.cohorts.sum(axis=0)
@@ -391,9 +394,7 @@ class CampaignState:
             is_fallback=release.is_split,
             effective_size=release.effective_sizes,
         )
-        # In log format 1, a release also promotes.
-        is_promoted = event.outcomes == Outcome.PROMOTED.value
-        rows = release.rows[is_promoted | (event.outcomes == Outcome.WAITING.value)]
+        rows = release.rows[outcomes == Outcome.WAITING.value]
         trials.checkpoint_sites[rows] = trials.assigned[rows]
         self._copy_trials(trials, rows, self.waiting, trials.evaluation_ids[rows])
         trials.close_evaluations(event.evaluation_ids, NO_IDS)
