@@ -37,7 +37,8 @@ class FailureModel:
         if np.count_nonzero(has_failed) < 2:
             self._weights = None
             return
-        design = self._build_design(features, rungs)
+        has_reached = rungs[:, None] >= np.arange(self._rung_count)
+        design = np.hstack([self._expand_features(features), has_reached])
         step_limit = _NEWTON_STEP_LIMIT
         if self._weights is None:
             step_limit = _FIRST_NEWTON_STEP_LIMIT
@@ -51,16 +52,17 @@ class FailureModel:
                 design, has_failed, other_log_survival, precision, self._weights[unit], step_limit
             )
 
-    def predict_risks(self, features: FloatArray, rungs: IntArray | int) -> FloatArray:
-        """Return the probability that an evaluation at `rungs` fails."""
-        if self._weights is None:
+    def predict_risks(self, features: FloatArray, next_rung: int) -> FloatArray:
+        """Return the probability of a failure at the riskiest rung from `next_rung` on."""
+        if self._weights is None or next_rung == self._rung_count:
             return np.zeros(len(features))
-        logits = self._weights @ self._build_design(features, rungs).T
-        return np.asarray(1 - expit(-logits).prod(axis=0))
+        slopes, increments = np.hsplit(self._weights, [-self._rung_count])
+        intercepts = increments.cumsum(axis=1)[:, next_rung:].max(axis=1)
+        logits = self._expand_features(features) @ slopes.T + intercepts
+        return np.asarray(1 - expit(-logits).prod(axis=1))
 
-    def _build_design(self, features: FloatArray, rungs: IntArray | int) -> FloatArray:
-        has_reached = np.broadcast_to(rungs, len(features))[:, None] >= np.arange(self._rung_count)
-        return np.hstack([features, features[:, : self._numeric_count] ** 2, has_reached])
+    def _expand_features(self, features: FloatArray) -> FloatArray:
+        return np.hstack([features, features[:, : self._numeric_count] ** 2])
 
 
 def _fit_unit(
@@ -83,8 +85,10 @@ def _fit_unit(
     loss, logits, risks = compute_loss(weights)
     for _ in range(step_limit):
         unit_risks = expit(logits)
-        gradient = (unit_risks * (1 - has_failed / risks)) @ design + precision * weights
-        information = unit_risks**2 * (1 - risks) / risks
+        errors = unit_risks * (1 - has_failed / risks)
+        gradient = errors @ design + precision * weights
+        # A confidently wrong prediction has no Fisher information, and would give a huge step.
+        information = np.maximum(unit_risks**2 * (1 - risks) / risks, errors**2 / 4)
         is_informative = information > 1e-4
         scaled = design[is_informative] * np.sqrt(information[is_informative])[:, None]
         step = np.linalg.solve(scaled.T @ scaled + np.diag(precision), gradient)

@@ -239,14 +239,10 @@ class Surrogate:
         relative_variances = differences[:, -1] - references[:, -1] + self._reference_variance
         relative_variances = np.maximum(relative_variances, _MIN_VARIANCE)
         noise = blocks.noise[:, blocks.targets.shape[1]] + self._kernel.release_variance
-        risks = self._failures.predict_risks(features, self._last_rung)
-        if release_count := blocks.targets.shape[1]:
-            past_risks = self._failures.predict_risks(features, release_count - 1)
-            risks = np.maximum(risks - past_risks, 0.0) / (1 - past_risks + _MIN_VARIANCE)
         return Forecast(
             means[:, -1] + self._compute_prior_means(features),
             np.sqrt(variances),
             np.sqrt(relative_variances),
             differences[:, 0] ** 2 / (relative_variances * (covariances[:, 0, 0] + noise)),
-            risks,
+            self._failures.predict_risks(features, blocks.targets.shape[1]),
         )
