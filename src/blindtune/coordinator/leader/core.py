@@ -67,7 +67,9 @@ class LeaderCore:
 
     def get_step_interval(self) -> float:
         """Return the longest time until the next `run_step`, in seconds."""
-        return ACTIVE_STEP_SECONDS if self._engine.is_active else self.scheduler.step_interval
+        return (
+            ACTIVE_STEP_SECONDS if self._engine.is_active else float(self.scheduler.step_interval)
+        )
 
     def get_slot_utilization(self) -> FloatArray:
         """Return the fraction of each site's slots that is busy, or NaN if that is unknown."""
