@@ -17,6 +17,7 @@ from blindtune.simulation.objectives import Objective
 from blindtune.simulation.scenario import LinksTable, Scenario, SitesTable, StudiesTable
 
 ROUND_TRIP_MS = 600.0
+TICKS_PER_EPOCH = 5
 # A study fails if it takes this many times as long as its epochs, one at a time at the median site.
 TIME_LIMIT_FACTOR = 30
 
@@ -42,7 +43,12 @@ def run_production(
     )
     space = SearchSpace(objective.search_space)
     study = SimulatedStudy(spec, objective, space, 0.0, range(settings.site_count))
-    campaign = ModelCampaign(_build_scenario(settings), [study], answer_request=answer_request)
+    campaign = ModelCampaign(
+        _build_scenario(settings),
+        [study],
+        tick_seconds=settings.seconds_per_epoch / TICKS_PER_EPOCH,
+        answer_request=answer_request,
+    )
     return _trace_study(campaign.run_campaign())
 
 
