@@ -92,7 +92,8 @@ async def enqueue_trials(context: ApiContext, name: str, body: EnqueueRequest) -
 
 async def extend_study(context: ApiContext, name: str, body: ExtendRequest) -> Study:
     """Raise a study's limits, and run it again if it has ended."""
-    return await _change_study(context, ExtendStudy(name, **msgspec.structs.asdict(body)))
+    command = ExtendStudy(name, **msgspec.structs.asdict(body), request_time=time.time())
+    return await _change_study(context, command)
 
 
 async def list_recommendations(context: ApiContext, name: str) -> list[RecommendedTrial]:

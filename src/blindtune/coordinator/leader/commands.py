@@ -51,6 +51,7 @@ class ExtendStudy:
     trial_count: int | None = None
     max_seconds: float | None = None
     max_epochs: int | None = None
+    request_time: float = 0.0
 
 
 Command: TypeAlias = ExtendStudy | CreateStudy | SetStudyState | EnqueueTrials
@@ -96,7 +97,7 @@ def _extend_study(
         return None
     if progress.state == StudyState.CANCELLED:
         raise StudyConflictError(f"study {old.name!r} was cancelled; use it as a warm_start")
-    elapsed_seconds = state.time - progress.created_time
+    elapsed_seconds = max(state.time, command.request_time) - progress.created_time
     for name, limit, used in (
         ("trial_count", spec.trial_count, max(progress.started_count, len(study.enqueued_codes))),
         ("max_seconds", spec.max_seconds, elapsed_seconds),

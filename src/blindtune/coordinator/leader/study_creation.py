@@ -70,7 +70,11 @@ def _find_refusal(profile: SiteProfile, dataset: Dataset, spec: StudySpec) -> st
     if declared.trainers is None:
         return None
     if (kinds := declared.trainers.get(spec.trainer)) is None:
-        return f"do not offer trainer {spec.trainer!r}"
+        return (
+            f"do not offer trainer {spec.trainer!r} (it is not in their policy, or it failed their "
+            "check that it trains, resumes from its checkpoint and stays within score_range; see "
+            "their `blindtune site status`)"
+        )
     if spec.metric is None:
         return f"need a metric for trainer {spec.trainer!r}" if kinds else None
     for metric in (spec.metric, *spec.reported_metrics):
