@@ -18,6 +18,7 @@ from blindtune.site.core.effects import SiteRules
 from blindtune.site.runtime.agent import SiteAgent
 from tests.support.waiting import wait_until
 
+OFFLINE_SITE = "aspen"
 STUDY = StudySpec(
     name="study",
     trainer="trainer",
@@ -60,6 +61,7 @@ async def run_study(consortium, directory):
     agents = [
         SiteAgent(load_site_kit(kit), directory / kit.name, rules, InstantBackend())
         for kit in consortium.site_kit_directories
+        if kit.name != OFFLINE_SITE
     ]
     tasks = [asyncio.create_task(agent.run()) for agent in agents]
     await wait_until(lambda: all(a.has_started.is_set() and a.core.is_synchronized for a in agents))
@@ -86,13 +88,13 @@ def campaign(tmp_path_factory, replica_addresses):
 
 
 def run_campaign(directory, replica_addresses, python_arguments=("-m", "blindtune")):
-    """K equals the number of sites, so the audited site is in every cohort."""
+    """Exactly K sites run, and the audited site lacks the other member of its group."""
     consortium = provision_consortium(
         directory / "consortium",
-        ["alder", "birch", "cedar"],
+        ["alder", OFFLINE_SITE, "birch", "cedar"],
         replica_addresses,
         minimum_cohort_size=3,
-        group_size=1,
+        group_size=2,
     )
     kit = consortium.replica_kit_directories[replica_addresses[0].name]
     command = [sys.executable, *python_arguments, "coordinator", kit]

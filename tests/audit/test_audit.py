@@ -11,7 +11,9 @@ from msgspec.structs import replace
 
 from blindtune.audit.verification import audit_log
 from blindtune.crypto.hash_chain import GENESIS_HASH
+from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import records
+from blindtune.protocol.messages import DatasetProfile, SiteProfile
 from blindtune.schema.study import Outcome
 from blindtune.site.ledger import entries
 from blindtune.site.ledger.file import LedgerFile
@@ -83,6 +85,10 @@ def test_honest_campaign_passes(campaign, forgery):
     # Each evaluation costs (1 / 1000 records) ** 2 / (2 * 0.25 ** 2).
     assert report["log_rho"] == pytest.approx(report["release_count"] * 8e-6, rel=1e-3)
     assert report["ledger_rho"] == report["log_rho"]
+    # Each also costs an exposure of (weight 0.1 / 0.25) ** 2.
+    exposure = pytest.approx(report["split_release_count"] * 0.16)
+    assert report["split_release_count"] == report["release_count"]
+    assert report["exposure"] == {"default": {"ledger": exposure, "log": exposure, "budget": 50}}
     assert forgery.run_audit().findings == []
 
 
@@ -159,7 +165,7 @@ def release_before_commit(forgery):
 
 def shrink_cohorts(forgery):
     index, event = forgery.find_event(records.RoundPlanned)
-    forgery.edit_event(index, plan=replace(event.plan, cohorts=b"\x03" * len(event.plan.cohorts)))
+    forgery.edit_event(index, plan=replace(event.plan, cohorts=b"\x00" * len(event.plan.cohorts)))
     return "P1", index, "fewer than K"
 
 
@@ -200,6 +206,18 @@ def complete_first_rung(forgery):
     return "P3", index, "does not allow"
 
 
+def repeat_decision(forgery):
+    index, decision = forgery.find_event(records.TrialsDecided)
+    forgery.insert_event(index + 1, decision)
+    return "P3", index + 1, "is not waiting"
+
+
+def lower_split_weights(forgery):
+    index, event = forgery.find_event(records.RoundPlanned)
+    forgery.edit_event(index, plan=replace(event.plan, split_weights=event.plan.split_weights / 2))
+    return "format", index, "split_weights must be"
+
+
 def refer_to_unknown_study(forgery):
     index, started = forgery.find_event(records.TrialsStarted)
     forgery.edit_event(index, study_indices=started.study_indices + 5)
@@ -219,6 +237,8 @@ def refer_to_unknown_study(forgery):
         restart_trials,
         close_released_evaluations,
         complete_first_rung,
+        repeat_decision,
+        lower_split_weights,
         refer_to_unknown_study,
     ],
 )
@@ -231,8 +251,8 @@ def test_rules_need_no_witness(forgery, tamper):
 
 
 def test_decision_other_than_the_one_sent_is_named(forgery):
-    index, release = forgery.find_event(records.RoundReleased)
-    swapped = Outcome.PROMOTED.value + Outcome.PRUNED.value - release.outcomes
+    index, decision = forgery.find_event(records.TrialsDecided)
+    swapped = Outcome.PROMOTED.value + Outcome.PRUNED.value - decision.outcomes
     forgery.edit_event(index, outcomes=swapped)
     assert list_findings(forgery.run_audit()) == [("ledger", index, index), ("P3", index, index)]
 
@@ -247,6 +267,11 @@ def test_decision_other_than_the_one_sent_is_named(forgery):
             {"evaluation_ids": np.zeros(0, np.int64), "costs": np.zeros(0)},
             "without a charge",
         ),
+        (
+            entries.ExposureCharged,
+            {"evaluation_ids": np.zeros(0, np.int64), "charges": np.zeros(0)},
+            "without its exposure charge",
+        ),
     ],
 )
 def test_log_must_agree_with_what_the_site_did(forgery, entry_type, fields, expected):
@@ -258,9 +283,11 @@ def test_log_must_agree_with_what_the_site_did(forgery, entry_type, fields, expe
     assert expected in finding.message
 
 
-def test_spending_above_the_budget_fails(forgery):
-    report = forgery.run_audit(rho_budget=forgery.run_audit().log_rho * 0.99)
-    assert list_findings(report) == [("P2", None, None)] * 2
+@pytest.mark.parametrize(("rho", "exposure", "check"), [(1e-4, 50.0, "P2"), (1.0, 2.0, "P0")])
+def test_spending_above_a_budget_fails(forgery, rho, exposure, check):
+    dataset = DatasetProfile(SiteBudget(rho, 1000, 0.2), exposure)
+    report = forgery.run_audit(profile=SiteProfile(None, 0, {"default": dataset}))
+    assert list_findings(report) == [(check, None, None)] * 2
 
 
 def test_log_of_another_consortium_is_recognized(forgery):

@@ -109,7 +109,7 @@ class ObservedSite:
             self.roster,
             self.index,
             self.identity_key,
-            SiteRules(budget, 0, lambda terms: None, datasets),
+            SiteRules(None, 0, lambda terms: None, datasets),
             replay_ledger(self.entries),
             self._rng.randbytes,
             self._sample_noise,

@@ -35,10 +35,11 @@ def run_audit(
     from blindtune.site.policy import load_policy
     from blindtune.site.runtime.status import get_ledger_path
 
+    datasets = load_policy(policy_path).describe_datasets() if policy_path else None
     report = audit_log(
         log_path,
         get_ledger_path(data_directory),
-        profile=SiteProfile(load_policy(policy_path).budget, 0) if policy_path else None,
+        profile=SiteProfile(None, 0, datasets) if datasets else None,
         allow_older_log=allow_older_log,
     )
     typer.echo(msgspec.json.encode(report) if as_json else format_report(report))

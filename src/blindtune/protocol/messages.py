@@ -98,7 +98,7 @@ class SiteProfile(msgspec.Struct, frozen=True, array_like=True):
         spent_exposure: The ledger's exposure charges by dataset, which a restored log may lack.
     """
 
-    budget: SiteBudget
+    budget: SiteBudget | None
     training_slots: Index
     named_datasets: dict[Name, DatasetProfile] = {}
     allowed_studies: tuple[str, ...] | None = None
@@ -106,7 +106,9 @@ class SiteProfile(msgspec.Struct, frozen=True, array_like=True):
 
     @property
     def datasets(self) -> dict[str, DatasetProfile]:
-        return self.named_datasets or {DEFAULT_DATASET: DatasetProfile(self.budget)}
+        if self.named_datasets or self.budget is None:
+            return self.named_datasets
+        return {DEFAULT_DATASET: DatasetProfile(self.budget)}
 
     def sum_spending(self, spent_by_dataset: Mapping[str, Amount], dataset_name: str) -> Amount:
         """Return what the budget of `dataset_name` has spent.

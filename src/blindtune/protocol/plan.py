@@ -6,7 +6,6 @@ from msgspec.structs import replace
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.crypto.keys import compute_digest
 from blindtune.privacy.exposure import MIN_SPLIT_WEIGHT
-from blindtune.privacy.fallback import FALLBACK_NOISE_FACTOR
 from blindtune.privacy.noise import compute_site_sigmas
 from blindtune.protocol.bitmaps import decode_bitmap, decode_bitmaps
 from blindtune.protocol.codec import RemoteProtocolError
@@ -107,10 +106,8 @@ def compute_submission_statement(plan_digest: bytes) -> bytes:
     return b"blindtune submission" + plan_digest
 
 
-def select_whole_groups(dataset: Dataset | Roster, sites: BoolArray) -> BoolArray:
+def select_whole_groups(dataset: Dataset, sites: BoolArray) -> BoolArray:
     """Return those of `sites` whose group has all its active members in `sites`."""
-    if isinstance(dataset, Roster):
-        dataset = dataset.datasets[0]
     if not dataset.has_groups:
         return np.zeros_like(sites)
     missing_counts = np.bincount(dataset.group_indices, dataset.active_mask & ~sites)
@@ -221,5 +218,4 @@ class PlanCohorts:
         if plan.version > 1:
             colluder_count = max(colluder_count, 1)
         honest_counts = self.floors[plan.get_value_positions()] - colluder_count
-        sigmas = compute_site_sigmas(total_noise, honest_counts, SCALE)
-        return sigmas if plan.is_grouped else sigmas * FALLBACK_NOISE_FACTOR
+        return compute_site_sigmas(total_noise, honest_counts, SCALE)

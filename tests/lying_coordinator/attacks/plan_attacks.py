@@ -125,9 +125,7 @@ def split_a_group(coordinator):
     coordinator.run_round(coordinator.start_trials(), coordinator.everyone[1:])
 
 
-@register_checked_attack(
-    rounds._check_evaluation_order, "repeated or out of order", "released twice"
-)
+@register_checked_attack(rounds._check_plan_form, "repeated or out of order", "released twice")
 def repeat_an_evaluation_in_a_plan(coordinator):
     cohorts = [coordinator.everyone, coordinator.everyone[1:]]
     coordinator.run_round(coordinator.start_trials() * 2, cohorts=cohorts)

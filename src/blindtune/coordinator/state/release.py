@@ -6,13 +6,16 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.crypto.fixed_point import SCALE, decode_means
-from blindtune.privacy.fallback import compute_fallback_variances
 from blindtune.protocol.messages import Plan
 from blindtune.protocol.plan import PlanCohorts, StudyCatalog
 from blindtune.protocol.plan_values import PlanValues
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.trial_table import TrialTable, group_indices_by_value
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray, UInt64Array
+
+# In a fallback plan of version 1, each site multiplied its noise, and added a secret offset.
+_FALLBACK_NOISE_FACTOR = 2
+_FALLBACK_OFFSET_SD = 0.25
 
 
 @dataclass(frozen=True)
@@ -73,7 +76,7 @@ def decode_release(
     member_counts = plan_cohorts.count_members(survivors)[values.positions]
     variances = (values.sigmas / SCALE) ** 2 * member_counts
     if not plan.is_grouped:
-        variances += compute_fallback_variances(squared_weights, 1)
+        variances = _FALLBACK_NOISE_FACTOR**2 * variances + _FALLBACK_OFFSET_SD**2 * squared_weights
     means = decode_means(totals, total_weights, values.lows, values.highs)
     noise_sds = np.sqrt(variances) / total_weights * (values.highs - values.lows)
     return Release(

@@ -17,7 +17,7 @@ from blindtune.protocol.costs import SURCHARGE_INDEX, compute_evaluation_costs
 from blindtune.protocol.messages import NO_FLOATS, NO_IDS, SiteProfile, StudyTerms, Sync
 from blindtune.protocol.plan_values import compute_usual_weights
 from blindtune.protocol.roster import Roster
-from blindtune.protocol.site_round import RuleViolationError
+from blindtune.protocol.share_holder import RuleViolationError
 from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError

@@ -4,9 +4,8 @@ from collections.abc import Callable, Iterable
 
 import numpy as np
 
-from blindtune.crypto.fixed_point import SCALE, encode_scores
+from blindtune.crypto.fixed_point import encode_scores
 from blindtune.crypto.keys import IdentityKey
-from blindtune.privacy.fallback import compute_fallback_offsets
 from blindtune.privacy.noise import NoiseSource
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap
@@ -14,11 +13,10 @@ from blindtune.protocol.plan import PlanCohorts, compute_plan_digest, has_valid_
 from blindtune.protocol.plan_values import PlanValues, compute_exposures
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.sessions import SessionTable, SiteSession
-from blindtune.protocol.share_holder import ShareHolder, restore_share_holder
-from blindtune.protocol.site_round import RuleViolationError, SiteRound
+from blindtune.protocol.share_holder import RuleViolationError, ShareHolder, restore_share_holder
+from blindtune.protocol.site_round import SiteRound
 from blindtune.protocol.trial_table import (
     IDS_PER_ROSTER_VERSION,
-    group_indices_by_value,
     is_strictly_increasing,
 )
 from blindtune.schema.arrays import FloatArray, IntArray
@@ -37,7 +35,9 @@ from blindtune.site.ledger.state import CONFIRMATION, LedgerState
 MAX_ROUNDS_IN_FLIGHT = 512
 
 
-def _check_evaluation_order(plan: messages.Plan) -> None:
+def _check_plan_form(plan: messages.Plan) -> None:
+    if plan.version != messages.PLAN_VERSION or not plan.is_grouped:
+        raise RuleViolationError("the plan has the form of version 1, which charges no exposure")
     if not 0 < len(plan.evaluation_ids) <= messages.MAX_PLAN_EVALUATIONS:
         raise RuleViolationError(f"the plan has {len(plan.evaluation_ids)} evaluations")
     if not is_strictly_increasing(plan.evaluation_ids):
@@ -52,7 +52,7 @@ class SiteRounds:
         roster: Roster,
         site_index: int,
         identity_key: IdentityKey,
-        budgets: SiteBudgets | int,
+        budgets: SiteBudgets,
         ledger: LedgerState,
         assignments: Assignments,
         persist: Callable[[LedgerEntry], None],
@@ -62,8 +62,6 @@ class SiteRounds:
         self._roster = roster
         self._site_index = site_index
         self._identity_key = identity_key
-        if isinstance(budgets, int):
-            budgets = SiteBudgets(roster, site_index, assignments._rules, ledger, persist)
         self._budgets = budgets
         self._ledger = ledger
         self._assignments = assignments
@@ -220,7 +218,7 @@ class SiteRounds:
     def _find_planned_rows(self, site_round: SiteRound, plan: messages.Plan) -> IntArray:
         """Check that the plan describes open evaluations as this site trained and charged them."""
         trials, catalog = self._ledger.trials, self._ledger.catalog
-        _check_evaluation_order(plan)
+        _check_plan_form(plan)
         rows = trials.find_rows(plan.evaluation_ids)
         if (rows < 0).any():
             raise RuleViolationError("the plan has an evaluation that is not open")
@@ -255,7 +253,7 @@ class SiteRounds:
 
     def _accept_late_plan(self, held: ShareHolder, plan: messages.Plan) -> None:
         """The site adds no score, so it needs no settings, and evaluations may have closed."""
-        _check_evaluation_order(plan)
+        _check_plan_form(plan)
         if not self._ledger.select_assigned(plan.evaluation_ids).all():
             raise RuleViolationError("the late plan has an evaluation that this site cannot lock")
         if self._history.has_later_contribution(plan.round_id, plan.evaluation_ids):
@@ -275,29 +273,10 @@ class SiteRounds:
     ) -> IntArray:
         """Return weighted score plus noise for the values whose cohort has this site, else 0."""
         weights = values.compute_weights(slice(self._site_index, self._site_index + 1))[:, 0]
-        catalog, studies = self._ledger.catalog, self._ledger.trials.study_indices[rows]
-        if plan.version == 1:
-            caps = catalog.record_caps[studies]
-            count = self._budgets._datasets[plan.dataset].budget.validation_records
-            weights = (
-                values._cohorts.select_evaluations(self._site_index)
-                * np.minimum(count, caps)
-                / caps
-            )
         indices = np.flatnonzero(weights)
         scores = self._collect_scores(plan, rows)[indices]
         lows, highs = values.lows[indices], values.highs[indices]
         encoded = encode_scores(scores, lows, highs, values.maximizes[indices], weights[indices])
-        if not plan.is_grouped:
-            for study_index, part in group_indices_by_value(studies[indices]):
-                encoded[part] += compute_fallback_offsets(
-                    self._identity_key.private_bytes_raw(),
-                    catalog.terms[study_index].trainer,
-                    encoded[part],
-                    ~np.isfinite(scores[part]),
-                    weights[indices[part[0]]],
-                    SCALE,
-                )
         contribution = np.zeros(len(weights), np.int64)
         contribution[indices] = encoded + self._noise_source(values.sigmas[indices])
         return contribution
