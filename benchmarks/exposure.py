@@ -15,8 +15,8 @@ from blindtune.privacy.exposure import (
     compute_noise_factors,
 )
 from blindtune.protocol.plan_builder import add_split_members
-from blindtune.protocol.roster import DEFAULT_GROUP_SIZE
 from blindtune.protocol.roster_datasets import build_dataset
+from blindtune.protocol.roster_groups import DEFAULT_GROUP_SIZE
 
 # Sites, K, offline sites, total noise, releases.
 CASES = [

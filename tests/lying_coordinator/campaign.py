@@ -2,9 +2,9 @@
 
 import numpy as np
 
-from blindtune.coordinator.effects import ProposalResult
 from blindtune.coordinator.leader.commands import CreateStudy
 from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.protocol import messages, records
@@ -27,6 +27,7 @@ STUDY = StudySpec(
     concurrent_trials=2,
     rung_epochs=(1, 3),
     total_noise=0.2,
+    sampler="random",
     enqueued=({"x": 0.25, "y": "a", "z": 2}, *({"x": x, "y": "b"} for x in (0.5, 0.75, 1.0))),
     deadline_base_seconds=DEADLINE_SECONDS,
     deadline_cost_factor=0,
@@ -52,6 +53,7 @@ class Campaign:
 
     def elect_leader(self):
         self.term += 1
+        self._worker = ProposalWorker()
         self.leader = LeaderCore(self.replay_log(), self.roster, self.term, self.now)
         for index in self.sites:
             self.reconnect_site(index)
@@ -81,8 +83,7 @@ class Campaign:
         self.payloads += effects.payloads
         self.now += STEP_SECONDS if effects.messages else 5 * STEP_SECONDS
         for request in effects.proposal_requests:
-            codes = np.tile([0.5, 0.0, 1.0], (request.count, 1))
-            self.leader.handle_proposals(ProposalResult(request.study_index, codes, None))
+            self.leader.handle_proposals(self._worker.answer_request(request))
         for indices, message in effects.messages:
             for index in indices:
                 for response in self.sites[index].receive_message(message):

@@ -6,9 +6,8 @@ from unittest import mock
 import pytest
 
 from blindtune.coordinator.leader.core import LeaderCore
-from blindtune.coordinator.rounds.committed_round import CommittedRound
-from blindtune.coordinator.rounds.round_engine import RoundEngine
-from blindtune.coordinator.rounds.round_pool import RoundPool
+from blindtune.coordinator.rounds.engine import SecureRoundEngine
+from blindtune.coordinator.rounds.submission_phase import SubmissionPhase
 from blindtune.coordinator.runtime.replica import Replica
 from blindtune.protocol import messages, records
 from blindtune.store.interface import LeadershipLostError
@@ -110,7 +109,7 @@ def check_site_that_reconnects_at_the_commit_gets_a_late_plan():
 
 def check_failed_append_sends_no_message():
     core = Campaign().leader
-    replica = mock.Mock(_commands=[], _get_time=lambda: 1.0)
+    replica = mock.Mock(_commands=[], _clock=mock.Mock(get_time=lambda: 1.0))
     replica.store.append = mock.AsyncMock(side_effect=LeadershipLostError("term 1 has ended"))
     with pytest.raises(LeadershipLostError):
         asyncio.run(Replica._run_step(replica, core))
@@ -119,21 +118,25 @@ def check_failed_append_sends_no_message():
 
 RULES = {
     check_round_ids_increase_across_leaders: Mutation(
-        RoundEngine.__init__,
+        SecureRoundEngine.__init__,
         "self._state = state",
         "self._state = state; state.highest_round_id = 2**32",
     ),
-    check_plans_skip_no_pooled_round: Mutation(RoundPool.take_round, "_abort_rounds"),
-    check_new_leader_finishes_a_committed_round: Mutation(RoundEngine.__init__, "_start_unmasking"),
-    check_new_leader_aborts_an_uncommitted_round: Mutation(RoundEngine.__init__, "_abort_rounds"),
+    check_plans_skip_no_pooled_round: Mutation(SecureRoundEngine.start_round, "_fail_rounds"),
+    check_new_leader_finishes_a_committed_round: Mutation(
+        SecureRoundEngine.__init__, "_resume_round"
+    ),
+    check_new_leader_aborts_an_uncommitted_round: Mutation(
+        SecureRoundEngine.__init__, "_log_aborts"
+    ),
     check_short_cohort_aborts_the_round: Mutation(
-        RoundEngine._end_submissions, "if not meets_floors:", "if False:"
+        SubmissionPhase.advance_phase, "if not meets_floors:", "if False:"
     ),
     check_no_release_follows_the_deadline: Mutation(
         LeaderCore._close_unreleasable_evaluations, " | is_late", ""
     ),
     check_site_that_reconnects_at_the_commit_gets_a_late_plan: Mutation(
-        CommittedRound.request_sealed_shares, " & sites.is_synchronized", ""
+        SubmissionPhase._log_commit, " & sites.is_synchronized", ""
     ),
     check_failed_append_sends_no_message: Mutation(
         Replica._run_step,

@@ -37,14 +37,14 @@ def test_means_are_exact_within_rounding(direction, scores, expected_mean):
     assert means == pytest.approx([expected_mean] * 6, abs=25 * 20 / SCALE)
 
 
-@pytest.mark.parametrize("is_fallback", [False, True])
-def test_the_largest_score_noise_and_weight_do_not_overflow(is_fallback):
+@pytest.mark.parametrize("is_split", [False, True])
+def test_the_largest_score_noise_and_weight_do_not_overflow(is_split):
     study = {"total_noise": MAX_TOTAL_NOISE, "score_range": (-1e12, 1e12), "record_cap": 2000}
     cluster = build_cluster(study, colluder_count=1, group_size=2)
     set_constant_scores(cluster, [1e12] * 4)
-    silence_sites(cluster, {0} if is_fallback else set(), messages.Hello)
+    silence_sites(cluster, {0} if is_split else set(), messages.Hello)
     verdict = run_without_failures(cluster)
-    assert verdict.counts["fallback_total" if is_fallback else "grouped_total"] > 0
+    assert verdict.counts["fallback_total" if is_split else "grouped_total"] > 0
     events = list_events(cluster, records.RoundReleased)
     totals = np.concatenate([event.totals for event in events]).astype(np.int64)
     assert totals.min() < -(2**32) < 2**32 < totals.max()

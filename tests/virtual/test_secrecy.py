@@ -7,21 +7,22 @@ import pytest
 
 from blindtune.coordinator.runtime.snapshot import capture_snapshot
 from blindtune.crypto.fixed_point import SCALE
+from blindtune.privacy.exposure import MIN_SPLIT_WEIGHT
 from blindtune.protocol import mask_removal, messages, site_round
 from tests.deterministic.scenario import Fault, FaultKind
 from tests.deterministic.verdict import compute_plaintext
 from tests.virtual.support import build_cluster, run_without_failures
 
 
-def find_exposed_scores(is_fallback):
+def find_exposed_scores(is_split):
     """Return the encodings of scores that occur, and the submitted values that are near one."""
     cluster = build_cluster(
         site_count=6,
-        minimum_cohort_size=5 if is_fallback else 4,
+        minimum_cohort_size=5 if is_split else 4,
         group_size=2,
         round_dropout_probability=0.1,
         faults=(
-            Fault(FaultKind.DISCONNECT_SITES, 0.0, 100.0, (0,) if is_fallback else ()),
+            Fault(FaultKind.DISCONNECT_SITES, 0.0, 100.0, (0,) if is_split else ()),
             Fault(FaultKind.CRASH_LEADER, 1.2),
             Fault(FaultKind.WIPE_SITES, 1.0, 0.2, (5,)),
         ),
@@ -34,20 +35,22 @@ def find_exposed_scores(is_fallback):
 
     cluster.network.intercept_message = record_message
     verdict = run_without_failures(cluster)
-    assert verdict.counts["fallback_total" if is_fallback else "grouped_total"] > 0
+    assert verdict.counts["fallback_total" if is_split else "grouped_total"] > 0
     stored = [array.tobytes() for array in capture_snapshot(verdict.state).values()]
     content = b"".join([*map(messages.encode_message, received), *cluster.log.payloads, *stored])
     patterns, terms = set(), verdict.state.catalog.terms[0]
     for site in cluster.sites:
         for part in site.contributions.values():
             if 0 < part.score < 1:
-                value = compute_plaintext(cluster, site, terms, part.score, is_fallback)
+                value = compute_plaintext(terms, part.score)
+                split_value = compute_plaintext(terms, part.score, MIN_SPLIT_WEIGHT)
                 patterns.add(f"{part.score:.6f}"[:-1].encode())
                 for order in "<>":
                     patterns.add(struct.pack(f"{order}d", part.score))
                     patterns.add(struct.pack(f"{order}f", part.score))
                     patterns.add(struct.pack(f"{order}q", value))
                     patterns.add(struct.pack(f"{order}q", value + part.noise))
+                    patterns.add(struct.pack(f"{order}q", split_value + part.noise))
     assert len(patterns) > 100
     submitted = [message for message in received if isinstance(message, messages.Submit)]
     values = np.concatenate([message.masked_values for message in submitted]).astype(np.int64)
@@ -56,9 +59,9 @@ def find_exposed_scores(is_fallback):
     return [pattern for pattern in patterns if pattern in content], differences < 4 * SCALE
 
 
-@pytest.mark.parametrize("is_fallback", [False, True])
-def test_the_coordinator_holds_no_score(is_fallback):
-    exposed_patterns, is_near = find_exposed_scores(is_fallback)
+@pytest.mark.parametrize("is_split", [False, True])
+def test_the_coordinator_holds_no_score(is_split):
+    exposed_patterns, is_near = find_exposed_scores(is_split)
     assert exposed_patterns == []
     assert not is_near.any()
 
@@ -68,6 +71,6 @@ def test_the_search_finds_the_scores_of_an_unmasked_protocol(monkeypatch):
         monkeypatch.setattr(
             module, "sum_masks", lambda seeds, digest, length: np.zeros(length, "u8")
         )
-    exposed_patterns, is_near = find_exposed_scores(is_fallback=False)
+    exposed_patterns, is_near = find_exposed_scores(is_split=False)
     assert len(exposed_patterns) > 10
     assert is_near.all()
