@@ -37,23 +37,11 @@ from blindtune.protocol.share_holder import (
     PEER_SECRETS_TYPE,
     SELF_MASK_SECRET,
     SHARE_PAIR_TYPE,
-    InvalidMacError,
     RuleViolationError,
     ShareHolder,
     compute_confirmation_statement,
-    iterate_site_fields,
 )
 from blindtune.schema.arrays import IntArray
-
-__all__ = [
-    "ESCROW_SECRET",
-    "SELF_MASK_SECRET",
-    "SHARE_CIPHERTEXT_SIZE",
-    "InvalidMacError",
-    "RuleViolationError",
-    "SiteRound",
-    "iterate_site_fields",
-]
 
 SHARE_CIPHERTEXT_SIZE = 2 * SHARE_SIZE + TAG_SIZE
 

@@ -3,7 +3,7 @@
 from blindtune.schema.space import MAX_SETTING_COUNT
 from blindtune.schema.study import Outcome
 from blindtune.site.core import update_rules
-from blindtune.site.core.assignments import Assignments
+from blindtune.site.core.budgets import SiteBudgets, _select_affordable
 from blindtune.site.ledger.state import LedgerState
 from tests.lying_coordinator.attacks.registry import (
     COLLUDERS,
@@ -25,7 +25,7 @@ def _release_each(coordinator, evaluation_ids):
 
 @register_attack(
     None,
-    (Mutation(Assignments._charge_within_budget, "= False"), "overspent"),
+    (Mutation(_select_affordable, "= False"), "overspent"),
     **SMALL_BUDGET,
 )
 def assign_more_than_the_budget(coordinator):
@@ -45,7 +45,7 @@ def free_charges_by_reporting_abandonment(coordinator):
 
 @register_attack(
     None,
-    (Mutation(Assignments.process_new_evaluations, "self._is_overdrawn()", "False"), "overspent"),
+    (Mutation(SiteBudgets.charge_evaluations, "remaining_units >= 0", "True"), "overspent"),
     **SMALL_BUDGET,
 )
 def restore_charges_beyond_the_budget(coordinator):

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from blindtune.protocol.frozen_encoding import encode_plan
 from blindtune.protocol.messages import ExposureStatement
-from blindtune.protocol.plan import PlanCohorts, compute_plan_digest
+from blindtune.protocol.plan import PlanCohorts
 from blindtune.protocol.plan_values import PlanValues
 from blindtune.schema.study import Outcome
 from blindtune.site.core import rounds
@@ -122,19 +122,14 @@ def lower_the_noise_with_a_factor(coordinator):
     _run_split_round(coordinator, coordinator.start_trials(), **changes)
 
 
-@register_checked_attack(rounds._check_plan_form, "form of version 1", "exposed", **PAIRS)
-def send_fallback_plans_of_version_1(coordinator):
-    for _ in range(RELEASE_COUNT):
-        ids, round_id = coordinator.start_trials(), coordinator.open_round()
-        plan = coordinator.create_plan(round_id, ids, is_grouped=False, slack=0)
-        plan = replace(plan, cohorts=coordinator.encode_sites(COHORT))
-        plan = replace(plan, digest=compute_plan_digest(plan, coordinator.table_digests[round_id]))
-        coordinator.finish_round(plan, coordinator.send_plan(plan))
+@register_checked_attack(rounds._check_plan_form, "form of version 1", **PAIRS)
+def send_a_plan_of_version_1(coordinator):
+    coordinator.run_round(coordinator.start_trials(), version=1)
 
 
 @register_checked_attack(PlanCohorts._check_fields, "a split member is in a whole group", **PAIRS)
 def add_a_split_weight_to_a_member_of_a_whole_group(coordinator):
-    coordinator.run_round(coordinator.start_trials(), split_sites=[0])
+    coordinator.submit_round(coordinator.start_trials(), [1], split_sites=[0])
 
 
 @register_attack(

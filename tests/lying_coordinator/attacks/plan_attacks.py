@@ -7,7 +7,7 @@ from blindtune.protocol import plan
 from blindtune.protocol.frozen_encoding import encode_plan
 from blindtune.protocol.site_round import SiteRound
 from blindtune.site.core import rounds, update_rules
-from blindtune.site.core.assignments import Assignments
+from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.rounds import SiteRounds
 from tests.lying_coordinator.attacks.registry import (
     COLLUDERS,
@@ -78,7 +78,7 @@ def alter_study_noise_for_one_site(coordinator):
     coordinator.run_round(update.opened_ids.tolist())
 
 
-@register_attack(None, (Mutation(Assignments._check_study, "is below"), "too little noise"))
+@register_attack(None, (Mutation(SiteBudgets.check_study, "is below"), "too little noise"))
 def create_a_study_below_the_noise_floor(coordinator):
     coordinator.run_round(coordinator.start_trials(1, 1, studies=[create_terms(1, 0.05)]))
 
