@@ -15,7 +15,7 @@ from blindtune.crypto.fixed_point import MAX_SITE_COUNT
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET, Dataset, build_dataset
 from blindtune.protocol.roster_groups import DEFAULT_GROUP_SIZE as DEFAULT_GROUP_SIZE
 from blindtune.protocol.roster_groups import form_groups
-from blindtune.schema.arrays import BoolArray, IntArray
+from blindtune.schema.arrays import BoolArray
 from blindtune.schema.errors import InputError
 
 ROSTER_FORMAT_VERSION = 1
@@ -118,20 +118,8 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
         return int(self.active_mask.sum())
 
     @cached_property
-    def is_fallback_only(self) -> bool:
-        """Whether no group is left. The standby sites then take part, in fallback rounds only."""
-        return not any(site.is_grouped for site in self.sites)
-
-    @cached_property
     def digest(self) -> bytes:
         return hashlib.sha256(b"blindtune roster\0" + _encode_signed_fields(self)).digest()
-
-    @cached_property
-    def group_indices(self) -> IntArray:
-        """Each site's group, numbered densely from 0. A group may have no active member."""
-        indices = np.unique([site.group for site in self.sites], return_inverse=True)[1]
-        indices.flags.writeable = False
-        return indices
 
     @cached_property
     def active_mask(self) -> BoolArray:
