@@ -71,7 +71,7 @@ class Endpoint:
             return await call(request, timeout=timeout, metadata=metadata)
         except grpc.aio.AioRpcError as error:
             message = f"etcd at {self.address}: {error.details()}"
-            if error.code() in _ACCESS_ERRORS:
+            if error.code() in _ACCESS_ERRORS or "auth: permission denied" in message:
                 raise EtcdPermissionError(message) from error
             if "database space exceeded" in message:
                 self.no_space_time = time.monotonic()
