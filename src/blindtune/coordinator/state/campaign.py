@@ -299,7 +299,10 @@ class CampaignState:
 
     def _get_record_counts(self) -> IntArray:
         return np.array(
-            [profile.budget.validation_records if profile else 1 for profile in self.profiles]
+            [
+                profile.budget.validation_records if profile and profile.budget else 1
+                for profile in self.profiles
+            ]
         )
 
     def _plan_round(self, plan: Plan) -> None:

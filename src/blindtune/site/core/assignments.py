@@ -78,6 +78,9 @@ class Assignments:
         is_selected[is_selected] = self._ledger.trials["status"][rows[is_selected]] == status.value
         return is_selected
 
+    def count_queued(self) -> int:
+        return len(self._find_rows(_Status.QUEUED))
+
     def select_servable(self, evaluation_ids: IntArray) -> BoolArray:
         """Return whether each evaluation is accepted, charged, scored and not locked."""
         is_servable = self._select_status(evaluation_ids, _Status.READY)

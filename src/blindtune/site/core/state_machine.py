@@ -141,6 +141,10 @@ class SiteCore:
         cancelled_ids, self._cancelled_ids = self._cancelled_ids, messages.NO_IDS
         return cancelled_ids
 
+    def count_queued_trainings(self) -> int:
+        """Return how many charged evaluations wait for a slot or a leader."""
+        return self._assignments.count_queued()
+
     def select_ended_trials(self, trial_ids: IntArray) -> BoolArray:
         """Return whether each trial has ended for good, according to the ledger."""
         trials = self.ledger.trials
