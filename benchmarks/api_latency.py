@@ -21,6 +21,7 @@ import urllib.request
 from pathlib import Path
 
 import numpy as np
+import threadpoolctl
 from msgspec.structs import replace
 from playwright.sync_api import sync_playwright
 
@@ -255,6 +256,7 @@ def measure_campaign(kit, directory):
 
 
 if __name__ == "__main__":
+    threadpoolctl.threadpool_limits(1)
     for size in sys.argv[1:] or SCENARIOS:
         result = ModelCampaign(load_scenario(Path(SCENARIOS[size]))).run_campaign()
         with tempfile.TemporaryDirectory() as name, serve_log(result.payloads, Path(name)) as kit:
