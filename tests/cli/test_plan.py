@@ -67,7 +67,8 @@ def test_forecast_equals_the_noise_that_a_small_roster_reports(run_plan, absent_
     key = "split_mean_noise" if absent_sites else "mean_noise"
     cluster = build_cluster({"total_noise": 0.3}, site_count=8, minimum_cohort_size=6, group_size=4)
     silence_sites(cluster, absent_sites, messages.Hello)
-    noise_sds = run_without_failures(cluster).state.studies[0].get_results().noise_sds
+    results = run_without_failures(cluster).state.studies[0].get_results()
+    noise_sds = results.noise_sds[~results.is_confirmation]
     assert noise_sds[:, 0] == pytest.approx(forecast["studies"][0]["rungs"][0][key], rel=1e-3)
 
 

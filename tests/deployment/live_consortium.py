@@ -142,11 +142,13 @@ class LiveConsortium:
         self.wait_until(lambda: count_releases() >= expected_count)
 
     def list_releases(self):
+        """Return each release, and again with its decision once it has one. Neither may change."""
         evaluations = self.client.export_study(STUDY.name).evaluations
         return {
-            (item.trial, item.epochs, item.outcome, item.mean, int(item.cohort, 16))
+            (item.trial, item.epochs, outcome, item.mean, int(item.cohort, 16))
             for item in evaluations
             if item.cohort is not None
+            for outcome in ("waiting", item.outcome)
         }
 
     def read_site_status(self, name):
