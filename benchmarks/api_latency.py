@@ -146,7 +146,10 @@ def list_commands(kit, name, trainer, directory):
         def run_command(index):
             arguments = [word.format(name=name, index=index) for word in template.split()]
             command = [*BLINDTUNE, *arguments, "--kit", kit.directory]
-            subprocess.run(command, cwd=directory, check=True, capture_output=True)
+            result = subprocess.run(command, cwd=directory, capture_output=True, text=True)
+            # `status` exits with 1, because no site is connected.
+            if result.returncode != (arguments[0] == "status") or "Traceback" in result.stderr:
+                raise RuntimeError(result.stderr)
 
         return run_command
 
