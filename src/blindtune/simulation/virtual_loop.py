@@ -20,7 +20,7 @@ class VirtualLoop:
         return self.now
 
     def call_at(self, time: float, callback: Callable[..., None], *arguments: Any) -> None:
-        timer = max(time, self.now), next(self._sequence), callback, arguments
+        timer = max(float(time), self.now), next(self._sequence), callback, arguments
         heapq.heappush(self._timers, timer)
 
     def call_later(self, delay: float, callback: Callable[..., None], *arguments: Any) -> None:
