@@ -12,11 +12,11 @@ from blindtune.search.advice import SearchLimits
 from blindtune.search.results import StudyResults
 
 # This many trials start before the first promotion, but at most half of all.
-INITIAL_TRIAL_COUNT = 16
+INITIAL_TRIAL_COUNT = 10
 # The last trial starts when this fraction of the promotions' epochs is spent.
 LAST_START_FRACTION = 0.8
 # From each rung to the next, the planned count relative to successive halving falls by this factor.
-RUNG_SHARE_DECAY = 0.55
+RUNG_SHARE_DECAY = 0.45
 # Confirmations start at this fraction of `max_seconds` at the latest.
 LAST_STEP_TIME_FRACTION = 0.9
 _EPSILON = 1e-9

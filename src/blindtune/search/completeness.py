@@ -4,12 +4,14 @@ import numpy as np
 
 from blindtune.schema.arrays import BoolArray, IntArray
 
-COMPLETE_FRACTION = 0.35
-COMPLETE_POWER = 0.0
+# The share of complete evaluations at the first rung.
+COMPLETE_FRACTION = 0.5
+# At higher rungs, where waiting costs more, the share falls with this power of the epochs.
+COMPLETE_POWER = 0.7
 
 
 def select_complete(rungs: IntArray, ordinals: IntArray, rung_epochs: tuple[int, ...]) -> BoolArray:
     """Return whether each step is complete, given the number of earlier steps at its rung."""
     epochs = np.array(rung_epochs)
     fractions = COMPLETE_FRACTION * (epochs[rungs] / epochs[0]) ** -COMPLETE_POWER
-    return np.asarray(np.ceil((ordinals + 1) * fractions) > np.ceil(ordinals * fractions))
+    return np.asarray(np.floor((ordinals + 1) * fractions) > np.floor(ordinals * fractions))

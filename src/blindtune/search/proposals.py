@@ -20,7 +20,7 @@ MIN_MODELED_TRIAL_COUNT = 12
 # The share of proposals from restricted regions tends to this as the remaining trials grow, and
 # is half of it with this many remaining.
 MAX_REGIONAL_SHARE = 0.6
-REGIONAL_TRIAL_COUNT = 100
+REGIONAL_TRIAL_COUNT = 200
 REGION_BATCH_SIZE = 16
 # The `exploration` of the search for a configuration that is confirmed without a trial.
 FINAL_EXPLORATION = 0.4

@@ -9,7 +9,7 @@ from blindtune.schema.space import SearchSpace
 SEPARATION = 0.2
 MAX_EXCLUDED_COUNT = 4
 # The probability that a region fixes a setting. Otherwise it excludes the best optima.
-FIXING_PROBABILITY = 0.5
+FIXING_PROBABILITY = 0.7
 
 
 class Region:

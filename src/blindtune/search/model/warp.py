@@ -10,7 +10,7 @@ from blindtune.schema.arrays import FloatArray
 
 # The ceiling's distance from the best score: this fraction of the best score's lead over the
 # median, plus this many standard deviations of the noise.
-MARGIN_FRACTION = 0.3
+MARGIN_FRACTION = 0.2
 MARGIN_NOISE_SDS = 6.0
 _MIN_SPREAD = 1e-9
 
