@@ -6,23 +6,37 @@ from collections.abc import Iterator, Sequence
 
 from blindtune.protocol.messages import CoordinatorMessage, decode_coordinator_message
 from blindtune.simulation.trace.events import TraceEvent
-from blindtune.site.ledger.entries import LedgerEntry, decode_entry, encode_entry
+from blindtune.site.ledger.entries import (
+    LedgerEntry,
+    RoundSecretsStored,
+    decode_entry,
+    encode_entry,
+)
 from blindtune.site.ledger.state import LedgerState
 
 
 class LedgerDisk:
-    """Atomic transactions. A durable one also syncs all earlier ones, as SQLite's WAL does."""
+    """Atomic transactions. A durable one also syncs all earlier ones, as SQLite's WAL does.
+
+    As in `Ledger`, the rounds' secrets are synced apart from the entries, and after them.
+    """
 
     def __init__(self, rng: random.Random) -> None:
         self._rng = rng
         self._transactions: list[list[bytes]] = []
         self._synced_count = 0
         self._copies: list[list[list[bytes]]] = []
+        self._secret_versions: list[dict[int, bytes]] = [{}]
 
     def append_entries(self, entries: Sequence[LedgerEntry], is_durable: bool) -> None:
-        self._transactions.append([encode_entry(entry) for entry in entries])
+        logged = [entry for entry in entries if not isinstance(entry, RoundSecretsStored)]
+        self._transactions.append(list(map(encode_entry, logged)))
         if is_durable:
             self._synced_count = len(self._transactions)
+
+    def save_secrets(self, secrets: dict[int, bytes]) -> None:
+        if secrets != self._secret_versions[-1]:
+            self._secret_versions.append(dict(secrets))
 
     def read_entries(self) -> Iterator[LedgerEntry]:
         return (decode_entry(payload) for payloads in self._transactions for payload in payloads)
@@ -37,20 +51,27 @@ class LedgerDisk:
             if index == checkpoint_index:
                 checkpoint, state = encode_entry(state.create_checkpoint()), LedgerState()
                 state.apply_entry(decode_entry(checkpoint))
+        state.rounds.secrets = dict(self._secret_versions[-1]) if state.position.index else {}
         return state
 
     def lose_unsynced_writes(self) -> None:
         del self._transactions[self._rng.randint(self._synced_count, len(self._transactions)) :]
 
     def roll_back(self) -> None:
-        """Install a copy from any earlier time, also from before an earlier rollback or wipe."""
+        """Install a copy from any earlier time, also from before an earlier rollback or wipe.
+
+        The secrets are those of the present, or of another earlier time.
+        """
         self._copies.append(self._transactions)
         copy = self._rng.choice(self._copies)
         self._transactions = copy[: self._rng.randint(0, len(copy))]
+        if self._rng.random() < 0.5:
+            self.save_secrets(self._rng.choice(self._secret_versions))
 
     def wipe(self) -> None:
         self._copies.append(self._transactions)
         self._transactions = []
+        self.save_secrets({})
 
 
 class VirtualLog:

@@ -182,6 +182,7 @@ class VirtualSite:
             if self.crash_point.is_reached():
                 return
             self.disk.append_entries(effects.entries, effects.is_durable)
+            self.disk.save_secrets(self.core.ledger.rounds.secrets)
         for replica_index, emitted in effects.messages:
             if self.crash_point.is_reached():
                 return

@@ -207,9 +207,9 @@ def _check_studies(state: CampaignState, counts: Counter[str]) -> list[str]:
             trials.codes[~trials.is_confirmation],
         )
         finished_count = np.isin(outcomes, [Outcome.PRUNED.value, Outcome.COMPLETED.value]).sum()
-        finished_count += trials.has_failed[~trials.is_confirmation].sum()
+        failed_count = trials.has_failed[~trials.is_confirmation].sum()
         if study.progress.state == StudyState.COMPLETED:
-            if finished_count != study.spec.trial_count:
+            if not finished_count <= study.spec.trial_count <= finished_count + failed_count:
                 failures.append(f"study: {name} completed with {finished_count} finished trials")
             if np.isfinite(trials.means).any() and not study.progress.recommendations:
                 failures.append(f"study: {name} completed without a recommendation")

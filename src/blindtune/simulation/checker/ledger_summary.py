@@ -1,5 +1,7 @@
 """What one site's ledger holds for each evaluation. It does not use `LedgerState`."""
 
+from collections.abc import Callable
+
 import numpy as np
 
 from blindtune.schema.arrays import FloatArray, IntArray
@@ -14,7 +16,8 @@ class LedgerSummary:
     """Each array has an evaluation's last value, or 0, per row of the `DecisionTable`.
 
     Attributes:
-        restored_exposure: By dataset, the highest sum of exposure charges taken from the log.
+        exposures: The highest charge instead of the last.
+        restored_exposure: By dataset, the last sum of exposure charges taken from the log.
     """
 
     def __init__(self, evidence: Evidence, decisions: DecisionTable, site_index: int) -> None:
@@ -33,16 +36,20 @@ class LedgerSummary:
                     exposures.append((entry.evaluation_ids, entry.charges))
                 case entries.ExposureRestored():
                     self.restored_exposure |= entry.statement.spent
+                    exposures.append((entry.statement.evaluation_ids, entry.statement.charges))
                 case entries.PlanAccepted(has_submitted=True):
                     ids = entry.cohort_evaluation_ids
                     rounds.append((ids, np.full(len(ids), float(entry.round_id))))
-        self.costs, self.exposures, self.scores, self.submitted_round_ids = (
-            _scatter_values(decisions, pairs) for pairs in (charges, exposures, scores, rounds)
+        self.costs, self.scores, self.submitted_round_ids = (
+            _scatter_values(decisions, pairs, np.put) for pairs in (charges, scores, rounds)
         )
+        self.exposures = _scatter_values(decisions, exposures, np.maximum.at)
 
 
-def _scatter_values(decisions: DecisionTable, pairs: _Pairs) -> FloatArray:
+def _scatter_values(
+    decisions: DecisionTable, pairs: _Pairs, store_values: Callable[..., None]
+) -> FloatArray:
     values = np.zeros(len(decisions.ids) + 1)
     rows = decisions.find_rows(concatenate_arrays(pair[0] for pair in pairs))
-    values[rows] = concatenate_arrays(pair[1] for pair in pairs)
+    store_values(values, rows, concatenate_arrays(pair[1] for pair in pairs))
     return values[:-1]
