@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.scheduling.scheduler import Scheduler
 from blindtune.coordinator.rounds.engine import SecureRoundEngine
 from blindtune.coordinator.rounds.submission_phase import SubmissionPhase
 from blindtune.coordinator.runtime.replica import Replica
@@ -119,8 +119,8 @@ def check_failed_append_sends_no_message():
 RULES = {
     check_round_ids_increase_across_leaders: Mutation(
         SecureRoundEngine.__init__,
-        "self._state = state",
-        "self._state = state; state.highest_round_id = 2**32",
+        "self._table_digest = b''",
+        "self._table_digest = b''; state.highest_round_id = 2**32",
     ),
     check_plans_skip_no_pooled_round: Mutation(SecureRoundEngine.start_round, "_fail_rounds"),
     check_new_leader_finishes_a_committed_round: Mutation(
@@ -133,7 +133,7 @@ RULES = {
         SubmissionPhase.advance_phase, "if not meets_floors:", "if False:"
     ),
     check_no_release_follows_the_deadline: Mutation(
-        LeaderCore._close_unreleasable_evaluations, " | is_late", ""
+        Scheduler.close_evaluations, "is_late | ", ""
     ),
     check_site_that_reconnects_at_the_commit_gets_a_late_plan: Mutation(
         SubmissionPhase._log_commit, " & sites.is_synchronized", ""

@@ -225,6 +225,8 @@ def test_site_with_invalid_escrows_is_excluded_until_it_restarts(field_name):
 
     campaign = Campaign(corrupt_escrows)
     campaign.run_until_event(records.RoundReleased)
+    while any(logged.commit for logged in campaign.leader.state.rounds.values()):
+        campaign.run_step()
     assert campaign.now < DEADLINE_SECONDS
     assert not campaign.get_events(records.EvaluationsClosed)
     campaign.run_step()

@@ -33,7 +33,7 @@ def test_means_are_exact_within_rounding(direction, scores, expected_mean):
     study = NEGLIGIBLE_NOISE | {"score_range": (-5.0, 20.0), "direction": direction}
     cluster = build_cluster(study, budgets=UNLIMITED_BUDGETS)
     set_constant_scores(cluster, scores)
-    means = run_without_failures(cluster).state.studies[0].trials["means"][:, 0]
+    means = run_without_failures(cluster).state.studies[0].trials["means"][:6, 0]
     assert means == pytest.approx([expected_mean] * 6, abs=25 * 20 / SCALE)
 
 
