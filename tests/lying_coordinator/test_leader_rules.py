@@ -5,10 +5,10 @@ from unittest import mock
 
 import pytest
 
-from blindtune.coordinator.scheduling.scheduler import Scheduler
 from blindtune.coordinator.rounds.engine import SecureRoundEngine
 from blindtune.coordinator.rounds.submission_phase import SubmissionPhase
 from blindtune.coordinator.runtime.replica import Replica
+from blindtune.coordinator.scheduling.scheduler import Scheduler
 from blindtune.protocol import messages, records
 from blindtune.store.interface import LeadershipLostError
 from tests.lying_coordinator.campaign import DEADLINE_SECONDS, Campaign
@@ -103,8 +103,10 @@ def check_site_that_reconnects_at_the_commit_gets_a_late_plan():
     campaign.reconnect_site(0)
     campaign.now += 0.5
     assert any(isinstance(event, records.RoundCommitted) for event in campaign.run_step())
-    campaign.run_until_event(records.RoundReleased | records.EvaluationsClosed)
-    return not campaign.get_events(records.EvaluationsClosed)
+    round_id = campaign.get_events(records.RoundCommitted)[0].round_id
+    while round_id in campaign.leader.state.rounds:
+        campaign.run_step()
+    return any(event.round_id == round_id for event in campaign.get_events(records.RoundReleased))
 
 
 def check_failed_append_sends_no_message():
@@ -132,9 +134,7 @@ RULES = {
     check_short_cohort_aborts_the_round: Mutation(
         SubmissionPhase.advance_phase, "if not meets_floors:", "if False:"
     ),
-    check_no_release_follows_the_deadline: Mutation(
-        Scheduler.close_evaluations, "is_late | ", ""
-    ),
+    check_no_release_follows_the_deadline: Mutation(Scheduler.close_evaluations, "is_late | ", ""),
     check_site_that_reconnects_at_the_commit_gets_a_late_plan: Mutation(
         SubmissionPhase._log_commit, " & sites.is_synchronized", ""
     ),
