@@ -8,7 +8,8 @@ import os
 import numpy as np
 import pytest
 
-from blindtune.coordinator.rounds import round_engine
+from blindtune.coordinator.rounds import unmasking_phases
+from blindtune.coordinator.rounds.engine import SecureRoundEngine
 from blindtune.coordinator.runtime.unmasking_pool import UnmaskingPool
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.crypto.masks import sum_masks
@@ -49,7 +50,7 @@ async def test_pool_returns_exact_totals_after_a_worker_is_killed(monkeypatch):
 
 
 def test_deferred_removals_release_exact_totals(monkeypatch):
-    monkeypatch.setattr(round_engine, "_MAX_INLINE_REMOVAL_COST", 0)
+    monkeypatch.setattr(unmasking_phases, "_MAX_INLINE_REMOVAL_COST", 0)
     cluster = build_cluster()
     silence_sites(cluster, {0}, messages.Submit)
     verdict = run_without_failures(cluster)
@@ -59,8 +60,8 @@ def test_deferred_removals_release_exact_totals(monkeypatch):
 def test_a_replica_completes_a_study_with_its_worker_processes(tmp_path):
     script = (
         "from blindtune.cli.main import main; "
-        "from blindtune.coordinator.rounds import round_engine; "
-        "round_engine._MAX_INLINE_REMOVAL_COST = 0; main()"
+        "from blindtune.coordinator.rounds import unmasking_phases; "
+        "unmasking_phases._MAX_INLINE_REMOVAL_COST = 0; main()"
     )
     with reserve_addresses(1) as addresses:
         campaign = run_campaign(tmp_path, addresses, ("-c", script))
@@ -73,18 +74,18 @@ def test_a_replica_completes_a_study_with_its_worker_processes(tmp_path):
 
 
 def test_totals_that_arrive_after_the_deadline_are_not_released(monkeypatch):
-    monkeypatch.setattr(round_engine, "_MAX_INLINE_REMOVAL_COST", 0)
+    monkeypatch.setattr(unmasking_phases, "_MAX_INLINE_REMOVAL_COST", 0)
     monkeypatch.setattr(replica, "_MASK_REMOVAL_SECONDS", 60.0)
     cluster = build_cluster()
     late_round_ids = []
-    handle_totals = round_engine.RoundEngine.handle_totals
+    handle_totals = SecureRoundEngine.handle_totals
 
     def record_totals(engine, round_id, totals):
         late_round_ids.append(round_id)
         monkeypatch.setattr(replica, "_MASK_REMOVAL_SECONDS", 0.1)
         handle_totals(engine, round_id, totals)
 
-    monkeypatch.setattr(round_engine.RoundEngine, "handle_totals", record_totals)
+    monkeypatch.setattr(SecureRoundEngine, "handle_totals", record_totals)
     verdict = verify_campaign(cluster)
     # The injected delay exceeds the deadline, which violates P4 and must violate nothing else.
     assert all("P4" in failure for failure in verdict.failures), verdict.failures

@@ -8,6 +8,7 @@ import pytest
 from blindtune.protocol import messages, records, site_round
 from blindtune.protocol.site_round import SiteRound
 from blindtune.simulation.virtual_loop import START_TIME
+from tests.deterministic.verdict import verify_campaign
 from tests.virtual.support import (
     build_cluster,
     corrupt_field,
@@ -18,6 +19,7 @@ from tests.virtual.support import (
 
 FAULTY_SITE = 0
 SEQUENTIAL_STUDY = {"trial_count": 5, "concurrent_trials": 1, "rung_epochs": (1,)}
+ROUND_COUNT = 6  # Five trials and one confirmation.
 
 
 def corrupt_escrows(monkeypatch, parts):
@@ -75,8 +77,9 @@ def test_a_repair_without_proof_or_answer_abandons_one_round(monkeypatch, parts,
     corrupt_escrows(monkeypatch, parts)
     cluster = build_cluster(SEQUENTIAL_STUDY, site_count=5)
     drop_messages(cluster, dropped_types)
-    cluster.outages.append((START_TIME, START_TIME + 2))
-    verdict = run_without_failures(cluster)
+    verdict = verify_campaign(cluster)
+    # No K sites can unmask this round, although K respond. Nothing else may be violated.
+    assert all(failure.startswith("P4") for failure in verdict.failures)
     assert (verdict.counts["study_completed"], verdict.counts["abandoned"]) == (1, 1)
     assert verdict.state.history["closed_time"][0] < START_TIME + 8
 
@@ -113,7 +116,10 @@ def test_corrupt_sealed_shares_delay_one_round(field_name):
 
     cluster.network.intercept_message = corrupt_sealed_shares
     run_without_failures(cluster)
-    assert (len(list_events(cluster, records.RoundReleased)), len(confirmed_ids)) == (5, 1)
+    assert (len(list_events(cluster, records.RoundReleased)), len(confirmed_ids)) == (
+        ROUND_COUNT,
+        1,
+    )
 
 
 @pytest.mark.parametrize(("site_count", "delay_seconds"), [(3, 0), (4, 0), (4, 0.05)])
@@ -131,7 +137,7 @@ def test_wrong_submission_pads_delay_one_round_and_exclude_no_site(site_count, d
 
     cluster.network.intercept_message = corrupt_pads
     cohorts = list_cohorts(run_without_failures(cluster).state)
-    assert [FAULTY_SITE in cohort for cohort in cohorts] == [True] * 5
+    assert [FAULTY_SITE in cohort for cohort in cohorts] == [True] * ROUND_COUNT
     assert len(confirmed_ids) == 1
 
 
@@ -163,5 +169,5 @@ def test_a_site_that_rejects_valid_macs_delays_nobody():
 
     cluster.network.intercept_message = reject_all_macs
     history = run_without_failures(cluster).state.history
-    assert revealed_counts == {FAULTY_SITE: 1, 1: 5, 2: 5, 3: 5}
+    assert revealed_counts == {FAULTY_SITE: 1} | dict.fromkeys((1, 2, 3), ROUND_COUNT)
     assert np.max(history["closed_time"] - history["opened_time"]) < 2

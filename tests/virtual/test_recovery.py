@@ -33,9 +33,10 @@ def test_halving_continues_across_restarts_and_ends_its_last_trials():
     verdict = run_without_failures(build_cluster(study, faults=crashes))
     trials = verdict.state.studies[0].trials
     assert verdict.counts[FaultKind.CRASH_REPLICAS] == 3
-    assert len(trials) == len(np.unique(trials["codes"], axis=0)) == 27
+    is_searched = trials["outcomes"][:, 0] > 0  # A confirmation has only the last rung.
+    assert is_searched.sum() == len(np.unique(trials["codes"], axis=0)) == 27
     assert not (trials["outcomes"] == Outcome.OPEN).any()
-    release_counts = np.isfinite(trials["means"]).sum(axis=0)
+    release_counts = np.isfinite(trials["means"][is_searched]).sum(axis=0)
     assert release_counts[0] == 27
     assert 1 <= release_counts[2] <= release_counts[1] <= 14
 
@@ -57,6 +58,18 @@ def test_budgets_run_out_across_failovers_and_lost_disks(kind):
 def test_a_site_that_missed_one_step_is_asked_again():
     cluster = build_cluster(site_count=3)
     silence_sites(cluster, {0}, messages.Submit, end_seconds=1.3)
+    drop_message, delayed_reports = cluster.network.intercept_message, []
+
+    def delay_reports(site_index, message):
+        """An open connection loses no `Ready`. They arrive only once the site is asked again."""
+        result = drop_message(site_index, message)
+        if result is None and isinstance(message, messages.Ready):
+            delayed_reports.append(message)
+        while result is not None and site_index == 0 and delayed_reports:
+            cluster.find_leader().core.handle_message(0, delayed_reports.pop(0), cluster.loop.now)
+        return result
+
+    cluster.network.intercept_message = delay_reports
     verdict = run_without_failures(cluster)
     assert (verdict.counts["study_completed"], verdict.counts["abandoned"]) == (1, 0)
 
@@ -65,7 +78,8 @@ def test_a_past_congestion_does_not_block_plans_forever():
     cluster = build_cluster({"deadline_base_seconds": 5.0})
     cluster.network.latency = 1.4
     cluster.loop.call_at(START_TIME + 12, setattr, cluster.network, "latency", 0.05)
-    cluster.outages.append((START_TIME, START_TIME + 15))
+    for site in cluster.sites:
+        site.outages.append((START_TIME, START_TIME + 15))
     assert run_without_failures(cluster).counts["study_completed"] == 1
 
 
@@ -135,11 +149,12 @@ def test_a_round_trip_far_above_the_timeout_is_learned():
 def test_a_leader_notices_silent_sites_while_they_train():
     cluster = build_cluster({"deadline_base_seconds": 30.0})
     silence_sites(cluster, range(len(cluster.sites)), messages.Ready, end_seconds=20)
-    cluster.outages.append((START_TIME, START_TIME + 31))
+    for site in cluster.sites:
+        site.outages.append((START_TIME, START_TIME + 31))
     observations = []
 
     def observe_leader():
-        observations.extend(item.core.lacks_sites() for item in cluster.replicas if item.core)
+        observations.append(cluster.find_leader().core.sites.select_responding().sum() < 3)
 
     for seconds in (3, 15):
         cluster.loop.call_at(START_TIME + seconds, observe_leader)
@@ -147,7 +162,7 @@ def test_a_leader_notices_silent_sites_while_they_train():
     assert observations == [False, True]
 
 
-def test_the_final_trial_is_deferred_and_completes_after_a_restart():
+def test_the_confirmation_completes_after_a_restart():
     study = {"trial_count": 30, "concurrent_trials": 30, "sampler": "gaussian_process"}
     crash = Fault(FaultKind.CRASH_REPLICAS, 1.0, 0.3)
     cluster = build_cluster(study | {"rung_epochs": (1, 3, 9)}, faults=(crash,))

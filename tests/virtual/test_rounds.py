@@ -68,8 +68,6 @@ def test_k_minus_one_sites_release_nothing_until_the_others_return(step):
     reconnection = Fault(FaultKind.DISCONNECT_SITES, 40.0, 0.1, (0, 1))
     cluster = build_cluster(faults=(reconnection,))
     silence_sites(cluster, {0, 1}, step, end_seconds=40.0)
-    # The traces show the suppressed messages as sent, so the checker needs the interval.
-    cluster.outages.append((START_TIME, START_TIME + 40))
     verdict = run_without_failures(cluster)
     history, progress = verdict.state.history, verdict.state.studies[0].progress
     assert history["closed_time"][history["cohort"].any(axis=1)].min() > START_TIME + 40
@@ -125,7 +123,7 @@ def test_spare_shares_replace_corrupt_ones(site_count, corrupt_sites):
 def test_a_corrupt_share_without_a_spare_never_becomes_a_total():
     cluster = build_cluster(site_count=3)
     corrupt_reveals(cluster, {0})
-    cluster.outages.append((START_TIME, START_TIME + 10))
+    cluster.sites[0].outages.append((START_TIME, START_TIME + 10))
     verdict = run_without_failures(cluster)
     first_round_id = list_events(cluster, records.RoundCommitted)[0].round_id
     released_ids = [event.round_id for event in list_events(cluster, records.RoundReleased)]
@@ -151,7 +149,8 @@ def test_hundreds_of_rounds_are_exact_and_leave_no_round_state():
     for seconds in (20, 150):
         cluster.loop.call_at(START_TIME + seconds, count_round_objects)
     verdict = run_without_failures(cluster)
-    assert len(list_events(cluster, records.RoundReleased)) == 200
-    assert verdict.counts["grouped_total"] == 200
+    trial_count = len(verdict.state.studies[0].trials)  # It includes the confirmations.
+    assert len(list_events(cluster, records.RoundReleased)) == trial_count >= 200
+    assert verdict.counts["grouped_total"] == trial_count
     assert object_counts[1] < object_counts[0] + 30
     assert all(len(site.core.ledger.trials) == 0 for site in cluster.sites)

@@ -106,9 +106,26 @@ def test_a_holder_completes_a_round_with_closed_evaluations():
     assert np.isin(closed.evaluation_ids, plan.evaluation_ids).all()
 
 
-def test_a_restarted_holder_ends_the_round_at_once_and_raises_no_alarm():
+@pytest.mark.parametrize("vanishing_step", [messages.SealedShares, messages.Reveal])
+@pytest.mark.parametrize("downtime_seconds", [0.1, 20.0])
+@pytest.mark.parametrize("failover_seconds", [None, 0.0, 0.35])
+def test_restarted_sites_finish_the_round(vanishing_step, downtime_seconds, failover_seconds):
     def restart_sites(cluster):
-        cluster.inject_fault(Fault(FaultKind.RESTART_SITES, 0.0, 0.1, (HOLDER, 1, 2)))
+        cluster.inject_fault(Fault(FaultKind.RESTART_SITES, 0.0, downtime_seconds, (HOLDER, 1, 2)))
+        if failover_seconds is not None:
+            crash = Fault(FaultKind.CRASH_LEADER, 0.0)
+            cluster.loop.call_later(failover_seconds, cluster.inject_fault, crash)
+
+    quorum = ExactQuorum(messages.Escrow, vanishing_step, restart_sites)
+    assert quorum.check_first_round_is_released().counts[FaultKind.RESTART_SITES] > 0
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_holders_with_empty_disks_end_the_round_at_once_and_raise_no_alarm(has_failover):
+    def restart_sites(cluster):
+        cluster.inject_fault(Fault(FaultKind.WIPE_SITES, 0.0, 0.1, (HOLDER, 1, 2)))
+        if has_failover:
+            cluster.inject_fault(Fault(FaultKind.CRASH_LEADER, 0.0))
 
     quorum = ExactQuorum(messages.Escrow, messages.SealedShares, restart_sites)
     history = run_without_failures(quorum.cluster).state.history

@@ -92,13 +92,13 @@ class SiteDirectory:
         verify_session(self._roster, site_index, hello.session)
         if hello.session == self._rejected_sessions.get(site_index):
             raise RemoteProtocolError("its session sent an invalid escrow; restart the site agent")
-        budget = hello.profile.budget
-        if not (
-            0 <= budget.rho_budget < math.inf
-            and 1 <= budget.validation_records <= 10**12
-            and 0 <= budget.minimum_total_noise <= MAX_TOTAL_NOISE
-        ):
-            raise RemoteProtocolError(f"the site declared an invalid budget: {budget}")
+        for budget in (dataset.budget for dataset in hello.profile.datasets.values()):
+            if not (
+                0 <= budget.rho_budget < math.inf
+                and 1 <= budget.validation_records <= 10**12
+                and 0 <= budget.minimum_total_noise <= MAX_TOTAL_NOISE
+            ):
+                raise RemoteProtocolError(f"the site declared an invalid budget: {budget}")
         self.timing.record_handshake(site_index, now - self._lead_times.pop(site_index))
         hellos = self._deferred_hellos if self.defers_hellos else self.pending_hellos
         hellos[site_index] = hello
