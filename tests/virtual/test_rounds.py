@@ -123,7 +123,8 @@ def test_spare_shares_replace_corrupt_ones(site_count, corrupt_sites):
 def test_a_corrupt_share_without_a_spare_never_becomes_a_total():
     cluster = build_cluster(site_count=3)
     corrupt_reveals(cluster, {0})
-    cluster.sites[0].outages.append((START_TIME, START_TIME + 10))
+    # The site's only share of the first round is invalid, up to that round's deadline.
+    cluster.sites[0].outages.append((START_TIME, START_TIME + 18))
     verdict = run_without_failures(cluster)
     first_round_id = list_events(cluster, records.RoundCommitted)[0].round_id
     released_ids = [event.round_id for event in list_events(cluster, records.RoundReleased)]

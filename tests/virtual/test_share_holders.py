@@ -7,6 +7,7 @@ from blindtune.coordinator.leader.commands import SetStudyState
 from blindtune.protocol import messages, records
 from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.schema.study import Outcome, StudyState
+from blindtune.simulation.trace.events import Received
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.scenario import (
@@ -80,8 +81,16 @@ class ExactQuorum:
     "missed_step", [messages.Open, messages.Escrow, messages.Acknowledge, messages.Plan]
 )
 def test_a_site_that_missed_a_step_completes_the_quorum(missed_step, vanishing_step):
-    verdict = ExactQuorum(missed_step, vanishing_step).check_first_round_is_released()
-    assert verdict.counts["late_plan"] == 1
+    quorum = ExactQuorum(missed_step, vanishing_step)
+    quorum.check_first_round_is_released()
+    round_id = list_events(quorum.cluster, records.RoundCommitted)[0].round_id
+    receivers = [
+        site_index
+        for site_index, trace in quorum.cluster.traces.events.items()
+        for event in trace
+        if isinstance(event, Received) and (event.kind, event.round_id) == ("LatePlan", round_id)
+    ]
+    assert receivers == [HOLDER]
 
 
 @pytest.mark.parametrize("missed_step", [messages.Escrow, messages.Acknowledge, messages.Plan])
