@@ -4,6 +4,7 @@ import numpy as np
 
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.protocol import messages
+from blindtune.protocol.bitmaps import encode_bitmap
 from blindtune.protocol.messages import NO_IDS, decode_site_message, encode_message
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
 from blindtune.schema.study import Outcome
@@ -47,6 +48,8 @@ class MockLeader:
         await self.send_lead()
         await wait_until(lambda: len(self.get_messages(messages.Hello)) > hello_count)
         hello = self.get_messages(messages.Hello)[-1]
+        opened_ids = np.array(list(self.open_trials), np.int64) * 8
+        sites = encode_bitmap(self.roster.active_mask)
         new_codes = [code for i, code in self.open_trials.items() if i >= hello.trial_limit]
         update = messages.Update(
             position=messages.LogPosition(self.log_index, GENESIS_HASH, self.roster.version),
@@ -54,10 +57,11 @@ class MockLeader:
             studies=[self.terms][hello.study_count :],
             closed_ids=NO_IDS,
             outcomes=np.zeros(0, np.uint8),
-            opened_ids=np.array(list(self.open_trials), np.int64) * 8,
+            opened_ids=opened_ids,
             study_indices=np.zeros(len(new_codes), np.int64),
             codes=np.array(new_codes, np.float64),
             ended_round_ids=[],
+            assignments=[messages.Assignment(opened_ids, sites, 0.0, np.arange(len(opened_ids)))],
         )
         sync = messages.Sync(update, GENESIS_HASH, NO_IDS, NO_IDS, NO_IDS, [])
         await self.replica.sockets[-1].send_bytes(encode_message(sync))

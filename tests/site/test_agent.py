@@ -250,7 +250,7 @@ async def test_a_queued_training_does_not_start_while_the_end_of_its_trial_is_wr
     pruned_id, _ = leader.add_trial("raise"), leader.add_trial("succeed")
     await leader.synchronize()
     await wait_until(lambda: read_trainer_events(tmp_path))
-    assert agent.backend.get_counts()["queued"] == 2
+    assert agent.core.count_queued_trainings() == 2
     is_writing, may_write = threading.Event(), threading.Event()
     append_entries = LedgerFile.append_entries
 

@@ -143,7 +143,7 @@ async def test_region_has_the_failures_and_few_working_settings(is_failing):
     async def reproduces_failure(params):
         return is_failing(params)
 
-    region = await locate_region(failure, successes, reproduces_failure)
+    region = await locate_region(failure, successes, [], reproduces_failure)
     is_blocked = np.array([region.contains_training(params, 1) for params in configurations])
     expected = np.array(list(map(is_failing, configurations)))
     assert is_blocked[expected].all()

@@ -26,7 +26,8 @@ def rehearse_study(
     from rich.console import Console
     from rich.live import Live
 
-    from blindtune.cli.tables import build_study_view, create_console
+    from blindtune.cli.study_tables import build_study_view
+    from blindtune.cli.tables import create_console
     from blindtune.schema.api import Study
     from blindtune.schema.files import load_toml_file
     from blindtune.schema.study import StudySpec, StudyState

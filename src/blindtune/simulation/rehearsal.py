@@ -59,6 +59,7 @@ async def run_rehearsal(
         ]
         (health,) = backend.health.values()
         async with AsyncClient(consortium.user_kit_directories["researcher"]) as client:
+            await client.list_sites()  # Returns once the replica leads.
             await run_until_first_exit(
                 _follow_study(client, spec, agent, health, on_progress),
                 *(agent.run() for agent in agents),

@@ -54,7 +54,7 @@ class ResultBatcher:
                 core.handle_results(
                     np.concatenate(self._result_ids),
                     np.concatenate(self._scores),
-                    *filter(None, [self._reported_scores]),
+                    self._reported_scores,
                 )
             if self._failure_ids:
                 core.handle_failures(np.concatenate(self._failure_ids))

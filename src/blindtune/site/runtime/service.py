@@ -35,9 +35,10 @@ def create_agent_with_backend(
 ) -> tuple[SiteAgent, SubprocessBackend]:
     """Raises InputError if the policy does not accept the roster."""
 
-    def delete_orphan_checkpoints(core: SiteCore) -> None:
+    def handle_synchronization(core: SiteCore) -> None:
         trial_ids = backend.get_checkpointed_trial_ids()
         backend.end_trials(trial_ids[core.select_ended_trials(trial_ids)])
+        backend.wake_slots()
 
     def create_core(
         roster: Roster, site_index: int, key: IdentityKey, rules: SiteRules, ledger: LedgerState
@@ -51,9 +52,10 @@ def create_agent_with_backend(
         data_directory,
         raise_alarm=lambda message: agent.raise_alarm(message),
         on_change=lambda: agent.has_changed.set(),
+        has_leader=lambda: agent.core.is_synchronized,
     )
     rules = SiteRules(
-        budget=policy.budget,
+        budget=None,
         training_slots=policy.training_slots,
         check_study=policy.find_violation,
         named_datasets=policy.describe_datasets(),
@@ -66,7 +68,7 @@ def create_agent_with_backend(
         rules,
         backend,
         create_core=create_core,
-        on_synchronized=delete_orphan_checkpoints,
+        on_synchronized=handle_synchronization,
         on_study_end=lambda terms, end: backend.end_study(
             terms.name, _find_winner(policy, terms, end)
         ),

@@ -29,6 +29,9 @@ async def publish_activity(agent: SiteAgent, backend: SubprocessBackend) -> None
 
 def describe_activity(agent: SiteAgent, backend: SubprocessBackend) -> Activity:
     problems = map(agent.find_connection_problem, range(len(agent.connections)))
+    trainings = dict(backend.get_counts())
+    if agent.has_started.is_set():
+        trainings["queued"] += agent.core.count_queued_trainings()
     return Activity(
         process_id=os.getpid(),
         profile=agent.rules.profile,
@@ -36,7 +39,7 @@ def describe_activity(agent: SiteAgent, backend: SubprocessBackend) -> Activity:
             ReplicaStatus(connection.endpoint.name, problem is None, problem)
             for connection, problem in zip(agent.connections, problems, strict=True)
         ],
-        trainings=dict(backend.get_counts()),
+        trainings=trainings,
         trainers=[
             TrainerStatus(*trainer_id, health.error is None, health.list_problems())
             for trainer_id, health in backend.health.items()

@@ -78,20 +78,21 @@ def compute_distance(first: Params, second: Params) -> float:
 async def locate_region(
     failure: Observation,
     successes: Sequence[Observation],
+    corners: Sequence[Params],
     reproduces_failure: Callable[[Params], Awaitable[bool]],
 ) -> Region:
     """Return the region around `failure` in the settings that cause it. `successes` is not empty.
 
-    Each setting in turn takes its values from the nearest successes, and is a cause if a training
-    then succeeds. A numeric cause is blocked up to the nearest successes, so that no later training
-    can locate the boundary more precisely.
+    Each setting in turn takes its values from the nearest successes, or else from `corners`, and is
+    a cause if a training then succeeds. A numeric cause is blocked up to the nearest successes, so
+    that no later training can locate the boundary more precisely.
     """
     successes = [item for item in successes if item.epochs >= failure.epochs] or successes
     params, causes = failure.params, []
     working = sorted((item.params for item in successes), key=partial(compute_distance, params))
     # Omitted settings are added first, so that a conditional one is never missing.
     for name in sorted(params | working[0], key=params.__contains__):
-        probes = _list_probes(params, name, working)
+        probes = _list_probes(params, name, [*working, *corners])
         for probe in probes:
             if not await reproduces_failure(probe):
                 causes.append(name)
@@ -102,12 +103,10 @@ async def locate_region(
     return _widen_region(replace(failure, params=params), causes, working)
 
 
-def _list_probes(params: Params, name: str, working: Sequence[Params]) -> list[Params]:
-    """Return copies of `params` with other values of one setting, or else without that setting."""
-    values = {repr(item[name]): item[name] for item in working if name in item}
+def _list_probes(params: Params, name: str, sources: Sequence[Params]) -> list[Params]:
+    """Return copies of `params` with other values of one setting."""
+    values = {repr(item[name]): item[name] for item in sources if name in item}
     probes = [probe for value in values.values() if (probe := params | {name: value}) != params]
-    if not values:
-        return [{key: params[key] for key in params if key != name}]
     return probes[: 1 if _is_number(params.get(name)) else MAX_PROBED_CHOICES]
 
 

@@ -47,11 +47,13 @@ class SubprocessBackend:
         data_directory: Path,
         raise_alarm: Callable[[str], None],
         on_change: Callable[[], None] = lambda: None,
+        has_leader: Callable[[], bool] = lambda: True,
     ) -> None:
         self._policy = policy
         self._working_directory = working_directory
         self._data_directory = data_directory
         self._on_change = on_change
+        self._has_leader = has_leader
         self.health = {
             trainer_id: TrainerHealth(trainer_id, policy, data_directory, raise_alarm)
             for trainer_id in map(TrainerId._make, policy.list_trainers())
@@ -98,6 +100,10 @@ class SubprocessBackend:
         needed_count = len(self._queue) + len(self._running)
         if self._winner_cancellation and needed_count >= self._policy.training_slots:
             self._winner_cancellation.set()
+
+    def wake_slots(self) -> None:
+        """Start the evaluations that waited for `has_leader`."""
+        self._has_work.set()
 
     def cancel_evaluations(self, evaluation_ids: IntArray) -> None:
         cancelled_ids = set(evaluation_ids.tolist())
@@ -167,7 +173,7 @@ class SubprocessBackend:
         try:
             while True:
                 await self._run_due_checks(slot)
-                if evaluation := self._pop_evaluation():
+                if self._has_leader() and (evaluation := self._pop_evaluation()):
                     await self._run_evaluation(slot, evaluation)
                 elif self._missing_winners and self._winner_cancellation is None:
                     await self._train_winner(slot, next(iter(self._missing_winners.values())))

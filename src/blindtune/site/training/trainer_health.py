@@ -24,7 +24,7 @@ from blindtune.site.training.failure_regions import (
     compute_distance,
     locate_region,
 )
-from blindtune.site.training.health_check import check_new_trainer, run_local_training
+from blindtune.site.training.health_check import check_new_trainer, list_corners, run_local_training
 from blindtune.site.training.trainer_process import TrainingError
 from blindtune.site.training.training import TrainerId
 from blindtune.site.training.training_slot import TrainingSlot
@@ -191,7 +191,10 @@ class TrainerHealth:
             return
         region = Region()
         if len(self.list_blocked_regions()) < MAX_REGION_COUNT:
-            region = await locate_region(failure, self._list_successes(), reproduces_failure)
+            corners = list_corners(slot.policy.get_trainer(*self.trainer_id))
+            region = await locate_region(
+                failure, self._list_successes(), corners, reproduces_failure
+            )
         record.regions = [*self.list_blocked_regions(), region]
         self._path.with_suffix(".cleared").unlink(missing_ok=True)
         record.failures = [

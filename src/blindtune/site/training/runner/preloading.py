@@ -45,12 +45,8 @@ def _get_import_configuration() -> tuple[dict[str, str], list[str | None]]:
     return {name: os.environ[name] for name in names}, [spec.origin for spec in specs if spec]
 
 
-def read_module_list(request: dict[str, Any]) -> list[str]:
-    return Path(request["module_list_file"]).read_text().split() if request["function"] else []
-
-
-def import_modules(module_names: list[str]) -> None:
-    for name in module_names:
+def import_listed_modules(request: dict[str, Any]) -> None:
+    for name in Path(request["module_list_file"]).read_text().split():
         with contextlib.suppress(Exception):  # The next training imports it, and reports the error.
             importlib.import_module(name)
     gc.freeze()  # Collections in a child would otherwise copy every page of the libraries.

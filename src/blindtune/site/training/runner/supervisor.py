@@ -54,9 +54,9 @@ def serve_requests(descriptor: int) -> None:
         request = json.loads(line)
         is_cancelled = bool(select.select([channel], [], [], 0)[0])
         exit_code = -signal.SIGTERM.value if is_cancelled else _supervise_training(request, channel)
-        module_names = preloading.read_module_list(request) if exit_code == 0 else []
+        if exit_code == 0 and request["function"]:
+            preloading.import_listed_modules(request)
         channel.sendall(b"%d\n" % exit_code)
-        preloading.import_modules(module_names)
 
 
 def _supervise_training(request: dict[str, Any], channel: socket.socket) -> int:

@@ -1,0 +1,69 @@
+"""`blindtune rehearse`, which also runs a real trainer's failures through a real leader."""
+
+import json
+import subprocess
+import sys
+
+import pytest
+
+SETTINGS_TEXT = """
+x = { type = "float", low = 0.0, high = 1.0 }
+solver = { type = "categorical", choices = ["lbfgs", "saga"] }
+penalty = { type = "categorical", choices = ["l1", "l2"] }
+"""
+POLICY_TEXT = f"""
+epsilon = 0
+validation_records = 100
+[trainers.model]
+function = "trainer:train"
+[trainers.model.settings]{SETTINGS_TEXT}
+"""
+STUDY_TEXT = f"""
+name = "study"
+trainer = "model"
+trial_count = 12
+rung_epochs = [1, 3]
+enqueued = [
+    {{ x = 0.1, solver = "lbfgs", penalty = "l1" }},
+    {{ x = 0.5, solver = "lbfgs", penalty = "l1" }},
+    {{ x = 0.9, solver = "lbfgs", penalty = "l1" }},
+    {{ x = 0.3, solver = "saga", penalty = "l1" }},
+]
+[search_space]{SETTINGS_TEXT}
+"""
+TRAINER_TEXT = """
+def train(params, **_):
+    if (params["solver"], params["penalty"]) == ("lbfgs", "l1"):
+        raise ValueError
+    return 0.6 + 0.3 * (params["penalty"] == "l1") - (params["x"] - 0.3) ** 2
+"""
+
+
+def run_rehearsal(directory, study_text=STUDY_TEXT, trainer_text=TRAINER_TEXT):
+    files = {"policy.toml": POLICY_TEXT, "study.toml": study_text, "trainer.py": trainer_text}
+    for name, text in files.items():
+        (directory / name).write_text(text)
+    arguments = ["rehearse", "study.toml", "--policy", "policy.toml", "--json"]
+    command = [sys.executable, "-m", "blindtune", *arguments]
+    return subprocess.run(command, cwd=directory, capture_output=True, text=True)
+
+
+def test_study_completes_although_some_settings_fail_at_every_site(tmp_path):
+    result = run_rehearsal(tmp_path)
+    assert result.returncode == 0, result.stderr
+    assert "no longer serves it with solver = 'lbfgs' and penalty = 'l1'" in result.stderr
+    recommendation = json.loads(result.stdout)["recommendation"]
+    assert recommendation["estimate"] == pytest.approx(0.9, abs=0.02)
+
+
+@pytest.mark.parametrize(
+    ("files", "expected"),
+    [
+        ({"trainer_text": "def train(**_): return 90"}, "not within score_range"),
+        ({"study_text": STUDY_TEXT.replace("high = 1.0", "high = 2.0")}, "the policy's bounds"),
+    ],
+)
+def test_error_names_why_a_site_would_not_serve_the_study(tmp_path, files, expected):
+    result = run_rehearsal(tmp_path, **files)
+    assert result.returncode == 2
+    assert expected in result.stderr.splitlines()[-1]
