@@ -166,11 +166,6 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
             trainers={key: trainer.metrics for key, trainer in dataset.trainers.items()},
         )
 
-    @property
-    def budget(self) -> SiteBudget:
-        """The budget of the first dataset."""
-        return self._describe_dataset(next(iter(self.get_datasets()))).budget
-
     def list_trainers(self) -> list[tuple[str, str]]:
         """Return pairs of a dataset's name and a trainer's name."""
         return [(key, name) for key, item in self.get_datasets().items() for name in item.trainers]
