@@ -89,7 +89,10 @@ def _trace_study(result: ModelResult) -> StudyTrace:
     (study,) = result.state.studies
     final, progress = study.recommendation, study.progress
     if final is None:
-        raise RuntimeError(f"the study has no recommendation: {progress}")
+        summary = StudySummary(
+            result.duration_seconds, progress.assigned_epochs, 0.0, 0.0, state=progress.state.value
+        )
+        return StudyTrace({}, summary)
     columns, results = result.evaluations[study.spec.name], study.get_results()
     added_epochs = study.count_epochs(columns.rungs, results.is_confirmation[columns.trials])
     incumbents = [
@@ -101,7 +104,7 @@ def _trace_study(result: ModelResult) -> StudyTrace:
         for time, recommendation in progress.recommendations
     ]
     summary = StudySummary(
-        seconds=float(result.duration_seconds),
+        seconds=result.duration_seconds,
         epochs=progress.assigned_epochs,
         budget_share=study.spent_precision / study.precision_budget,
         noise_sd=float(np.nanmedian(columns.noise_sds)),

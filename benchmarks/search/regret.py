@@ -61,7 +61,11 @@ class MethodRuns(NamedTuple):
 
 
 def select_best_rules(results: Iterable[RunResult]) -> dict[str, MethodRuns]:
-    """Return each method's runs under the rule that gives it the lowest final regret."""
+    """Return each method's runs under the rule that gives it the lowest final regret.
+
+    Runs without any recommendation are left out. The `usage` table counts them.
+    """
+    results = [result for result in results if result.curves]
     return {
         method: min(
             (MethodRuns(runs, rule) for rule in runs[0].curves), key=MethodRuns.compute_final_regret

@@ -47,7 +47,7 @@ TRAINING_PROBLEMS = {
     "signals": TrainingProblem(datasets.generate_signals, (300, 900), 0.0, 0.9491),
     "shifted-digits": TrainingProblem(datasets.load_shifted_digits, (300, 700), 0.05, 0.8200),
     "teacher": TrainingProblem(datasets.generate_teacher_labels, (1000,), 0.1, 0.7881),
-    "shells": TrainingProblem(datasets.generate_shells, (1000,), 0.0, 0.9327),
+    "shells": TrainingProblem(datasets.generate_shells, (1000,), 0.0, 0.9370),
     "friedman": TrainingProblem(datasets.generate_friedman_quartiles, (200, 400, 800), 0.0, 0.7490),
 }
 
