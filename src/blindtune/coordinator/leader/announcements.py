@@ -69,7 +69,7 @@ def build_update(
     """
     changed_ids, changes, assigned_ids = [NO_IDS], [NO_BYTES], [NO_IDS]
     ended_round_ids: list[int] = []
-    study_count, trial_limit, has_news = len(state.studies), state.trials.trial_limit, False
+    study_count, trial_limit, has_changes = len(state.studies), state.trials.trial_limit, False
     for event in events:
         match event:
             case records.RoundReleased() | records.TrialsDecided():
@@ -92,8 +92,8 @@ def build_update(
                 pass
             case _:
                 continue
-        has_news = True
-    if not has_news:
+        has_changes = True
+    if not has_changes:
         return None
     trials, ids, outcomes = state.trials, np.concatenate(changed_ids), np.concatenate(changes)
     is_waiting = outcomes == Outcome.WAITING.value

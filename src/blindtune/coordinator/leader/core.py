@@ -115,7 +115,7 @@ class LeaderCore:
     def handle_proposals(self, result: ProposalResult) -> None:
         """Take the result of a `ProposalRequest` of this term."""
         self._drivers.add_result(result)
-        self.scheduler.has_news = True
+        self.scheduler.has_changes = True
 
     def handle_totals(self, round_id: int, totals: UInt64Array) -> None:
         """Take the result of a `MaskRemoval` of this term."""

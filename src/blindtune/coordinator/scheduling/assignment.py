@@ -95,8 +95,9 @@ class Assigner:
                 continue
             ready = (self._progress.site_status[rows] == READY) & self._forecast.reachable
             viable = ready | self._forecast.select_expected(rows)
-            is_enough = groups.count_whole(ready) >= groups.minimum_size
-            is_enough |= groups.count_whole(viable) >= context.assignment_size
+            is_enough = groups.count_whole(viable) >= groups.minimum_size
+            is_enough &= viable.sum(axis=1) >= context.assignment_size
+            is_enough |= groups.count_whole(ready) >= groups.minimum_size
             for index in np.flatnonzero(~is_enough | trials.is_confirmation[rows]):
                 self._widen_assignment(groups, rows[index : index + 1], viable[index])
 

@@ -30,30 +30,24 @@ class Forecast:
 
     @cached_property
     def queues(self) -> SiteQueues:
-        """Its first rows are the trainings of released evaluations, which still hold slots."""
+        """They omit the trainings of released evaluations, which sites preempt."""
         context, progress, rows, now = self.context, self.progress, self._queue_rows, self.now
         trials, timing = context.state.trials, context.sites.timing
         pending = progress.select_pending(rows) & self._has_queue
         seconds = progress.predict_seconds(rows)
         elapsed = now - trials.opened_time[rows, None] - progress.start_age[rows]
         is_running = pending & ~np.isnan(elapsed)
-        # A training that overruns, or has no prediction, is expected to take as long again.
+        # A training that overruns is expected to overrun as much again.
         latency = timing.round_trip + 2 * context.config.scan_seconds
         running = np.where(is_running, np.abs(seconds - elapsed) + 1e-3, 0)
-        released_counts = np.minimum(progress.running_counts, progress.slot_counts)
-        released_counts = (released_counts - is_running.sum(axis=0)) * self._has_queue
-        released = np.arange(released_counts.max())[:, None] < released_counts
         # A site with a free slot has started everything that has reached it.
-        is_idle = (progress.running_counts < progress.slot_counts) & (released_counts == 0)
+        is_idle = progress.running_counts < progress.slot_counts
+        is_idle &= progress.running_counts == is_running.sum(axis=0)
         sent_times = np.maximum(progress.assigned_time[rows, None], context.sites.joined_times)
         is_silent = is_idle & (sent_times < now - timing.hard_timeout - timing.lags)
-        return SiteQueues(
-            progress.slot_counts,
-            np.concatenate([np.zeros(len(released)), trials.deadline[rows] - now]),
-            np.vstack([released * (now - progress.report_times + latency), running]),
-            np.vstack([np.zeros(released.shape), seconds * (pending & ~is_running & ~is_silent)]),
-            latency,
-        )
+        queued = seconds * (pending & ~is_running & ~is_silent)
+        deadlines = trials.deadline[rows] - now
+        return SiteQueues(progress.slot_counts, deadlines, running, queued, latency)
 
     def select_expected(self, rows: IntArray) -> BoolArray:
         """Return the pending sites that are predicted to report before the deadline's reserve."""

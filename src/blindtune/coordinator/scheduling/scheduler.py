@@ -14,7 +14,7 @@ from blindtune.protocol import records
 from blindtune.schema.arrays import IntArray
 from blindtune.schema.study import Outcome, StudyState
 
-# Fractions of the shortest open deadline: the intervals of scans without news, and of probes.
+# Fractions of the shortest open deadline: the intervals of scans without changes, and of probes.
 _IDLE_SCAN_FRACTION, _PROBE_FRACTION = 0.002, 0.2
 _MAX_SCAN_SECONDS = _MIN_PROBE_SECONDS = 1.0
 
@@ -24,7 +24,7 @@ class Scheduler:
 
     Attributes:
         step_interval: The longest time until the next step, in seconds.
-        has_news: Something other than a report or a log entry requires a prompt step.
+        has_changes: Something other than a report or a log entry requires a prompt step.
     """
 
     def __init__(self, context: SchedulerContext, drivers: StudyDrivers) -> None:
@@ -34,9 +34,9 @@ class Scheduler:
         self.admission = Admission(context, self.progress, drivers)
         self.planner = RoundPlanner(context)
         self.step_interval = context.config.scan_seconds
-        self.has_news = True
+        self.has_changes = True
         self._log_index = 0
-        self._scan_time = self._admission_time = self._news_time = -np.inf
+        self._scan_time = self._admission_time = self._change_time = -np.inf
 
     def close_evaluations(self, now: float) -> None:
         """Apply the sites' reports, and close the evaluations that can get no release."""
@@ -113,10 +113,14 @@ class Scheduler:
                 else _PROBE_FRACTION * self._find_shortest_deadline()
             )
             context.engine.probe_sites(max(seconds, _MIN_PROBE_SECONDS), now)
-        if self.has_news or self._log_index != context.state.log_index:
-            self.has_news, self._log_index, self._news_time = False, context.state.log_index, now
-        news_time = max(self._news_time, self.progress.report_times.max())
-        if news_time >= min(self._admission_time, planner.attempt_time):
+        if self.has_changes or self._log_index != context.state.log_index:
+            self.has_changes, self._log_index, self._change_time = (
+                False,
+                context.state.log_index,
+                now,
+            )
+        change_time = max(self._change_time, self.progress.report_times.max())
+        if change_time >= min(self._admission_time, planner.attempt_time):
             self.step_interval = min(planner.next_plan_time - now, context.config.scan_seconds)
         else:
             self.step_interval = self._compute_idle_interval()

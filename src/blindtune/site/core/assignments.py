@@ -44,8 +44,8 @@ class _Status(enum.IntEnum):
 class Assignments:
     """Turns assignments into charges and trainings, and results into reports.
 
-    A running training whose evaluation is released goes on until its trial ends, because the
-    trial's next rung resumes from its checkpoint.
+    A running training whose evaluation is released goes on, because the trial's next rung resumes
+    from its checkpoint. It stops when its trial ends, or when another trial needs its slot.
     """
 
     def __init__(
@@ -118,6 +118,22 @@ class Assignments:
         rows = trials.find_open_rows(evaluation_ids)
         trials["status"][rows] = np.minimum(trials["status"][rows], _Status.UNASSIGNED.value)
         return running_ids
+
+    def preempt_trainings(self) -> IntArray:
+        """Return the trainings to cancel because no open evaluation needs them, and one waits."""
+        trials, slot_count = self._ledger.trials, self._rules.training_slots
+        if not slot_count:
+            return NO_IDS
+        rows = np.union1d(self._find_rows(_Status.ASSIGNED), self._find_rows(_Status.QUEUED))
+        queued_trial_ids = get_trial_ids(trials.evaluation_ids[self._drop_locked(rows)])
+        is_resumed = find_sorted(queued_trial_ids, get_trial_ids(self._trailing_ids)) >= 0
+        rows = self._find_rows(_Status.RUNNING)
+        waiting_ids = trials.evaluation_ids[rows[self._ledger.select_flag(rows, LOCKED)]]
+        needed_count = len(rows) + int((~is_resumed).sum()) + len(queued_trial_ids)
+        unneeded_ids = np.concatenate([self._trailing_ids[~is_resumed], waiting_ids])
+        cancelled_ids = unneeded_ids[: max(needed_count - slot_count, 0)]
+        self._end_trainings(cancelled_ids, _Status.UNASSIGNED.value)
+        return cancelled_ids
 
     def _end_trainings(self, evaluation_ids: IntArray, status: int) -> BoolArray:
         """Free the slots of trainings. Return which of their evaluations the ledger still has."""

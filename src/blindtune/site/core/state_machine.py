@@ -225,7 +225,7 @@ class SiteCore:
                 self._assignments.add_assignment(assignment)
             else:
                 cancelled.append(self._assignments.remove_assignment(assignment))
-        self._cancelled_ids = np.concatenate(cancelled)
+        self._cancelled_ids = np.concatenate([*cancelled, self._assignments.preempt_trainings()])
         self._rounds.end_rounds(update.ended_round_ids)
 
     def _answer_round_request(
