@@ -14,6 +14,7 @@ import time
 from collections.abc import Callable
 from typing import NamedTuple, Protocol, TypeAlias
 
+import msgspec
 import numpy as np
 
 from blindtune.concurrency import run_until_first_exit
@@ -22,9 +23,10 @@ from blindtune.coordinator.runtime.gateway.rate_limit import TokenBucket
 from blindtune.coordinator.runtime.gateway.worker import run_worker_process, serve_worker
 from blindtune.deployment.kits import ReplicaKit
 from blindtune.protocol import messages
+from blindtune.protocol.array_format import encode_array
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.handshake import DISPLACED_CLOSE_CODE, DISPLACED_CLOSE_REASON
-from blindtune.schema.arrays import BoolArray
+from blindtune.schema.arrays import AnyArray, BoolArray
 from blindtune.schema.errors import BlindtuneError
 
 logger = logging.getLogger(__name__)
@@ -57,6 +59,18 @@ def count_gateway_processes(site_count: int) -> int:
     """Return 0, for a worker in the replica's own process, with few sites or few cores."""
     core_count = len(os.sched_getaffinity(0))
     return min(site_count // _SITES_PER_WORKER, (core_count - 1) // 2, _MAX_WORKER_COUNT)
+
+
+def _create_message_encoder() -> Callable[[messages.CoordinatorMessage], bytes]:
+    """Return an encoder that compresses each array once: a step's `Sync` messages share most."""
+    encoded_arrays: dict[int, tuple[AnyArray, msgspec.msgpack.Ext]] = {}
+
+    def encode_shared_array(array: AnyArray) -> msgspec.msgpack.Ext:
+        if id(array) not in encoded_arrays:
+            encoded_arrays[id(array)] = array, encode_array(array)
+        return encoded_arrays[id(array)][1]
+
+    return msgspec.msgpack.Encoder(enc_hook=encode_shared_array).encode
 
 
 class SiteGateway:
@@ -97,8 +111,9 @@ class SiteGateway:
     @staticmethod
     def send_messages(bound: BoundMessages) -> None:
         """Encode each message once, and pass it once to each worker that needs it."""
+        encode_message = _create_message_encoder()
         for connections, message in bound:
-            frame = messages.encode_message(message)
+            frame = encode_message(message)
             ids_by_worker: dict[_Channel, list[int]] = {}
             for worker, connection_id in connections:
                 ids_by_worker.setdefault(worker, []).append(connection_id)
