@@ -19,6 +19,7 @@ from blindtune.search.advice import NEW_TRIAL, Steps
 
 # A batch takes at most this fraction of a typical site's slots.
 _BATCH_SLOT_FRACTION = 0.25
+_PREFETCH_SECONDS = 2.0
 
 
 @dataclass
@@ -28,6 +29,10 @@ class _Offer:
     driver: StudyDriver
     steps: Steps
     indices: IntArray
+
+    @property
+    def deadlines(self) -> FloatArray:
+        return self.driver.study.compute_deadline_seconds(self.driver.study.added_epochs)
 
 
 @dataclass(frozen=True)
@@ -49,7 +54,7 @@ class Admission:
         self._context = context
         self._progress = progress
         self._drivers = drivers
-        self.window = InFlightWindow(context.config)
+        self.window = InFlightWindow(context.config, context.state.release_count)
         self.awaited_sites: dict[int, IntArray] = {}
         self._virtual_times: dict[int, float] = {}
         self._virtual_time = 0.0
@@ -57,16 +62,20 @@ class Admission:
     def open_evaluations(self, assigner: Assigner, seconds: float, now: float) -> None:
         """Open what the window admits in an interval of `seconds`, and the sites have time for."""
         context, progress, trials = self._context, self._progress, self._context.state.trials
-        is_travelling = trials.opened_time > now - context.engine.get_durations().release
-        in_flight_count = np.count_nonzero(is_travelling | np.isfinite(progress.due_time))
-        free_count = self.window.count_free(int(in_flight_count), seconds)
-        free_count = min(
-            free_count, MAX_OPEN_EVALUATIONS - len(trials) - len(context.state.waiting)
-        )
         offers = self._collect_offers(assigner, now)
+        deadlines = [float(each.deadlines.min()) for each in offers]
+        burst_seconds = min(seconds, 2 * context.admission_interval)
+        free_count = min(
+            self.window.count_free(
+                trials.deadline - trials.opened_time, min(deadlines, default=0), burst_seconds
+            ),
+            MAX_OPEN_EVALUATIONS - len(trials) - len(context.state.waiting),
+        )
         admitted = self._admit_offers(assigner, offers, free_count)
-        is_full = bool(offers) and sum(len(each.indices) for each in admitted) >= free_count
-        self.window.adapt_size(context.congestion, is_full, seconds)
+        is_full = sum(len(each.indices) for each in admitted) >= self.window.rate * burst_seconds
+        self.window.record_interval(
+            context.state.release_count, context.congestion, is_full, seconds
+        )
         by_driver: dict[StudyDriver, list[_Admitted]] = {}
         for each in admitted:
             by_driver.setdefault(each.driver, []).append(each)
@@ -134,7 +143,7 @@ class Admission:
                 count -= len(batch.indices)
                 offer.indices = np.setdiff1d(offer.indices, batch.indices, assume_unique=True)
             else:
-                seconds = float(study.compute_deadline_seconds(study.added_epochs).max())
+                seconds = float(offer.deadlines.max())
                 limit = min(limit, times[study.index] + seconds * slot_count / study.spec.priority)
             if not batch or not len(offer.indices):
                 offers = [each for each in offers if each is not offer]
@@ -170,9 +179,12 @@ class Admission:
         return None
 
     def _count_slots(self) -> float:
-        """Return the slots of the median connected site, up to half of the window."""
+        """Return the slots of the median connected site, up to the steps that can open soon."""
         counts = np.sort(self._progress.slot_counts[self._context.sites.is_synchronized])
-        return min(float(counts[len(counts) // 2]) if len(counts) else 0, self.window.size / 2)
+        return min(
+            float(counts[len(counts) // 2]) if len(counts) else 0,
+            _PREFETCH_SECONDS * self.window.rate,
+        )
 
     def drive_studies(self, now: float) -> None:
         """Let each study prepare its share of the steps that can open soon. More would go stale."""
@@ -184,7 +196,7 @@ class Admission:
             for driver in self._drivers.list_drivers(now)
         }
         total_count = self._count_slots() * roster.active_count / roster.minimum_cohort_size
-        total_count = min(total_count, self.window.size / 2)
+        total_count = min(total_count, _PREFETCH_SECONDS * self.window.rate)
         priority_sum = sum(each.study.spec.priority for each, count in demands.items() if count)
         for driver, demand in demands.items():
             study = driver.study

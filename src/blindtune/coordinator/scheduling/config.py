@@ -23,10 +23,11 @@ class SchedulerConfig:
         abort_probability: The bound for a round that evaluations share.
         retry_count: After this many aborted rounds, every attempt is planned like a last one.
         failover_seconds: The time that a deadline's reserve allows for an election.
-        tolerated_delay: The queueing delay above which the window shrinks, and the least lag
+        tolerated_delay: The queueing delay above which admission slows, and the least lag
             for which a round waits.
-        initial_window: The in-flight evaluations of a new leader.
-        window_growth_rate: The relative growth per second of a full window, without any delay.
+        window_safety: The releases must be this many times as fast as the open deadlines need.
+        initial_rate: The evaluations that a new leader opens per second.
+        rate_growth: That rate's relative growth per second while it limits admission.
         scan_seconds: The least interval of the work that grows with the open evaluations.
         interval_per_site: A round costs each site's link this much per site of the roster.
         interval_per_pair: A round costs the leader's link this much per pair of sites.
@@ -43,8 +44,9 @@ class SchedulerConfig:
     retry_count: int = _declare_parameter(3, 1)
     failover_seconds: float = _declare_parameter(2.0, 0)
     tolerated_delay: float = _declare_parameter(0.65, 0.01)
-    initial_window: int = _declare_parameter(4000, 1)
-    window_growth_rate: float = _declare_parameter(0.2, 0, 10)
+    window_safety: float = _declare_parameter(3.0, 0.01)
+    initial_rate: float = _declare_parameter(1000.0, 1)
+    rate_growth: float = _declare_parameter(0.2, 0, 10)
     scan_seconds: float = _declare_parameter(0.1, 0.001, 0.25)
     interval_per_site: float = _declare_parameter(0.002, 0)
     interval_per_pair: float = _declare_parameter(3.2e-6, 0)

@@ -70,6 +70,11 @@ class SchedulerContext:
         tolerated_delay = max(self.config.tolerated_delay, self.round_interval)
         return self.engine.get_durations().queueing_delay / tolerated_delay
 
+    @property
+    def admission_interval(self) -> float:
+        """The least time between assignments, each of which costs a site a write to its ledger."""
+        return max(self.config.scan_seconds, self.round_interval / 2) * max(self.congestion, 1)
+
     def compute_reserve(self, deadline_seconds: FloatArray | float) -> FloatArray:
         """Return the time for an election, a reconnection and two rounds, or half the deadline."""
         reserve = self.config.failover_seconds + 3 * self.engine.get_durations().retry

@@ -81,12 +81,9 @@ class Scheduler:
     def assign_evaluations(self, now: float) -> None:
         """Replace the sites that dropped out, open new evaluations, and drive the studies."""
         context, trials = self._context, self._context.state.trials
-        # Every update costs each site a write to its ledger.
-        interval = max(context.config.scan_seconds, context.round_interval / 2.5)
-        interval *= max(context.congestion, 1)
-        if now < self._admission_time + interval:
+        if now < self._admission_time + context.admission_interval:
             return
-        seconds, self._admission_time = min(now - self._admission_time, 2 * interval), now
+        seconds, self._admission_time = now - self._admission_time, now
         drivers = self._drivers.list_drivers(now)
         context.set_studies([driver.study for driver in drivers])
         self.progress.timing.retain_studies(context.studies)

@@ -1,35 +1,46 @@
-"""Flow control: limits the evaluations that load the links and processors at a time."""
+"""Flow control: limits the open evaluations to what the links and processors can release."""
 
 import math
 
 import numpy as np
 
 from blindtune.coordinator.scheduling.config import SchedulerConfig
-from blindtune.protocol.messages import MAX_OPEN_EVALUATIONS
+from blindtune.schema.arrays import FloatArray
 
-# A window opens evenly over this time, because a round's messages queue behind a burst.
-_PACING_SECONDS = 4.0
-_MIN_SIZE = 100
+_AVERAGE_SECONDS = 3.0
+_MIN_RATE = 20.0
 _MAX_SHRINK_FACTOR = 4
 
 
 class InFlightWindow:
-    """Grows while it limits admission, and shrinks while messages wait in queues.
+    """Admits what the recent releases show can be released well within the deadlines.
 
-    An evaluation is in flight while it travels to the sites, and from its closing to its release.
+    Attributes:
+        rate: The most evaluations that open per second. A round's messages queue behind a burst.
     """
 
-    def __init__(self, config: SchedulerConfig) -> None:
-        self._growth_rate = config.window_growth_rate
-        self.size = float(config.initial_window)
+    def __init__(self, config: SchedulerConfig, release_count: int) -> None:
+        self._config = config
+        self._release_count, self._release_rate = release_count, 0.0
+        self.rate = config.initial_rate
 
-    def count_free(self, in_flight_count: int, seconds: float) -> int:
-        """Return how many evaluations may open in an interval of `seconds`."""
-        paced_count = self.size * seconds / _PACING_SECONDS
-        return max(math.ceil(min(self.size - in_flight_count, paced_count)), 0)
+    def count_free(self, open_deadlines: FloatArray, deadline: float, seconds: float) -> int:
+        """Return how many evaluations may open within `seconds`. Deadlines count from openings."""
+        config = self._config
+        assumed_rate = min(self.rate, config.initial_rate) / config.window_safety
+        capacity = (self._release_rate + assumed_rate) / config.window_safety
+        free_count = (capacity - float((1 / open_deadlines).sum())) * deadline
+        return max(math.ceil(min(free_count, self.rate * seconds)), 0)
 
-    def adapt_size(self, congestion: float, is_full: bool, seconds: float) -> None:
-        """Move towards the size at which `SchedulerContext.congestion` is 1."""
+    def record_interval(
+        self, release_count: int, congestion: float, is_full: bool, seconds: float
+    ) -> None:
+        """Move `rate` towards the value at which `SchedulerContext.congestion` is 1."""
+        sample = (release_count - self._release_count) / seconds
+        self._release_rate -= math.expm1(-seconds / _AVERAGE_SECONDS) * (
+            sample - self._release_rate
+        )
+        self._release_count = release_count
         headroom = float(np.clip(1 - congestion, -_MAX_SHRINK_FACTOR, int(is_full)))
-        size = self.size * math.exp(self._growth_rate * headroom * seconds)
-        self.size = min(max(size, min(_MIN_SIZE, self.size)), MAX_OPEN_EVALUATIONS)
+        exponent = self._config.rate_growth * headroom * min(seconds, _AVERAGE_SECONDS)
+        self.rate = max(self.rate * math.exp(exponent), min(_MIN_RATE, self.rate))
