@@ -1,0 +1,42 @@
+# One round, one phase, one table
+
+## Problem
+
+At `cf0e848` a round passed through three containers: `_PooledRound`, `_SubmittingRound` and `CommittedRound`. Its phase
+was inferred from flags and optional fields (`has_routed_shares`, `is_prepared`, `_collector`, `repair`, `has_seeds`,
+`totals`). The rule that carries P1, "before the commit only abort, after it only finish or abandon", was written nowhere
+in the code. The engine called the planner and the planner called the pool, so neither could run without the other, and
+the search benchmark kept its own copy of the rules.
+
+## Options
+
+These were compared on paper; only the third was built.
+
+| Option | Why not, or why |
+|---|---|
+| Keep the containers, and add an enum for display | The enum would be a second source of truth |
+| One class with a method per phase | About 25 fields, most of them valid in one phase only |
+| A table of (phase, event), and one handler object per phase | A phase's timers and bitmaps exist only during it, and its constructor sends its requests |
+
+`rounds/phases.py` has 11 phases and 4 events. Two tests check the table's shape instead of any behavior: it has no cycle,
+and a committed round reaches `ABORTED` only through `ALL_EVALUATIONS_CLOSED`. The cost is size: `rounds/` grew from
+980 to about 1,400 lines, of which 110 are the interface and 80 the estimates that were in the planner.
+
+The scheduler sees only `RoundEngine` (`rounds/interface.py`), which the virtual-time model implements with plain sums.
+Before the scheduler was replaced, the new engine ran the 169 scripted and seeded tests of the old planner through a
+throwaway adapter, and passed them unchanged.
+
+## One estimate of durations
+
+A duration is its round trips at the current estimate, plus a moving average of what rounds took beyond them. A plain
+average of durations would go stale: after one outage it would close admission, and then no round would correct it. The
+round trip is refreshed by probes, and each sample of the excess is capped at one hard timeout.
+
+## Restarted sites
+
+A restarted site has a new session, and `cf0e848` counted it as having lost its shares. With exactly K sites, one restart
+made a committed round unfinishable. Sites now store their shares, and list the rounds in `Hello`. The leader counts a
+restarted site as a holder **unless its `Hello` in this term lacks the round**. A new leader knows from the log that the site
+restarted, but not what it holds, so it must wait for the site or the deadline. A site with an empty disk still ends the
+round at once. `test_restarted_sites_finish_the_round` restarts three of exactly four holders for 0.1 or 20 s, with no failover, a
+simultaneous one, and one just after their return.
