@@ -190,7 +190,7 @@ class ModelCampaign:
                 self._commands.append(command)
 
     def _request_step(self, delay: float = 0.0) -> None:
-        if (time := self.loop.now + delay) < self._step_time:
+        if (time := self.loop.now + float(delay)) < self._step_time:
             self._step_time = time
             self.loop.call_at(time, self._run_step, time)
 
