@@ -53,6 +53,13 @@ CONDITIONAL_SPACE = {"parent": CATEGORY} | {
 }
 
 
+def simulate_log(size):
+    """Return a scenario's log. Random sampling gives one of the same size much sooner."""
+    scenario = load_scenario(Path(SCENARIOS[size]))
+    studies = tuple(replace(study, sampler="random") for study in scenario.studies)
+    return ModelCampaign(replace(scenario, studies=studies)).run_campaign().payloads
+
+
 @contextlib.contextmanager
 def serve_log(payloads, directory):
     """Yield an operator's kit for a replica with this log, under a newly provisioned roster."""
@@ -261,6 +268,6 @@ def measure_campaign(kit, directory):
 if __name__ == "__main__":
     threadpoolctl.threadpool_limits(1)
     for size in sys.argv[1:] or SCENARIOS:
-        result = ModelCampaign(load_scenario(Path(SCENARIOS[size]))).run_campaign()
-        with tempfile.TemporaryDirectory() as name, serve_log(result.payloads, Path(name)) as kit:
+        log = simulate_log(size)
+        with tempfile.TemporaryDirectory() as name, serve_log(log, Path(name)) as kit:
             measure_campaign(kit, Path(name))
