@@ -44,7 +44,7 @@ def test_a_missing_election_is_reported():
         replica_count=3, faults=(Fault(FaultKind.CRASH_LEADER, FAULT_TIME, 99),)
     )
     elect_leader = cluster._elect_leader
-    cluster._elect_leader = lambda: cluster.loop.call_later(40, elect_leader)
+    cluster._elect_leader = lambda: cluster.loop.call_later(40 * cluster.log.term, elect_leader)
     assert "P4: still open 10 s after" in find_violations(cluster)
 
 
@@ -126,8 +126,12 @@ def test_an_early_abandonment_after_a_restart_on_the_same_disk_is_reported(monke
     cluster = build_cluster({"deadline_base_seconds": 240.0}, site_count=3)
 
     def restart_at_first_commit(site_index, message):
-        if isinstance(message, messages.SealedShares) and not cluster.fault_counts:
-            cluster._crash_site(cluster.sites[site_index], Fault(FaultKind.RESTART_SITES, 0), id)
+        if (
+            site_index == 0
+            and isinstance(message, messages.SealedShares)
+            and not cluster.fault_counts
+        ):
+            cluster.inject_fault(Fault(FaultKind.RESTART_SITES, 0.0, sites=(0,)))
             return None
         return message
 

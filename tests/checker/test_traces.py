@@ -107,7 +107,7 @@ def select_new_trials(update):
         (Plan, "evaluation_ids", lambda each: each.evaluation_ids + 4, "an unassigned evaluation"),
         (Commit, "survivors", lambda each: bytes([0b011111]), "a part of a group"),
         (Commit, "survivors", lambda each: bytes([0b000011]), "fewer than K = 4 sites"),
-        (Plan, "slack", lambda each: 2, "another noise_sd"),
+        (Plan, "slack", lambda each: 0, "another noise_sd"),
     ],
 )
 def test_messages_that_break_a_rule(finished_run, message_type, field_name, get_value, expected):

@@ -59,7 +59,7 @@ def _count_between(
     times: Iterable[float], starts: FloatArray | float, ends: FloatArray
 ) -> IntArray:
     sorted_times = np.array(sorted(times))
-    return sorted_times.searchsorted(ends, "right") - sorted_times.searchsorted(starts, "right")
+    return sorted_times.searchsorted(ends, "right") - sorted_times.searchsorted(starts)
 
 
 class UnreleasedEvaluations:
@@ -212,13 +212,13 @@ class UnreleasedEvaluations:
         and for the same session.
         """
         loss_times = list(self._evidence.disk_loss_times.get(site_index, ()))
-        start_time = plan.opened_time
-        join_time = start_time - compute_release_seconds(self._evidence.round_trip)
+        join_time = plan.opened_time - compute_release_seconds(self._evidence.round_trip)
         was_absent = _find_last_ends(absences, np.array([plan.first_time]))[0] >= join_time
         if was_absent and not plan.participants[site_index]:
-            loss_times += [*self._term_start_times, *(start.time for start in history.starts)]
-            start_time = join_time
-        return _count_between(loss_times, start_time, end_times) > 0
+            table_time = history.opened_times.get(plan.round_id, join_time)
+            restart_times = [start.time for start in history.starts if start.time > table_time]
+            loss_times += [*self._term_start_times, *np.maximum(restart_times, plan.first_time)]
+        return _count_between(loss_times, plan.opened_time, end_times) > 0
 
     def check_liveness(self, responding_counts: IntArray) -> tuple[list[str], dict[str, int]]:
         """Return the violations, and the number of abandonments that each reason excuses."""

@@ -2,7 +2,8 @@
 
 The rules are the site core's. A site starts its assigned evaluations earliest deadline first,
 only while it follows a leader, and never two of one trial. A running training outlasts its
-evaluation unless the trial ends, and each training continues from the site's own checkpoint.
+evaluation unless the trial ends or the queue needs its slot. Each training continues from the
+site's own checkpoint.
 """
 
 import math
@@ -109,6 +110,16 @@ class TrainingQueues:
         self._stop_trainings(rows, is_running & ~sites, now)
         trials["is_assigned"][rows], trials["deadline"][rows] = sites, deadline
         trials["may_be_queued"][rows] = True
+
+    def preempt_trainings(self, now: float) -> None:
+        """Stop as many trainings that no open evaluation needs as each site's queue lacks slots."""
+        trials = self._trials
+        rows = np.flatnonzero(trials["is_running"] & self._is_limited.any())
+        is_unneeded = (trials["running_rungs"][rows] != _NO_RUNG) & ~trials["is_assigned"][rows]
+        if is_unneeded.any():
+            missing_counts = self._find_queued()[1].sum(axis=0) - self._free_counts
+            is_unneeded &= is_unneeded.cumsum(axis=0) <= missing_counts
+            self._stop_trainings(rows, is_unneeded, now)
 
     def end_trials(self, trial_ids: IntArray, now: float) -> None:
         rows = np.fromiter(map(self._rows_by_trial.pop, trial_ids.tolist()), np.int64)

@@ -124,6 +124,7 @@ class ModelSites:
             if self._declining_sites:
                 self._decline_evaluations(ids, sites)
             queues.assign_evaluations(ids, sites, assignment.deadline, now)
+        queues.preempt_trainings(now)
 
     def _add_trials(self, update: messages.Update) -> None:
         ids = update.opened_ids[len(update.opened_ids) - len(update.study_indices) :]
