@@ -51,6 +51,9 @@ class StudyDrivers:
             if progress.state != StudyState.RUNNING and not is_busy:
                 driver.log_recommendation(now, is_final=True)
                 del self._drivers[index]
+        indices = frozenset(self._drivers)
+        for driver in self._drivers.values():
+            driver.active_study_indices = indices
         return [each for each in self._drivers.values() if each.study.progress.ended_time is None]
 
     def _add_drivers(self) -> None:
@@ -68,9 +71,6 @@ class StudyDrivers:
             if study.index not in drivers and (may_run or progress.open_count or must_prune):
                 drivers[study.index] = StudyDriver(self._state, study, self._outbox)
                 counts[dataset] += may_run
-        indices = frozenset(drivers)
-        for driver in drivers.values():
-            driver.active_study_indices = indices
 
     def open_steps(
         self, selections: Sequence[tuple[StudyDriver, IntArray]], now: float

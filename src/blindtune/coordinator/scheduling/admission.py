@@ -58,6 +58,8 @@ class Admission:
         self.awaited_sites: dict[int, IntArray] = {}
         self._virtual_times: dict[int, float] = {}
         self._virtual_time = 0.0
+        # New settings on the links would delay the rounds that inherited evaluations need.
+        self._has_had_round = not len(context.state.trials)
 
     def open_evaluations(self, assigner: Assigner, seconds: float, now: float) -> None:
         """Open what the window admits in an interval of `seconds`, and the sites have time for."""
@@ -98,7 +100,8 @@ class Admission:
             for each in drivers
         }
         responding, offers, self.awaited_sites = context.sites.select_responding(), [], {}
-        for driver in [] if context.engine.is_stalled else drivers:
+        self._has_had_round = self._has_had_round or context.engine.get_next_round() is not None
+        for driver in drivers if self._has_had_round and not context.engine.is_stalled else []:
             if not len(steps := driver.get_steps(now)):
                 continue
             eligible = assigner.select_eligible(driver.study)

@@ -92,5 +92,6 @@ def select_due(
         deadlines=trials.deadline[rows[is_due]],
         is_urgent=(is_in_reserve | (plan_counts > 0))[is_due],
         is_last_attempt=is_last_attempt[is_due],
+        is_expiring=trials.deadline[rows[is_due]] <= now + timing.hard_timeout + 1,
         has_slow_links=ready[is_due][:, is_slow].any(axis=1),
     )

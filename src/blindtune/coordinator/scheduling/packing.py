@@ -20,6 +20,7 @@ class DueEvaluations:
         slack: A round loses more sites only with `SchedulerConfig.abort_probability`.
         is_urgent: The evaluation is in its deadline's reserve, or a round with it was aborted.
         is_last_attempt: Every group is planned as split, so that any K survivors suffice.
+        is_expiring: Its deadline may pass before the commit, which aborts the round.
         has_slow_links: The cohort has sites for which other rounds do not wait.
     """
 
@@ -30,18 +31,21 @@ class DueEvaluations:
     deadlines: FloatArray
     is_urgent: BoolArray
     is_last_attempt: BoolArray
+    is_expiring: BoolArray
     has_slow_links: BoolArray
 
 
 def pack_rounds(due: DueEvaluations, extra_round_count: int) -> list[IntArray]:
     """Return the positions in `due` of each round's evaluations. The others wait.
 
-    Cohorts with a margin of `slack` share a round. Riskier ones, last attempts and slow links are
-    kept apart from it, and from each other. As far as `extra_round_count` allows, an urgent one of
-    these shares a round only with identical cohorts, or else with cohorts of its size.
+    Cohorts with a margin of `slack` share a round. Riskier ones, last attempts, expiring ones and
+    slow links are kept apart from it, and from each other. As far as `extra_round_count` allows,
+    an urgent risky cohort shares a round only with identical ones, or else with those of its size.
     """
     is_risky = due.margins < due.slack
-    kinds = np.where(due.is_last_attempt, 4, is_risky + 2 * due.has_slow_links)
+    kinds = (
+        np.where(due.is_last_attempt, 4, is_risky + 2 * due.has_slow_links) + 5 * due.is_expiring
+    )
     is_isolated = due.is_urgent & (is_risky | due.is_last_attempt)
     rounds = [each for _, each in group_indices_by_value(kinds)]
     if is_isolated.any():
@@ -50,7 +54,7 @@ def pack_rounds(due: DueEvaluations, extra_round_count: int) -> list[IntArray]:
         spare_count = max(extra_round_count - len(rounds), 0)
         for classes in (cohorts.ravel(), np.minimum(sizes, spare_count)):
             labels = kinds.copy()
-            labels[is_isolated] += 5 * (classes + 1)
+            labels[is_isolated] += (kinds.max() + 1) * (classes + 1)
             if len(finer := group_indices_by_value(labels)) <= 1 + extra_round_count:
                 rounds = [each for _, each in finer]
                 break

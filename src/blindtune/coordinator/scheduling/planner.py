@@ -33,7 +33,7 @@ class RoundPlanner:
         context, now = self._context, forecast.now
         trials, durations = context.state.trials, context.engine.get_durations()
         self.attempt_time, self.next_plan_time = now, now + context.config.scan_seconds
-        has_time = trials.deadline > now + durations.release - durations.queueing_delay
+        has_time = trials.deadline > now + durations.release + 3 * context.config.scan_seconds
         has_sites = forecast.progress.ready_count >= context.state.roster.minimum_cohort_size
         rows = np.flatnonzero(has_sites & has_time & (trials.round_id == 0))
         extra_count = (
