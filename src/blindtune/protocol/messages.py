@@ -199,12 +199,18 @@ class ExposureStatement(msgspec.Struct, frozen=True, eq=False):
 
 
 class Lead(Message, frozen=True):
-    """The sender leads `term`, and its log ends at `log_index`."""
+    """The sender leads `term`, and its log ends at `log_index`.
+
+    Attributes:
+        studies: The next page of the terms that the last `Hello` lacked, if they are too large for
+            one `Sync`.
+    """
 
     term: Index
     log_index: Index
     roster_version: Index
     roster_digest: Digest
+    studies: list[StudyTerms] = []
 
 
 class Update(Message, frozen=True):

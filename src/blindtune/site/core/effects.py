@@ -40,8 +40,9 @@ class SiteRules:
 
     @property
     def profile(self) -> SiteProfile:
-        budget = self.budget or next(iter(self.named_datasets.values())).budget
-        return SiteProfile(budget, self.training_slots, self.named_datasets, self.allowed_studies)
+        return SiteProfile(
+            self.budget, self.training_slots, self.named_datasets, self.allowed_studies
+        )
 
     @property
     def datasets(self) -> dict[str, DatasetProfile]:
