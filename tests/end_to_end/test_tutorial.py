@@ -48,7 +48,7 @@ def test_tuned_classifier_beats_its_defaults(tmp_path):
     output = run_tutorial("digits", tmp_path)
     accuracies = dict(re.findall(r"(\w+) settings, 27 epochs: ([\d.]+)", output))
     assert float(accuracies["tuned"]) > float(accuracies["default"]) + 0.1
-    assert "passed    hash chain, P1, P2 and P3" in output
+    assert "passed    hash chain, P0, P1, P2 and P3" in output
     logs = list((tmp_path / "output/digits").glob("**/*.log"))
     assert len(logs) >= 3 + 8
     assert [path for path in logs if "Traceback" in path.read_text()] == []

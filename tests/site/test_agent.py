@@ -263,8 +263,25 @@ async def test_a_queued_training_does_not_start_while_the_end_of_its_trial_is_wr
     await leader.prune_evaluation(pruned_id)
     await wait_until(is_writing.is_set)
     (tmp_path / "proceed").touch()
-    await wait_until(lambda: len(read_trainer_events(tmp_path)) >= 2)
+    await wait_until(lambda: agent.backend.get_counts()["completed"])
     may_write.set()
+    await wait_until(lambda: len(read_trainer_events(tmp_path)) >= 2)
+    assert read_trainer_events(tmp_path)[1]["behavior"] == "succeed"
+
+
+async def test_no_queued_training_starts_without_a_leader(leader, start_agent, tmp_path):
+    agent, _ = start_agent()
+    leader.add_trial("wait for file")
+    pruned_id, _ = leader.add_trial("raise"), leader.add_trial("succeed")
+    await leader.synchronize()
+    await wait_until(lambda: read_trainer_events(tmp_path))
+    await leader.replica.sockets[0].close()
+    await wait_until(lambda: not agent.core.is_synchronized)
+    (tmp_path / "proceed").touch()
+    await wait_until(lambda: agent.backend.get_counts()["completed"])
+    del leader.open_trials[pruned_id // 8]
+    await leader.synchronize()
+    await wait_until(lambda: len(read_trainer_events(tmp_path)) >= 2)
     assert read_trainer_events(tmp_path)[1]["behavior"] == "succeed"
 
 
