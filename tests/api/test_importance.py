@@ -73,3 +73,11 @@ def test_trials_that_converged_on_the_optimum_do_not_change_the_importances():
     importances, _ = compute_importances(coordinates, np.zeros(8, int), scores)
 
     assert importances == pytest.approx(slopes**2 / (slopes**2).sum(), abs=0.1)
+
+
+def test_search_that_converges_at_once_still_has_importances():
+    rng = np.random.default_rng(0)
+    coordinates = np.vstack([rng.random((8, 6)), rng.normal(0.62, 0.005, (192, 6))])
+    scores = -((coordinates[:, 2] - 0.62) ** 2) + rng.normal(0, 0.001, 200)
+
+    assert compute_importances(coordinates, np.zeros(6, int), scores)[1] is not None

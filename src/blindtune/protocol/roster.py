@@ -13,7 +13,6 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 
 from blindtune.crypto.fixed_point import MAX_SITE_COUNT
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET, Dataset, build_dataset
-from blindtune.protocol.roster_groups import DEFAULT_GROUP_SIZE as DEFAULT_GROUP_SIZE
 from blindtune.protocol.roster_groups import form_groups
 from blindtune.schema.arrays import BoolArray
 from blindtune.schema.errors import InputError

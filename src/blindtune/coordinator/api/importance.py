@@ -16,6 +16,8 @@ ITERATION_COUNT = 8
 # A search narrows all settings together, so the product of all marginal densities overstates the
 # joint density. It is tempered to the product of this many (journal/api.md).
 EFFECTIVE_SETTING_COUNT = 3
+# If the weights leave too small an effective sample, they are flattened by these powers in turn.
+WEIGHT_EXPONENTS = (1.0, 0.5, 0.0)
 
 
 def compute_importances(
@@ -36,13 +38,17 @@ def compute_importances(
         return no_effects, None
     if np.ptp(scores) == 0:
         return no_effects, 0.0
-    weights = _compute_weights(_assign_bins(coordinates, choice_counts, len(scores)))
-    sample_size = 1 / float(weights @ weights)  # Kish's effective sample size.
-    bins = _assign_bins(coordinates, choice_counts, sample_size)
-    bin_weights = [np.bincount(row, weights) for row in bins]
-    parameter_counts = np.array([np.count_nonzero(totals) - 1 for totals in bin_weights])
-    degrees_of_freedom = sample_size - 1 - float(parameter_counts.sum())
-    if degrees_of_freedom < MIN_DEGREES_OF_FREEDOM:
+    inverse_densities = _compute_weights(_assign_bins(coordinates, choice_counts, len(scores)))
+    for exponent in WEIGHT_EXPONENTS:
+        weights = inverse_densities**exponent / np.sum(inverse_densities**exponent)
+        sample_size = 1 / float(weights @ weights)  # Kish's effective sample size.
+        bins = _assign_bins(coordinates, choice_counts, sample_size)
+        bin_weights = [np.bincount(row, weights) for row in bins]
+        parameter_counts = np.array([np.count_nonzero(totals) - 1 for totals in bin_weights])
+        degrees_of_freedom = sample_size - 1 - float(parameter_counts.sum())
+        if degrees_of_freedom >= MIN_DEGREES_OF_FREEDOM:
+            break
+    else:
         return no_effects, None
 
     residuals = _standardize_ranks(scores, weights)
