@@ -38,7 +38,7 @@ class BudgetCheck:
         self._decisions = decisions
         self._site_index = site_index
         self._ledger = ledger
-        self._may_have_lost_charges = bool(evidence.disk_loss_times.get(site_index))
+        self._has_restarted = len(history.starts) > 1
         self._exposures: FloatArray = np.zeros(len(decisions.ids))
         log_indices = np.zeros(len(decisions.ids), np.int64)
         for digest, update_count in reversed(history.submissions.items()):
@@ -97,10 +97,10 @@ class BudgetCheck:
         self._check_total("P2", "rho", spent, budget.rho_budget)
 
     def _check_exposure(self, names: list[str], budget: float) -> None:
-        """After the loss of a disk, the log restores only the sum of the earlier charges."""
+        """The log restores only the sum of the charges that a crash or an old disk lost."""
         exposures = self._exposures * self._select_datasets(names)
         self._check_total("P0", "exposure", float(exposures.sum()), budget)
         shortfalls = self._is_due * (exposures * (1 - _CHARGE_TOLERANCE) - self._ledger.exposures)
         restored = sum(self._ledger.restored_exposure.get(name, 0.0) for name in names)
-        if shortfalls.clip(0).sum() > restored * self._may_have_lost_charges:
+        if shortfalls.clip(0).sum() > restored * self._has_restarted:
             self._report("P0", "without a sufficient exposure charge", shortfalls > 0)
