@@ -21,7 +21,6 @@ the real `Hello`, `Ready` and `Decline`, and read `Update` and `Sync`.
 
 One rule set exists twice: a site's queue, in `site/core/assignments.py` and as arrays in
 `simulation/model/queues.py`. One core per site would cost 240 sets of NumPy calls for each update.
-RESULTS
 
 ## What failed
 
