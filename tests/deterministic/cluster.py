@@ -105,6 +105,7 @@ class VirtualCluster:
         return (
             state.log_index == len(self.log.payloads)
             and not len(state.trials)
+            and not len(state.waiting)
             and all(study.progress.state.is_terminal for study in state.studies)
         )
 

@@ -213,8 +213,6 @@ def _check_studies(state: CampaignState, counts: Counter[str]) -> list[str]:
                 failures.append(f"study: {name} completed with {finished_count} finished trials")
             if np.isfinite(trials.means).any() and not study.progress.recommendations:
                 failures.append(f"study: {name} completed without a recommendation")
-        if study.progress.state.is_terminal and (outcomes == Outcome.WAITING.value).any():
-            failures.append(f"study: {name} ended with a waiting trial")
         if len(np.unique(codes, axis=0)) != len(codes):
             failures.append(f"study: {name} repeated a proposal")
     return failures

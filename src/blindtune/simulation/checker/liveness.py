@@ -216,7 +216,8 @@ class UnreleasedEvaluations:
         was_absent = _find_last_ends(absences, np.array([plan.first_time]))[0] >= join_time
         if was_absent and not plan.participants[site_index]:
             table_time = history.opened_times.get(plan.round_id, join_time)
-            restart_times = [start.time for start in history.starts if start.time > table_time]
+            session_times = {process: time for _, time, process in reversed(history.updates)}
+            restart_times = [time for time in session_times.values() if time > table_time]
             loss_times += [*self._term_start_times, *np.maximum(restart_times, plan.first_time)]
         return _count_between(loss_times, plan.opened_time, end_times) > 0
 
