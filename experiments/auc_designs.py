@@ -53,7 +53,7 @@ def compute_errors(name: str) -> dict[str, float]:
     releases, max_gain = {}, NOISE_PER_SENSITIVITY / counts.min() / NOISE_FLOOR
     for design, planned in {
         "equal weights": np.ones(SITE_COUNT),
-        "group weights, median rule": plan_site_weights(counts, GROUP_INDICES),
+        "group weights, without max_gain": plan_site_weights(counts, GROUP_INDICES),
         "group weights": plan_site_weights(counts, GROUP_INDICES, max_gain),
         "group weights, groups by size": plan_site_weights(counts, sorted_groups, max_gain),
         "site weights": np.minimum(counts / np.median(counts), 1),

@@ -28,8 +28,8 @@ They are at the guaranteed noise; real releases have more, for colluders and dro
 | Design | AUC | Balanced accuracy | Sensitivity at 0.9 | Keeps P0 |
 |---|---|---|---|---|
 | Equal weights | 0.047 | 0.025 | 0.142 | Yes |
-| **Weights equal within random groups** | 0.032 | 0.019 | 0.094 | Yes |
-| The same, with groups formed by size | 0.022 | 0.018 | 0.045 | Yes |
+| **Weights equal within random groups** | 0.026 | 0.018 | 0.077 | Yes |
+| The same, with groups formed by size | 0.022 | 0.018 | 0.036 | Yes |
 | Weights per site | 0.024 | 0.025 | 0.028 | No: every release splits every group |
 | Summed histograms, 2 x 16 bins | 0.020, bias -0.023 | 0.020 | 0.048, bias -0.050 | No: far below the noise floor for the largest site |
 | The same, with that floor | 0.052, bias -0.018 | 0.044 | 0.096, bias -0.048 | Not analyzed |
@@ -38,8 +38,25 @@ Histograms looked best beforehand, because a record moves one count at any site.
 differently calibrated scores lowers the AUC. They also need 32 values per evaluation, and lose their advantage once the largest site gets the
 protection that the others have. Group weights need no change to the rounds.
 
-A group's weight is its lowest count over the median group's. A higher reference would lower the noise further, but the result would then describe mostly
-one group. The first rule ignored the noise floor, below which a lower weight only shrinks the divisor: balanced accuracy with groups by size had
-0.024, no better than equal weights. `max_gain` stops at the floor, and gives 0.018.
+A group's weight is its lowest count over a cap, and at most 1.
+
+| Cap, with random groups | AUC | Balanced accuracy | Sensitivity at 0.9 |
+|---|---|---|---|
+| The median group's count | 0.031 | 0.021 | 0.094 |
+| The highest that keeps an effective 2/3 of the sites | 0.029 | 0.026 | 0.079 |
+| The same, but no higher than the noise floor rewards (`max_gain`) | 0.026 | 0.018 | 0.077 |
+
+Once the noise is at the floor, a lower weight only shrinks the divisor.
+
+## The tutorial
+
+Its last-rung noise is 0.025 with all twelve sites, but that depends on the draw: its smallest hospital has 25 positives, and could have 10.
+The planner gives the same study these last-rung noises over 500 other assignments of the same sizes and positive rates:
+
+| Groups | Median | 90th percentile | Worst | At most 0.03 |
+|---|---|---|---|---|
+| Unrelated to size, median cap | 0.031 | 0.045 | 0.063 | 42% |
+| Unrelated to size | 0.029 | 0.036 | 0.047 | 60% |
+| By size | 0.027 | 0.029 | 0.029 | 100% |
 
 Sensitivity at a specificity stays too noisy to tune for at this size, unless the groups are formed by size.

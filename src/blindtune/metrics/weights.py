@@ -8,6 +8,8 @@ import numpy as np
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
 MIN_SITE_WEIGHT = 0.1
+# Weights keep a mean's effective number of sites at the default K or above.
+MIN_EFFECTIVE_FRACTION = 2 / 3
 
 
 def plan_site_weights(
@@ -15,10 +17,10 @@ def plan_site_weights(
 ) -> tuple[float, ...]:
     """Return weights with which the sites that have few records do not set everyone's noise.
 
-    A group's count is its members' lowest `count_effective_records`. Groups below the median count
-    get a proportionally lower weight. Both arrays are indexed by roster position, and sites with a
-    count of 0 are disregarded. `max_gain` is the last rung's total noise at equal weights over the
-    sites' noise floor: weights below its inverse would only add noise to the mean.
+    A group's count is its members' lowest `count_effective_records`, and its weight is proportional
+    to that, up to the highest cap that keeps `MIN_EFFECTIVE_FRACTION`. Both arrays are indexed by
+    roster position, and sites with a count of 0 are disregarded. `max_gain` is the last rung's
+    noise at equal weights over the noise floor: weights below its inverse would only add noise.
     """
     is_serving = effective_counts > 0
     if not is_serving.any():
@@ -26,8 +28,12 @@ def plan_site_weights(
     counts = effective_counts.astype(np.float64)
     group_counts = _compute_group_minima(counts, group_indices, is_serving)
     serving_counts = group_counts[is_serving]
-    weights = group_counts / min(np.median(serving_counts), max_gain * serving_counts.min())
-    return tuple(np.clip(weights, MIN_SITE_WEIGHT, 1).tolist()) if weights.min() < 1 else ()
+    for cap in np.unique(np.minimum(serving_counts, max_gain * serving_counts.min()))[::-1]:
+        weights = np.clip(group_counts / cap, MIN_SITE_WEIGHT, 1)
+        serving = weights[is_serving]
+        if serving.mean() ** 2 >= MIN_EFFECTIVE_FRACTION * (serving**2).mean():
+            break
+    return tuple(weights.tolist()) if weights.min() < 1 else ()
 
 
 def equalize_weights(
