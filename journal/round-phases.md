@@ -20,7 +20,7 @@ These were compared on paper; only the third was built.
 
 `rounds/phases.py` has 11 phases and 4 events. Two tests check the table's shape instead of any behavior: it has no cycle,
 and a committed round reaches `ABORTED` only through `ALL_EVALUATIONS_CLOSED`. The cost is size: `rounds/` grew from
-980 to about 1,400 lines, of which 110 are the interface and 80 the estimates that were in the planner.
+980 to 1,580 lines, of which 110 are the interface and 80 the estimates that were in the planner.
 
 The scheduler sees only `RoundEngine` (`rounds/interface.py`), which the virtual-time model implements with plain sums.
 Before the scheduler was replaced, the new engine ran the 169 scripted and seeded tests of the old planner through a
