@@ -40,3 +40,13 @@ restarted site as a holder **unless its `Hello` in this term lacks the round**. 
 restarted, but not what it holds, so it must wait for the site or the deadline. A site with an empty disk still ends the
 round at once. `test_restarted_sites_finish_the_round` restarts three of exactly four holders for 0.1 or 20 s, with no failover, a
 simultaneous one, and one just after their return.
+
+## Stale rounds starved the plans
+
+Seeds 517 and 2277 of the deterministic simulation abandoned evaluations that K fast sites had trained. A few sites had
+delayed links but kept sending, so they counted as responding. The pool aborted every prepared round that lacked them, each
+replacement waited 6 s for them, and was then stale again. No round could be planned for 14 s. The rule came from `cf0e848`.
+
+A stale round is now replaced but kept. Once plans have waited two round trips and a second for a better one, they get
+the stale round with the most sites; if there is none, the oldest preparation stops waiting for slow sites. Offering stale
+rounds at once would be simpler, but after a mass reconnection it would split groups that are whole a second later.

@@ -172,3 +172,22 @@ def test_the_confirmation_completes_after_a_restart():
     assert verdict.counts[FaultKind.CRASH_REPLICAS] == 1
     assert len(list_events(cluster, records.TrialsStarted)[-1].study_indices) == 1
     assert outcomes[[-1, recommendation.trial], -1].tolist() == [Outcome.COMPLETED] * 2
+
+
+@pytest.mark.parametrize("start_seconds", [0.15, 3.0])
+def test_sites_that_respond_late_keep_no_round_from_the_others(start_seconds):
+    """Their reports keep arriving, so they are never suspected, but they miss every escrow."""
+    study = {"trial_count": 30, "deadline_base_seconds": 8.0}
+    cluster = build_cluster(study, site_count=7, minimum_cohort_size=5)
+    delays = cluster.network.added_delays
+    cluster.loop.call_at(START_TIME + start_seconds, delays.update, {5: 4.0, 6: 4.0})
+
+    def send_reports():
+        for site_index in (5, 6):
+            report = messages.Ready(messages.NO_IDS)
+            cluster.find_leader().core.handle_message(site_index, report, cluster.loop.now)
+        cluster.loop.call_later(0.2, send_reports)
+
+    cluster.loop.call_at(START_TIME + start_seconds, send_reports)
+    verdict = run_without_failures(cluster)
+    assert (verdict.counts["study_completed"], verdict.counts["abandoned"]) == (1, 0)

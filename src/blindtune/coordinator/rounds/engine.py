@@ -82,11 +82,11 @@ class SecureRoundEngine:
         return self._estimates.get_durations()
 
     def get_next_round(self) -> PreparedRound | None:
-        for prepared in self._list_rounds(Phase.PREPARED):
-            preparation = prepared.data.preparation
-            participants = preparation.select_participants(self._sites.is_synchronized)
-            return PreparedRound(preparation.round_id, participants)
-        return None
+        prepared = self._pool_policy.select_next_round(self._list_rounds(Phase.PREPARED))
+        if prepared is None:
+            return None
+        participants = prepared.data.preparation.select_participants(self._sites.is_synchronized)
+        return PreparedRound(prepared.data.round_id, participants)
 
     def start_round(self, plan: messages.Plan, max_lag: float, now: float) -> None:
         # Sites accept plans only in the order of their round ids.
@@ -149,7 +149,10 @@ class SecureRoundEngine:
         for uncommitted in submitting + self._list_rounds(*PREPARING_PHASES):
             uncommitted.advance_phases(now)
         prepared = self._list_rounds(Phase.PREPARED)
-        self._fail_rounds((each for each in prepared if self._pool_policy.is_stale(each, now)), now)
+        self._fail_rounds(self._pool_policy.review_rounds(prepared, now), now)
+        if self._pool_policy.has_overdue_plans and not prepared:
+            for oldest in self._list_rounds(*PREPARING_PHASES)[:1]:
+                oldest.data.waits_for_slow_sites = False
         self._estimates.count_dropouts(now)
         return any(each.phase is Phase.ABORTED for each in submitting)
 

@@ -72,7 +72,7 @@ class RoundEngine(Protocol):
         """Return the current estimate."""
 
     def get_next_round(self) -> PreparedRound | None:
-        """Return the prepared round with the lowest id."""
+        """Return the prepared round for the next plan."""
 
     def start_round(self, plan: messages.Plan, max_lag: float, now: float) -> None:
         """Add the digests to a plan for the next round, log it and send it.

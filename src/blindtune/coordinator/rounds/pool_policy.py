@@ -23,11 +23,20 @@ _OPEN_INTERVAL_SECONDS_PER_SITE = 0.0012
 _JOIN_INTERVAL_SECONDS = 0.1
 _MAX_JOIN_WAIT_SECONDS = 1.0
 _STALE_JOINED_FRACTION = 0.1
+# Plans wait for a round with every responding site for two round trips and this long.
+_SHORTAGE_MARGIN_SECONDS = 1.0
 _BACKLOGGED_REQUEST_INTERVAL_SECONDS = 10.0
 
 
 class PoolPolicy:
-    """The pool is the list of the rounds without a plan, in the order of their ids."""
+    """The pool is the list of the rounds without a plan, in the order of their ids.
+
+    A prepared round is *stale* if a new one would have more sites. It is replaced, but kept for
+    the case that the replacements are late or no better (P4).
+
+    Attributes:
+        has_overdue_plans: Plans have waited too long for a round that is not stale.
+    """
 
     def __init__(self, context: RoundContext) -> None:
         self._context = context
@@ -36,6 +45,9 @@ class PoolPolicy:
         self._spare_count = min(max(spare_count, _MIN_SPARE_ROUNDS), _MAX_SPARE_ROUNDS)
         self._plan_times: deque[float] = deque()
         self._shortage_count = 0
+        self._shortage_start_time = math.inf
+        self.has_overdue_plans = False
+        self._stale_rounds: list[Round] = []
         self._last_demand_time = self.last_open_time = -math.inf
         self._first_unanswered_times = np.full(site_count, np.inf)
         self._invitation_times = np.zeros(site_count)
@@ -49,18 +61,38 @@ class PoolPolicy:
     def record_plan(self, now: float) -> None:
         """Record a plan that took a prepared round."""
         self._plan_times.append(now)
-        self.record_shortage(max(self._shortage_count - 1, 0), now)
+        self._shortage_count, self._last_demand_time = max(self._shortage_count - 1, 0), now
 
     def record_shortage(self, missing_count: int, now: float) -> None:
         """Record how many plans currently wait for a prepared round."""
         self._shortage_count, self._last_demand_time = missing_count, now
+        self._shortage_start_time = min(self._shortage_start_time, now)
 
     def clear_backlog(self, sites: BoolArray | int) -> None:
         """Record that `sites` have answered, or have a new connection."""
         self._first_unanswered_times[sites] = np.inf
 
-    def is_stale(self, prepared: Round, now: float) -> bool:
-        """Return whether to replace a round, because a new one would have more sites."""
+    def select_next_round(self, prepared: Sequence[Round]) -> Round | None:
+        """Return the round for the next plan."""
+        if not self.has_overdue_plans:
+            return next((each for each in prepared if each not in self._stale_rounds), None)
+        responding = self._context.sites.select_responding()
+        return max(
+            prepared,
+            key=lambda each: int((each.data.preparation.has_acknowledged & responding).sum()),
+            default=None,
+        )
+
+    def review_rounds(self, prepared: Sequence[Round], now: float) -> list[Round]:
+        """Find the stale rounds, and return those that are not worth keeping."""
+        self._stale_rounds = stale = [each for each in prepared if self._is_stale(each, now)]
+        if len(stale) < len(prepared):
+            self._shortage_start_time = math.inf
+        timeout = 2 * self._context.sites.timing.round_trip + _SHORTAGE_MARGIN_SECONDS
+        self.has_overdue_plans = now >= self._shortage_start_time + timeout
+        return stale[: -self._spare_count]
+
+    def _is_stale(self, prepared: Round, now: float) -> bool:
         sites, opened_time = self._context.sites, prepared.start_times[Phase.ESCROW]
         responding = sites.select_responding()
         missing = responding & ~prepared.data.preparation.has_acknowledged
@@ -77,7 +109,7 @@ class PoolPolicy:
 
     def plan_openings(self, pool: Sequence[Round], now: float) -> list[BoolArray]:
         """Return the sites to invite, for each round that the caller must open now."""
-        sites = self._context.sites
+        sites, pool = self._context.sites, [each for each in pool if each not in self._stale_rounds]
         round_count, invited = self._count_missing_rounds(pool, now), self._select_invitees(now)
         if round_count <= 0 or invited.sum() < self._context.threshold:
             self._deferral_start_time = math.inf

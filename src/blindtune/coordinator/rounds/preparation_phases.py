@@ -30,8 +30,9 @@ class UnplannedPhase(PhaseHandler):
         sites, threshold = self._context.sites, self._context.threshold
         if answered.sum() >= threshold:
             awaited = timer.asked & sites.select_responding()
+            max_lag = _MAX_LAG_SECONDS if self._data.waits_for_slow_sites else 0.0
             if not sites.timing.has_timed_out(
-                timer, awaited, now, _MAX_LAG_SECONDS, _TIMEOUT_MARGIN_SECONDS
+                timer, awaited, now, max_lag, _TIMEOUT_MARGIN_SECONDS
             ):
                 return None
             sites.suspect_silent_sites(timer)
