@@ -117,6 +117,10 @@ async def test_a_damaged_snapshot_never_changes_the_state(tmp_path):
     # The end of the archive is its directory, which no checksum covers.
     for position in [*range(0, len(intact), 251), *range(len(intact) - 100, len(intact))]:
         await load_snapshot(flip_bit(intact, position))
+    # With a comment of 32 KiB, the directory's last entry but one hides the last.
+    last_entry = intact.rindex(b"PK\x01\x02")
+    position = intact.rindex(b"PK\x01\x02", 0, last_entry) + 33
+    assert await load_snapshot(intact[:position] + b"\x80" + intact[position + 1 :]) == 0
 
 
 def test_a_long_pause_of_the_only_replica_costs_no_later_trial():

@@ -66,6 +66,7 @@ _DAMAGE_ERRORS = (
     zipfile.BadZipFile,
     zlib.error,
 )
+_MEMBER_COUNT_OFFSET = -12  # In the ZIP format's end-of-central-directory record.
 _TRIAL_FIELDS = ("evaluation_ids", "study_indices", "codes")
 _decode_header = StructDecoder[_Header](_Header, SnapshotError, "snapshot header").decode
 
@@ -116,6 +117,10 @@ def read_snapshot(path: Path) -> CampaignState:
             # NumPy stops reading a member before its checksum if the member's shape is damaged.
             if damaged_name := archive.zip.testzip():
                 raise ValueError(f"member {damaged_name!r} has a wrong checksum")
+            # zipfile skips the directory entries that a damaged length field covers.
+            file.seek(_MEMBER_COUNT_OFFSET, os.SEEK_END)
+            if int.from_bytes(file.read(2), "little") != min(len(archive.files), 0xFFFF):
+                raise ValueError("the archive's directory lacks members")
             return restore_snapshot({name: archive[name] for name in archive.files})
     except _DAMAGE_ERRORS as error:
         raise SnapshotError(f"cannot read the snapshot {path}: {error}") from error
