@@ -1,0 +1,81 @@
+"""Which groups train an evaluation."""
+
+import numpy as np
+import pytest
+
+from blindtune.protocol.records import EvaluationKind
+from tests.scheduling.support import (
+    build_fault,
+    get_cohorts,
+    get_durations,
+    list_assignments,
+    run_campaign,
+)
+
+SILENT_SITES = {"dropout_probability": 0.08, "mid_round_dropout_fraction": 0.0}
+
+
+def test_groups_train_in_proportion_to_their_speed():
+    result = run_campaign([1] * 6 + [2] * 6, 4, 300, training_slots=1)
+    counts = get_cohorts(result).sum(axis=0)
+    assert counts[:6].mean() / counts[6:].mean() == pytest.approx(2, rel=0.25)
+    assert result.useful_slot_share > 0.7
+
+
+@pytest.mark.parametrize("slot_count", [0, 8])
+def test_every_site_with_spare_slots_trains_every_trial(slot_count):
+    studies = [{"concurrent_trials": 2}]
+    result = run_campaign([1] * 12, 4, 40, studies=studies, training_slots=slot_count)
+    assert get_cohorts(result).all()
+
+
+def test_an_assignment_has_a_margin_above_k():
+    result = run_campaign([1] * 30, 20, 60, training_slots=1)
+    assert {sites[0].sum() for sites in list_assignments(result)[1:]} == {22}
+
+
+def test_other_groups_replace_those_that_disconnect():
+    outage = build_fault("disconnect_sites", 45, sites=[0, 8])
+    result = run_campaign([1] * 12, 4, 250, training_slots=1, faults=[outage])
+    assert result.state.fallback_release_count == 0
+
+
+def test_a_silent_site_is_replaced_long_before_the_deadline():
+    result = run_campaign([1] * 12, 6, 300, training_slots=1, **SILENT_SITES)
+    assert result.state.fallback_release_count == 0
+    assert get_durations(result).max() < 90
+
+
+def test_the_group_of_a_silent_site_does_not_start_the_evaluation():
+    result = run_campaign(
+        np.linspace(1, 2, 16), 8, 400, training_slots=1, group_size=4, **SILENT_SITES
+    )
+    assert any((sites[0] & ~sites[-1]).any() for sites in list_assignments(result))
+
+
+def test_slow_groups_train_complete_evaluations_and_delay_no_others():
+    kinds = [EvaluationKind.PARTIAL] * 7 + [EvaluationKind.COMPLETE]
+    result = run_campaign([1] * 8 + [5] * 2, 6, 400, training_slots=1, kinds=kinds)
+    assert get_cohorts(result).all(axis=1).sum() >= 3
+    assert result.state.release_count >= 35
+
+
+def test_a_confirmation_opens_only_when_the_slow_groups_have_time_for_it():
+    kinds = [EvaluationKind.COMPLETE] * 4 + [EvaluationKind.CONFIRMATION]
+    result = run_campaign([1] * 8 + [5] * 2, 6, 600, training_slots=1, kinds=kinds)
+    is_confirmation = result.state.history.is_confirmation
+    assert is_confirmation.sum() >= 3
+    assert get_cohorts(result)[is_confirmation].all()
+
+
+def test_a_group_that_connects_late_joins_a_confirmation():
+    result = run_campaign(
+        [1] * 8,
+        4,
+        20,
+        studies=[{"concurrent_trials": 1, "arrival_seconds": 2}],
+        training_slots=1,
+        kinds=[EvaluationKind.CONFIRMATION],
+        faults=[build_fault("disconnect_sites", 1, 3, sites=[6, 8])],
+    )
+    assert get_cohorts(result).all()

@@ -1,0 +1,73 @@
+"""When an evaluation stops waiting, and which sites its cohort has."""
+
+import numpy as np
+import pytest
+
+from blindtune.protocol.records import EvaluationKind
+from tests.scheduling.support import (
+    build_campaign,
+    build_fault,
+    get_cohorts,
+    get_durations,
+    run_campaign,
+)
+
+ONE_SLOW_GROUP = [1] * 10 + [6] * 2
+COMPLETE = [EvaluationKind.COMPLETE]
+
+
+def test_a_partial_evaluation_waits_only_for_the_groups_that_keep_up():
+    result = run_campaign(ONE_SLOW_GROUP, 4, 100)
+    assert set(get_cohorts(result).sum(axis=1)) == {10}
+    assert get_durations(result).max() < 20
+
+
+@pytest.mark.parametrize("cost_base", [1.0, 1.6])
+def test_a_complete_evaluation_waits_for_slow_groups(cost_base):
+    result = run_campaign(ONE_SLOW_GROUP, 4, 200, kinds=COMPLETE, cost_base=cost_base)
+    assert get_cohorts(result).all(axis=1).mean() > 0.95
+
+
+def test_a_complete_evaluation_stops_waiting_for_a_group_that_cannot_meet_the_deadline():
+    result = run_campaign([1] * 10 + [20] * 2, 4, 170, kinds=COMPLETE)
+    assert get_durations(result)[0] > 120
+    assert get_durations(result)[-1] < 20
+
+
+@pytest.mark.parametrize("kind", [EvaluationKind.COMPLETE, EvaluationKind.CONFIRMATION])
+def test_a_silent_site_is_not_awaited_until_the_deadline(kind):
+    result = run_campaign([1] * 12, 4, 150, kinds=[kind], dropout_probability=0.1)
+    assert get_durations(result).max() < 30
+
+
+def test_a_group_that_slows_down_is_awaited_again():
+    fault = build_fault("slow_training", 30, sites=[0, 2], cost_factor=5)
+    result = run_campaign([1] * 12, 4, 150, kinds=COMPLETE, faults=[fault])
+    assert get_cohorts(result)[-10:].all()
+
+
+def test_a_short_cohort_gets_the_fewest_split_members_with_the_most_budget_left():
+    outages = [build_fault("disconnect_sites", 1, sites=[each, each + 1]) for each in (0, 4)]
+    result = run_campaign([1] * 16, 10, 60, group_size=4, faults=outages)
+    cohorts = get_cohorts(result)
+    assert cohorts[:, 8:].all() and set(cohorts.sum(axis=1)) == {10}
+    counts = cohorts[:, [1, 2, 3, 5, 6, 7]].sum(axis=0)
+    assert counts.min() > counts.max() / 2
+
+
+def test_a_brief_disconnection_splits_no_group():
+    fault = build_fault("disconnect_sites", 9, 2.5, sites=[0, 1])
+    result = run_campaign(
+        [0.5] + [1] * 7, 6, 20, group_size=4, faults=[fault], training_time_log_sigma=0
+    )
+    assert get_cohorts(result).all()
+
+
+def test_the_timing_model_learns_site_speeds_and_configuration_costs():
+    site_costs = np.linspace(0.2, 0.8, 8)
+    campaign = build_campaign(site_costs, 4, 80, kinds=COMPLETE, cost_base=3.0)
+    campaign.run_campaign()
+    timing, codes = campaign.leader.scheduler.progress.timing, np.array([[-0.8], [0.8]])
+    log_costs = timing.costs[0].predict_costs(np.array([-1, -1]), codes)
+    predicted = timing.predict_seconds(0, log_costs, np.ones((2, 8)))
+    assert predicted == pytest.approx(10 * site_costs * 3.0**codes, rel=0.25)

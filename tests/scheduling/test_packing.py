@@ -1,0 +1,50 @@
+"""Which evaluations share a round."""
+
+import numpy as np
+import pytest
+
+from blindtune.coordinator.scheduling.packing import DueEvaluations, pack_rounds
+from blindtune.protocol.messages import MAX_PLAN_EVALUATIONS
+
+FLAGS = ("is_urgent", "is_last_attempt", "is_expiring", "has_slow_links")
+
+
+def list_rounds(margins, extra_round_count=8, cohort_labels=None, **fields):
+    """Pack evaluations with a slack of 4. Their cohorts differ unless their labels are equal."""
+    count = len(margins)
+    values = dict.fromkeys(FLAGS, False) | {"deadlines": np.arange(count)} | fields
+    due = DueEvaluations(
+        rows=np.arange(count),
+        ready=np.eye(8, dtype=bool)[cohort_labels or np.arange(count) % 8],
+        margins=np.array(margins),
+        slack=4,
+        **{name: np.broadcast_to(value, count) for name, value in values.items()},
+    )
+    return [each.tolist() for each in pack_rounds(due, extra_round_count)]
+
+
+def test_risky_cohorts_share_no_round_with_safe_ones():
+    assert list_rounds([4, 0, 8, 2, 6]) == [[0, 2, 4], [1, 3]]
+
+
+@pytest.mark.parametrize("flag", FLAGS[1:])
+def test_an_evaluation_that_can_abort_or_delay_a_round_gets_another(flag):
+    assert list_rounds([4, 4, 4], **{flag: [False, True, False]}) == [[0, 2], [1]]
+
+
+def test_urgent_risky_cohorts_share_a_round_only_if_identical():
+    assert list_rounds([0, 0, 0], cohort_labels=[0, 1, 0], is_urgent=True) == [[0, 2], [1]]
+
+
+def test_with_few_rounds_they_are_divided_by_size():
+    assert list_rounds([0, 1, 0, 1, 0], 2, is_urgent=True) == [[0, 2, 4], [1, 3]]
+
+
+def test_the_earliest_deadline_gets_the_extra_round():
+    fields = {"has_slow_links": [False, False, False, True], "deadlines": [5, 5, 2, 1]}
+    assert list_rounds([4, 4, 0, 4], 1, **fields) == [[0, 1], [3]]
+
+
+def test_a_full_round_leaves_out_the_latest_deadlines():
+    count = MAX_PLAN_EVALUATIONS + 1
+    assert list_rounds([4] * count, deadlines=-np.arange(count)) == [list(range(1, count))]

@@ -1,0 +1,139 @@
+"""What a site trains, and in which order."""
+
+import numpy as np
+import pytest
+
+from blindtune.crypto.keys import IdentityKey
+from blindtune.privacy.planner import SiteBudget
+from blindtune.protocol import messages
+from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.protocol.roster import build_roster
+from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
+from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
+from blindtune.site.core.effects import SiteRules
+from blindtune.site.core.state_machine import SiteCore
+from blindtune.site.ledger.state import LedgerState
+from tests.site.builders import create_terms
+
+IDS = FIRST, SECOND, THIRD = [(IDS_PER_ROSTER_VERSION + each) * MAX_RUNG_COUNT for each in range(3)]
+KEYS = [IdentityKey.from_private_bytes(bytes([index]) * 32) for index in range(3)]
+ROSTER = build_roster(
+    "test", ["a", "b", "c"], [key.public_key().public_bytes_raw() for key in KEYS]
+)
+OTHER_SITES = b"\x06"
+
+
+def build_assignment(evaluation_id, deadline=0.0, sites=b"\x07"):
+    return messages.Assignment(np.array([evaluation_id]), sites, deadline, np.array([0]))
+
+
+def build_update(assignments=(), outcomes=(), studies=(), codes=(), **ids):
+    names = "closed_ids", "opened_ids", "study_indices", "waiting_ids"
+    return messages.Update(
+        position=messages.LogPosition(1, bytes(32), 1),
+        trial_limit=IDS_PER_ROSTER_VERSION + len(IDS),
+        studies=list(studies),
+        outcomes=np.array(outcomes, np.uint8),
+        codes=np.array(codes, float),
+        ended_round_ids=[],
+        assignments=list(assignments),
+        **{name: np.array(ids.get(name, ()), np.int64) for name in names},
+    )
+
+
+class Site:
+    """Site 0, with one slot. It has synchronized with a log that has three open trials."""
+
+    def __init__(self, *assignments, ledger=None):
+        rules = SiteRules(SiteBudget(1.0, 100, 0.2), 1, lambda terms: None)
+        self.core = SiteCore(ROSTER, 0, KEYS[0], rules, ledger or LedgerState())
+        self.started_ids, self.cancelled_ids, self.reports = [], [], []
+        trials = {"studies": [create_terms()], "study_indices": [0] * 3, "codes": [0.5] * 3}
+        update = build_update(assignments, opened_ids=IDS, **{} if ledger else trials)
+        self.core.handle_message(0, messages.Lead(1, 1, 1, ROSTER.digest))
+        entry_hash, no_ids = self.core.ledger.position.entry_hash, messages.NO_IDS
+        self.core.handle_message(0, messages.Sync(update, entry_hash, no_ids, no_ids, no_ids, []))
+        self.collect_effects()
+
+    def collect_effects(self):
+        self.cancelled_ids += self.core.collect_cancelled_ids().tolist()
+        effects = self.core.collect_effects()
+        self.started_ids += [each for batch in effects.trainings for each in batch.evaluation_ids]
+        self.reports = [message for _, message in effects.messages]
+
+    def apply_update(self, **fields):
+        self.core.handle_message(0, build_update(**fields))
+        self.collect_effects()
+
+    def finish_training(self):
+        self.core.handle_results(np.array(self.started_ids[-1:]), np.array([0.5]))
+        self.collect_effects()
+
+
+def test_a_site_trains_and_is_charged_for_only_its_assignments_earliest_deadline_first():
+    site = Site(
+        build_assignment(FIRST, 9),
+        build_assignment(SECOND, 1, OTHER_SITES),
+        build_assignment(THIRD, 5),
+    )
+    site.finish_training()
+    (ready,) = site.reports
+    assert (ready.evaluation_ids, ready.running_ids) == (THIRD, FIRST)
+    site.finish_training()
+    assert site.started_ids == [THIRD, FIRST]
+    assert (site.core.ledger.trials["cost"] > 0).tolist() == [True, False, True]
+
+
+def test_no_queued_training_starts_without_a_leader():
+    site = Site(*map(build_assignment, IDS))
+    site.core.handle_disconnect(0)
+    site.finish_training()
+    assert (site.started_ids, site.core.count_queued_trainings()) == ([FIRST], 2)
+
+
+def test_a_withdrawn_assignment_is_cancelled_or_dequeued():
+    site = Site(*map(build_assignment, IDS))
+    site.apply_update(assignments=[build_assignment(each, 0, OTHER_SITES) for each in IDS[:2]])
+    assert (site.started_ids, site.cancelled_ids) == ([FIRST, THIRD], [FIRST])
+
+
+def test_a_site_that_is_behind_on_a_waiting_and_promoted_trial_keeps_its_progress():
+    site = Site(build_assignment(FIRST))
+    site.apply_update(waiting_ids=[FIRST])
+    site.apply_update(
+        closed_ids=[FIRST],
+        outcomes=[Outcome.PROMOTED],
+        opened_ids=[FIRST + 1],
+        assignments=[build_assignment(FIRST + 1)],
+    )
+    assert (site.started_ids, site.cancelled_ids) == ([FIRST], [])
+    site.finish_training()
+    assert site.started_ids == [FIRST, FIRST + 1]
+
+
+def test_a_prune_stops_the_training_of_an_earlier_rung():
+    site = Site(build_assignment(FIRST))
+    site.apply_update(closed_ids=[FIRST], outcomes=[Outcome.PROMOTED], opened_ids=[FIRST + 1])
+    site.apply_update(closed_ids=[FIRST + 1], outcomes=[Outcome.PRUNED])
+    assert site.cancelled_ids == [FIRST]
+
+
+def test_waiting_trials_hold_no_slot():
+    site = Site(*map(build_assignment, IDS))
+    site.apply_update(waiting_ids=[FIRST, SECOND])
+    assert (site.started_ids, site.cancelled_ids) == ([FIRST, THIRD], [FIRST])
+
+
+def test_a_failed_training_is_neither_repeated_after_a_restart_nor_refunded():
+    site = Site(build_assignment(FIRST))
+    site.core.handle_failures(np.array([FIRST]))
+    site = Site(build_assignment(FIRST), ledger=site.core.ledger)
+    assert site.started_ids == []
+    assert site.reports[-1].reason == messages.DeclineReason.TRAINER_FAILURE
+    site.apply_update(closed_ids=[FIRST], outcomes=[Outcome.ABANDONED])
+    assert site.core.ledger.spent_units > 0
+
+
+def test_an_assignment_with_an_invalid_bitmap_is_refused():
+    with pytest.raises(RemoteProtocolError, match="invalid bitmap"):
+        Site(build_assignment(FIRST, sites=b""))
