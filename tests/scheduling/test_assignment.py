@@ -15,10 +15,10 @@ from tests.scheduling.support import (
 SILENT_SITES = {"dropout_probability": 0.08, "mid_round_dropout_fraction": 0.0}
 
 
-def test_groups_train_in_proportion_to_their_speed():
+def test_slow_groups_get_fewer_evaluations_and_all_groups_stay_busy():
     result = run_campaign([1] * 6 + [2] * 6, 4, 300, training_slots=1)
     counts = get_cohorts(result).sum(axis=0)
-    assert counts[:6].mean() / counts[6:].mean() == pytest.approx(2, rel=0.25)
+    assert counts[:6].min() > 1.5 * counts[6:].max() > 0
     assert result.useful_slot_share > 0.7
 
 

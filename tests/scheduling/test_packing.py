@@ -10,14 +10,15 @@ FLAGS = ("is_urgent", "is_last_attempt", "is_expiring", "has_slow_links")
 
 
 def list_rounds(margins, extra_round_count=8, cohort_labels=None, **fields):
-    """Pack evaluations with a slack of 4. Their cohorts differ unless their labels are equal."""
+    """Pack evaluations with a safe margin of 4. Only equal labels give equal cohorts."""
     count = len(margins)
     values = dict.fromkeys(FLAGS, False) | {"deadlines": np.arange(count)} | fields
     due = DueEvaluations(
         rows=np.arange(count),
         ready=np.eye(8, dtype=bool)[cohort_labels or np.arange(count) % 8],
         margins=np.array(margins),
-        slack=4,
+        slack=8,
+        safe_margin=4,
         **{name: np.broadcast_to(value, count) for name, value in values.items()},
     )
     return [each.tolist() for each in pack_rounds(due, extra_round_count)]

@@ -6,7 +6,9 @@ import msgspec
 import numpy as np
 import pytest
 
-from blindtune.coordinator.scheduling import admission, round_planner
+from blindtune.coordinator.leader import announcements, core
+from blindtune.coordinator.scheduling import planner
+from blindtune.coordinator.scheduling.config import SchedulerConfig
 from blindtune.protocol import messages, records
 from blindtune.protocol.plan import PlanCohorts
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, get_trial_ids
@@ -27,9 +29,10 @@ from tests.virtual.support import build_cluster, list_cohorts, list_events, run_
 @pytest.fixture
 def steady_load(monkeypatch):
     """Plan as often as for 240 sites, and start trials evenly, so that every plan has work."""
-    monkeypatch.setattr(admission, "_MAX_TRIAL_RATE", 20.0)
-    monkeypatch.setattr(admission, "_MAX_BURST_TRIALS", 2)
-    monkeypatch.setattr(round_planner, "_MIN_INTERVAL_SECONDS", 0.48)
+    config = SchedulerConfig(
+        initial_rate=20.0, rate_growth=0.0, window_safety=0.1, interval_per_site=0.04
+    )
+    monkeypatch.setattr(core, "SchedulerConfig", lambda: config)
 
 
 def build_two_study_cluster(declining_sites, group_size):
@@ -69,7 +72,7 @@ def test_a_study_with_exactly_k_sites_shares_no_round_with_safe_cohorts():
 
 
 @pytest.mark.usefixtures("steady_load")
-def test_a_stream_of_fallback_rounds_leaves_rounds_for_marginal_cohorts():
+def test_a_stream_of_split_cohorts_leaves_rounds_for_marginal_cohorts():
     # One site of three of the four groups declines the second study.
     cluster = build_two_study_cluster(declining_sites={0, 3, 6}, group_size=3)
     marginal_trials, marginal_cohort = [20, 25, 30], {4, 5, 7, 8, 10, 11}
@@ -83,7 +86,7 @@ def test_a_stream_of_fallback_rounds_leaves_rounds_for_marginal_cohorts():
 
     cluster.network.intercept_message = withhold_reports
     verdict = run_without_failures(cluster)
-    assert verdict.counts["fallback_total"] >= 60
+    assert verdict.state.fallback_release_count >= 60
     assert verdict.counts["abandoned"] == 0
     assert list_cohorts(verdict.state).count(marginal_cohort) == len(marginal_trials)
 
@@ -92,12 +95,13 @@ def test_a_stream_of_fallback_rounds_leaves_rounds_for_marginal_cohorts():
 def test_a_new_leader_plans_without_waiting_for_a_second_escrow():
     latency = 0.6
     cluster = build_cluster(
-        {"trial_count": 300, "concurrent_trials": 150, "rung_epochs": (1,)},
+        {"trial_count": 300, "concurrent_trials": 300, "rung_epochs": (1,)},
         latency=latency,
+        training_seconds=(7.0,) * 4,
         faults=(Fault(FaultKind.CRASH_LEADER, 9.0),),
     )
     run_without_failures(cluster)
-    (_, election_time), *_ = cluster.outages
+    election_time = cluster.leader_fault_times[0]
     logged = [records.decode_record(payload) for payload in cluster.log.payloads]
     plan_times = [
         record.time
@@ -108,7 +112,8 @@ def test_a_new_leader_plans_without_waiting_for_a_second_escrow():
     assert np.diff(plan_times[:4]).max() < escrow_seconds / 2
 
 
-def test_only_a_second_retry_lowers_the_survivor_floor_to_k():
+def test_only_the_last_retry_lowers_the_survivor_floor_to_k(monkeypatch):
+    monkeypatch.setattr(core, "SchedulerConfig", lambda: SchedulerConfig(retry_count=2))
     cluster = build_cluster(
         {"trial_count": 1, "rung_epochs": (1,)}, site_count=12, minimum_cohort_size=3
     )
@@ -121,13 +126,13 @@ def test_only_a_second_retry_lowers_the_survivor_floor_to_k():
         return None if submission_counts[site_index] >= last_attempt else message
 
     cluster.network.intercept_message = drop_submissions
-    assert list_cohorts(run_without_failures(cluster).state) == [{9, 10, 11}]
+    assert list_cohorts(run_without_failures(cluster).state)[0] == {9, 10, 11}
     slacks = [event.plan.slack for event in list_events(cluster, records.RoundPlanned)]
-    assert [slack == 12 for slack in slacks] == [False, False, True]
+    assert [slack == 12 for slack in slacks[:3]] == [False, False, True]
 
 
 def test_cohorts_with_a_spare_site_are_not_retried_with_those_without(monkeypatch):
-    monkeypatch.setattr(round_planner, "_MAX_MARGINAL_ROUND_COUNT", 4)
+    monkeypatch.setattr(planner, "_EXTRA_ROUND_RANGE", (1, 4))
     trial_count, site_count, minimum_size = 80, 20, 14
     cluster = build_cluster(
         {
@@ -155,8 +160,27 @@ def test_cohorts_with_a_spare_site_are_not_retried_with_those_without(monkeypatc
 
     cluster.network.intercept_message = withhold_messages
     # The traces show the suppressed messages as sent, so the checker needs the interval.
-    cluster.outages.append((START_TIME, np.inf))
+    cluster.majority_outages.append((START_TIME, np.inf))
     assert run_without_failures(cluster).counts["abandoned"] == trial_count // 2
+
+
+def test_a_site_with_an_empty_disk_gets_the_study_terms_in_pages(monkeypatch):
+    monkeypatch.setattr(announcements, "MAX_STUDY_PAGE_BYTES", 500)
+    synchronized_counts, build_sync = [], announcements.SyncBuilder.build_sync
+
+    def record_sync(*arguments):
+        sync = build_sync(*arguments)
+        synchronized_counts.append(len(sync.update.studies))
+        return sync
+
+    monkeypatch.setattr(announcements.SyncBuilder, "build_sync", record_sync)
+    studies = tuple(build_study_spec(f"study-{index}", trial_count=2) for index in range(9))
+    wipe = Fault(FaultKind.WIPE_SITES, 0.6, 0.5, (0,))
+    cluster = VirtualCluster(
+        VirtualScenario(minimum_cohort_size=4, studies=studies, faults=(wipe,))
+    )
+    assert run_without_failures(cluster).counts["study_completed"] == len(studies)
+    assert 0 < max(synchronized_counts) <= 3
 
 
 def test_a_study_that_policies_decline_is_not_blamed_on_an_empty_budget_that_answers_first():

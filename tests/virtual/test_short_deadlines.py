@@ -1,14 +1,10 @@
 """A study whose training outlasts its deadlines ends. One whose sites are unavailable waits."""
 
-import dataclasses
-
 import pytest
 
-from blindtune.coordinator.leader.study_driver import OVERDUE_REASON
 from blindtune.protocol import messages
-from blindtune.schema.study import StudyState
+from blindtune.schema.study import EndReason, StudyState
 from blindtune.simulation.virtual_loop import START_TIME
-from tests.deterministic import site as virtual_site
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.scenario import (
     Fault,
@@ -30,7 +26,7 @@ RECOVERY_SECONDS = 30.0
 
 def withhold_results(cluster, site_indices, start_seconds=0.0, end_seconds=float("inf")):
     """The sites answer every request, but none of their trainings finishes."""
-    cluster.outages.append((START_TIME + start_seconds, START_TIME + end_seconds))
+    cluster.majority_outages.append((START_TIME + start_seconds, START_TIME + end_seconds))
 
     def intercept_message(site_index, message):
         is_slow = start_seconds <= cluster.loop.now - START_TIME < end_seconds
@@ -51,7 +47,7 @@ def test_a_deadline_that_leaves_no_time_for_training_and_a_round_ends_the_study(
     study = STUDY | {"deadline_base_seconds": deadline_seconds, "deadline_cost_factor": 0.0}
     progress = run_without_failures(build_cluster(study)).state.studies[0].progress
     assert progress.state == StudyState.INSUFFICIENT_SITES
-    assert progress.end_reason.startswith(OVERDUE_REASON)
+    assert progress.end_reason == EndReason.DEADLINE_TOO_SHORT
 
 
 @pytest.mark.parametrize(
@@ -65,7 +61,7 @@ def test_overdue_trainings_end_the_study_after_three_deadlines(
     cluster = build_cluster(STUDY, minimum_cohort_size=minimum_cohort_size, faults=(outage,))
     withhold_results(cluster, slow_sites)
     progress = run_without_failures(cluster).state.studies[0].progress
-    assert progress.end_reason == f"{OVERDUE_REASON} in 30 trials in a row"
+    assert progress.end_detail.endswith("before the deadline in 30 trials in a row")
 
 
 def test_a_study_with_a_release_outlasts_a_slow_period():
@@ -93,19 +89,13 @@ def test_sites_that_keep_restarting_do_not_end_the_study():
 def test_a_silent_outage_before_the_first_release_does_not_end_the_study():
     cluster = build_cluster(STUDY | {"trial_count": 30, "concurrent_trials": 30})
     silence_sites(cluster, {0, 1}, messages.Ready, end_seconds=RECOVERY_SECONDS)
-    cluster.outages.append((START_TIME, START_TIME + RECOVERY_SECONDS))
+    cluster.majority_outages.append((START_TIME, START_TIME + RECOVERY_SECONDS))
     check_completion(cluster)
 
 
-def test_a_study_that_waits_for_the_slots_of_another_does_not_end(monkeypatch):
-    rules_type = virtual_site.SiteRules
-    monkeypatch.setattr(
-        virtual_site,
-        "SiteRules",
-        lambda *arguments: dataclasses.replace(rules_type(*arguments), training_slots=10),
-    )
+def test_a_study_that_waits_for_the_slots_of_another_does_not_end():
     slow_fields = {"trial_count": 10, "deadline_base_seconds": RECOVERY_SECONDS}
     studies = build_study_spec("slow", **STUDY | slow_fields), build_study_spec("queued", **STUDY)
-    cluster = VirtualCluster(VirtualScenario(studies=studies))
+    cluster = VirtualCluster(VirtualScenario(studies=studies, training_slots=(10,) * 4))
     withhold_results(cluster, range(4), end_seconds=RECOVERY_SECONDS)
     check_completion(cluster)

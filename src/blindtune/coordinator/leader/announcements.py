@@ -9,12 +9,23 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.tables import EvaluationTable
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import select_rows_with_member
-from blindtune.protocol.messages import NO_BYTES, NO_IDS, Assignment, Hello, Sync, Update
+from blindtune.protocol.codec import encode_struct
+from blindtune.protocol.messages import (
+    NO_BYTES,
+    NO_IDS,
+    Assignment,
+    Hello,
+    StudyTerms,
+    Sync,
+    Update,
+)
 from blindtune.protocol.trial_table import group_indices_by_value
 from blindtune.schema.arrays import IntArray
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
 
 _MAX_SYNC_PREFIX_COUNT = 256
+# About 4 s of a slow link.
+MAX_STUDY_PAGE_BYTES = 2**20
 
 
 def _list_assignments(trials: EvaluationTable, rows: IntArray) -> list[Assignment]:
@@ -126,6 +137,18 @@ class SyncBuilder:
         committed_ids = [round_id for round_id, logged in state.rounds.items() if logged.commit]
         self._locked_ids = trials.evaluation_ids[np.isin(trials.round_id, committed_ids)]
         self._new_trials: dict[int, Update] = {}
+        self._term_sizes: dict[int, int] = {}
+
+    def find_study_page(self, hello: Hello) -> list[StudyTerms]:
+        """Return the next terms that the site lacks, unless one `Sync` can carry them all."""
+        missing, size = self._state.catalog.terms[hello.study_count :], 0
+        for count, terms in enumerate(missing):
+            if size > MAX_STUDY_PAGE_BYTES:
+                return missing[:count]
+            if terms.index not in self._term_sizes:
+                self._term_sizes[terms.index] = len(encode_struct(terms))
+            size += self._term_sizes[terms.index]
+        return []
 
     def build_sync(self, site_index: int, hello: Hello) -> Sync:
         """Return the unfinished trials, and the charges and locks that the ledger may lack."""

@@ -1,6 +1,7 @@
 """The leader's state machine for one term. It does no I/O: see `LeaderEffects`."""
 
 import numpy as np
+from msgspec.structs import replace
 
 from blindtune.coordinator.effects import LeaderEffects, Outbox, ProposalResult
 from blindtune.coordinator.leader.announcements import SyncBuilder, build_update
@@ -44,6 +45,7 @@ class LeaderCore:
         self.state = state
         self.term = term
         self._announced_index = state.log_index
+        self._study_pages: dict[int, list[messages.StudyTerms]] = {}
         self._outbox = outbox = Outbox(state)
         if state.adopted_roster is None or state.roster.digest != roster.digest:
             self._adopt_roster(roster, now)
@@ -148,7 +150,14 @@ class LeaderCore:
         if self.sites.needs_lead.any():
             sites, roster = self.sites.start_handshakes(now), self.state.roster
             lead = messages.Lead(self.term, self.state.log_index, roster.version, roster.digest)
-            self._outbox.broadcast_message(sites, lead)
+            pages, self._study_pages = self._study_pages, {}
+            has_page = np.isin(np.arange(len(sites)), list(pages))
+            self._outbox.broadcast_message(sites & ~has_page, lead)
+            self._outbox.send_messages(
+                (index, replace(lead, studies=page))
+                for index, page in pages.items()
+                if sites[index]
+            )
             self._engine.handle_handshakes(sites)
 
     def _announce_changes(self) -> None:
@@ -162,6 +171,13 @@ class LeaderCore:
         hellos, sites.pending_hellos = sites.pending_hellos, {}
         if not hellos:
             return
+        builder = SyncBuilder(state)
+        for index in list(hellos):
+            # Each page costs another handshake, so that the site's link sets the pace.
+            if page := builder.find_study_page(hellos[index]):
+                self._study_pages[index] = page
+                sites.set_connected(index, True)
+                del hellos[index]
         joined, restarted = np.zeros((2, len(sites.is_synchronized)), np.bool_)
         for index, hello in hellos.items():
             joined[index], restarted[index] = True, hello.session != state.sessions[index]
@@ -177,7 +193,6 @@ class LeaderCore:
                 [hello.profile for hello in changed.values()],
             )
             self._outbox.log_event(event, now)
-        builder = SyncBuilder(state)
         self._outbox.send_messages(
             (index, builder.build_sync(index, hello)) for index, hello in hellos.items()
         )

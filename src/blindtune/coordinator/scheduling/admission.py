@@ -31,8 +31,9 @@ class _Offer:
     indices: IntArray
 
     @property
-    def deadlines(self) -> FloatArray:
-        return self.driver.study.compute_deadline_seconds(self.driver.study.added_epochs)
+    def deadline(self) -> float:
+        study = self.driver.study
+        return float(study.compute_deadline_seconds(study.added_epochs).min())
 
 
 @dataclass(frozen=True)
@@ -65,7 +66,7 @@ class Admission:
         """Open what the window admits in an interval of `seconds`, and the sites have time for."""
         context, progress, trials = self._context, self._progress, self._context.state.trials
         offers = self._collect_offers(assigner, now)
-        deadlines = [float(each.deadlines.min()) for each in offers]
+        deadlines = [each.deadline for each in offers]
         burst_seconds = min(seconds, 2 * context.admission_interval)
         free_count = min(
             self.window.count_free(
@@ -146,8 +147,8 @@ class Admission:
                 count -= len(batch.indices)
                 offer.indices = np.setdiff1d(offer.indices, batch.indices, assume_unique=True)
             else:
-                seconds = float(offer.deadlines.max())
-                limit = min(limit, times[study.index] + seconds * slot_count / study.spec.priority)
+                seconds = offer.deadline * slot_count
+                limit = min(limit, times[study.index] + seconds / study.spec.priority)
             if not batch or not len(offer.indices):
                 offers = [each for each in offers if each is not offer]
         return admitted

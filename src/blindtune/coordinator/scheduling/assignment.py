@@ -60,11 +60,10 @@ class Assigner:
         )
         waits = queues.predict_waits(deadline)
         must_wait = queues.select_endangered(deadline, seconds, config.deadline_safety)
-        if timing.has_samples(study.index):
-            ahead = (1 + config.lookahead) * limit + context.engine.get_durations().retry
-            limit = max(limit, min(ahead, allowed_seconds / safety))
-        else:
-            must_wait |= waits > 0
+        if not timing.has_samples(study.index):
+            safety *= config.deadline_safety
+        ahead = (1 + config.lookahead) * limit + context.engine.get_durations().retry
+        limit = max(limit, min(ahead, allowed_seconds / safety))
         waits[must_wait] += limit + deadline
         sites = self._select_earliest(groups, idle_times + waits)
         if (idle_times + waits)[sites].max() > limit:

@@ -65,14 +65,17 @@ def select_due(
     largest_size = max(int(groups.count_whole(ready).max()), size)
     losses = groups.largest_size, context.engine.dropout_probability
     slack = compute_slack(largest_size, *losses, config.abort_probability)
-    is_slow = timing.lags > config.tolerated_delay
+    safe_margin = compute_slack(min(size + slack, largest_size), *losses, config.abort_probability)
+    is_slow = timing.lags > config.tolerated_delay + timing.queueing_delay
     if is_slow.any():
         is_optional = groups.count_whole(ready & ~is_slow) >= size + slack
         ready[is_optional & (is_in_reserve | ~trials.is_complete[rows])] &= ~is_slow
     ready_counts, whole_counts = ready.sum(axis=1), groups.count_whole(ready)
     # A risky cohort waits a round's time for another group. A ready site that the round lacks is
     # awaited longer, if its group would be split or missing from a confirmation.
-    is_held = may_grow & (whole_counts < size + slack) & (now < due_times + durations.submission)
+    is_held = (
+        may_grow & (whole_counts < size + safe_margin) & (now < due_times + durations.submission)
+    )
     needs_all = (whole_counts < size) | trials.is_confirmation[rows]
     lacks_group = needs_all & (whole_counts < groups.count_whole(reported))
     is_held |= lacks_group & (now < due_times + context.compute_reserve(np.inf))
@@ -81,7 +84,9 @@ def select_due(
     is_due &= (ready_counts >= size) & (is_in_reserve | ~is_held)
 
     typical_loss = compute_slack(size, *losses, _SPLIT_ABORT_PROBABILITY)
-    split_sizes = np.minimum(ready_counts, size + np.where(plan_counts > 0, slack, typical_loss))
+    split_sizes = np.minimum(
+        ready_counts, size + np.where(plan_counts > 0, safe_margin, typical_loss)
+    )
     is_split = (whole_counts < size) | (plan_counts >= config.retry_count - 1)
     sizes = np.where(is_split, np.maximum(split_sizes, whole_counts), whole_counts)
     return DueEvaluations(
@@ -89,6 +94,7 @@ def select_due(
         ready=ready[is_due],
         margins=(np.where(is_last_attempt, ready_counts, sizes) - size)[is_due],
         slack=slack,
+        safe_margin=safe_margin,
         deadlines=trials.deadline[rows[is_due]],
         is_urgent=(is_in_reserve | (plan_counts > 0))[is_due],
         is_last_attempt=is_last_attempt[is_due],

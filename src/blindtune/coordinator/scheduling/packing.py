@@ -18,6 +18,7 @@ class DueEvaluations:
         ready: Shape (evaluations, sites): the sites that a cohort may have.
         margins: The size of each cohort above K.
         slack: A round loses more sites only with `SchedulerConfig.abort_probability`.
+        safe_margin: The same bound for the smallest cohort that it makes safe.
         is_urgent: The evaluation is in its deadline's reserve, or a round with it was aborted.
         is_last_attempt: Every group is planned as split, so that any K survivors suffice.
         is_expiring: Its deadline may pass before the commit, which aborts the round.
@@ -28,6 +29,7 @@ class DueEvaluations:
     ready: BoolArray
     margins: IntArray
     slack: int
+    safe_margin: int
     deadlines: FloatArray
     is_urgent: BoolArray
     is_last_attempt: BoolArray
@@ -38,11 +40,11 @@ class DueEvaluations:
 def pack_rounds(due: DueEvaluations, extra_round_count: int) -> list[IntArray]:
     """Return the positions in `due` of each round's evaluations. The others wait.
 
-    Cohorts with a margin of `slack` share a round. Riskier ones, last attempts, expiring ones and
+    Cohorts with the `safe_margin` share a round. Riskier ones, last attempts, expiring ones and
     slow links are kept apart from it, and from each other. As far as `extra_round_count` allows,
     an urgent risky cohort shares a round only with identical ones, or else with those of its size.
     """
-    is_risky = due.margins < due.slack
+    is_risky = due.margins < due.safe_margin
     kinds = (
         np.where(due.is_last_attempt, 4, is_risky + 2 * due.has_slow_links) + 5 * due.is_expiring
     )

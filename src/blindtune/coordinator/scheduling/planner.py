@@ -13,7 +13,8 @@ from blindtune.schema.arrays import IntArray
 
 # Extra rounds take about this much link time at once, within the following number of rounds.
 _EXTRA_ROUND_SECONDS = 2.0
-_EXTRA_ROUND_RANGE = (2, 16)
+_EXTRA_ROUND_RANGE = (1, 16)
+_OVERLAP_COUNT = 3
 
 
 class RoundPlanner:
@@ -36,32 +37,28 @@ class RoundPlanner:
         has_time = trials.deadline > now + durations.release + 3 * context.config.scan_seconds
         has_sites = forecast.progress.ready_count >= context.state.roster.minimum_cohort_size
         rows = np.flatnonzero(has_sites & has_time & (trials.round_id == 0))
-        extra_count = (
-            _EXTRA_ROUND_SECONDS / context.round_interval / max(context.congestion, 1) ** 2
-        )
-        extra_count = int(np.clip(extra_count, *_EXTRA_ROUND_RANGE)) * (
-            now >= self._next_extra_time
-        )
         datasets = context.split_by_dataset(rows)
         for groups, each in sorted(datasets, key=lambda pair: trials.deadline[pair[1]].min()):
-            round_count = self._plan_dataset(forecast, groups, each, extra_count)
+            round_count = self._plan_dataset(forecast, groups, each)
             if round_count:
                 # Congested links or processors get fewer, fuller rounds.
-                interval = context.round_interval + durations.queueing_delay / 2
-                self.next_plan_time = now + max(interval, durations.release / 4)
+                interval = durations.release * min(max(context.congestion, 1) / _OVERLAP_COUNT, 1)
+                self.next_plan_time = now + max(interval, context.round_interval)
             if round_count > 1:
                 self._next_extra_time = now + max(durations.release, 3 * context.round_interval)
 
-    def _plan_dataset(
-        self, forecast: Forecast, groups: Groups, rows: IntArray, extra_count: int
-    ) -> int:
-        engine, now = self._context.engine, forecast.now
+    def _plan_dataset(self, forecast: Forecast, groups: Groups, rows: IntArray) -> int:
+        context, engine, now = self._context, self._context.engine, forecast.now
         if not (prepared := engine.get_next_round()):
             engine.request_rounds(1, now)
             return 0
-        available = prepared.participants & self._context.sites.select_responding()
+        available = prepared.participants & context.sites.select_responding()
         due = select_due(forecast, groups, rows, available)
-        rounds = pack_rounds(due, extra_count)
+        extra_count = (
+            _EXTRA_ROUND_SECONDS / context.round_interval / max(context.congestion, 1) ** 2
+        )
+        has_extra = now >= self._next_extra_time or due.is_urgent.any()
+        rounds = pack_rounds(due, int(np.clip(extra_count, *_EXTRA_ROUND_RANGE) * has_extra))
         for count, positions in enumerate(rounds):
             prepared = engine.get_next_round()
             if not prepared or not self._start_round(forecast, groups, prepared, due, positions):

@@ -47,6 +47,10 @@ class Scheduler:
         self._scan_time = now
         progress.apply_reports(now)
         context.sites.timing.update_lags(now)
+        rows = find_overdue(context, progress, now)
+        for driver in self._drivers.list_drivers(now) if len(rows) else []:
+            if len(own_rows := rows[trials.study_indices[rows] == driver.study.index]):
+                driver.record_overdue_trainings(trials.opened_time[own_rows], now)
         ids = trials.evaluation_ids
         rows, has_failed = find_declined(context, progress)
         self._abandon(ids[rows[has_failed]], now, has_failed=True)
@@ -87,10 +91,6 @@ class Scheduler:
         drivers = self._drivers.list_drivers(now)
         context.set_studies([driver.study for driver in drivers])
         self.progress.timing.retain_studies(context.studies)
-        rows = find_overdue(context, self.progress, now)
-        for driver in drivers if len(rows) else []:
-            if len(own_rows := rows[trials.study_indices[rows] == driver.study.index]):
-                driver.record_overdue_trainings(trials.opened_time[own_rows], now)
         assigner = Assigner(Forecast(context, self.progress, now))
         assigner.widen_assignments()
         self.admission.open_evaluations(assigner, seconds, now)

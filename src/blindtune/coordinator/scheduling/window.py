@@ -8,7 +8,7 @@ from blindtune.coordinator.scheduling.config import SchedulerConfig
 from blindtune.schema.arrays import FloatArray
 
 _AVERAGE_SECONDS = 3.0
-_MIN_RATE = 20.0
+_MIN_RATE = 50.0
 _MAX_SHRINK_FACTOR = 4
 
 

@@ -16,6 +16,7 @@ from blindtune.protocol.share_holder import InvalidMacError, RuleViolationError
 from blindtune.protocol.trial_table import find_sorted, get_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError
+from blindtune.schema.study import MAX_STUDY_COUNT
 from blindtune.site.core.assignments import Assignments
 from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.effects import SiteEffects, SiteRules
@@ -61,6 +62,7 @@ class SiteCore:
         self.leader: int | None = None
         self.is_synchronized = False
         self._term = 0
+        self._paged_studies: list[messages.StudyTerms] = []
         self._effects = SiteEffects()
         self._cancelled_ids = messages.NO_IDS
         self._budgets = SiteBudgets(roster, site_index, rules, ledger, self._persist)
@@ -171,6 +173,11 @@ class SiteCore:
                 f"behind index {position.index} that this site has seen"
             )
         self.leader, self._term, self.is_synchronized = replica, lead.term, False
+        study_count = len(self.ledger.catalog.terms) if is_same_roster else 0
+        study_count += len(self._paged_studies)
+        if lead.studies and lead.studies[0].index == study_count < MAX_STUDY_COUNT:
+            self._paged_studies += lead.studies
+            study_count += len(lead.studies)
         hello = messages.Hello(
             term=lead.term,
             session=self._rounds.session.session,
@@ -178,7 +185,7 @@ class SiteCore:
             log_index=position.index,
             ledger_roster_version=position.roster_version,
             trial_limit=self.ledger.trials.trial_limit,
-            study_count=len(self.ledger.catalog.terms) if is_same_roster else 0,
+            study_count=study_count,
             held_round_ids=self._rounds.list_held_round_ids(),
         )
         self._effects.messages.append((replica, hello))
@@ -186,8 +193,10 @@ class SiteCore:
     def _synchronize(self, sync: messages.Sync) -> None:
         if self.is_synchronized:
             raise RuleViolationError("a second synchronization arrived")
+        paged_studies, self._paged_studies = self._paged_studies, []
         self._check_log_history(sync)
         update = convert_sync_to_update(sync, self.ledger)
+        update = replace(update, studies=paged_studies + update.studies)
         studies = check_update(update, self.ledger, self._roster)
         check_restored_charges(sync, update, self.ledger, len(studies))
         self._budgets.restore_charges(sync, studies)
