@@ -21,12 +21,15 @@ STUDY = {
     "rung_epochs": (1,),
     "deadline_base_seconds": 4.0,
 }
+DEADLINE_SECONDS = 5.0
 RECOVERY_SECONDS = 30.0
 
 
 def withhold_results(cluster, site_indices, start_seconds=0.0, end_seconds=float("inf")):
     """The sites answer every request, but none of their trainings finishes."""
-    cluster.majority_outages.append((START_TIME + start_seconds, START_TIME + end_seconds))
+    # The traces show the withheld results as sent, so the checker needs their deadlines' interval.
+    end_time = START_TIME + end_seconds + DEADLINE_SECONDS
+    cluster.majority_outages.append((START_TIME + start_seconds, end_time))
 
     def intercept_message(site_index, message):
         is_slow = start_seconds <= cluster.loop.now - START_TIME < end_seconds
@@ -89,7 +92,7 @@ def test_sites_that_keep_restarting_do_not_end_the_study():
 def test_a_silent_outage_before_the_first_release_does_not_end_the_study():
     cluster = build_cluster(STUDY | {"trial_count": 30, "concurrent_trials": 30})
     silence_sites(cluster, {0, 1}, messages.Ready, end_seconds=RECOVERY_SECONDS)
-    cluster.majority_outages.append((START_TIME, START_TIME + RECOVERY_SECONDS))
+    cluster.majority_outages.append((START_TIME, START_TIME + RECOVERY_SECONDS + DEADLINE_SECONDS))
     check_completion(cluster)
 
 

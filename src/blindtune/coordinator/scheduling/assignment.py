@@ -33,6 +33,7 @@ class Assigner:
         self._context, self._progress = forecast.context, forecast.progress
         self._queues = forecast.queues
         self._reserved = np.zeros_like(forecast.reachable)
+        self._admitted_studies: set[int] = set()
         self._assigned_ids: dict[bytes, list[IntArray]] = {}
 
     def select_eligible(self, study: Study) -> BoolArray:
@@ -60,8 +61,10 @@ class Assigner:
         )
         waits = queues.predict_waits(deadline)
         must_wait = queues.select_endangered(deadline, seconds, config.deadline_safety)
-        if not timing.has_samples(study.index):
-            safety *= config.deadline_safety
+        # The prior may be far off, so only one evaluation of a study without a measurement queues.
+        is_first = not study.progress.open_count and study.index not in self._admitted_studies
+        if not (is_first or timing.has_samples(study.index)):
+            must_wait |= waits > 0
         ahead = (1 + config.lookahead) * limit + context.engine.get_durations().retry
         limit = max(limit, min(ahead, allowed_seconds / safety))
         waits[must_wait] += limit + deadline
@@ -76,6 +79,7 @@ class Assigner:
             sites |= groups.select_whole(is_timely & (batch.is_confirmation | ~self._reserved))
         sites |= groups.select_whole(eligible & (queues.free_counts >= demand))
         self._queues = queues.add_trainings(deadline, batch.seconds * sites)
+        self._admitted_studies.add(study.index)
         is_free = np.isinf(queues.slot_counts) | (self._progress.select_decliners(study.index))
         return sites | (is_free & groups.dataset.active_mask)
 

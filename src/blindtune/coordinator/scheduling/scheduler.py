@@ -84,7 +84,7 @@ class Scheduler:
 
     def assign_evaluations(self, now: float) -> None:
         """Replace the sites that dropped out, open new evaluations, and drive the studies."""
-        context, trials = self._context, self._context.state.trials
+        context = self._context
         if now < self._admission_time + context.admission_interval:
             return
         seconds, self._admission_time = now - self._admission_time, now
