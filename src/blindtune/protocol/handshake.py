@@ -1,7 +1,6 @@
 """The header and the close code of a site's WebSocket that concern no protocol version."""
 
 import math
-import time
 from collections.abc import Mapping
 
 DISPLACED_CLOSE_CODE = 4009
@@ -9,9 +8,9 @@ DISPLACED_CLOSE_REASON = "another connection uses this site's kit"
 CLOCK_HEADER = "Blindtune-Time"
 
 
-def create_clock_header(site_time: float | None = None) -> dict[str, str]:
+def create_clock_header(site_time: float) -> dict[str, str]:
     """Return the header with the site's Unix time, against which a replica checks its own."""
-    return {CLOCK_HEADER: f"{site_time or time.time():.0f}"}
+    return {CLOCK_HEADER: f"{site_time:.0f}"}
 
 
 def parse_clock_header(request_headers: Mapping[str, str]) -> float | None:
