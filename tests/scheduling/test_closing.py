@@ -64,10 +64,10 @@ def test_a_brief_disconnection_splits_no_group():
 
 
 def test_the_timing_model_learns_site_speeds_and_configuration_costs():
-    site_costs = np.linspace(0.2, 0.8, 8)
-    campaign = build_campaign(site_costs, 4, 80, kinds=COMPLETE, cost_base=3.0)
+    site_costs = np.linspace(1, 3, 8)
+    campaign = build_campaign(site_costs, 4, 200, kinds=COMPLETE, cost_base=3.0)
     campaign.run_campaign()
     timing, codes = campaign.leader.scheduler.progress.timing, np.array([[-0.8], [0.8]])
     log_costs = timing.costs[0].predict_costs(np.array([-1, -1]), codes)
     predicted = timing.predict_seconds(0, log_costs, np.ones((2, 8)))
-    assert predicted == pytest.approx(10 * site_costs * 3.0**codes, rel=0.2, abs=0.6)
+    assert predicted == pytest.approx(10 * site_costs * 3.0**codes, rel=0.2)
