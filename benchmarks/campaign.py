@@ -26,7 +26,7 @@ from blindtune.schema.arrays import FloatArray
 from blindtune.simulation.campaign import build_studies
 from blindtune.simulation.campaign_record import load_evaluations
 from blindtune.simulation.layout import RunLayout
-from blindtune.simulation.report.metrics import find_time_to_target
+from blindtune.simulation.report.metrics import find_time_to_target, summarize_latency
 from blindtune.simulation.report.slot_time import compute_useful_slot_share
 from blindtune.simulation.scenario import Scenario, load_scenario
 from blindtune.simulation.trace.events import Received, Sent
@@ -102,7 +102,7 @@ def format_throughput(report: Report, columns: dict[str, FloatArray]) -> str:
     stride = len(rates) // 16 + 1
     return (
         f"decisions/s: sustained {np.median(rates[is_full]):.0f} ({is_full.sum()} windows,"
-        f" {open_counts[is_full].mean():.0f} open, p99 {np.percentile(full_latencies, 99):.2f}),"
+        f" {open_counts[is_full].mean():.0f} open, p99 {summarize_latency(full_latencies).p99}),"
         f" average {report['decisions_per_second']:.0f};"
         f" peak open {report['peak_open_aggregations']};"
         f" every {stride * WINDOW_SECONDS} s: {' '.join(f'{rate:.0f}' for rate in rates[::stride])}"

@@ -92,9 +92,11 @@ def test_no_evaluation_expires_behind_the_epochs_of_another_study():
 
 
 @pytest.mark.parametrize("name", ["scarce_slots", "scarce_slots_slow_tail"])
-def test_most_slot_time_goes_into_released_scores(name):
+def test_most_slot_time_goes_into_released_scores_while_the_studies_search(name):
     scenario = load_scenario(SCENARIO_DIRECTORY / f"{name}.toml")
-    studies = tuple(replace(table, sampler="random") for table in scenario.studies)
-    result = run_model(replace(scenario, studies=studies))
+    studies = tuple(replace(each, sampler="random", trial_count=500) for each in scenario.studies)
+    scenario = replace(scenario, studies=studies, time_limit_seconds=100.0)
+    result = ModelCampaign(scenario, tick_seconds=0.25).run_campaign()
+    assert result.abandoned_count == 0
     busy_share = result.busy_seconds.mean() / (2 * result.duration_seconds)
     assert 0.6 <= result.useful_slot_share <= busy_share
