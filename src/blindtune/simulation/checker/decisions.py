@@ -4,7 +4,7 @@ from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 
-from blindtune.protocol.messages import Assignment, StudyTerms, Sync, Update
+from blindtune.protocol.messages import Assignment, Lead, StudyTerms, Sync, Update
 from blindtune.protocol.trial_table import find_sorted
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, StudySpec
@@ -58,6 +58,9 @@ class DecisionTable:
         self.studies: dict[int, StudyTerms] = {}
         self.round_end_times: dict[int, float] = {}
         self.assignments: list[tuple[Assignment, float]] = []
+        for digest in sorted({digest for history in histories for digest in history.lead_times}):
+            if isinstance(lead := evidence.traces.load_message(digest), Lead):
+                self._add_studies(lead.studies)
         for digest, time in sorted(first_times.items(), key=lambda pair: pair[1]):
             message = evidence.traces.load_message(digest)
             update = message.update if isinstance(message, Sync) else message
@@ -121,6 +124,11 @@ class DecisionTable:
     def _report(self, description: str, is_violated: BoolArray) -> None:
         self.violations += describe_evaluations("P3", description, self.ids[is_violated])
 
+    def _add_studies(self, studies: list[StudyTerms]) -> None:
+        for terms in studies:
+            if self.studies.setdefault(terms.index, terms) != terms:
+                self.violations.append(f"P3: sites saw different terms for study {terms.index}")
+
     def _add_header(self, update: Update, time: float) -> None:
         position = update.position
         if (
@@ -128,9 +136,7 @@ class DecisionTable:
             != position.entry_hash
         ):
             self.violations.append(f"P3: sites saw different entries at log index {position.index}")
-        for terms in update.studies:
-            if self.studies.setdefault(terms.index, terms) != terms:
-                self.violations.append(f"P3: sites saw different terms for study {terms.index}")
+        self._add_studies(update.studies)
         for round_id in update.ended_round_ids:
             self.round_end_times.setdefault(round_id, time)
         self.assignments += [(assignment, time) for assignment in update.assignments]

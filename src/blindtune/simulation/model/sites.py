@@ -81,6 +81,7 @@ class ModelSites:
         """Deliver one message to each of `sites`."""
         self._finished.append(self.queues.finish_trainings(now))
         if isinstance(message, messages.Lead):
+            self._add_studies(message.studies)
             indices = np.flatnonzero(sites).tolist()
             self._messages += [(index, self._create_hello(index, message)) for index in indices]
         elif isinstance(message, messages.Update):
@@ -90,6 +91,9 @@ class ModelSites:
             self.queues.has_leader |= sites
             self.queues.has_changed |= sites
             self._finished.append(self.queues.list_finished(sites))
+
+    def _add_studies(self, studies: list[messages.StudyTerms]) -> None:
+        self._studies |= {terms.index: self._studies_by_name[terms.name] for terms in studies}
 
     def _create_hello(self, site_index: int, lead: messages.Lead) -> messages.Hello:
         return messages.Hello(
@@ -109,9 +113,7 @@ class ModelSites:
         if update.position.index <= self._position.index:
             return
         self._position, queues = update.position, self.queues
-        self._studies |= {
-            terms.index: self._studies_by_name[terms.name] for terms in update.studies
-        }
+        self._add_studies(update.studies)
         ended_ids = closed_trial_ids[closed_trial_ids < self._trial_limit]
         queues.end_trials(np.setdiff1d(ended_ids, get_trial_ids(update.opened_ids)), now)
         self._add_trials(update)
