@@ -78,7 +78,7 @@ class _BoundedGpSampler(optuna.samplers.GPSampler):
 
 
 def run_tpe(
-    settings: RunSettings, objective: Objective, first_rung: int = 0, **options: bool
+    settings: RunSettings, objective: Objective, first_rung: int = 0, **options: Any
 ) -> StudyTrace:
     tpe = optuna.samplers.TPESampler(seed=settings.seed, **options)
     tuner = PausingAsha(_LearningCurveSampler(objective, tpe), RUNG_EPOCHS[first_rung:])

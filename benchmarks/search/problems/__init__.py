@@ -13,7 +13,7 @@ _LCBENCH_TASKS = {
     "tuning": ("3945", "7593", "126025", "146212"),
     "held-out": ("167152", "167184", "168330", "168908"),
 }
-FAMILIES = {
+FAMILIES: dict[str, Mapping[str, Sequence[str]]] = {
     "network": {
         "tuning": ("digits", "spirals", "clusters", "signals"),
         "held-out": ("shifted-digits", "teacher", "shells", "friedman"),
