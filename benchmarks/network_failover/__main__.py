@@ -21,7 +21,6 @@ from benchmarks.network_failover.network import Network
 from blindtune.simulation.trace.events import Connected
 
 STARTUP_TIMEOUT_SECONDS = 120
-# Longer than a leader's shortest term.
 WARM_UP_SECONDS = 10
 
 
@@ -33,6 +32,8 @@ class Fault(enum.StrEnum):
     HEALED_FOLLOWERS = "healed_followers"
     # All replicas are cut from the sites for the duration.
     SITE_PARTITION = "site_partition"
+    # The same, but the replica that leads at its end stays cut off.
+    PARTIAL_RECOVERY = "partial_recovery"
     KILL_LEADER = "kill_leader"
     LEADER_POWER_LOSS = "leader_power_loss"
 
@@ -54,6 +55,10 @@ async def inject_fault(consortium: Consortium, fault: Fault, duration_seconds: f
             network.partitioned_hosts = set(REPLICA_HOSTS)
             await asyncio.sleep(duration_seconds)
             network.partitioned_hosts = set()
+        case Fault.PARTIAL_RECOVERY:
+            network.partitioned_hosts = set(REPLICA_HOSTS)
+            await asyncio.sleep(duration_seconds)
+            network.partitioned_hosts = {consortium.find_last_election()[1]}
         case Fault.KILL_LEADER:
             consortium.kill_processes(leader)
         case Fault.LEADER_POWER_LOSS:
