@@ -30,11 +30,6 @@ class _Offer:
     steps: Steps
     indices: IntArray
 
-    @property
-    def deadline(self) -> float:
-        study = self.driver.study
-        return float(study.compute_deadline_seconds(study.added_epochs).min())
-
 
 @dataclass(frozen=True)
 class _Admitted:
@@ -66,7 +61,8 @@ class Admission:
         """Open what the window admits in an interval of `seconds`, and the sites have time for."""
         context, progress, trials = self._context, self._progress, self._context.state.trials
         offers = self._collect_offers(assigner, now)
-        deadlines = [each.deadline for each in offers]
+        studies = [each.driver.study for each in offers]
+        deadlines = [each.compute_deadline_seconds(each.added_epochs)[0] for each in studies]
         burst_seconds = min(seconds, 2 * context.admission_interval)
         free_count = min(
             self.window.count_free(
@@ -111,7 +107,7 @@ class Admission:
                     driver.study, eligible
                 )
                 offers.append(_Offer(driver, steps, np.flatnonzero(may_open)))
-        return [offer for offer in offers if len(offer.indices)]
+        return offers
 
     def _has_useful_cohort(self, study: Study, eligible: BoolArray) -> bool:
         groups, config = self._context.groups[study.terms.dataset], self._context.config
@@ -131,26 +127,26 @@ class Admission:
     def _admit_offers(
         self, assigner: Assigner, offers: list[_Offer], count: int
     ) -> list[_Admitted]:
-        """While a study waits for slots, others get ahead by at most its deadline in slot time."""
-        times, offers, admitted, limit = self._virtual_times, list(offers), [], math.inf
-        demand, slot_count = sum(len(offer.indices) for offer in offers), self._count_slots()
+        """A study that waits for slots keeps those with more slot time off its sites."""
+        times, admitted = self._virtual_times, []
+        demand = sum(len(offer.indices) for offer in offers)
+        size = math.ceil(_BATCH_SLOT_FRACTION * self._count_slots())
         if offers:
             self._virtual_time = min(times[offer.driver.study.index] for offer in offers)
-        while offers and count > 0:
+        while (offers := [each for each in offers if len(each.indices)]) and count > 0:
             offer = min(offers, key=lambda each: times[each.driver.study.index])
-            study = offer.driver.study
-            if times[study.index] > limit:
-                break
-            size = min(count, math.ceil(_BATCH_SLOT_FRACTION * slot_count))
-            if batch := self._admit_next_batch(assigner, offer, size, demand):
+            if batch := self._admit_next_batch(assigner, offer, min(size, count), demand):
                 admitted.append(batch)
                 count -= len(batch.indices)
                 offer.indices = np.setdiff1d(offer.indices, batch.indices, assume_unique=True)
-            else:
-                seconds = offer.deadline * slot_count
-                limit = min(limit, times[study.index] + seconds / study.spec.priority)
-            if not batch or not len(offer.indices):
+            elif offer.steps.is_confirmation[offer.indices].all():
+                # The assigner reserves just the slow groups that it waits for.
                 offers = [each for each in offers if each is not offer]
+            else:
+                sites = offer.driver.study.dataset.active_mask
+                offers = [
+                    each for each in offers if not each.driver.study.dataset.active_mask @ sites
+                ]
         return admitted
 
     def _admit_next_batch(

@@ -72,11 +72,17 @@ class Assigner:
         if (idle_times + waits)[sites].max() > limit:
             return None
         if batch.is_complete:
-            is_timely = capable & (safety * waits + seconds <= np.maximum(allowed_seconds, seconds))
-            if batch.is_confirmation and (late := groups.select_whole(capable) & ~is_timely).any():
-                self._reserved |= late
-                return None
-            sites |= groups.select_whole(is_timely & (batch.is_confirmation | ~self._reserved))
+            is_timely = safety * waits + seconds <= np.maximum(allowed_seconds, seconds)
+            if batch.is_confirmation:
+                factor = timing.get_error_factors(study.index, config.overdue_deviations)
+                capable = groups.select_whole(eligible & (seconds <= factor * allowed_seconds))
+                is_timely &= (waits == 0) | (timing.sample_counts[study.index] > 0)
+                if (capable & ~is_timely).any():
+                    self._reserved |= capable & ~is_timely
+                    return None
+            else:
+                is_timely &= ~self._reserved
+            sites |= groups.select_whole(capable & is_timely)
         sites |= groups.select_whole(eligible & (queues.free_counts >= demand))
         self._queues = queues.add_trainings(deadline, batch.seconds * sites)
         self._admitted_studies.add(study.index)

@@ -56,17 +56,19 @@ class Forecast:
         studies, ages = trials.study_indices[rows], now - trials.opened_time[rows, None]
         remaining = context.compute_cutoffs(rows)[:, None] - now
         seconds, counts = progress.predict_seconds(rows), progress.timing.sample_counts[studies]
-        deviations = context.config.overdue_deviations * progress.timing.get_deviations(studies)
+        factors = progress.timing.get_error_factors(studies, context.config.overdue_deviations)
         link_seconds = sites.timing.round_trip + sites.timing.lags + 3 * context.config.scan_seconds
         elapsed = np.minimum(ages, now - sites.joined_times) - link_seconds
-        is_overdue = (elapsed > seconds * np.exp(deviations)[:, None]) & (counts > 0)
+        is_overdue = (elapsed > seconds * factors[:, None]) & (counts > 0)
         is_overdue &= np.isnan(progress.start_age[rows])
-        is_expected = ~is_overdue & ((seconds <= ages + remaining) | (counts == 0))
+        # A confirmation waits for every site that may be fast enough.
+        leeway = seconds * (trials.is_confirmation[rows] * (1 - 1 / factors))[:, None]
+        is_expected = ~is_overdue & ((seconds - leeway <= ages + remaining) | (counts == 0))
         if len(self._queue_rows):
             positions = np.zeros(len(trials), np.int64)
             positions[self._queue_rows] = np.arange(-len(self._queue_rows), 0)
             times = self.queues.finish_times[positions[rows]]
-            is_timely = (times > 0) & ((times <= remaining) | (counts == 0))
+            is_timely = (times > 0) & ((times - leeway <= remaining) | (counts == 0))
             is_expected = np.where(self._has_queue, is_timely, is_expected)
         is_expected &= progress.select_pending(rows) & self.reachable & (remaining > 0)
         return np.asarray(is_expected)

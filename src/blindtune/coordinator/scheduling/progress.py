@@ -131,13 +131,15 @@ class Progress:
                 reasons = self._study_declines[index] = self.get_study_declines(index)
                 reasons[sites[positions]] = reason
 
+    def _get_start_times(self, rows: IntArray, sites: IntArray) -> FloatArray:
+        """Return NaN for a queued training. A site without a queue starts one when it arrives."""
+        timing, ages = self._context.sites.timing, self.start_age[rows, sites]
+        arrival_ages = np.where(np.isinf(self.slot_counts), timing.round_trip + timing.lags, np.nan)
+        return self._trials.opened_time[rows] + np.where(np.isnan(ages), arrival_ages[sites], ages)
+
     def _measure_trainings(self, rows: IntArray, sites: IntArray, now: float) -> None:
-        """A site without a queue starts a training when it arrives."""
         trials, directory = self._trials, self._context.sites
-        opened_times, start_ages = trials.opened_time[rows], self.start_age[rows, sites]
-        link_seconds = directory.timing.round_trip + directory.timing.lags
-        arrival_ages = np.where(np.isinf(self.slot_counts), link_seconds, np.nan)[sites]
-        start_times = opened_times + np.where(np.isnan(start_ages), arrival_ages, start_ages)
+        opened_times, start_times = trials.opened_time[rows], self._get_start_times(rows, sites)
         joined_times = directory.joined_times[sites]
         is_measured = (opened_times >= joined_times) & ~np.isnan(start_times)
         is_measured |= start_times > joined_times + directory.timing.hard_timeout
@@ -184,7 +186,7 @@ class Progress:
                 model.record_costs(trials.trial_number[each], codes, self.log_cost[each])
         opened_times = trials.opened_time[rows]
         is_running = self.select_pending(rows) & (directory.joined_times <= opened_times[:, None])
-        is_running &= np.isinf(self.slot_counts) & directory.select_responding()
-        seconds = now - directory.timing.round_trip - opened_times
-        ratios = seconds[:, None] / self.predict_seconds(rows)
+        is_running &= directory.select_responding()
+        seconds = now - self._get_start_times(rows[:, None], np.arange(self._site_count))
+        ratios = seconds / self.predict_seconds(rows)
         self.timing.record_overruns(trials.study_indices[rows], opened_times, ratios, is_running)

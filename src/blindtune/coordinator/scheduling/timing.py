@@ -78,9 +78,10 @@ class TimingModel:
     def has_samples(self, study_index: int) -> bool:
         return bool((self.sample_counts[study_index] > 0).any())
 
-    def get_deviations(self, studies: IntArray) -> FloatArray:
-        """Return the standard deviation of the log time of a training whose cost is known."""
-        return np.asarray(np.maximum(np.sqrt(self._variances[studies]), _MIN_DEVIATION))
+    def get_error_factors(self, studies: IntArray | int, deviation_count: float) -> FloatArray:
+        """Return by how much a training whose cost is known can differ from its prediction."""
+        deviations = np.maximum(np.sqrt(self._variances[studies]), _MIN_DEVIATION)
+        return np.asarray(np.exp(deviation_count * deviations))
 
     def predict_seconds(
         self, studies: IntArray | int, log_costs: FloatArray, epochs: FloatArray
