@@ -8,6 +8,8 @@ from typing import TYPE_CHECKING, Annotated
 import msgspec
 import typer
 
+from blindtune.cli.numpy_import import load_numpy_with_one_thread
+
 if TYPE_CHECKING:
     from blindtune.client import Client
 
@@ -29,6 +31,7 @@ def open_client(kit_directory: Path, allow_stale: bool = False) -> "Client":
     # Imports are most of a command's time. Collecting their objects, during the imports and at
     # exit, would add 40% to it (journal/api.md).
     gc.disable()
+    load_numpy_with_one_thread()
     from blindtune.client import Client
 
     gc.freeze()
