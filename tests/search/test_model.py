@@ -28,9 +28,9 @@ def flatten_blocks(points: Points) -> Points:
 
 def test_gradient_matches_finite_differences() -> None:
     rng, fitter, count = np.random.default_rng(0), create_fitter(), 3 * TRIAL_COUNT
-    targets, noise, shortfalls, means = rng.random((4, count))
+    targets, noise, means = rng.random((3, count))
     points, design = flatten_blocks(sample_trials(rng)), rng.normal(0, 5, (count, 4))
-    sample = Sample(points, np.arange(count) // 3, targets, noise / 50, design, shortfalls, means)
+    sample = Sample(points, np.arange(count) // 3, targets, noise / 50, design, means)
     deviations = rng.normal(size=len(fitter.deviations))
     expected = approx_fprime(deviations, lambda point: fitter.compute_loss(point, sample)[0], 1e-6)
     assert fitter.compute_loss(deviations, sample)[1] == pytest.approx(expected, abs=1e-3)

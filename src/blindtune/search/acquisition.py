@@ -1,5 +1,7 @@
 """Finds the new configurations in a region that are most worth starting."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from blindtune.schema.arrays import FloatArray
@@ -18,13 +20,20 @@ INFORMATION_POWER = 0.5
 EXPLORATION = 1.0
 
 
+class Candidates(NamedTuple):
+    """Codes, and the highest expected improvement among them."""
+
+    codes: FloatArray
+    improvement: float
+
+
 def search_region(
     region: Region,
     surrogate: Surrogate,
     count: int,
     rng: np.random.Generator,
     exploration: float = 1.0,
-) -> FloatArray:
+) -> Candidates:
     """Return candidates in `region`, of which the first `count` form a diverse batch.
 
     An evolution raises the candidates' expected improvement over the region's best parent.
@@ -46,7 +55,8 @@ def search_region(
         rows = np.argsort(-improvements)[: size // 2]
         codes, improvements = codes[rows], improvements[rows]
         parents = codes[: size // SELECTION_RATIO]
-    return np.vstack([_select_batch(surrogate, codes, incumbent, count, exploration), codes])
+    batch = _select_batch(surrogate, codes, incumbent, count, exploration)
+    return Candidates(np.vstack([batch, codes]), float(improvements[0]))
 
 
 def _select_batch(

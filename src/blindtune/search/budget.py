@@ -20,6 +20,7 @@ RUNG_SHARE_DECAY = 0.45
 # Confirmations start at this fraction of `max_seconds` at the latest.
 LAST_STEP_TIME_FRACTION = 0.9
 _EPSILON = 1e-9
+PACE = 1
 
 
 def plan_confirmations(spec: StudySpec) -> int:
@@ -104,6 +105,7 @@ class Budget:
         progress = (self.counts + 0.5) / self._planned_counts
         initial_count = min(INITIAL_TRIAL_COUNT, self._planned_counts[0] / 2)
         progress[0] = (self.counts[0] - initial_count) / (self._planned_counts[0] - initial_count)
+        progress[2:] **= PACE
         progress *= self._end_fractions
         return int(np.where(is_allowed, progress, np.inf).argmin())
 

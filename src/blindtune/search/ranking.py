@@ -14,7 +14,7 @@ CONTENDER_COUNT = 32
 # Leaders are ordered by their mean less this many standard deviations.
 CAUTION_SDS = 0.5
 # A waiting trial is pruned if its mean plus this many standard deviations is below the best mean.
-PRUNING_SDS = 4.0
+PRUNING_SDS = 6.0
 # The waiting trials of a rung are limited to the larger of this and a third of `concurrent_trials`.
 MIN_WAITING_COUNT = 10
 

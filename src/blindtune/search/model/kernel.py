@@ -10,6 +10,7 @@ from blindtune.schema.arrays import AnyArray, FloatArray, IntArray
 
 # The prior variance of the first rung's mean, and of the mean's change from rung to rung.
 LEVEL_VARIANCE = 1.0
+QUAD = 3
 
 
 class Points(NamedTuple):
@@ -44,7 +45,6 @@ class Kernel:
         trial_variance: The variance of a term that the evaluations of only one trial share.
         release_variance: The variance of a release that the privacy noise does not explain.
         offset_variance: The variance of a group's constant offset, before the warp.
-        shortfall_variance: The noise variance per squared distance below the rung's good releases.
         mean_weight: The factor of `FeatureEncoder.compute_prior_means`.
     """
 
@@ -56,7 +56,6 @@ class Kernel:
     trial_variance: float
     release_variance: float
     offset_variance: float
-    shortfall_variance: float
     mean_weight: float
 
     @cached_property
@@ -101,7 +100,7 @@ class Kernel:
     def compute_trends(self, features: FloatArray) -> FloatArray:
         """Return the linear and the quadratic terms, scaled by their prior standard deviations."""
         linear = features * (self.relevances * np.sqrt(self.trend_variance))
-        return np.hstack([linear, 3 * linear * features])
+        return np.hstack([linear, QUAD * linear * features])
 
     @cached_property
     def _rung_factor(self) -> FloatArray:

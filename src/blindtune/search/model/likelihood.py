@@ -21,7 +21,6 @@ COHORT_VARIANCE_PRIOR = (1.0, 2.0)
 TRIAL_VARIANCE_PRIOR = (0.05, 1.2)
 RELEASE_VARIANCE_PRIOR = (0.005, 1.2)
 OFFSET_VARIANCE_PRIOR = (0.002, 1.5)  # Of a group's offset, in squared score ranges.
-SHORTFALL_VARIANCE_PRIOR = (0.22, 0.25)
 MEAN_WEIGHT_PRIOR = (1.0, 1.0)
 EVALUATION_LIMIT = 15
 # In prior standard deviations. It keeps the covariance matrix well conditioned.
@@ -41,7 +40,6 @@ class Sample(NamedTuple):
     targets: FloatArray
     noise: FloatArray
     offset_design: FloatArray
-    shortfalls: FloatArray
     prior_means: FloatArray
 
 
@@ -74,7 +72,6 @@ class KernelFitter:
             TRIAL_VARIANCE_PRIOR,
             RELEASE_VARIANCE_PRIOR,
             OFFSET_VARIANCE_PRIOR,
-            SHORTFALL_VARIANCE_PRIOR,
             MEAN_WEIGHT_PRIOR,
         ]
         self._medians, self._log_sds = np.array(priors).T
@@ -115,10 +112,9 @@ class KernelFitter:
 
     def compute_loss(self, deviations: FloatArray, sample: Sample) -> tuple[float, FloatArray]:
         """Return the negative log posterior density of `deviations`, and its gradient."""
-        points, trials, targets, noise, design, shortfalls, prior_means = sample
+        points, trials, targets, noise, design, prior_means = sample
         kernel = self.build_kernel(deviations)
         targets = targets - kernel.mean_weight * prior_means
-        noise = noise + kernel.shortfall_variance * shortfalls**2
         scaled, trends = points.features * kernel.relevances, kernel.compute_trends(points.features)
         distances = compute_distances(scaled, scaled)
         decay = np.exp(-distances)
@@ -156,7 +152,6 @@ class KernelFitter:
             0.5 * kernel.trial_variance * settings_weights[is_same_trial].sum(),
             0.5 * kernel.release_variance * np.trace(weights),
             0.5 * kernel.offset_variance * np.vdot(design, weights @ design),
-            0.5 * kernel.shortfall_variance * weights.diagonal() @ shortfalls**2,
             -kernel.mean_weight * solution @ prior_means,
         ]
         return loss, gradient * self._log_sds + deviations

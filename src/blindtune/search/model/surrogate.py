@@ -16,10 +16,11 @@ from blindtune.search.model.likelihood import KernelFitter, Sample
 from blindtune.search.model.posterior import Blocks, Posterior
 from blindtune.search.model.warp import ScoreWarp
 
-INDUCING_COUNT = 320
+INDUCING_COUNT = 256
 FITTED_RELEASE_COUNT = 256
 # The kernel is fitted again, and a sparse posterior is rebuilt, once the releases grow this much.
-GROWTH_FACTOR = 1.25
+# The first factor applies while the fit has every release.
+GROWTH_FACTORS = (1.12, 1.25)
 FAILURE_GROWTH_FACTOR = 1.1
 _BLOCKS_PER_BATCH = 512
 _MIN_VARIANCE = 1e-12
@@ -27,6 +28,8 @@ _MIN_VARIANCE = 1e-12
 _IGNORED_VARIANCE = 1e4
 # Scores below this quantile of their rung count as noisier, so that the fit favors good ones.
 GOOD_QUANTILE = 0.9
+# The standard deviation of that noise, per unit of distance from the quantile.
+SHORTFALL_NOISE = 0.5
 # The variance of a group's offset over the settings, relative to that of its constant part.
 OFFSET_VARIATION = 0.1
 
@@ -51,7 +54,8 @@ class Surrogate:
             self._features = np.vstack([self._features, self._encoder.encode_codes(new_codes)])
         added_counts = np.pad(self._added_counts, (0, len(new_codes)))
         release_count = int(history.release_counts.sum())
-        has_grown = release_count >= GROWTH_FACTOR * self._fitted_count
+        growth = GROWTH_FACTORS[release_count > FITTED_RELEASE_COUNT]
+        has_grown = release_count >= growth * self._fitted_count
         failure_count = int(np.count_nonzero(history.has_failed | history.has_diverged))
         if has_grown or failure_count > FAILURE_GROWTH_FACTOR * self._fitted_failure_count:
             self._fitted_failure_count = failure_count
@@ -128,24 +132,16 @@ class Surrogate:
         shares = history.compute_cohort_shares(trials, rungs)
         self._cohorts = CohortEmbedding(shares)
         self._population = self._cohorts.embed_shares(history.population_shares)
-        (points, targets, noise), shortfalls = self._warp_releases(trials, rungs[:, None])
+        points, targets, noise = self._warp_releases(trials, rungs[:, None])
         # The warp is linearized per rung: a release's own slope would reveal its target.
         sums = np.bincount(rungs, self._warp.compute_slopes(history.scores[trials, rungs]))
         slopes = sums[rungs] / np.bincount(rungs)[rungs]
         design = slopes[:, None] * (shares - history.population_shares)
         targets = targets[:, 0] + (design * self.group_offsets).sum(axis=1)
         basis = self._cohorts.offset_basis
-        fit = self._fitter.fit_kernel(
-            Sample(
-                points,
-                trials,
-                targets,
-                noise[:, 0],
-                design @ basis,
-                shortfalls[:, 0],
-                self._encoder.compute_prior_means(points.features),
-            )
-        )
+        prior_means = self._encoder.compute_prior_means(points.features)
+        sample = Sample(points, trials, targets, noise[:, 0], design @ basis, prior_means)
+        fit = self._fitter.fit_kernel(sample)
         basis = basis - history.population_shares @ basis
         self._kernel, self.group_offsets = fit.kernel, basis @ fit.offset_means
         variances = np.vecdot(basis @ fit.offset_covariance, basis)
@@ -159,7 +155,7 @@ class Surrogate:
 
     def _select_inducing_points(self, rng: np.random.Generator) -> None:
         trials, rungs = self._sample_releases(3 * INDUCING_COUNT, rng)
-        (points, targets, _), _ = self._warp_releases(trials, rungs[:, None])
+        points, targets, _ = self._warp_releases(trials, rungs[:, None])
         self._posterior = Posterior(self._kernel, points, expit(targets[:, 0]), INDUCING_COUNT)
 
     def _sample_releases(self, count: int, rng: np.random.Generator) -> tuple[IntArray, IntArray]:
@@ -187,14 +183,14 @@ class Surrogate:
                 yield rows, self._append_future_rungs(blocks, future_rungs)
 
     def _build_released_blocks(self, trials: IntArray, rungs: IntArray) -> Blocks:
-        (points, targets, noise), shortfalls = self._warp_releases(trials, rungs)
+        points, targets, noise = self._warp_releases(trials, rungs)
         targets -= self._compute_prior_means(points.features)[:, None]
-        return Blocks(points, targets, noise + self._kernel.shortfall_variance * shortfalls**2)
+        return Blocks(points, targets, noise)
 
     def _compute_prior_means(self, features: FloatArray) -> FloatArray:
         return self._kernel.mean_weight * self._encoder.compute_prior_means(features)
 
-    def _warp_releases(self, trials: IntArray, rungs: IntArray) -> tuple[Blocks, FloatArray]:
+    def _warp_releases(self, trials: IntArray, rungs: IntArray) -> Blocks:
         history, features, releases = (
             self._history,
             self._features[trials],
@@ -206,8 +202,8 @@ class Surrogate:
         noise = (history.noise_sds[releases] * self._warp.compute_slopes(scores)) ** 2
         noise[history.has_diverged[releases]] = _IGNORED_VARIANCE
         cohorts = self._cohorts.embed_shares(shares)
-        shortfalls = np.maximum(self._good_values[rungs] - targets, 0.0)
-        return Blocks(Points(features, rungs, cohorts), targets, noise), shortfalls
+        noise += (SHORTFALL_NOISE * np.maximum(self._good_values[rungs] - targets, 0.0)) ** 2
+        return Blocks(Points(features, rungs, cohorts), targets, noise)
 
     def _build_new_blocks(self, codes: FloatArray, rungs: list[int]) -> Blocks:
         return self._build_future_blocks(self._encoder.encode_codes(codes), rungs)
