@@ -1,7 +1,5 @@
 """Finds the new configurations in a region that are most worth starting."""
 
-from typing import NamedTuple
-
 import numpy as np
 
 from blindtune.schema.arrays import FloatArray
@@ -17,14 +15,8 @@ CANDIDATES_PER_PROPOSAL = 4
 # One in this many candidates becomes a parent, and one in this many is drawn uniformly.
 SELECTION_RATIO = 8
 INFORMATION_POWER = 0.5
-EXPLORATION = 1.0
-
-
-class Candidates(NamedTuple):
-    """Codes, and the highest expected improvement among them."""
-
-    codes: FloatArray
-    improvement: float
+# The factor of the standard deviations in the expected improvement.
+EXPLORATION = 0.8
 
 
 def search_region(
@@ -33,7 +25,7 @@ def search_region(
     count: int,
     rng: np.random.Generator,
     exploration: float = 1.0,
-) -> Candidates:
+) -> FloatArray:
     """Return candidates in `region`, of which the first `count` form a diverse batch.
 
     An evolution raises the candidates' expected improvement over the region's best parent.
@@ -55,8 +47,7 @@ def search_region(
         rows = np.argsort(-improvements)[: size // 2]
         codes, improvements = codes[rows], improvements[rows]
         parents = codes[: size // SELECTION_RATIO]
-    batch = _select_batch(surrogate, codes, incumbent, count, exploration)
-    return Candidates(np.vstack([batch, codes]), float(improvements[0]))
+    return np.vstack([_select_batch(surrogate, codes, incumbent, count, exploration), codes])
 
 
 def _select_batch(

@@ -6,7 +6,7 @@ import math
 import numpy as np
 
 from blindtune.privacy.planner import compute_evaluation_counts, count_confirmations
-from blindtune.schema.arrays import BoolArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import EndReason, Outcome, StudySpec
 from blindtune.search.advice import SearchLimits
 from blindtune.search.results import StudyResults
@@ -20,7 +20,6 @@ RUNG_SHARE_DECAY = 0.45
 # Confirmations start at this fraction of `max_seconds` at the latest.
 LAST_STEP_TIME_FRACTION = 0.9
 _EPSILON = 1e-9
-PACE = 1
 
 
 def plan_confirmations(spec: StudySpec) -> int:
@@ -60,6 +59,9 @@ class Budget:
         affordable_count = max((spare[:2] / confirmation_cost[:2]).min(), 0.0)
         self.confirmation_count = int(min(confirmation_count, affordable_count))
         self._remaining -= self.confirmation_count * confirmation_cost
+        # Promotions leave the precision to repeat a confirmation and one outage's open trials.
+        retry_count = min(spec.concurrent_trials, spec.trial_count)
+        self._retry_cost = (confirmation_cost + retry_count * self._costs[0]) * [0, 1, 0]
 
         scale = min((spec.max_epochs or math.inf) / nominal_epochs, 1.0)
         self._start_count = limits.trial_count - math.floor((1 - scale) * spec.trial_count)
@@ -68,7 +70,7 @@ class Budget:
         self._is_late = limits.time_fraction >= LAST_STEP_TIME_FRACTION
         self._planned_counts = nominal_counts * RUNG_SHARE_DECAY ** np.arange(len(epochs))
         if len(epochs) > 1:
-            spare = self._remaining - max(self._start_count, 0) * self._costs[0]
+            spare = self._compute_spare(max(self._start_count, 0))
             totals = np.maximum(spare + self.counts[1:] @ self._costs[1:], _EPSILON)
             self._planned_counts *= (totals / (self._planned_counts[1:] @ self._costs[1:])).min()
         self._planned_counts[0] = max(self.counts[0] + self._start_count, 1)
@@ -97,7 +99,7 @@ class Budget:
     def _choose_rung(self, has_candidate: BoolArray) -> int | None:
         """Return the affordable rung that is furthest behind its planned count, if any."""
         start_count = max(self._start_count, 0) * has_candidate[0]
-        is_allowed = (self._costs <= self._remaining - start_count * self._costs[0]).all(axis=1)
+        is_allowed = (self._costs <= self._compute_spare(start_count)).all(axis=1)
         is_allowed[0] = start_count and (self._costs[0, :2] <= self._remaining[:2]).all()
         is_allowed &= has_candidate
         if self._is_late or not is_allowed.any():
@@ -105,9 +107,12 @@ class Budget:
         progress = (self.counts + 0.5) / self._planned_counts
         initial_count = min(INITIAL_TRIAL_COUNT, self._planned_counts[0] / 2)
         progress[0] = (self.counts[0] - initial_count) / (self._planned_counts[0] - initial_count)
-        progress[2:] **= PACE
         progress *= self._end_fractions
         return int(np.where(is_allowed, progress, np.inf).argmin())
+
+    def _compute_spare(self, start_count: int) -> FloatArray:
+        """Return what promotions can spend if `start_count` more trials start."""
+        return np.asarray(self._remaining - self._retry_cost - start_count * self._costs[0])
 
     def _charge_step(self, rung: int) -> None:
         self.counts[rung] += 1

@@ -19,10 +19,9 @@ from blindtune.search.regions import Region
 MIN_MODELED_TRIAL_COUNT = 10
 # The share of proposals from restricted regions tends to this as the remaining trials grow, and
 # is half of it with this many remaining.
-MAX_REGIONAL_SHARE = 0.8
+MAX_REGIONAL_SHARE = 0.7
 REGIONAL_TRIAL_COUNT = 200
 REGION_BATCH_SIZE = 16
-ADAPT = 2
 # The `exploration` of the search for a configuration that is confirmed without a trial.
 FINAL_EXPLORATION = 0.4
 MAX_ENUMERATED_COUNT = 200_000
@@ -38,7 +37,6 @@ class Proposer:
         self._space, self._surrogate, self._predictors = space, surrogate, predictors
         self._latest_trials: dict[bytes, int] = {}
         self._trial_count = 0
-        self._improvement = 0.3
 
     def propose_codes(
         self,
@@ -69,7 +67,7 @@ class Proposer:
             return history.codes[:0]
         region = Region(self._space, history.codes[ranking.trials])
         rng = np.random.default_rng(0)
-        return search_region(region, self._surrogate, 1, rng, FINAL_EXPLORATION).codes[:1]
+        return search_region(region, self._surrogate, 1, rng, FINAL_EXPLORATION)[:1]
 
     def _search_regions(
         self,
@@ -81,18 +79,16 @@ class Proposer:
         rng: np.random.Generator,
     ) -> FloatArray:
         ranked_codes = history.codes[np.argsort(-ranking.scores)]
-        share = limits.trial_count / (limits.trial_count + REGIONAL_TRIAL_COUNT * (10 * self._improvement) ** ADAPT)
+        share = limits.trial_count / (limits.trial_count + REGIONAL_TRIAL_COUNT)
         regional_count = rng.binomial(count, MAX_REGIONAL_SHARE * share)
         batches = []
         for start in range(0, regional_count, REGION_BATCH_SIZE):
             size = min(REGION_BATCH_SIZE, regional_count - start)
             region = Region(self._space, ranked_codes)
             region.restrict_randomly(rng)
-            batches.append(search_region(region, surrogate, size, rng).codes[:size])
+            batches.append(search_region(region, surrogate, size, rng)[:size])
         if size := count - regional_count:
-            region = Region(self._space, ranked_codes)
-            codes, self._improvement = search_region(region, surrogate, size, rng)
-            batches.append(codes)
+            batches.append(search_region(Region(self._space, ranked_codes), surrogate, size, rng))
         codes = np.vstack(batches)
         rng.shuffle(codes[:count])
         return codes

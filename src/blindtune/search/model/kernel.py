@@ -10,7 +10,6 @@ from blindtune.schema.arrays import AnyArray, FloatArray, IntArray
 
 # The prior variance of the first rung's mean, and of the mean's change from rung to rung.
 LEVEL_VARIANCE = 1.0
-QUAD = 3
 
 
 class Points(NamedTuple):
@@ -100,7 +99,7 @@ class Kernel:
     def compute_trends(self, features: FloatArray) -> FloatArray:
         """Return the linear and the quadratic terms, scaled by their prior standard deviations."""
         linear = features * (self.relevances * np.sqrt(self.trend_variance))
-        return np.hstack([linear, QUAD * linear * features])
+        return np.hstack([linear, 3 * linear * features])
 
     @cached_property
     def _rung_factor(self) -> FloatArray:

@@ -22,6 +22,7 @@ FITTED_RELEASE_COUNT = 256
 # The first factor applies while the fit has every release.
 GROWTH_FACTORS = (1.12, 1.25)
 FAILURE_GROWTH_FACTOR = 1.1
+_WARPED_RELEASE_COUNT = 4096
 _BLOCKS_PER_BATCH = 512
 _MIN_VARIANCE = 1e-12
 # The noise variance that removes a diverged release from the Gaussian process.
@@ -29,7 +30,7 @@ _IGNORED_VARIANCE = 1e4
 # Scores below this quantile of their rung count as noisier, so that the fit favors good ones.
 GOOD_QUANTILE = 0.9
 # The standard deviation of that noise, per unit of distance from the quantile.
-SHORTFALL_NOISE = 0.5
+SHORTFALL_NOISE = 0.4
 # The variance of a group's offset over the settings, relative to that of its constant part.
 OFFSET_VARIATION = 0.1
 
@@ -64,9 +65,9 @@ class Surrogate:
             rng = np.random.default_rng(release_count)
             if has_grown:
                 self._fitted_count = release_count
-                self._fit_warp()
+                self._fit_warp(rng)
                 self._fit_kernel(rng)
-            self._fit_warp()
+            self._fit_warp(rng)
             self._select_inducing_points(rng)
             added_counts[:] = 0
         changed = np.flatnonzero(history.release_counts > added_counts)
@@ -109,9 +110,9 @@ class Surrogate:
         trials, rungs = np.nonzero(is_released | has_failed)
         self._failures.fit_labels(self._features[trials], rungs, has_failed[trials, rungs])
 
-    def _fit_warp(self) -> None:
+    def _fit_warp(self, rng: np.random.Generator) -> None:
         history = self._history
-        releases = np.nonzero(~np.isnan(history.scores) & ~history.has_diverged)
+        releases = self._sample_releases(_WARPED_RELEASE_COUNT, rng)
         scores = self._remove_offsets(
             history.scores[releases], history.compute_cohort_shares(*releases)
         )
