@@ -36,8 +36,9 @@ def test_a_stream_of_short_deadlines_does_not_make_a_queued_training_miss_its_ow
 def test_studies_share_slot_time_by_priority():
     studies = [{"seconds_per_epoch": 20.0, "priority": 2}, {"arrival_seconds": 150}]
     result = run_campaign([1] * 6, 4, 450, studies=studies, training_slots=2)
-    history = result.state.history
-    counts = np.bincount(history.study_index[history.opened_time > result.start_time + 150])
+    tables, start_time = (result.state.history, result.state.trials), result.start_time + 150
+    is_counted = np.concatenate([table.opened_time for table in tables]) > start_time
+    counts = np.bincount(np.r_[tables[0].study_index, tables[1].study_indices][is_counted])
     assert counts[0] == pytest.approx(counts[1], rel=0.25)
 
 
@@ -67,7 +68,9 @@ def simulate_window(release_rate, congestion=0.0, deadline=18.0):
     """Return the largest backlog and the last burst of a server that releases at a fixed rate."""
     window, open_count, release_count, peak_count = InFlightWindow(SchedulerConfig(), 0), 0, 0, 0
     for _ in range(300):
-        count = window.count_free(np.full(open_count, deadline), deadline, 0.1)
+        count = min(
+            window.count_free(np.full(open_count, deadline), deadline), int(window.rate / 10) + 1
+        )
         released = min(open_count, release_rate // 10)
         open_count, release_count = open_count + count - released, release_count + released
         window.record_interval(release_count, congestion, count >= window.rate * 0.1, 0.1)

@@ -70,4 +70,4 @@ def test_the_timing_model_learns_site_speeds_and_configuration_costs():
     timing, codes = campaign.leader.scheduler.progress.timing, np.array([[-0.8], [0.8]])
     log_costs = timing.costs[0].predict_costs(np.array([-1, -1]), codes)
     predicted = timing.predict_seconds(0, log_costs, np.ones((2, 8)))
-    assert predicted == pytest.approx(10 * site_costs * 3.0**codes, rel=0.2)
+    assert predicted == pytest.approx(10 * site_costs * 3.0**codes, rel=0.25)

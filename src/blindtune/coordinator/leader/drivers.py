@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import numpy as np
 
 from blindtune.coordinator.effects import Outbox, ProposalResult
-from blindtune.coordinator.leader.decisions import prune_waiting_trials
+from blindtune.coordinator.leader.decisions import prune_trials, prune_waiting_trials
 from blindtune.coordinator.leader.study_driver import StudyDriver
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import records
@@ -42,8 +42,9 @@ class StudyDrivers:
         if self._study_change_index != self._state.study_change_index:
             self._study_change_index = self._state.study_change_index
             self._add_drivers()
+        if pruned_ids := [driver.apply_result(now) for driver in self._drivers.values()]:
+            prune_trials(self._outbox, np.sort(np.concatenate(pruned_ids)), now)
         for index, driver in list(self._drivers.items()):
-            driver.apply_result(now)
             progress = driver.study.progress
             if progress.state.is_terminal:
                 prune_waiting_trials(self._outbox, driver.study, now)

@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from blindtune.coordinator.effects import Outbox, ProposalRequest, ProposalResult, SearchSetup
-from blindtune.coordinator.leader.decisions import prune_trials, prune_waiting_trials
+from blindtune.coordinator.leader.decisions import find_waiting_ids, prune_waiting_trials
 from blindtune.coordinator.leader.study_end import (
     Ending,
     OverdueStreak,
@@ -15,6 +15,7 @@ from blindtune.coordinator.leader.study_end import (
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol import records
+from blindtune.protocol.messages import NO_IDS
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import EndReason, Recommendation, StudyState
 from blindtune.search.advice import NEW_TRIAL, Advice, SearchLimits, Steps
@@ -85,7 +86,7 @@ class StudyDriver:
     def take_steps(self, indices: IntArray) -> tuple[Steps, IntArray]:
         """Dequeue steps of `get_steps`. Also return their `TrialsStarted.enqueued_indices`."""
         taken = self._queue[indices], self._enqueued_indices[indices]
-        self._keep_steps(np.isin(np.arange(len(self._queue)), indices, invert=True))
+        self._keep_steps(np.bincount(indices, minlength=len(self._queue)) == 0)
         return taken
 
     def _keep_steps(self, is_kept: BoolArray) -> None:
@@ -99,25 +100,26 @@ class StudyDriver:
     def is_requesting(self) -> bool:
         return self._request is not None
 
-    def apply_result(self, now: float) -> None:
-        """Log the prunes of an answer that has arrived, and queue its steps."""
+    def apply_result(self, now: float) -> IntArray:
+        """Queue the steps of an answer that has arrived. Return the evaluations to prune."""
         request, result = self._request, self._result
         if request is None or result is None:
-            return
+            return NO_IDS
         self._request = self._result = None
         self.study.search_error = result.error
         if result.advice is None:
             self._worker_log_index, self._requested_version = 0, ()
             self._retry_time = now + (_RETRY_SECONDS if result.error else 0)
-            return
+            return NO_IDS
         self._recommendation = result.advice.recommendation
         self._search_end_reason = result.advice.end_reason
         self._has_all_steps = len(result.advice.steps) < request.limits.step_count
-        if not self.study.progress.state.is_terminal:
-            self._follow_advice(result.advice, request.limits, now)
+        if self.study.progress.state.is_terminal:
+            return NO_IDS
+        self._queue_steps(result.advice, request.limits)
+        return find_waiting_ids(self.study, result.advice.pruned_trials)
 
-    def _follow_advice(self, advice: Advice, limits: SearchLimits, now: float) -> None:
-        prune_trials(self._outbox, self.study, advice.pruned_trials, now)
+    def _queue_steps(self, advice: Advice, limits: SearchLimits) -> None:
         is_affordable = np.cumsum(self._get_precisions(advice.steps)) <= limits.precision
         if not is_affordable.all():
             self._has_all_steps, self._search_end_reason = True, EndReason.STUDY_BUDGET
@@ -128,6 +130,7 @@ class StudyDriver:
         self._queue += steps
         self._enqueued_indices = np.append(self._enqueued_indices, indices)
         is_waiting = self.get_waiting_rows(self._queue) >= 0
+        is_waiting &= ~np.isin(self._queue.trials, advice.pruned_trials)
         self._keep_steps(is_waiting | (self._queue.trials == NEW_TRIAL))
 
     def _get_precisions(self, steps: Steps) -> FloatArray:
@@ -151,7 +154,6 @@ class StudyDriver:
         `declines` has, per site, the `DeclineReason` for which it serves no more of the study.
         """
         study, cohort_size = self.study, self._state.roster.minimum_cohort_size
-        self.apply_result(now)
         if study.progress.state.is_terminal:
             return
         self._obstacle = (

@@ -1,7 +1,7 @@
 """Opens the studies' next steps, and shares the slot time among studies by their priority."""
 
 import math
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -14,29 +14,25 @@ from blindtune.coordinator.scheduling.window import InFlightWindow
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol.messages import MAX_OPEN_EVALUATIONS
 from blindtune.protocol.plan_builder import estimate_noise_ratio
-from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, IntArray
 from blindtune.search.advice import NEW_TRIAL, Steps
 
 # A batch takes at most this fraction of a typical site's slots.
 _BATCH_SLOT_FRACTION = 0.25
 _PREFETCH_SECONDS = 2.0
+# Each batch has a fixed cost, so steps below this fraction of a study's open ones wait briefly.
+_SMALL_OFFER_FRACTION, _SMALL_OFFER_SECONDS = 0.1, 0.7
 
 
 @dataclass
 class _Offer:
-    """A study's steps. `indices` lists those that are not admitted yet."""
+    """A study's steps: the `indices` that are not admitted yet, and the batches of the others."""
 
     driver: StudyDriver
+    study: Study
     steps: Steps
     indices: IntArray
-
-
-@dataclass(frozen=True)
-class _Admitted:
-    driver: StudyDriver
-    indices: IntArray
-    log_costs: FloatArray
-    sites: BoolArray
+    admitted: list[tuple[Batch, BoolArray]] = field(default_factory=list)
 
 
 class Admission:
@@ -54,139 +50,117 @@ class Admission:
         self.awaited_sites: dict[int, IntArray] = {}
         self._virtual_times: dict[int, float] = {}
         self._virtual_time = 0.0
+        self._opened_times: dict[int, float] = {}
         # New settings on the links would delay the rounds that inherited evaluations need.
         self._has_had_round = not len(context.state.trials)
 
     def open_evaluations(self, assigner: Assigner, seconds: float, now: float) -> None:
         """Open what the window admits in an interval of `seconds`, and the sites have time for."""
-        context, progress, trials = self._context, self._progress, self._context.state.trials
-        offers = self._collect_offers(assigner, now)
-        studies = [each.driver.study for each in offers]
-        deadlines = [each.compute_deadline_seconds(each.added_epochs)[0] for each in studies]
-        burst_seconds = min(seconds, 2 * context.admission_interval)
-        free_count = min(
-            self.window.count_free(
-                trials.deadline - trials.opened_time, min(deadlines, default=0), burst_seconds
-            ),
-            MAX_OPEN_EVALUATIONS - len(trials) - len(context.state.waiting),
-        )
-        admitted = self._admit_offers(assigner, offers, free_count)
-        is_full = sum(len(each.indices) for each in admitted) >= self.window.rate * burst_seconds
-        self.window.record_interval(
-            context.state.release_count, context.congestion, is_full, seconds
-        )
-        by_driver: dict[StudyDriver, list[_Admitted]] = {}
-        for each in admitted:
-            by_driver.setdefault(each.driver, []).append(each)
-        selections = [
-            (driver, np.concatenate([each.indices for each in batches]))
-            for driver, batches in by_driver.items()
+        context, state, trials = self._context, self._context.state, self._context.state.trials
+        offers, interval = self._collect_offers(assigner, now), context.admission_interval
+        deadlines = [
+            each.study.compute_deadline_seconds(each.study.added_epochs) for each in offers
         ]
-        opened_ids = self._drivers.open_steps(selections, now)
-        for batches, all_ids in zip(by_driver.values(), opened_ids, strict=True):
-            ends = np.cumsum([len(each.indices) for each in batches])
-            for each, ids in zip(batches, np.split(all_ids, ends[:-1]), strict=True):
-                progress.log_cost[trials.find_rows(ids)] = each.log_costs
-                assigner.assign_sites(ids, each.sites)
+        burst_count = math.ceil(self.window.rate * min(seconds, 2 * interval))
+        deadline = min((each[0] for each in deadlines), default=0)
+        free_count = self.window.count_free(trials.deadline - trials.opened_time, deadline)
+        count = min(
+            burst_count, free_count, MAX_OPEN_EVALUATIONS - len(trials) - len(state.waiting)
+        )
+        is_full = self._admit_offers(assigner, offers, count) >= burst_count
+        self.window.record_interval(state.release_count, context.congestion, is_full, seconds)
+        offers = [each for each in offers if each.admitted]
+        selections = [
+            (each.driver, np.concatenate([batch.indices for batch, _ in each.admitted]))
+            for each in offers
+        ]
+        for offer, rest in zip(offers, self._drivers.open_steps(selections, now), strict=True):
+            self._opened_times[offer.study.index] = now
+            for batch, sites in offer.admitted:
+                ids, rest = np.split(rest, [len(batch.indices)])
+                self._progress.log_cost[trials.find_rows(ids)] = batch.log_costs
+                assigner.assign_sites(ids, sites)
 
     def _collect_offers(self, assigner: Assigner, now: float) -> list[_Offer]:
-        context, drivers = self._context, self._drivers.list_drivers(now)
-        # An idle study saves up no slot time.
-        self._virtual_times = {
-            each.study.index: max(self._virtual_times.get(each.study.index, 0), self._virtual_time)
-            for each in drivers
-        }
-        responding, offers, self.awaited_sites = context.sites.select_responding(), [], {}
+        context, offers, self.awaited_sites = self._context, [], {}
         self._has_had_round = self._has_had_round or context.engine.get_next_round() is not None
-        for driver in drivers if self._has_had_round and not context.engine.is_stalled else []:
-            if not len(steps := driver.get_steps(now)):
+        if context.engine.is_stalled or not self._has_had_round:
+            return []
+        for driver in self._drivers.list_drivers(now):
+            study, steps, times = driver.study, driver.get_steps(now), self._virtual_times
+            # An idle study saves up no slot time.
+            times[study.index] = max(times.get(study.index, 0), self._virtual_time)
+            is_recent = now < self._opened_times.get(study.index, 0) + _SMALL_OFFER_SECONDS
+            typical_count = min(study.progress.open_count, assigner.median_slot_count)
+            if len(steps) <= is_recent * _SMALL_OFFER_FRACTION * typical_count:
                 continue
-            eligible = assigner.select_eligible(driver.study)
-            if (eligible & responding).sum() >= context.state.roster.minimum_cohort_size:
-                may_open = (steps.trials != NEW_TRIAL) | self._has_useful_cohort(
-                    driver.study, eligible
-                )
-                offers.append(_Offer(driver, steps, np.flatnonzero(may_open)))
+            eligible = assigner.select_eligible(study)
+            responding_count = (eligible & context.sites.select_responding()).sum()
+            if responding_count >= context.state.roster.minimum_cohort_size:
+                may_open = (steps.trials != NEW_TRIAL) | self._has_useful_cohort(study, eligible)
+                offers.append(_Offer(driver, study, steps, np.flatnonzero(may_open)))
         return offers
 
     def _has_useful_cohort(self, study: Study, eligible: BoolArray) -> bool:
         groups, config = self._context.groups[study.terms.dataset], self._context.config
         dataset, size, noise = groups.dataset, groups.minimum_size, study.terms.total_noise[0]
-        is_serving = ~self._progress.select_decliners(study.index)
-        missing = np.flatnonzero(dataset.active_mask & is_serving & ~eligible)
-        if not len(missing) or groups.count_whole(eligible) >= np.minimum(
-            size, groups.count_whole(is_serving)
-        ):
+        serving = dataset.active_mask & ~self._progress.select_decliners(study.index)
+        if groups.count_whole(eligible) >= min(size, int(groups.count_whole(serving))):
             return True
         balances = self._context.get_balances(dataset.name)
         ratio = estimate_noise_ratio(dataset, eligible, size, noise, balances)
         if ratio > config.max_split_noise_ratio and ratio * noise / size > config.max_split_noise:
-            self.awaited_sites[study.index] = missing
+            self.awaited_sites[study.index] = np.flatnonzero(serving & ~eligible)
         return study.index not in self.awaited_sites
 
-    def _admit_offers(
-        self, assigner: Assigner, offers: list[_Offer], count: int
-    ) -> list[_Admitted]:
-        """A study that waits for slots keeps those with more slot time off its sites."""
-        times, admitted = self._virtual_times, []
+    def _admit_offers(self, assigner: Assigner, offers: list[_Offer], limit: int) -> int:
+        """Return how many steps were admitted. A study that waits keeps others off its sites."""
+        times, count = self._virtual_times, 0
         demand = sum(len(offer.indices) for offer in offers)
-        size = math.ceil(_BATCH_SLOT_FRACTION * self._count_slots())
+        size = _BATCH_SLOT_FRACTION * assigner.median_slot_count
         if offers:
-            self._virtual_time = min(times[offer.driver.study.index] for offer in offers)
-        while (offers := [each for each in offers if len(each.indices)]) and count > 0:
-            offer = min(offers, key=lambda each: times[each.driver.study.index])
-            if batch := self._admit_next_batch(assigner, offer, min(size, count), demand):
-                admitted.append(batch)
-                count -= len(batch.indices)
-                offer.indices = np.setdiff1d(offer.indices, batch.indices, assume_unique=True)
+            self._virtual_time = min(times[offer.study.index] for offer in offers)
+        while (offers := [each for each in offers if len(each.indices)]) and count < limit:
+            offer = min(offers, key=lambda each: times[each.study.index])
+            if batch := self._admit_batch(assigner, offer, min(size, limit - count), demand):
+                count += len(batch.indices)
             elif offer.steps.is_confirmation[offer.indices].all():
                 # The assigner reserves just the slow groups that it waits for.
                 offers = [each for each in offers if each is not offer]
             else:
-                sites = offer.driver.study.dataset.active_mask
-                offers = [
-                    each for each in offers if not each.driver.study.dataset.active_mask @ sites
-                ]
-        return admitted
+                sites = offer.study.dataset.active_mask
+                offers = [each for each in offers if not each.study.dataset.active_mask @ sites]
+        return count
 
-    def _admit_next_batch(
-        self, assigner: Assigner, offer: _Offer, size: int, demand: int
-    ) -> _Admitted | None:
+    def _admit_batch(
+        self, assigner: Assigner, offer: _Offer, size: float, demand: int
+    ) -> Batch | None:
         """Admit the best kind of steps that fits. A long deadline can fit where a short cannot."""
-        context, progress, study = self._context, self._progress, offer.driver.study
         kinds = 3 * offer.steps.rungs + offer.steps.is_complete + offer.steps.is_confirmation
-        for kind in dict.fromkeys(kinds[offer.indices].tolist()):
-            indices = offer.indices[kinds[offer.indices] == kind][:size]
-            steps = offer.steps[indices]
-            rows = offer.driver.get_waiting_rows(steps)
-            has_checkpoint = np.zeros((len(rows), context.state.roster.site_count), np.bool_)
-            bitmaps = context.state.waiting.checkpoint_sites[rows[rows >= 0]]
-            has_checkpoint[rows >= 0] = context.unpack_sites(bitmaps)
-            log_costs = progress.timing.costs[study.index].predict_costs(steps.trials, steps.codes)
-            epochs = progress.count_epochs(study.index, steps.rungs, has_checkpoint)
-            added_epochs = study.count_epochs(steps.rungs, steps.is_confirmation)
-            batch = Batch(
-                study,
-                progress.timing.predict_seconds(study.index, log_costs, epochs),
-                float(study.compute_deadline_seconds(added_epochs)[0]),
-                bool(steps.is_complete[0]),
-                bool(steps.is_confirmation[0]),
-            )
+        kinds = kinds[offer.indices] * assigner.has_queues
+        for kind in dict.fromkeys(kinds.tolist()):
+            positions = np.flatnonzero(kinds == kind)[: math.ceil(size)]
+            batch = self._create_batch(offer, offer.indices[positions])
             if (sites := assigner.admit_batch(batch, demand)) is not None:
-                slot_seconds = float(batch.seconds.sum(axis=0) @ sites) / len(sites)
-                self._virtual_times[study.index] += slot_seconds / study.spec.priority
-                return _Admitted(offer.driver, indices, log_costs, sites)
+                slot_seconds = float(batch.seconds.sum(axis=0) @ sites)
+                self._virtual_times[offer.study.index] += slot_seconds / offer.study.spec.priority
+                offer.indices = np.delete(offer.indices, positions)
+                offer.admitted.append((batch, sites))
+                return batch
         return None
 
-    def _count_slots(self) -> float:
-        """Return the slots of the median connected site, up to the steps that can open soon."""
-        counts = np.sort(self._progress.slot_counts[self._context.sites.is_synchronized])
-        return min(
-            float(counts[len(counts) // 2]) if len(counts) else 0,
-            _PREFETCH_SECONDS * self.window.rate,
-        )
+    def _create_batch(self, offer: _Offer, indices: IntArray) -> Batch:
+        context, timing, steps = self._context, self._progress.timing, offer.steps[indices]
+        rows, index = offer.driver.get_waiting_rows(steps), offer.study.index
+        has_checkpoint = np.zeros((len(rows), context.state.roster.site_count), np.bool_)
+        bitmaps = context.state.waiting.checkpoint_sites[rows[rows >= 0]]
+        has_checkpoint[rows >= 0] = context.unpack_sites(bitmaps)
+        log_costs = timing.costs[index].predict_costs(steps.trials, steps.codes)
+        epochs = self._progress.count_epochs(index, steps.rungs, has_checkpoint)
+        seconds = timing.predict_seconds(index, log_costs, epochs)
+        return Batch(offer.study, indices, steps, log_costs, seconds)
 
-    def drive_studies(self, now: float) -> None:
+    def drive_studies(self, slot_count: float, now: float) -> None:
         """Let each study prepare its share of the steps that can open soon. More would go stale."""
         roster, trials = self._context.state.roster, self._context.state.trials
         planned = np.unique(trials.study_indices[trials.round_id != 0], return_counts=True)
@@ -195,7 +169,7 @@ class Admission:
             driver: driver.count_demand(now, planned_counts.get(driver.study.index, 0))
             for driver in self._drivers.list_drivers(now)
         }
-        total_count = self._count_slots() * roster.active_count / roster.minimum_cohort_size
+        total_count = slot_count * roster.active_count / roster.minimum_cohort_size
         total_count = min(total_count, _PREFETCH_SECONDS * self.window.rate)
         priority_sum = sum(each.study.spec.priority for each, count in demands.items() if count)
         for driver, demand in demands.items():

@@ -12,17 +12,18 @@ from blindtune.coordinator.state.study import Study
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import encode_bitmap, pack_rows
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.search.advice import Steps
 
 
 @dataclass(frozen=True)
 class Batch:
-    """Evaluations that open together. `seconds` has their training times, by site."""
+    """Steps that open together, all of one kind if sites have queues. `seconds` is by site."""
 
     study: Study
+    indices: IntArray
+    steps: Steps
+    log_costs: FloatArray
     seconds: FloatArray
-    deadline_seconds: float
-    is_complete: bool
-    is_confirmation: bool
 
 
 class Assigner:
@@ -33,6 +34,9 @@ class Assigner:
         self._context, self._progress = forecast.context, forecast.progress
         self._queues = forecast.queues
         self._reserved = np.zeros_like(forecast.reachable)
+        counts = np.sort(forecast.progress.slot_counts[forecast.context.sites.is_synchronized])
+        self.has_queues = bool(np.isfinite(counts).any())
+        self.median_slot_count = float(counts[len(counts) // 2]) if len(counts) else 0.0
         self._admitted_studies: set[int] = set()
         self._assigned_ids: dict[bytes, list[IntArray]] = {}
 
@@ -48,7 +52,12 @@ class Assigner:
         A group with free slots for the whole `demand` of evaluations trains even if not needed.
         """
         context, config, timing = self._context, self._context.config, self._progress.timing
-        study, deadline, queues = batch.study, batch.deadline_seconds, self._queues
+        study, steps, queues = batch.study, batch.steps, self._queues
+        is_free = np.isinf(queues.slot_counts) | self._progress.select_decliners(study.index)
+        if not self.has_queues:
+            return is_free & study.dataset.active_mask
+        epochs = study.count_epochs(steps.rungs, steps.is_confirmation)
+        deadline = float(study.compute_deadline_seconds(epochs)[0])
         groups, seconds = context.groups[study.terms.dataset], batch.seconds.max(axis=0)
         allowed_seconds = deadline - float(context.compute_reserve(deadline))
         eligible = self.select_eligible(study)
@@ -71,9 +80,9 @@ class Assigner:
         sites = self._select_earliest(groups, idle_times + waits)
         if (idle_times + waits)[sites].max() > limit:
             return None
-        if batch.is_complete:
+        if steps.is_complete[0]:
             is_timely = safety * waits + seconds <= np.maximum(allowed_seconds, seconds)
-            if batch.is_confirmation:
+            if steps.is_confirmation[0]:
                 factor = timing.get_error_factors(study.index, config.overdue_deviations)
                 capable = groups.select_whole(eligible & (seconds <= factor * allowed_seconds))
                 is_timely &= (waits == 0) | (timing.sample_counts[study.index] > 0)
@@ -86,7 +95,6 @@ class Assigner:
         sites |= groups.select_whole(eligible & (queues.free_counts >= demand))
         self._queues = queues.add_trainings(deadline, batch.seconds * sites)
         self._admitted_studies.add(study.index)
-        is_free = np.isinf(queues.slot_counts) | (self._progress.select_decliners(study.index))
         return sites | (is_free & groups.dataset.active_mask)
 
     def _select_earliest(self, groups: Groups, times: FloatArray) -> BoolArray:
@@ -96,14 +104,16 @@ class Assigner:
     def widen_assignments(self) -> None:
         """Restore the margin of the evaluations that have lost sites."""
         context, trials = self._context, self._context.state.trials
-        for groups, rows in context.split_by_dataset(np.flatnonzero(trials.round_id == 0)):
+        is_partly_assigned = trials.assigned != pack_rows(context.state.roster.active_mask)
+        all_rows = np.flatnonzero((trials.round_id == 0) & is_partly_assigned.any(axis=1))
+        for groups, rows in context.split_by_dataset(all_rows):
             rows = rows[
                 (trials.assigned[rows] != pack_rows(groups.dataset.active_mask)).any(axis=1)
             ]
             if not len(rows):
                 continue
             ready = (self._progress.site_status[rows] == READY) & self._forecast.reachable
-            viable = ready | self._forecast.select_expected(rows)
+            viable = ready | np.isfinite(self._forecast.predict_reports(rows))
             is_enough = groups.count_whole(viable) >= groups.minimum_size
             is_enough &= viable.sum(axis=1) >= context.assignment_size
             is_enough |= groups.count_whole(ready) >= groups.minimum_size

@@ -13,9 +13,9 @@ _SPLIT_ABORT_PROBABILITY = 0.1
 
 
 def _select_finished(
-    forecast: Forecast, groups: Groups, rows: IntArray, ready: BoolArray
-) -> tuple[BoolArray, BoolArray]:
-    """Return which evaluations wait for no more training, and which could still gain a group."""
+    forecast: Forecast, groups: Groups, rows: IntArray, ready: BoolArray, safe_margin: int
+) -> BoolArray:
+    """Return which evaluations wait for no more training."""
     context, progress, size = forecast.context, forecast.progress, groups.minimum_size
     trials = context.state.trials
     ages, assigned = (
@@ -26,19 +26,17 @@ def _select_finished(
     has_majority = 3 * ready_counts >= 2 * (assigned_counts - progress.declined_count[rows])
     majority_ages = np.minimum(progress.majority_age[rows], np.where(has_majority, ages, np.inf))
     progress.majority_age[rows] = majority_ages
-    expected = forecast.select_expected(rows)
-    whole_counts, viable_counts = groups.count_whole(ready), groups.count_whole(ready | expected)
-    may_grow = viable_counts > whole_counts
+    times, whole_counts = forecast.predict_reports(rows), groups.count_whole(ready)
+    horizons = context.config.straggler_factor * majority_ages - ages
+    horizons += (whole_counts < size + safe_margin) * context.engine.get_durations().submission
     # Where slots are short, only groups that keep up are assigned, and all of them are awaited.
     is_rationed = assigned_counts < (groups.dataset.active_mask & forecast.reachable).sum()
-    has_stragglers = ages >= context.config.straggler_factor * majority_ages
-    leaves_stragglers = has_stragglers & ~trials.is_complete[rows] & ~is_rationed
-    is_finished = np.where(
-        viable_counts >= size,
-        (whole_counts >= size) & (~may_grow | leaves_stragglers),
-        np.where(may_grow, leaves_stragglers, has_stragglers | ~expected.any(axis=1)),
-    )
-    return is_finished, may_grow
+    viable_counts = groups.count_whole(ready | np.isfinite(times))
+    awaits_all = trials.is_complete[rows] | is_rationed
+    awaits_all |= (whole_counts < size) & (viable_counts >= size)
+    keeps_up = (times < horizons.astype(np.float32)[:, None]) & (horizons > 0)[:, None]
+    counts = np.where(awaits_all, viable_counts, groups.count_whole(ready | keeps_up))
+    return np.asarray((counts == whole_counts) & ((whole_counts >= size) | ~keeps_up.any(axis=1)))
 
 
 def select_due(
@@ -47,13 +45,17 @@ def select_due(
     """Return those of `rows` that should be planned now, with the `available` sites."""
     context, progress, now = forecast.context, forecast.progress, forecast.now
     trials, config, size = context.state.trials, context.config, groups.minimum_size
-    durations, timing = context.engine.get_durations(), context.sites.timing
+    timing = context.sites.timing
     reported = (
         (progress.site_status[rows] == READY) & forecast.reachable & groups.dataset.active_mask
     )
-    is_finished, may_grow = _select_finished(forecast, groups, rows, reported)
+    ready = reported & available
+    largest_size = max(int(groups.count_whole(ready).max()), size)
+    losses = groups.largest_size, context.engine.dropout_probability
+    slack = compute_slack(largest_size, *losses, config.abort_probability)
+    safe_margin = compute_slack(min(size + slack, largest_size), *losses, config.abort_probability)
     plan_counts, is_in_reserve = trials.plan_count[rows], context.compute_cutoffs(rows) <= now
-    is_due = is_finished | is_in_reserve
+    is_due = _select_finished(forecast, groups, rows, reported, safe_margin) | is_in_reserve
     due_times = np.where(is_due, np.minimum(progress.due_time[rows], now), np.inf)
     progress.due_time[rows] = due_times
     # Congestion is left out, because it passes, and the exposure of a last attempt does not.
@@ -61,24 +63,15 @@ def select_due(
     is_last_attempt = is_in_reserve & (trials.deadline[rows] <= now + attempt_seconds)
     is_last_attempt |= plan_counts >= config.retry_count
 
-    ready = reported & available
-    largest_size = max(int(groups.count_whole(ready).max()), size)
-    losses = groups.largest_size, context.engine.dropout_probability
-    slack = compute_slack(largest_size, *losses, config.abort_probability)
-    safe_margin = compute_slack(min(size + slack, largest_size), *losses, config.abort_probability)
     is_slow = timing.lags > config.tolerated_delay + timing.queueing_delay
     if is_slow.any():
         is_optional = groups.count_whole(ready & ~is_slow) >= size + slack
         ready[is_optional & (is_in_reserve | ~trials.is_complete[rows])] &= ~is_slow
     ready_counts, whole_counts = ready.sum(axis=1), groups.count_whole(ready)
-    # A risky cohort waits a round's time for another group. A ready site that the round lacks is
-    # awaited longer, if its group would be split or missing from a confirmation.
-    is_held = (
-        may_grow & (whole_counts < size + safe_margin) & (now < due_times + durations.submission)
-    )
+    # A ready site that the round lacks is awaited, to split no group and omit none in a result.
     needs_all = (whole_counts < size) | trials.is_confirmation[rows]
     lacks_group = needs_all & (whole_counts < groups.count_whole(reported))
-    is_held |= lacks_group & (now < due_times + context.compute_reserve(np.inf))
+    is_held = lacks_group & (now < due_times + context.compute_reserve(np.inf))
     if (is_due & (lacks_group | (ready_counts < size))).any():
         context.engine.request_rounds(1, now)
     is_due &= (ready_counts >= size) & (is_in_reserve | ~is_held)

@@ -8,7 +8,7 @@ from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.progress import Progress
 from blindtune.coordinator.scheduling.queues import SiteQueues
 from blindtune.protocol.bitmaps import pack_rows
-from blindtune.schema.arrays import BoolArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
 
 class Forecast:
@@ -49,29 +49,33 @@ class Forecast:
         deadlines = trials.deadline[rows] - now
         return SiteQueues(progress.slot_counts, deadlines, running, queued, latency)
 
-    def select_expected(self, rows: IntArray) -> BoolArray:
-        """Return the pending sites that are predicted to report before the deadline's reserve."""
+    def predict_reports(self, rows: IntArray) -> FloatArray:
+        """Return the seconds until each pending report, or infinity if it will miss the reserve."""
         context, progress, now = self.context, self.progress, self.now
-        trials, sites = context.state.trials, context.sites
-        studies, ages = trials.study_indices[rows], now - trials.opened_time[rows, None]
-        remaining = context.compute_cutoffs(rows)[:, None] - now
-        seconds, counts = progress.predict_seconds(rows), progress.timing.sample_counts[studies]
-        factors = progress.timing.get_error_factors(studies, context.config.overdue_deviations)
-        link_seconds = sites.timing.round_trip + sites.timing.lags + 3 * context.config.scan_seconds
-        elapsed = np.minimum(ages, now - sites.joined_times) - link_seconds
-        is_overdue = (elapsed > seconds * factors[:, None]) & (counts > 0)
-        is_overdue &= np.isnan(progress.start_age[rows])
+        trials, sites, config = context.state.trials, context.sites, context.config
+        studies, seconds = trials.study_indices[rows], progress.predict_seconds(rows)
+        factors = progress.timing.get_error_factors(studies, config.overdue_deviations)
         # A confirmation waits for every site that may be fast enough.
-        leeway = seconds * (trials.is_confirmation[rows] * (1 - 1 / factors))[:, None]
-        is_expected = ~is_overdue & ((seconds - leeway <= ages + remaining) | (counts == 0))
+        tolerances = trials.is_confirmation[rows] * (1 - 1 / factors)
+        columns = now - trials.opened_time[rows], context.compute_cutoffs(rows) - now
+        ages, remaining, factors, tolerances = np.array(
+            [*columns, factors, tolerances], np.float32
+        )[..., None]
+        link_seconds = sites.timing.round_trip + sites.timing.lags
+        times = seconds - ages + link_seconds.astype(np.float32)
+        counts = progress.timing.sample_counts[studies]
+        # After a reconnection, a training may have started again.
+        elapsed = np.minimum(ages, now - sites.joined_times, dtype=np.float32)
+        timeouts = seconds * factors + (link_seconds + 3 * config.scan_seconds).astype(np.float32)
+        is_silent = (elapsed > timeouts) & (counts > 0) & np.isnan(progress.start_age[rows])
         if len(self._queue_rows):
             positions = np.zeros(len(trials), np.int64)
-            positions[self._queue_rows] = np.arange(-len(self._queue_rows), 0)
-            times = self.queues.finish_times[positions[rows]]
-            is_timely = (times > 0) & ((times - leeway <= remaining) | (counts == 0))
-            is_expected = np.where(self._has_queue, is_timely, is_expected)
-        is_expected &= progress.select_pending(rows) & self.reachable & (remaining > 0)
-        return np.asarray(is_expected)
+            positions[self._queue_rows] = np.arange(len(self._queue_rows))
+            times = np.where(self._has_queue, self.queues.finish_times[positions[rows]], times)
+            is_silent = np.where(self._has_queue, times == 0, is_silent)
+        is_expected = (times - tolerances * seconds <= remaining) | (counts == 0)
+        is_expected &= progress.select_pending(rows) & ~is_silent & self.reachable & (remaining > 0)
+        return np.where(is_expected, times, np.inf)
 
     @cached_property
     def reachable(self) -> BoolArray:

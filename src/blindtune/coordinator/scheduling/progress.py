@@ -12,6 +12,9 @@ from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
 # The values of `Progress.site_status`, besides those of `DeclineReason`.
 PENDING, READY, SILENT = 0, 1, 255
 
+# The timing model learns from at most about this many results of a site at a time.
+_SAMPLE_COUNT = 32
+
 _Reports = list[tuple[int, IntArray]]
 
 
@@ -108,7 +111,8 @@ class Progress:
                 self.start_age[rows, sites] = ages
             elif status == READY:
                 self.ready_count[:] += np.bincount(rows, minlength=len(self._trials))
-                self._measure_trainings(rows, sites, now)
+                is_sampled = (rows + sites) % (1 + np.bincount(sites) // _SAMPLE_COUNT)[sites] == 0
+                self._measure_trainings(rows[is_sampled], sites[is_sampled], now)
             elif status != SILENT:
                 self._record_declines(rows, sites, status)
 

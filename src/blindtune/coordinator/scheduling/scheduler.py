@@ -95,7 +95,7 @@ class Scheduler:
         assigner.widen_assignments()
         self.admission.open_evaluations(assigner, seconds, now)
         assigner.log_assignments()
-        self.admission.drive_studies(now)
+        self.admission.drive_studies(assigner.median_slot_count, now)
 
     def plan_rounds(self, now: float) -> None:
         """Start the rounds that are due, and set `step_interval`."""

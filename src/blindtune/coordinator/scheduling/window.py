@@ -24,13 +24,13 @@ class InFlightWindow:
         self._release_count, self._release_rate = release_count, 0.0
         self.rate = config.initial_rate
 
-    def count_free(self, open_deadlines: FloatArray, deadline: float, seconds: float) -> int:
-        """Return how many evaluations may open within `seconds`. Deadlines count from openings."""
+    def count_free(self, open_deadlines: FloatArray, deadline: float) -> int:
+        """Return how many evaluations with `deadline` may open. Deadlines count from openings."""
         config = self._config
         assumed_rate = min(self.rate, config.initial_rate) / config.window_safety
         capacity = (self._release_rate + assumed_rate) / config.window_safety
         free_count = (capacity - float((1 / open_deadlines).sum())) * deadline
-        return max(math.ceil(min(free_count, self.rate * seconds)), 0)
+        return max(math.ceil(free_count), 0)
 
     def record_interval(
         self, release_count: int, congestion: float, is_full: bool, seconds: float
