@@ -37,7 +37,6 @@ class Assigner:
         counts = np.sort(forecast.progress.slot_counts[forecast.context.sites.is_synchronized])
         self.has_queues = bool(np.isfinite(counts).any())
         self.median_slot_count = float(counts[len(counts) // 2]) if len(counts) else 0.0
-        self._admitted_studies: set[int] = set()
         self._assigned_ids: dict[bytes, list[IntArray]] = {}
 
     def select_eligible(self, study: Study) -> BoolArray:
@@ -69,14 +68,9 @@ class Assigner:
             config.deadline_safety, math.exp(2 * timing.costs[study.index].variance ** 0.5)
         )
         waits = queues.predict_waits(deadline)
-        must_wait = queues.select_endangered(deadline, seconds, config.deadline_safety)
-        # The prior may be far off, so only one evaluation of a study without a measurement queues.
-        is_first = not study.progress.open_count and study.index not in self._admitted_studies
-        if not (is_first or timing.has_samples(study.index)):
-            must_wait |= waits > 0
         ahead = (1 + config.lookahead) * limit + context.engine.get_durations().retry
         limit = max(limit, min(ahead, allowed_seconds / safety))
-        waits[must_wait] += limit + deadline
+        waits[queues.select_endangered(deadline, seconds, safety)] += limit + deadline
         sites = self._select_earliest(groups, idle_times + waits)
         if (idle_times + waits)[sites].max() > limit:
             return None
@@ -93,8 +87,8 @@ class Assigner:
                 is_timely &= ~self._reserved
             sites |= groups.select_whole(capable & is_timely)
         sites |= groups.select_whole(eligible & (queues.free_counts >= demand))
-        self._queues = queues.add_trainings(deadline, batch.seconds * sites)
-        self._admitted_studies.add(study.index)
+        least_seconds = self._forecast.assume_seconds(study.index, deadline)
+        self._queues = queues.add_trainings(deadline, batch.seconds.clip(least_seconds) * sites)
         return sites | (is_free & groups.dataset.active_mask)
 
     def _select_earliest(self, groups: Groups, times: FloatArray) -> BoolArray:

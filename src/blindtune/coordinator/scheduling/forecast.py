@@ -28,13 +28,20 @@ class Forecast:
         rows = np.flatnonzero((trials.assigned & pack_rows(self._has_queue)).any(axis=1))
         return rows[np.argsort(trials.deadline[rows], kind="stable")]
 
+    def assume_seconds(self, studies: IntArray | int, deadlines: FloatArray | float) -> FloatArray:
+        """Return the least time in a slot: a study without measurements may exceed its prior."""
+        is_unknown = ~self.progress.timing.has_samples(studies)
+        return is_unknown * np.divide(deadlines, self.context.config.deadline_safety)
+
     @cached_property
     def queues(self) -> SiteQueues:
         """They omit the trainings of released evaluations, which sites preempt."""
         context, progress, rows, now = self.context, self.progress, self._queue_rows, self.now
         trials, timing = context.state.trials, context.sites.timing
         pending = progress.select_pending(rows) & self._has_queue
-        seconds = progress.predict_seconds(rows)
+        deadline_seconds = trials.deadline[rows] - trials.opened_time[rows]
+        least_seconds = self.assume_seconds(trials.study_indices[rows], deadline_seconds)
+        seconds = np.maximum(progress.predict_seconds(rows), least_seconds[:, None])
         elapsed = now - trials.opened_time[rows, None] - progress.start_age[rows]
         is_running = pending & ~np.isnan(elapsed)
         # A training that overruns is expected to overrun as much again.

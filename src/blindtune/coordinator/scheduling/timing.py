@@ -75,8 +75,8 @@ class TimingModel:
                 self.costs[study.index] = model
         self.costs = {study.index: self.costs[study.index] for study in studies}
 
-    def has_samples(self, study_index: int) -> bool:
-        return bool((self.sample_counts[study_index] > 0).any())
+    def has_samples(self, studies: IntArray | int) -> BoolArray:
+        return np.asarray((self.sample_counts[studies] > 0).any(axis=-1))
 
     def get_error_factors(self, studies: IntArray | int, deviation_count: float) -> FloatArray:
         """Return by how much a training whose cost is known can differ from its prediction."""
