@@ -51,6 +51,10 @@ def change_position(update, **fields):
             lambda each: {"studies": [replace(terms, trainer="other") for terms in each.studies]},
             "different terms",
         ),
+        (
+            lambda each: {"studies": [replace(terms, dataset="other") for terms in each.studies]},
+            "another dataset's groups",
+        ),
         (lambda each: {"codes": each.codes / 2}, "different settings"),
         (lambda each: {"outcomes": each.outcomes * 0 + Outcome.PRUNED.value}, "two decisions"),
     ],
@@ -64,7 +68,9 @@ def test_updates_that_differ_at_one_site(finished_run, get_changes, expected):
                 update = replace(update, **get_changes(update))
                 message = replace(message, update=update) if event.kind == "Sync" else update
                 traces.payloads[event.digest[::-1]] = messages.encode_message(message)
-                traces.events[0][index] = replace(event, digest=event.digest[::-1])
+                traces.events[0][index] = replace(
+                    event, digest=event.digest[::-1], time=event.time - 0.01
+                )
 
     assert expected in check_altered(finished_run, alter_traces)
 

@@ -185,7 +185,14 @@ def generate_scenario(seed: int) -> VirtualScenario:
         scenario = _add_datasets(scenario, rng)
     slot_choices = rng.choice(((0,), (0,), (1,), (2,), (0, 1, 2, 4)))
     slot_counts = tuple(rng.choices(slot_choices, k=scenario.site_count))
-    return dataclasses.replace(scenario, training_slots=slot_counts)
+    studies = tuple(_add_metrics(each) if rng.random() < 0.2 else each for each in scenario.studies)
+    return dataclasses.replace(scenario, training_slots=slot_counts, studies=studies)
+
+
+def _add_metrics(spec: StudySpec) -> StudySpec:
+    """Give each confirmation a second value, with the same range and direction as its score."""
+    metrics = {"metric": "accuracy", "reported_metrics": ("dice",)}
+    return msgspec.structs.replace(spec, direction="maximize", score_range=(0.0, 1.0), **metrics)
 
 
 def _add_datasets(scenario: VirtualScenario, rng: random.Random) -> VirtualScenario:

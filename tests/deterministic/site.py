@@ -51,6 +51,7 @@ class VirtualSite:
 
     Attributes:
         contributions: By round id and evaluation id.
+        reported_contributions: The same for the one reported metric that a study may have.
         compute_scores: The trainer. Tests can replace it.
         outages: The intervals in which the process was stopped, or its links were disturbed.
         disk_loss_times: When the disk was wiped or rolled back.
@@ -71,6 +72,7 @@ class VirtualSite:
         self.crash_point = CrashPoint()
         self.core: TracedSiteCore | None = None
         self.contributions: dict[tuple[int, int], Contribution] = {}
+        self.reported_contributions: dict[tuple[int, int], Contribution] = {}
         self.compute_scores: Callable[[int, TrainingBatch], FloatArray] = compute_scores
         self.outages: list[tuple[float, float]] = []
         self.disk_loss_times: list[float] = []
@@ -83,6 +85,7 @@ class VirtualSite:
         self._sink = sink
         self._connections: dict[int, Connection] = {}
         self._scores: dict[int, float] = {}
+        self._reported_scores: dict[int, float] = {}
         self._finish_times: dict[int, float] = {}
         self._noise_draws: deque[tuple[IntArray, IntArray]] = deque()
         self._is_flush_due = False
@@ -199,10 +202,13 @@ class VirtualSite:
     def _record_contributions(self, entries: Sequence[LedgerEntry]) -> None:
         for entry in entries:
             if isinstance(entry, PlanAccepted) and entry.has_submitted:
-                columns = entry.cohort_evaluation_ids, *self._noise_draws.popleft()
-                for evaluation_id, noise, sigma in np.column_stack(columns).tolist():
-                    contribution = Contribution(self._scores[evaluation_id], noise, sigma)
-                    self.contributions[entry.round_id, evaluation_id] = contribution
+                draws = iter(np.column_stack(self._noise_draws.popleft()).tolist())
+                for scores, parts in (
+                    (self._scores, self.contributions),
+                    (self._reported_scores, self.reported_contributions),
+                ):
+                    for each in filter(scores.__contains__, entry.cohort_evaluation_ids.tolist()):
+                        parts[entry.round_id, each] = Contribution(scores[each], *next(draws))
 
     def _start_trainings(self, batch: TrainingBatch) -> None:
         scenario, ids = self._scenario, batch.evaluation_ids
@@ -213,6 +219,9 @@ class VirtualSite:
         scores[parts == 0] = np.nan
         # A repeated training gives the same score, whichever of the two an old disk holds.
         scores = np.array(list(map(self._scores.setdefault, ids.tolist(), scores.tolist())))
+        if batch.terms.reported_metrics:
+            for evaluation_id in ids[batch.is_confirmation].tolist():
+                self._reported_scores[evaluation_id] = 1 - self._scores[evaluation_id]
         duration = scenario.get_training_seconds(self.index)
         duration *= self._rng.lognormvariate(0, scenario.speed_spread)
         finish_time = self._loop.now + duration
@@ -232,7 +241,9 @@ class VirtualSite:
         for evaluation_id in ids[is_running].tolist():
             del self._finish_times[evaluation_id]
         is_scored = is_running & ~has_failed
-        self.core.handle_results(ids[is_scored], scores[is_scored])
+        reported_ids = filter(self._reported_scores.__contains__, ids[is_scored].tolist())
+        reported = {each: np.array([self._reported_scores[each]]) for each in reported_ids}
+        self.core.handle_results(ids[is_scored], scores[is_scored], reported)
         if len(failed_ids := ids[is_running & has_failed]):
             self.core.handle_failures(failed_ids)
         self._request_flush()

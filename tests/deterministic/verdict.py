@@ -3,6 +3,7 @@
 import hashlib
 import math
 from collections import Counter
+from collections.abc import Iterator
 from dataclasses import dataclass
 
 import msgspec
@@ -165,35 +166,49 @@ def _compute_weight(
 
 def _check_totals(cluster: VirtualCluster, state: CampaignState, counts: Counter[str]) -> list[str]:
     """Compare each logged total with the plaintext sum over its cohort, and check its sigmas."""
-    failures, history, plans = [], state.history, {}
+    failures: list[str] = []
+    history, plans = state.history, {}
     rows = {evaluation_id: row for row, evaluation_id in enumerate(history.evaluation_id)}
+    has_metric = history.is_confirmation & (
+        state.catalog.reported_metric_counts[history.study_index] > 0
+    )
     for payload in cluster.log.payloads:
         event = records.decode_record(payload).event
         if isinstance(event, records.RoundPlanned):
             plans[event.plan.round_id] = event.plan
-        if not isinstance(event, records.RoundReleased):
-            continue
-        roster = cluster.rosters[event.round_id // IDS_PER_ROSTER_VERSION]
-        totals = event.totals.astype(np.int64).tolist()
-        for evaluation_id, total in zip(event.evaluation_ids.tolist(), totals, strict=True):
-            row = rows[evaluation_id]
-            terms = state.catalog.terms[history.study_index[row]]
-            counts["fallback_total" if history.is_fallback[row] else "grouped_total"] += 1
-            counts["confirmation"] += int(history.is_confirmation[row])
-            expected_total, variances = 0, []
-            for index in np.flatnonzero(
-                np.unpackbits(history.cohort[row], bitorder="little")
-            ).tolist():
-                part = cluster.sites[index].contributions[event.round_id, evaluation_id]
-                weight = _compute_weight(roster, terms, plans[event.round_id], evaluation_id, index)
-                expected_total += compute_plaintext(terms, part.score, weight) + part.noise
-                variances.append(part.sigma**2)
-            if total != expected_total:
-                failures.append(f"total: evaluation {evaluation_id}: {total} != {expected_total}")
-            required_sd = terms.total_noise[evaluation_id % MAX_RUNG_COUNT] * SCALE
-            if sum(variances[max(roster.colluder_count, 1) :]) < required_sd**2:
-                failures.append(f"noise: evaluation {evaluation_id} has too little honest noise")
+        elif isinstance(event, records.RoundReleased):
+            values = [(rows[evaluation_id], False) for evaluation_id in event.evaluation_ids]
+            values += [(row, True) for row, _ in values if has_metric[row]]
+            for value, total in zip(values, event.totals.astype(np.int64).tolist(), strict=True):
+                failures += _check_total(cluster, state, plans[event.round_id], *value, total)
+    is_released = history.cohort.any(axis=1)
+    counts["fallback_total"] = int(history.is_fallback.sum())
+    counts["grouped_total"] = int((is_released & ~history.is_fallback).sum())
+    counts["confirmation"] = int((is_released & history.is_confirmation).sum())
+    counts["reported_metric"] = int((is_released & has_metric).sum())
     return failures
+
+
+def _check_total(
+    cluster: VirtualCluster, state: CampaignState, plan: Plan, row: int, is_metric: bool, total: int
+) -> Iterator[str]:
+    history, roster = state.history, cluster.rosters[plan.round_id // IDS_PER_ROSTER_VERSION]
+    evaluation_id = int(history.evaluation_id[row])
+    terms = state.catalog.terms[history.study_index[row]]
+    expected_total, variances = 0, []
+    for index in np.flatnonzero(np.unpackbits(history.cohort[row], bitorder="little")).tolist():
+        site = cluster.sites[index]
+        parts = site.reported_contributions if is_metric else site.contributions
+        part = parts[plan.round_id, evaluation_id]
+        weight = _compute_weight(roster, terms, plan, evaluation_id, index)
+        expected_total += compute_plaintext(terms, part.score, weight) + part.noise
+        variances.append(part.sigma**2)
+    if total != expected_total:
+        yield f"total: evaluation {evaluation_id}: {total} != {expected_total}"
+    rung = evaluation_id % MAX_RUNG_COUNT
+    required_sd = (terms.reported_noise[0] if is_metric else terms.total_noise[rung]) * SCALE
+    if sum(variances[max(roster.colluder_count, 1) :]) < required_sd**2:
+        yield f"noise: evaluation {evaluation_id} has too little honest noise"
 
 
 def _check_studies(state: CampaignState, counts: Counter[str]) -> list[str]:

@@ -22,6 +22,8 @@ def test_promises_hold_under_seeded_faults(first_seed):
         *FaultKind,
         "grouped_total",
         "fallback_total",
+        "confirmation",
+        "reported_metric",
         "abandoned",
         "study_budget_exhausted",
     }

@@ -49,7 +49,7 @@ class BudgetCheck:
             if (is_split := select_site(plan.split_members, site_index)).any():
                 rows = plan.rows[is_split]
                 ratios = (plan.split_weights / plan.noise_factors)[is_split]
-                charges = (ratios / decisions.total_noise[rows]) ** 2
+                charges = ratios**2 * decisions.precisions[rows]
                 self._exposures[rows] = np.maximum(self._exposures[rows], charges)
         self.has_submitted: BoolArray = log_indices > 0
         # A ledger that has not caught up with a submission may be an old copy that awaits a Sync.
@@ -83,12 +83,15 @@ class BudgetCheck:
             )
 
     def _check_rho(self, datasets: dict[str, DatasetProfile], weights: FloatArray) -> None:
-        """A release costs rho = sensitivity**2 / (2 variance) (Bun and Steinke, 2016)."""
+        """A release costs rho = sensitivity**2 / (2 variance) (Bun and Steinke, 2016).
+
+        Every simulated score is a mean over the validation records.
+        """
         total_noise, spent = self._decisions.total_noise, 0.0
         for name, dataset in datasets.items():
             is_selected, budget = self._select_datasets([name]), dataset.budget
             sensitivities = np.floor(weights * SCALE / budget.validation_records) + 1
-            costs = is_selected * (sensitivities / (total_noise * SCALE)) ** 2 / 2
+            costs = is_selected * (sensitivities / SCALE) ** 2 * self._decisions.precisions / 2
             spent += float(costs.sum())
             is_below_floor = is_selected & (total_noise < budget.minimum_total_noise)
             self._report("P2", "with less than its minimum noise", is_below_floor)

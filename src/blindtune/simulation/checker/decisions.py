@@ -39,6 +39,7 @@ class DecisionTable:
         decided_times: Like `closed_times`, but waiting does not count. So for `decided_indices`.
         training_seconds: What the study's definition expects. NaN for a study without `spec`, as
             is `deadline_seconds`, the time from the opening to the deadline.
+        precisions: The sum of 1 / noise**2 over the evaluation's score and reported metrics.
         codes: The settings of the trial, padded with zeros.
         assignments: Each one that a site saw, with its time.
         round_end_times: When a site first saw each round end.
@@ -87,6 +88,9 @@ class DecisionTable:
         confirmation_ids = concatenate_arrays(pair[0].confirmation_ids for pair in updates)
         self.is_confirmation: BoolArray = np.isin(self.ids, confirmation_ids)
         self.total_noise = self.get_rung_values(lambda terms: terms.total_noise)
+        self.precisions = self.total_noise**-2.0 + self.is_confirmation * self.get_study_constants(
+            lambda terms: sum(noise**-2.0 for noise in terms.reported_noise)
+        )
         self._compute_durations(evidence.specs)
         self._check_rung_order()
         for site_index, history in enumerate(histories):
