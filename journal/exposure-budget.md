@@ -55,6 +55,13 @@ such releases raise the RMS noise from 0.025 to 0.070.
 
 The expected demand is the running studies' remaining releases, times the recent rate of split members.
 
+## Exactly K sites left
+
+`scenarios/consortium.toml` ran in virtual time (`blindtune simulation model`) with K = 60, the random sampler, no
+dropouts, and three outages of 50 s that left the same 60 sites. About 14,500 evaluations were open at each. None
+was abandoned, and the poorest site spent 46.3 of 50 on 65,106 split releases. P4 holds, but those releases are of
+little use: a tenth of all releases had a noise above 1.19, against a median of 0.0025.
+
 ## Restoring the charges
 
 Rho is restored by evaluation id. Doing that for exposure would put a number per (evaluation, site) in the log's
