@@ -55,12 +55,21 @@ such releases raise the RMS noise from 0.025 to 0.070.
 
 The expected demand is the running studies' remaining releases, times the recent rate of split members.
 
-## Exactly K sites left
+## The consortium scenario under outages
 
-`scenarios/consortium.toml` ran in virtual time (`blindtune simulation model`) with K = 60, the random sampler, no
-dropouts, and three outages of 50 s that left the same 60 sites. About 14,500 evaluations were open at each. None
-was abandoned, and the poorest site spent 46.3 of 50 on 65,106 split releases. P4 holds, but those releases are of
-little use: a tenth of all releases had a noise above 1.19, against a median of 0.0025.
+One run each of `scenarios/consortium.toml` in the virtual-time model, with the random sampler. The last two rows
+have no dropouts, stop at 270 s, and have three outages of 50 s that leave the same K sites, with 14,500 to 16,000
+evaluations open at each.
+
+| Case | Releases | Split | Abandoned | Noise: median; p90 | Highest exposure, of 50 |
+|---|---|---|---|---|---|
+| 24 sites offline throughout | 329,013 | all | 0 | 0.042; 0.058 | 49.2 |
+| Exactly K = 160 left | 328,491 | 160,595 | 0 | 0.0026; 0.25 | 49.4 |
+| Exactly K = 60 left | 282,004 | 65,106 | 0 | 0.0025; 1.19 | 46.3 |
+
+P4 holds, but releases from exactly K scattered sites are of little use. With 24 offline, the median site spent only
+12.7. The forecast assumes that all sites share the charges, while the mates of offline sites probably bear most
+of them, so the noise drifted from 0.030 to 0.055. A forecast per site was not tried.
 
 ## Restoring the charges
 
