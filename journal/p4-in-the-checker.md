@@ -34,9 +34,15 @@ it was absent during the preparation and then it or the leader was replaced.
 | Seeds | Cause |
 |---|---|
 | 458 | Product: a site whose last `Ready` listed a released evaluation as running blocked all admission |
-| 517 | Product: two delayed sites made every prepared round stale, so K ready sites got no round for 14 s |
+| 517, 2277, 4671 | Product: two delayed sites made every prepared round stale, so K ready sites got no round for 14 s |
 | 59, 94, 143, 176, 317 | Harness: the virtual disk lost round secrets at a checkpoint. The new rule reported each as a lost round after a restart, as it should |
 | 172, 566, 1360 | Checker: it ignored exposure charges that a `Sync` had restored |
+| 1780, 8231 | Checker: it dated a session by its process's start, and missed a roster change that no site saw |
+| 8828 | Checker: see below |
+
+In seed 8828, 8 of 12 sites with one slot were down for 13 s of a deadline of 17 s, and returned 3 s before
+it with 2 s of queued training. The first rule blamed the leader for that queue, which no scheduler that
+assigns ahead could satisfy. A site with limited slots now answers for as much queue time as it was absent.
 
 A mutation test found a false excuse: every site is absent before its first connection, so the first
 leader counted as a replaced one for the first round.

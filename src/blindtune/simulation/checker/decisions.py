@@ -35,7 +35,7 @@ class DecisionTable:
         opened_times: When a site first saw the evaluation open, which is after it opened.
         closed_times: When a site first saw it released or ended, or infinity.
         closed_indices: The lowest log index at which a site saw that, or `NO_LOG_INDEX`.
-        closed_versions: The roster version at that index.
+        closed_versions: The roster version at that index, or else the last one.
         decided_times: Like `closed_times`, but waiting does not count. So for `decided_indices`.
         training_seconds: What the study's definition expects. NaN for a study without `spec`, as
             is `deadline_seconds`, the time from the opening to the deadline.
@@ -77,7 +77,7 @@ class DecisionTable:
         self.opened_times: FloatArray = np.full(len(self.ids), np.inf)
         self.closed_times: FloatArray = np.full(len(self.ids), np.inf)
         self.closed_indices: IntArray = np.full(len(self.ids), NO_LOG_INDEX)
-        self.closed_versions: IntArray = np.zeros(len(self.ids), np.int64)
+        self.closed_versions: IntArray = np.full(len(self.ids), max(evidence.rosters))
         self.decided_times, self.decided_indices = (
             self.closed_times.copy(),
             self.closed_indices.copy(),

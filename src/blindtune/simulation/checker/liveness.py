@@ -45,6 +45,17 @@ def _find_last_ends(intervals: Iterable[Interval], times: FloatArray) -> FloatAr
     return last_ends
 
 
+def _sum_covered_seconds(
+    intervals: Iterable[Interval], starts: FloatArray, ends: FloatArray
+) -> FloatArray:
+    """Return how much of each window from `starts` to `ends` lies in any of `intervals`."""
+    seconds, covered_until = np.zeros(len(starts)), -np.inf
+    for start, end in sorted(intervals):
+        seconds += (np.minimum(end, ends) - np.maximum(max(start, covered_until), starts)).clip(0)
+        covered_until = max(covered_until, end)
+    return seconds
+
+
 def _list_term_start_times(evidence: Evidence, histories: Sequence[SiteHistory]) -> FloatArray:
     leads = {digest for history in histories for digest in history.lead_times}
     start_times: dict[int, float] = {}
@@ -169,7 +180,11 @@ class UnreleasedEvaluations:
         """Return two rows: if the site could have served each evaluation, and seen it close."""
         absences = [*activity.absences, *self._evidence.majority_outages]
         return_times = _find_last_ends(absences, self._deadlines + self._evidence.clock_tolerance)
-        start_times = np.maximum(return_times, self._assigned_times[:, site_index])
+        assigned_times = self._assigned_times[:, site_index]
+        start_times = np.maximum(return_times, assigned_times)
+        if self._evidence.profiles[site_index].training_slots:
+            # The queue stood still while the site was absent, and that backlog is the site's.
+            start_times += _sum_covered_seconds(absences, assigned_times, self._deadlines)
         possible_times = start_times + activity.estimate_training_seconds(
             self.rows, self._deadlines
         )
