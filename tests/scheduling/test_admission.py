@@ -92,3 +92,11 @@ def test_congestion_slows_admission():
 def test_the_config_names_an_invalid_parameter():
     with pytest.raises(InputError, match=r"deadline_safety = 0.5 must be in \[1, "):
         SchedulerConfig(deadline_safety=0.5)
+
+
+def test_a_leader_without_releases_opens_only_its_initial_window():
+    studies = [{"concurrent_trials": 5000}]
+    campaign = build_campaign(
+        [1] * 4, 4, 6, studies=studies, config={"initial_rate": 9, "window_safety": 9}
+    )
+    assert len(campaign.run_campaign().state.trials) == pytest.approx(135 / 9, abs=1)

@@ -79,3 +79,22 @@ def test_a_group_that_connects_late_joins_a_confirmation():
         faults=[build_fault("disconnect_sites", 1, 3, sites=[6, 8])],
     )
     assert get_cohorts(result).all()
+
+
+def test_a_site_that_is_idle_after_a_reconnection_is_not_awaited():
+    faults = [
+        build_fault("disconnect_sites", seconds, 0.5, sites=[0, 12])
+        for seconds in range(15, 160, 15)
+    ]
+    studies = [{"concurrent_trials": 1}]
+    result = run_campaign(
+        [1] * 10 + [2] * 2,
+        4,
+        160,
+        studies=studies,
+        kinds=[EvaluationKind.COMPLETE],
+        training_slots=1,
+        faults=faults,
+        **SILENT_SITES,
+    )
+    assert result.state.release_count >= 6

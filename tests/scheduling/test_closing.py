@@ -71,3 +71,22 @@ def test_the_timing_model_learns_site_speeds_and_configuration_costs():
     log_costs = timing.costs[0].predict_costs(np.array([-1, -1]), codes)
     predicted = timing.predict_seconds(0, log_costs, np.ones((2, 8)))
     assert predicted == pytest.approx(10 * site_costs * 3.0**codes, rel=0.25)
+
+
+def test_with_few_slots_a_partial_evaluation_waits_for_its_margin_groups_too():
+    result = run_campaign([1] * 30, 20, 100, training_slots=1, training_time_log_sigma=0.4)
+    assert get_cohorts(result).sum(axis=1).min() >= 22
+
+
+def test_a_confirmation_waits_for_a_group_that_is_predicted_to_miss_the_deadline_narrowly():
+    fault = build_fault("slow_training", 0, 120, sites=[4, 6], cost_factor=1.2)
+    result = run_campaign(
+        [1] * 4 + [12] * 2,
+        4,
+        270,
+        studies=[{"concurrent_trials": 1}],
+        kinds=[EvaluationKind.CONFIRMATION],
+        faults=[fault],
+        training_time_log_sigma=0,
+    )
+    assert get_cohorts(result).sum(axis=1).tolist() == [4, 6]

@@ -7,6 +7,7 @@ import numpy as np
 import pytest
 
 from blindtune.coordinator.leader import announcements, core
+from blindtune.coordinator.leader.commands import CreateStudy
 from blindtune.coordinator.scheduling import planner
 from blindtune.coordinator.scheduling.config import SchedulerConfig
 from blindtune.protocol import messages, records
@@ -190,3 +191,65 @@ def test_a_study_that_policies_decline_is_not_blamed_on_an_empty_budget_that_ans
     cluster.network.added_delays[2] = 0.5
     progress = run_without_failures(cluster).state.studies[0].progress
     assert progress.state == StudyState.INSUFFICIENT_SITES
+
+
+ONE_TRIAL = {"trial_count": 1, "rung_epochs": (1,)}
+
+
+def list_times(cluster, event_type):
+    logged = map(records.decode_record, cluster.log.payloads)
+    return np.array([each.time for each in logged if isinstance(each.event, event_type)])
+
+
+def test_partial_evaluations_leave_out_a_slow_link_and_confirmations_do_not():
+    cluster = build_cluster(
+        {"trial_count": 20}, site_count=8, minimum_cohort_size=3, training_seconds=(3.0,) * 8
+    )
+    cluster.network.added_delays[7] = 0.45
+    state = run_without_failures(cluster).state
+    has_slow_link = np.array([7 in cohort for cohort in list_cohorts(state)])
+    assert has_slow_link[state.history.is_confirmation].all()
+    assert not has_slow_link.all()
+
+
+def test_a_last_attempt_needs_only_k_survivors_of_any_groups():
+    cluster = build_cluster(
+        ONE_TRIAL, site_count=8, minimum_cohort_size=6, group_size=4, training_seconds=(15.3,) * 8
+    )
+    cluster.network.intercept_message = lambda site_index, message: (
+        None if site_index == 0 and isinstance(message, messages.Submit) else message
+    )
+    assert list_cohorts(run_without_failures(cluster).state)[0] == set(range(1, 8))
+
+
+def test_a_new_leader_opens_no_trial_before_it_has_a_round_for_the_inherited_ones():
+    cluster = build_cluster(
+        {"trial_count": 30, "concurrent_trials": 10, "rung_epochs": (1,)},
+        latency=0.3,
+        faults=(Fault(FaultKind.CRASH_LEADER, 3.0),),
+    )
+    cluster.loop.call_later(3.1, cluster.commands.append, CreateStudy(build_study_spec("late")))
+    run_without_failures(cluster)
+    first_times = [
+        times[times > START_TIME + 3].min()
+        for times in (
+            list_times(cluster, records.TrialsStarted),
+            list_times(cluster, records.RoundPlanned),
+        )
+    ]
+    assert first_times[0] > first_times[1] - 0.2
+
+
+def test_an_aborted_round_is_planned_again_at_once(monkeypatch):
+    monkeypatch.setattr(core, "SchedulerConfig", lambda: SchedulerConfig(interval_per_site=1.0))
+    cluster, lost_ids = build_cluster(ONE_TRIAL, minimum_cohort_size=4), []
+
+    def drop_first_submission(site_index, message):
+        if isinstance(message, messages.Submit) and not lost_ids:
+            lost_ids.append(message.round_id)
+            return None
+        return message
+
+    cluster.network.intercept_message = drop_first_submission
+    run_without_failures(cluster)
+    assert np.diff(list_times(cluster, records.RoundPlanned))[0] < 3

@@ -12,85 +12,100 @@ from blindtune.schema.arrays import BoolArray, IntArray
 _SPLIT_ABORT_PROBABILITY = 0.1
 
 
-def _select_finished(
-    forecast: Forecast, groups: Groups, rows: IntArray, ready: BoolArray, safe_margin: int
-) -> BoolArray:
-    """Return which evaluations wait for no more training."""
-    context, progress, size = forecast.context, forecast.progress, groups.minimum_size
-    trials = context.state.trials
-    ages, assigned = (
-        forecast.now - trials.opened_time[rows],
-        context.unpack_sites(trials.assigned[rows]),
-    )
-    ready_counts, assigned_counts = ready.sum(axis=1), (assigned & forecast.reachable).sum(axis=1)
-    has_majority = 3 * ready_counts >= 2 * (assigned_counts - progress.declined_count[rows])
-    majority_ages = np.minimum(progress.majority_age[rows], np.where(has_majority, ages, np.inf))
-    progress.majority_age[rows] = majority_ages
-    times, whole_counts = forecast.predict_reports(rows), groups.count_whole(ready)
-    horizons = context.config.straggler_factor * majority_ages - ages
-    horizons += (whole_counts < size + safe_margin) * context.engine.get_durations().submission
-    # Where slots are short, only groups that keep up are assigned, and all of them are awaited.
-    is_rationed = assigned_counts < (groups.dataset.active_mask & forecast.reachable).sum()
-    viable_counts = groups.count_whole(ready | np.isfinite(times))
-    awaits_all = trials.is_complete[rows] | is_rationed
-    awaits_all |= (whole_counts < size) & (viable_counts >= size)
-    keeps_up = (times < horizons.astype(np.float32)[:, None]) & (horizons > 0)[:, None]
-    counts = np.where(awaits_all, viable_counts, groups.count_whole(ready | keeps_up))
-    return np.asarray((counts == whole_counts) & ((whole_counts >= size) | ~keeps_up.any(axis=1)))
+class ClosingRule:
+    """Examines the open evaluations in `rows`, for a round with the `available` sites."""
 
+    def __init__(self, forecast: Forecast, groups: Groups, rows: IntArray, available: BoolArray):
+        self._forecast, self._groups, self._rows = forecast, groups, rows
+        context, size = forecast.context, groups.minimum_size
+        self._members = forecast.reachable & groups.dataset.active_mask
+        self._reported = (forecast.progress.site_status[rows] == READY) & self._members
+        self._whole_counts = groups.count_whole(self._reported)
+        self._is_in_reserve = context.compute_cutoffs(rows) <= forecast.now
+        self._losses = groups.largest_size, context.engine.dropout_probability
+        largest, bound = int(self._whole_counts.max(initial=size)), context.config.abort_probability
+        self._slack = compute_slack(largest, *self._losses, bound)
+        self._safe_size = size + compute_slack(
+            min(size + self._slack, largest), *self._losses, bound
+        )
+        self._ready, timing = self._reported & available, context.sites.timing
+        self._is_slow = timing.lags > context.config.tolerated_delay + timing.queueing_delay
+        if self._is_slow.any():
+            is_optional = groups.count_whole(self._ready & ~self._is_slow) >= self._safe_size
+            is_optional &= self._is_in_reserve | ~context.state.trials.is_complete[rows]
+            self._ready[is_optional] &= ~self._is_slow
 
-def select_due(
-    forecast: Forecast, groups: Groups, rows: IntArray, available: BoolArray
-) -> DueEvaluations:
-    """Return those of `rows` that should be planned now, with the `available` sites."""
-    context, progress, now = forecast.context, forecast.progress, forecast.now
-    trials, config, size = context.state.trials, context.config, groups.minimum_size
-    timing = context.sites.timing
-    reported = (
-        (progress.site_status[rows] == READY) & forecast.reachable & groups.dataset.active_mask
-    )
-    ready = reported & available
-    largest_size = max(int(groups.count_whole(ready).max()), size)
-    losses = groups.largest_size, context.engine.dropout_probability
-    slack = compute_slack(largest_size, *losses, config.abort_probability)
-    safe_margin = compute_slack(min(size + slack, largest_size), *losses, config.abort_probability)
-    plan_counts, is_in_reserve = trials.plan_count[rows], context.compute_cutoffs(rows) <= now
-    is_due = _select_finished(forecast, groups, rows, reported, safe_margin) | is_in_reserve
-    due_times = np.where(is_due, np.minimum(progress.due_time[rows], now), np.inf)
-    progress.due_time[rows] = due_times
-    # Congestion is left out, because it passes, and the exposure of a last attempt does not.
-    attempt_seconds = 1 + 8 * (timing.round_trip - timing.queueing_delay)
-    is_last_attempt = is_in_reserve & (trials.deadline[rows] <= now + attempt_seconds)
-    is_last_attempt |= plan_counts >= config.retry_count
+    def _select_finished(self) -> BoolArray:
+        """Return which evaluations wait for no more training. None does in its reserve."""
+        forecast, groups, rows, reported = self._forecast, self._groups, self._rows, self._reported
+        context, progress, size = forecast.context, forecast.progress, groups.minimum_size
+        trials, durations = context.state.trials, context.engine.get_durations()
+        ages, whole_counts = forecast.now - trials.opened_time[rows], self._whole_counts
+        assigned_counts = (context.unpack_sites(trials.assigned[rows]) & self._members).sum(axis=1)
+        serving_counts = assigned_counts - progress.declined_count[rows]
+        majority_ages = np.where(3 * reported.sum(axis=1) >= 2 * serving_counts, ages, np.inf)
+        progress.majority_age[rows] = np.minimum(progress.majority_age[rows], majority_ages)
+        horizons = context.config.straggler_factor * progress.majority_age[rows] - ages
+        horizons += (whole_counts < self._safe_size) * durations.submission
+        times = forecast.predict_reports(rows)
+        keeps_up = (times < horizons.astype(np.float32)[:, None]) & (horizons > 0)[:, None]
+        viable_counts = groups.count_whole(reported | np.isfinite(times))
+        # Where slots are short, only groups that keep up are assigned, and all of them are awaited.
+        awaits_all = trials.is_complete[rows] | (assigned_counts < self._members.sum())
+        awaits_all |= (whole_counts < size) & (viable_counts >= size)
+        counts = np.where(awaits_all, viable_counts, groups.count_whole(reported | keeps_up))
+        has_members = (whole_counts >= size) | ~keeps_up.any(axis=1)
+        return np.asarray((counts == whole_counts) & has_members)
 
-    is_slow = timing.lags > config.tolerated_delay + timing.queueing_delay
-    if is_slow.any():
-        is_optional = groups.count_whole(ready & ~is_slow) >= size + slack
-        ready[is_optional & (is_in_reserve | ~trials.is_complete[rows])] &= ~is_slow
-    ready_counts, whole_counts = ready.sum(axis=1), groups.count_whole(ready)
-    # A ready site that the round lacks is awaited, to split no group and omit none in a result.
-    needs_all = (whole_counts < size) | trials.is_confirmation[rows]
-    lacks_group = needs_all & (whole_counts < groups.count_whole(reported))
-    is_held = lacks_group & (now < due_times + context.compute_reserve(np.inf))
-    if (is_due & (lacks_group | (ready_counts < size))).any():
-        context.engine.request_rounds(1, now)
-    is_due &= (ready_counts >= size) & (is_in_reserve | ~is_held)
+    def _select_held(self, whole_counts: IntArray) -> BoolArray:
+        """Before it splits a group or leaves one out of a result, an evaluation waits a while.
 
-    typical_loss = compute_slack(size, *losses, _SPLIT_ABORT_PROBABILITY)
-    split_sizes = np.minimum(
-        ready_counts, size + np.where(plan_counts > 0, safe_margin, typical_loss)
-    )
-    is_split = (whole_counts < size) | (plan_counts >= config.retry_count - 1)
-    sizes = np.where(is_split, np.maximum(split_sizes, whole_counts), whole_counts)
-    return DueEvaluations(
-        rows=rows[is_due],
-        ready=ready[is_due],
-        margins=(np.where(is_last_attempt, ready_counts, sizes) - size)[is_due],
-        slack=slack,
-        safe_margin=safe_margin,
-        deadlines=trials.deadline[rows[is_due]],
-        is_urgent=(is_in_reserve | (plan_counts > 0))[is_due],
-        is_last_attempt=is_last_attempt[is_due],
-        is_expiring=trials.deadline[rows[is_due]] <= now + timing.hard_timeout + 1,
-        has_slow_links=ready[is_due][:, is_slow].any(axis=1),
-    )
+        A site may be reconnecting, or only seem silent.
+        """
+        forecast, groups, rows = self._forecast, self._groups, self._rows
+        context, is_short = forecast.context, whole_counts < groups.minimum_size
+        due_seconds = forecast.now - forecast.progress.due_time[rows]
+        is_held = is_short | context.state.trials.is_confirmation[rows]
+        is_held &= whole_counts < self._whole_counts
+        is_held &= due_seconds < context.compute_reserve(np.inf)
+        is_short &= (due_seconds >= 0) & (due_seconds < context.sites.timing.hard_timeout)
+        possible = self._reported[is_short] | forecast.progress.select_pending(rows[is_short])
+        is_held[is_short] |= groups.count_whole(possible & self._members) >= groups.minimum_size
+        return is_held & ~self._is_in_reserve
+
+    def select_due(self) -> DueEvaluations:
+        """Return the evaluations that should be planned now."""
+        forecast, rows, ready = self._forecast, self._rows, self._ready
+        context, progress, now = forecast.context, forecast.progress, forecast.now
+        trials, timing, size = context.state.trials, context.sites.timing, self._groups.minimum_size
+        is_due = self._select_finished()
+        progress.due_time[rows] = np.where(is_due, np.minimum(progress.due_time[rows], now), np.inf)
+        ready_counts, whole_counts = ready.sum(axis=1), self._groups.count_whole(ready)
+        is_held = self._select_held(whole_counts) | (ready_counts < size)
+        if (self._reported & ~ready)[is_due & is_held].any():
+            context.engine.request_rounds(1, now)
+        is_due &= ~is_held
+
+        remaining, plan_counts = trials.deadline[rows] - now, trials.plan_count[rows]
+        # Congestion is left out, because it passes, and the exposure of a last attempt does not.
+        attempt_seconds = 1 + 8 * (timing.round_trip - timing.queueing_delay)
+        is_last_attempt = self._is_in_reserve & (remaining <= attempt_seconds)
+        is_last_attempt |= plan_counts >= context.config.retry_count
+        is_urgent = self._is_in_reserve | (plan_counts > 0)
+        first_size = size + compute_slack(size, *self._losses, _SPLIT_ABORT_PROBABILITY)
+        split_sizes = np.minimum(ready_counts, np.where(is_urgent, self._safe_size, first_size))
+        needs_margin = self._is_in_reserve | (plan_counts >= context.config.retry_count - 1)
+        is_split = (whole_counts < size) | (needs_margin & (ready_counts >= self._safe_size))
+        sizes = np.maximum(whole_counts, is_split * split_sizes)
+        return DueEvaluations(
+            rows=rows[is_due],
+            ready=ready[is_due],
+            margins=(np.where(is_last_attempt, ready_counts, sizes) - size)[is_due],
+            slack=self._slack,
+            safe_margin=self._safe_size - size,
+            deadlines=remaining[is_due],
+            is_urgent=is_urgent[is_due],
+            is_last_attempt=is_last_attempt[is_due],
+            is_expiring=remaining[is_due] <= timing.hard_timeout + 1,
+            has_slow_links=ready[is_due][:, self._is_slow].any(axis=1),
+        )

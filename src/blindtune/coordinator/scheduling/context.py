@@ -76,13 +76,9 @@ class SchedulerContext:
         return max(self.config.scan_seconds, self.round_interval / 2) * max(self.congestion, 1)
 
     def compute_reserve(self, deadline_seconds: FloatArray | float) -> FloatArray:
-        """Return the time for an election, a reconnection and two rounds.
-
-        Only congestion extends it beyond half of the deadline.
-        """
-        durations = self.engine.get_durations()
-        limit = np.maximum(np.divide(deadline_seconds, 2), 12 * durations.queueing_delay)
-        return np.asarray(np.minimum(self.config.failover_seconds + 3 * durations.retry, limit))
+        """Return the time for an election, a reconnection and two rounds, or half the deadline."""
+        reserve = self.config.failover_seconds + 3 * self.engine.get_durations().retry
+        return np.minimum(reserve, np.divide(deadline_seconds, 2))
 
     def compute_cutoffs(self, rows: IntArray) -> FloatArray:
         """Return when the reserve of each open evaluation starts."""

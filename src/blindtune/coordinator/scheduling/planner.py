@@ -3,7 +3,7 @@
 import numpy as np
 
 from blindtune.coordinator.rounds.interface import PreparedRound
-from blindtune.coordinator.scheduling.closing import select_due
+from blindtune.coordinator.scheduling.closing import ClosingRule
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.forecast import Forecast
 from blindtune.coordinator.scheduling.groups import Groups
@@ -13,7 +13,7 @@ from blindtune.schema.arrays import IntArray
 
 # Extra rounds take about this much link time at once, within the following number of rounds.
 _EXTRA_ROUND_SECONDS = 2.0
-_EXTRA_ROUND_RANGE = (1, 16)
+_EXTRA_ROUND_RANGE = (2, 16)
 _OVERLAP_COUNT = 3
 
 
@@ -34,7 +34,8 @@ class RoundPlanner:
         context, now = self._context, forecast.now
         trials, durations = context.state.trials, context.engine.get_durations()
         self.attempt_time, self.next_plan_time = now, now + context.config.scan_seconds
-        has_time = trials.deadline > now + durations.release + 3 * context.config.scan_seconds
+        least_seconds = 2 * durations.submission - durations.queueing_delay
+        has_time = trials.deadline > now + least_seconds + 3 * context.config.scan_seconds
         has_sites = forecast.progress.ready_count >= context.state.roster.minimum_cohort_size
         rows = np.flatnonzero(has_sites & has_time & (trials.round_id == 0))
         datasets = context.split_by_dataset(rows)
@@ -53,10 +54,8 @@ class RoundPlanner:
             engine.request_rounds(1, now)
             return 0
         available = prepared.participants & context.sites.select_responding()
-        due = select_due(forecast, groups, rows, available)
-        extra_count = (
-            _EXTRA_ROUND_SECONDS / context.round_interval / max(context.congestion, 1) ** 2
-        )
+        due = ClosingRule(forecast, groups, rows, available).select_due()
+        extra_count = _EXTRA_ROUND_SECONDS / context.round_interval * (context.congestion <= 1)
         has_extra = now >= self._next_extra_time or due.is_urgent.any()
         rounds = pack_rounds(due, int(np.clip(extra_count, *_EXTRA_ROUND_RANGE) * has_extra))
         for count, positions in enumerate(rounds):
