@@ -31,7 +31,7 @@ class Forecast:
     def assume_seconds(self, studies: IntArray | int, deadlines: FloatArray | float) -> FloatArray:
         """Return the least time in a slot: a study without measurements may exceed its prior."""
         is_unknown = ~self.progress.timing.has_samples(studies)
-        return is_unknown * np.divide(deadlines, self.context.config.deadline_safety)
+        return np.where(is_unknown, deadlines / self.context.config.deadline_safety, 0.0)
 
     @cached_property
     def queues(self) -> SiteQueues:
