@@ -14,7 +14,8 @@ BASE_CANDIDATE_COUNT = 100
 CANDIDATES_PER_PROPOSAL = 4
 # One in this many candidates becomes a parent, and one in this many is drawn uniformly.
 SELECTION_RATIO = 8
-INFORMATION_POWER = 0.5
+# The expected improvement is multiplied by `Forecast.information` to this power.
+INFORMATION_POWER = 0.3
 # The factor of the standard deviations in the expected improvement.
 EXPLORATION = 0.8
 

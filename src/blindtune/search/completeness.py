@@ -5,7 +5,7 @@ import numpy as np
 from blindtune.schema.arrays import BoolArray, IntArray
 
 # The share of complete evaluations at the first rung.
-COMPLETE_FRACTION = 0.5
+COMPLETE_FRACTION = 0.4
 # At higher rungs, where waiting costs more, the share falls with this power of the epochs.
 COMPLETE_POWER = 0.7
 
