@@ -50,7 +50,11 @@ Once the noise is at the floor, a lower weight only shrinks the divisor.
 
 ## The tutorial
 
-Its last-rung noise is 0.025 with all twelve sites, but that depends on the draw: its smallest hospital has 25 positives, and could have 10.
+Ten runs of its commands, on the same data with study seeds 1 to 10: the winner's held-out AUC was 0.949 to 0.979 against the baseline's 0.519, and
+all twelve hospitals exported a model each time. That baseline, a learning rate of 0.001, is weak for 9 epochs of SGD. The 90% interval
+covered the exported models' mean validation AUC in 9 runs. The test, with its rehearsal, took 97 CPU-seconds, and 82 s on two busy cores.
+
+The last-rung noise was at most 0.027 in every run, but that depends on the draw: the smallest hospital has 25 positives, and could have 10.
 The planner gives the same study these last-rung noises over 500 other assignments of the same sizes and positive rates:
 
 | Groups | Median | 90th percentile | Worst | At most 0.03 |

@@ -84,7 +84,7 @@ def compute_evaluation_counts(spec: StudySpec) -> list[int]:
 
 def count_confirmations(spec: StudySpec) -> int:
     """Return how many confirmations a study ends with, its baseline's included."""
-    candidate_count = 1 if spec.trial_count <= 50 else 2 if spec.trial_count < 1000 else 4
+    candidate_count = 1 if spec.trial_count < 100 else 2 if spec.trial_count < 1000 else 4
     return candidate_count + (spec.baseline is not None)
 
 
