@@ -66,6 +66,10 @@ def test_constant_scores_and_extreme_noise(sampler: str, score: float, noise_sd:
     )
 
 
+def test_score_range_far_wider_than_the_scores() -> None:
+    assert run_study(Hill(), trial_count=30, score_range=(-1e9, 1e9)).compute_final_score() > 0.88
+
+
 def test_large_study_converges_without_repeats_and_with_few_checkpoints() -> None:
     objective = ConditionalOptimizers(SITE_COUNT, 0)
     studies = [

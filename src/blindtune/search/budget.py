@@ -99,7 +99,7 @@ class Budget:
     def _choose_rung(self, has_candidate: BoolArray) -> int | None:
         """Return the affordable rung that is furthest behind its planned count, if any."""
         start_count = max(self._start_count, 0) * has_candidate[0]
-        is_allowed = (self._costs <= self._compute_spare(start_count)).all(axis=1)
+        is_allowed = np.asarray((self._costs <= self._compute_spare(start_count)).all(axis=1))
         is_allowed[0] = start_count and (self._costs[0, :2] <= self._remaining[:2]).all()
         is_allowed &= has_candidate
         if self._is_late or not is_allowed.any():

@@ -25,6 +25,8 @@ FAILURE_GROWTH_FACTOR = 1.1
 _WARPED_RELEASE_COUNT = 4096
 _BLOCKS_PER_BATCH = 512
 _MIN_VARIANCE = 1e-12
+# The offsets' prior scales with `score_range` up to this warped width, to stay well conditioned.
+_MAX_WARPED_RANGE = 1000.0
 # The noise variance that removes a diverged release from the Gaussian process.
 _IGNORED_VARIANCE = 1e4
 # Scores below this quantile of their rung count as noisier, so that the fit favors good ones.
@@ -66,7 +68,7 @@ class Surrogate:
             if has_grown:
                 self._fitted_count = release_count
                 self._fit_warp(rng)
-                self._fit_kernel(rng)
+                self._fit_kernel_and_offsets(rng)
             self._fit_warp(rng)
             self._select_inducing_points(rng)
             added_counts[:] = 0
@@ -127,7 +129,7 @@ class Surrogate:
         slopes = self._warp.compute_slopes(history.scores[best])
         self._future_noise = (history.noise_sds[best] * slopes) ** 2
 
-    def _fit_kernel(self, rng: np.random.Generator) -> None:
+    def _fit_kernel_and_offsets(self, rng: np.random.Generator) -> None:
         trials, rungs = self._sample_releases(FITTED_RELEASE_COUNT, rng)
         history = self._history
         shares = history.compute_cohort_shares(trials, rungs)
@@ -139,7 +141,8 @@ class Surrogate:
         slopes = sums[rungs] / np.bincount(rungs)[rungs]
         design = slopes[:, None] * (shares - history.population_shares)
         targets = targets[:, 0] + (design * self.group_offsets).sum(axis=1)
-        basis = self._cohorts.offset_basis
+        unit = min(_MAX_WARPED_RANGE / slopes.max(), 1.0)
+        basis = unit * self._cohorts.offset_basis
         prior_means = self._encoder.compute_prior_means(points.features)
         sample = Sample(points, trials, targets, noise[:, 0], design @ basis, prior_means)
         fit = self._fitter.fit_kernel(sample)
@@ -147,7 +150,7 @@ class Surrogate:
         self._kernel, self.group_offsets = fit.kernel, basis @ fit.offset_means
         variances = np.vecdot(basis @ fit.offset_covariance, basis)
         self.group_sds: FloatArray = np.sqrt(
-            variances + OFFSET_VARIATION * fit.kernel.offset_variance
+            variances + OFFSET_VARIATION * unit**2 * fit.kernel.offset_variance
         )
 
     def _remove_offsets(self, scores: FloatArray, shares: FloatArray) -> FloatArray:

@@ -12,7 +12,7 @@ from blindtune.schema.arrays import FloatArray
 # median, plus this many standard deviations of the noise.
 MARGIN_FRACTION = 0.2
 MARGIN_NOISE_SDS = 6.0
-_MIN_SPREAD = 1e-9
+_MIN_SPREAD = 1e-15
 
 
 class ScoreWarp:
