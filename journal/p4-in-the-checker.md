@@ -42,7 +42,9 @@ it was absent during the preparation and then it or the leader was replaced.
 
 In seed 8828, 8 of 12 sites with one slot were down for 13 s of a deadline of 17 s, and returned 3 s before
 it with 2 s of queued training. The first rule blamed the leader for that queue, which no scheduler that
-assigns ahead could satisfy. A site with limited slots now answers for as much queue time as it was absent.
+assigns ahead could satisfy. A site with limited slots now answers for the trainings that it ran first after
+its return, up to the length of its absence. A second agent, checking this change, showed that the first
+version also excused a site whose queue was empty.
 
 A mutation test found a false excuse: every site is absent before its first connection, so the first
 leader counted as a replaced one for the first round.

@@ -15,6 +15,7 @@ from blindtune.simulation.report.outages import list_majority_outages, list_site
 from blindtune.simulation.report.promise_check import MAX_SILENCE_SECONDS
 from blindtune.simulation.trace.events import Stalled
 from blindtune.simulation.virtual_loop import START_TIME
+from blindtune.site.core.assignments import Assignments
 from tests.checker.support import find_violations, run_checker
 from tests.deterministic.scenario import Fault, FaultKind
 from tests.virtual.support import build_cluster
@@ -119,6 +120,19 @@ def test_time_in_a_queue_that_the_leader_filled_is_reported(monkeypatch):
     )
     study = {"trial_count": 60, "concurrent_trials": 60, "rung_epochs": (1,)}
     assert ABANDONED in find_violations(build_cluster(study, training_slots=(1,) * 4))
+
+
+def test_an_absence_excuses_no_wait_behind_an_empty_queue(monkeypatch):
+    restart = Fault(FaultKind.RESTART_SITES, 0.5, 8.0, (0, 1, 2, 3))
+    cluster = build_cluster({"concurrent_trials": 1}, training_slots=(1,) * 4, faults=(restart,))
+    add_assignment = Assignments.add_assignment
+
+    def lose_repeated_assignment(assignments, assignment):
+        if not START_TIME + 1 < cluster.loop.now < START_TIME + 17:
+            add_assignment(assignments, assignment)
+
+    monkeypatch.setattr(Assignments, "add_assignment", lose_repeated_assignment)
+    assert ABANDONED in find_violations(cluster)
 
 
 def test_an_early_abandonment_after_a_restart_on_the_same_disk_is_reported(monkeypatch):

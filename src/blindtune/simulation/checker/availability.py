@@ -63,6 +63,17 @@ class SiteActivity:
         np.minimum.at(ready_times, self._report_rows[is_kept], self._report_times[is_kept])
         return np.asarray(ready_times[rows])
 
+    def sum_other_trainings(
+        self, rows: IntArray, starts: FloatArray, ends: FloatArray
+    ) -> FloatArray:
+        """Return the seconds of the trainings that started in each window, ahead of the row's."""
+        own_indices = np.full(len(self.has_refused), len(self._durations))
+        own_indices[self._training_rows] = np.arange(len(self._durations))
+        first, last = self._start_times.searchsorted([starts, np.maximum(starts, ends)])
+        last = np.where(own_indices[rows] >= first, np.minimum(own_indices[rows], last), last)
+        sums = np.append(0.0, self._durations.cumsum())
+        return np.asarray(sums[last] - sums[first])
+
     def estimate_training_seconds(self, rows: IntArray, deadlines: FloatArray) -> FloatArray:
         """Return each training's duration, without the time that it waited for a slot.
 

@@ -182,9 +182,12 @@ class UnreleasedEvaluations:
         return_times = _find_last_ends(absences, self._deadlines + self._evidence.clock_tolerance)
         assigned_times = self._assigned_times[:, site_index]
         start_times = np.maximum(return_times, assigned_times)
-        if self._evidence.profiles[site_index].training_slots:
+        if slot_count := self._evidence.profiles[site_index].training_slots:
             # The queue stood still while the site was absent, and that backlog is the site's.
-            start_times += _sum_covered_seconds(absences, assigned_times, self._deadlines)
+            start_times += np.minimum(
+                _sum_covered_seconds(absences, assigned_times, self._deadlines),
+                activity.sum_other_trainings(self.rows, start_times, self._deadlines) / slot_count,
+            )
         possible_times = start_times + activity.estimate_training_seconds(
             self.rows, self._deadlines
         )
