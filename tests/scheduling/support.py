@@ -37,7 +37,7 @@ class ConstantScores:
 
 def _propose_trials(kinds, rng, request):
     count = min(request.limits.step_count, request.limits.trial_count)
-    kind = rng.choice(kinds, count)
+    kind = rng.choice(kinds[request.study_index] if isinstance(kinds, dict) else kinds, count)
     steps = Steps(
         np.full(count, NEW_TRIAL),
         np.zeros(count, np.int64),

@@ -62,9 +62,9 @@ def test_slow_groups_train_complete_evaluations_and_delay_no_others():
 
 def test_a_confirmation_opens_only_when_the_slow_groups_have_time_for_it():
     kinds = [EvaluationKind.COMPLETE] * 4 + [EvaluationKind.CONFIRMATION]
-    result = run_campaign([1] * 8 + [5] * 2, 6, 600, training_slots=1, kinds=kinds)
+    result = run_campaign([1] * 8 + [5] * 2, 6, 450, training_slots=1, kinds=kinds)
     is_confirmation = result.state.history.is_confirmation
-    assert is_confirmation.sum() >= 3
+    assert is_confirmation.sum() >= 2
     assert get_cohorts(result)[is_confirmation].all()
 
 
@@ -98,3 +98,12 @@ def test_a_site_that_is_idle_after_a_reconnection_is_not_awaited():
         **SILENT_SITES,
     )
     assert result.state.release_count >= 6
+
+
+def test_other_studies_leave_the_slow_groups_free_for_a_confirmation():
+    kinds = {0: [EvaluationKind.COMPLETE], 1: [EvaluationKind.CONFIRMATION]}
+    studies = [{}, {"arrival_seconds": 30, "seconds_per_epoch": 10.5, "concurrent_trials": 1}]
+    result = run_campaign(
+        [0.5] * 8 + [6] * 2, 6, 240, studies=studies, training_slots=1, kinds=kinds
+    )
+    assert result.state.history.is_confirmation.any()

@@ -31,6 +31,7 @@ class _Offer:
     driver: StudyDriver
     study: Study
     steps: Steps
+    deadline: float
     indices: IntArray
     admitted: list[tuple[Batch, BoolArray]] = field(default_factory=list)
 
@@ -58,11 +59,8 @@ class Admission:
         """Open what the window admits in an interval of `seconds`, and the sites have time for."""
         context, state, trials = self._context, self._context.state, self._context.state.trials
         offers, interval = self._collect_offers(assigner, now), context.admission_interval
-        deadlines = [
-            each.study.compute_deadline_seconds(each.study.added_epochs) for each in offers
-        ]
         burst_count = math.ceil(self.window.rate * min(seconds, 2 * interval))
-        deadline = min((each[0] for each in deadlines), default=0)
+        deadline = min((each.deadline for each in offers), default=0)
         free_count = self.window.count_free(trials.deadline - trials.opened_time, deadline)
         count = min(
             burst_count, free_count, MAX_OPEN_EVALUATIONS - len(trials) - len(state.waiting)
@@ -94,11 +92,14 @@ class Admission:
             typical_count = min(study.progress.open_count, assigner.median_slot_count)
             if len(steps) <= is_recent * _SMALL_OFFER_FRACTION * typical_count:
                 continue
+            deadline = float(study.compute_deadline_seconds(study.added_epochs)[0])
+            if context.congestion > 1 and context.engine.get_durations().retry > deadline / 2:
+                continue
             eligible = assigner.select_eligible(study)
             responding_count = (eligible & context.sites.select_responding()).sum()
             if responding_count >= context.state.roster.minimum_cohort_size:
                 may_open = (steps.trials != NEW_TRIAL) | self._has_useful_cohort(study, eligible)
-                offers.append(_Offer(driver, study, steps, np.flatnonzero(may_open)))
+                offers.append(_Offer(driver, study, steps, deadline, np.flatnonzero(may_open)))
         return offers
 
     def _has_useful_cohort(self, study: Study, eligible: BoolArray) -> bool:

@@ -70,7 +70,9 @@ class Assigner:
         waits = queues.predict_waits(deadline)
         ahead = (1 + config.lookahead) * limit + context.engine.get_durations().retry
         limit = max(limit, min(ahead, allowed_seconds / safety))
-        waits[queues.select_endangered(deadline, seconds, safety)] += limit + deadline
+        waits[queues.select_endangered(deadline, seconds, safety) | self._reserved] += (
+            limit + deadline
+        )
         sites = self._select_earliest(groups, idle_times + waits)
         if (idle_times + waits)[sites].max() > limit:
             return None
@@ -83,10 +85,8 @@ class Assigner:
                 if (capable & ~is_timely).any():
                     self._reserved |= capable & ~is_timely
                     return None
-            else:
-                is_timely &= ~self._reserved
             sites |= groups.select_whole(capable & is_timely)
-        sites |= groups.select_whole(eligible & (queues.free_counts >= demand))
+        sites |= groups.select_whole(eligible & (queues.free_counts >= demand) & (waits == 0))
         least_seconds = self._forecast.assume_seconds(study.index, deadline)
         self._queues = queues.add_trainings(deadline, batch.seconds.clip(least_seconds) * sites)
         return sites | (is_free & groups.dataset.active_mask)

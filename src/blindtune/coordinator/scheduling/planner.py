@@ -43,7 +43,8 @@ class RoundPlanner:
             round_count = self._plan_dataset(forecast, groups, each)
             if round_count:
                 # Congested links or processors get fewer, fuller rounds.
-                interval = durations.release * min(max(context.congestion, 1) / _OVERLAP_COUNT, 1)
+                factor = max(context.congestion * round_count, 1)
+                interval = min(durations.release * factor / _OVERLAP_COUNT, durations.submission)
                 self.next_plan_time = now + max(interval, context.round_interval)
             if round_count > 1:
                 self._next_extra_time = now + max(durations.release, 3 * context.round_interval)
@@ -55,7 +56,9 @@ class RoundPlanner:
             return 0
         available = prepared.participants & context.sites.select_responding()
         due = ClosingRule(forecast, groups, rows, available).select_due()
-        extra_count = _EXTRA_ROUND_SECONDS / context.round_interval * (context.congestion <= 1)
+        extra_count = _EXTRA_ROUND_SECONDS / max(
+            context.round_interval, context.sites.timing.queueing_delay
+        )
         has_extra = now >= self._next_extra_time or due.is_urgent.any()
         rounds = pack_rounds(due, int(np.clip(extra_count, *_EXTRA_ROUND_RANGE) * has_extra))
         for count, positions in enumerate(rounds):
