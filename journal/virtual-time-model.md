@@ -55,6 +55,8 @@ at 53%. It now covers only the search phase, and so says nothing about that tail
   per trial. The synthetic trainer then lost its queue and slots altogether.
 - Stepping the leader only once per tick would let it pass a deadline between two steps. It now gets its
   own interval in the last 15 s before any deadline.
+- The rewrite of the synthetic trainer lost the `slow_training` factor. An end-to-end test caught it, and its first
+  failure was wrongly put down to a slow start. A unit test now covers the factor.
 - A NumPy float reached the virtual clock, and the log's encoder stored it as an array.
 
 ## Useful slot time

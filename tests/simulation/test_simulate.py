@@ -9,6 +9,7 @@ import numpy as np
 import psutil
 import pytest
 
+from blindtune.privacy.accounting import compute_rho_budget
 from blindtune.simulation.cluster.replicas import reserve_addresses
 from blindtune.simulation.scenario import load_scenario
 from blindtune.simulation.trace import events
@@ -167,7 +168,10 @@ def test_studies_end_without_budget_or_sites(tmp_path):
     assert get_states(report) == {"costly": "budget_exhausted", "unenrolled": "insufficient_sites"}
     assert [study["best_params"] is None for study in report["studies"]] == [False, True]
     assert report["sites"][0]["budget_fraction_spent"] == 0
-    assert report["sites"][1]["budget_fraction_spent"] > 0.9
+    # Two more sites must have declined. They free at most the charges of the 20 open evaluations.
+    evaluation_fraction = 0.5 / (0.2 * 100) ** 2 / compute_rho_budget(3.0, 1e-6)
+    spent_fractions = sorted(site["budget_fraction_spent"] for site in report["sites"])
+    assert spent_fractions[-2] > 1 - 20 * evaluation_fraction
     assert not any(int(row["cohort"] or "0", 16) & 1 for row in rows)
 
 

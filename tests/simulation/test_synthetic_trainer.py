@@ -21,10 +21,12 @@ from tests.simulation.simulation_support import create_study_table, write_scenar
 class VirtualSite:
     """Site 1 of 3, whose epoch cost is exactly 1, with 10 seconds per epoch."""
 
-    def __init__(self, directory, **site_keys):
+    def __init__(self, directory, faults=(), **site_keys):
         sites = {"count": 3, "training_time_log_sigma": 0} | site_keys
         studies = [create_study_table(seconds_per_epoch=10)]
-        scenario = load_scenario(write_scenario(directory, sites=sites, studies=studies))
+        scenario = load_scenario(
+            write_scenario(directory, sites=sites, studies=studies, faults=list(faults))
+        )
         self.time, self.events = 0.0, []
         environment = SiteEnvironment(
             TraceRecorder(SimpleNamespace(append_events=self.events.extend)),
@@ -66,6 +68,16 @@ def test_training_continues_from_the_sites_own_checkpoint_after_a_restart(tmp_pa
     site.assign_trials([0, 1, 9000], epochs=3)
     assert site.collect_trials(20) == [9000]
     assert site.collect_trials(30) == [0, 1]
+
+
+def test_a_slow_training_fault_applies_to_the_trainings_that_start_during_it(tmp_path):
+    fault = {"kind": "slow_training", "at_seconds": 0, "duration_seconds": 5, "cost_factor": 3}
+    site = VirtualSite(tmp_path, [fault])
+    site.assign_trials([0], epochs=1)
+    assert site.collect_trials(10) == []
+    site.assign_trials([1], epochs=1)
+    assert site.collect_trials(29) == [1]
+    assert site.collect_trials(30) == [0]
 
 
 def test_a_training_that_is_cancelled_before_the_next_tick_never_starts(tmp_path):

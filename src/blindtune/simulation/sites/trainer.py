@@ -96,6 +96,7 @@ class SyntheticTrainer:
         )
         added_epochs = epochs - self._checkpoints.get_epochs(get_trial_ids(evaluation_ids))
         costs = studies[0].objective.compute_epoch_costs(self._site_index, params)
+        costs = costs * self._environment.get_conditions().cost_factor
         jitter = self._rng.lognormal(0.0, self._log_sigma, len(epochs))
         trainings = np.empty(len(epochs), _TRAINING_TYPE)
         trainings["evaluation_id"], trainings["epochs"] = evaluation_ids, epochs
