@@ -5,7 +5,6 @@ import pytest
 from msgspec.structs import replace
 
 from blindtune.protocol.bitmaps import unpack_rows
-from blindtune.schema.errors import InputError
 from blindtune.simulation.model import ModelCampaign
 from blindtune.simulation.model.queues import TrainingQueues
 from blindtune.simulation.objectives import compute_site_scores
@@ -81,10 +80,11 @@ def test_releases_are_the_cohorts_means_with_the_stated_noise_and_replay_exactly
     assert run_model(load_scenario(path)).payloads == result.payloads
 
 
-def test_a_fault_of_a_process_is_refused(tmp_path):
+def test_the_command_prints_a_summary_and_refuses_a_fault_of_a_process(tmp_path, run_cli):
+    faults = [{"kind": "disconnect_sites", "at_seconds": 0, "duration_seconds": 5}]
+    assert "completed" in run_cli("simulation", "model", write_scenario(tmp_path, faults=faults))
     path = write_scenario(tmp_path, faults=[{"kind": "kill_leader", "at_seconds": 1}])
-    with pytest.raises(InputError, match="kill_leader"):
-        ModelCampaign(load_scenario(path))
+    assert "kill_leader" in run_cli("simulation", "model", path, expected_exit_code=2)
 
 
 def test_no_evaluation_expires_behind_the_epochs_of_another_study():
