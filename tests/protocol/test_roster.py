@@ -293,6 +293,41 @@ def test_changes_regroup_each_dataset_separately():
 def test_a_roster_without_datasets_can_gain_one():
     first = create_roster(12)
     second = change_roster(first, dataset_members={"mri": [s.name for s in first.sites[3:]]})
+    assert second.get_dataset("mri").standby_sites == (3,)
     validate_successor(first, second)
     assert second.datasets[0] == first.datasets[0]
-    assert second.get_dataset("mri").list_groups() == [(3, 4, 5, 6, 7), (8, 9, 10, 11)]
+    assert second.get_dataset("mri").list_groups() == [(4, 5, 6, 7), (8, 9, 10, 11)]
+
+
+@pytest.mark.parametrize(
+    ("site_count", "mri_count", "groups", "expected_counts"),
+    [
+        (12, 9, None, [12, 9]),
+        (12, 11, None, [12, 9]),
+        (8, 7, None, [7, 7]),
+        (12, 9, [0] * 4 + [1] * 4 + [2] * 4, [12, 8]),
+    ],
+)
+def test_datasets_use_common_groups(site_count, mri_count, groups, expected_counts):
+    members = {"ct": range(site_count), "mri": range(mri_count)}
+    ct, mri = create_roster(site_count, groups=groups, dataset_members=members).datasets
+    assert [ct.active_count, mri.active_count] == expected_counts
+    assert set(mri.list_groups()) <= set(ct.list_groups())
+    assert len(mri.member_sites) == mri_count
+
+
+@pytest.mark.parametrize("seed", range(8))
+def test_no_combination_of_datasets_and_changes_isolates_a_site(seed):
+    rng = np.random.default_rng(seed)
+    members = {name: np.flatnonzero(rng.random(40) < 0.85).tolist() for name in "abc"}
+    founders = {name: [index for index in members[name] if index < 28] for name in "ab"}
+    first = create_roster(28, minimum_cohort_size=4, colluder_count=0, dataset_members=founders)
+    second = change_roster(
+        first,
+        added_keys=create_keys(*(f"site-{index}" for index in range(28, 40))),
+        revoked_indices=[seed],
+        dataset_members={name: [f"site-{i}" for i in members[name]] for name in "abc"},
+    )
+    for roster in (first, second):
+        assert find_isolated_indices_by_rank(roster.list_all_groups(), 40) == set()
+        assert compute_effective_group_size(roster.sites, roster.list_all_groups()) == 4

@@ -12,8 +12,8 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from blindtune.crypto.fixed_point import MAX_SITE_COUNT
-from blindtune.protocol.roster_datasets import DEFAULT_DATASET, Dataset, build_dataset
-from blindtune.protocol.roster_groups import form_groups
+from blindtune.protocol.roster_datasets import DEFAULT_DATASET, Dataset, Group, build_dataset
+from blindtune.protocol.roster_groups import form_common_groups, form_groups, select_serving_groups
 from blindtune.schema.arrays import BoolArray
 from blindtune.schema.errors import InputError
 
@@ -77,9 +77,15 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
             )
         for dataset in self.named_datasets:
             if dataset.active_count < self.minimum_cohort_size:
+                standby_count = len(dataset.member_sites) - dataset.active_count
+                cause = (
+                    f". {standby_count} more are on standby, because their groups would overlap "
+                    "others; lower minimum_cohort_size, or list whole groups for the dataset"
+                )
                 raise InputError(
                     f"dataset {dataset.name!r} has {dataset.active_count} active sites; "
                     f"it needs at least {self.minimum_cohort_size} (minimum_cohort_size)"
+                    + (cause if standby_count else "")
                 )
 
     @cached_property
@@ -96,6 +102,11 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
             former_groups=self.former_groups,
         )
         return (default,)
+
+    def list_all_groups(self) -> list[Group]:
+        """Return the distinct groups of every dataset, in this and every earlier version."""
+        groups = (group for dataset in self.datasets for group in dataset.list_all_groups())
+        return list(dict.fromkeys(groups))
 
     def get_dataset_index(self, name: str) -> int:
         names = [dataset.name for dataset in self.datasets]
@@ -222,11 +233,13 @@ def build_roster(
     relative_speeds: Sequence[float] | None = None,
     groups: Sequence[int] | None = None,
     regions: Sequence[str] | None = None,
+    dataset_members: Mapping[str, Sequence[int]] | None = None,
     dataset_groups: Mapping[str, Sequence[Sequence[int]]] | None = None,
 ) -> Roster:
     """Build version 1 of a roster. Explicit `groups` replace `group_size` and `relative_speeds`.
 
-    `dataset_groups` maps the name of each dataset to its groups of site indices.
+    `dataset_members` has each dataset's site indices. A member is on standby unless its whole group
+    holds the dataset. `dataset_groups` instead gives each dataset's groups, which may then overlap.
     """
     site_count = len(names)
     if minimum_cohort_size is None:
@@ -234,8 +247,21 @@ def build_roster(
     if colluder_count is None:
         colluder_count = compute_default_colluder_count(site_count)
     regions = regions or [""] * site_count
+    speeds = [1.0] * site_count if relative_speeds is None else relative_speeds
+    dataset_members = dataset_members or {}
+    if dataset_members and dataset_groups is None:
+        common_groups = (
+            form_common_groups(dataset_members, minimum_cohort_size, group_size, speeds, regions)
+            if groups is None
+            else Dataset(
+                name="", group_labels=tuple(groups), grouped_sites=tuple(range(site_count))
+            ).list_groups()
+        )
+        dataset_groups = {
+            name: select_serving_groups(common_groups, members)
+            for name, members in dataset_members.items()
+        }
     if groups is None:
-        speeds = [1.0] * site_count if relative_speeds is None else relative_speeds
         groups = assign_groups(speeds, group_size, regions)
     return Roster(
         consortium=consortium,
@@ -247,8 +273,8 @@ def build_roster(
         minimum_cohort_size=minimum_cohort_size,
         colluder_count=colluder_count,
         named_datasets=tuple(
-            build_dataset(name, site_count, members)
-            for name, members in (dataset_groups or {}).items()
+            build_dataset(name, site_count, listed_groups, dataset_members.get(name, ()))
+            for name, listed_groups in (dataset_groups or {}).items()
         ),
     )
 

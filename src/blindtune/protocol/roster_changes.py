@@ -6,7 +6,8 @@ A site's *exposure* is the squared length of its unit vector's projection onto t
 fraction of the variance of its mean score that those totals explain. In a group of 4 it is 1/4, and
 at 1 the site is *isolated*. Dropping d from the group {a, b, c, d} isolates d however the others
 are regrouped, because the sum of all groups changes by d alone. So a, b and c wait on standby until
-they can form a group that keeps the exposures within their limits.
+they can form a group that keeps the exposures within their limits. Two datasets can have the same
+records, so the groups of all datasets count together.
 """
 
 from collections import defaultdict
@@ -23,15 +24,16 @@ from blindtune.protocol.roster import (
     compute_default_colluder_count,
 )
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET, Dataset, Group, build_dataset
-from blindtune.protocol.roster_groups import DEFAULT_GROUP_SIZE, form_groups
+from blindtune.protocol.roster_groups import (
+    DEFAULT_GROUP_SIZE,
+    MEAN_EXPOSURE_ALLOWANCE,
+    SUFFICIENT_MEMBER_COUNT,
+    form_groups,
+)
 from blindtune.schema.errors import InputError
 
-# Changes may raise the mean exposure to this multiple of 1 / (group size).
-MEAN_EXPOSURE_ALLOWANCE = 1.2
 # Replacing one member of a group of 4 gives the old and the new member an exposure of 4/7.
 MAX_SITE_EXPOSURE = 2 / 3
-# A roster that was founded by 3 sites keeps their group when it grows.
-_SUFFICIENT_MEMBER_COUNT = 3
 _PROJECTION_TOLERANCE = 1e-9
 
 
@@ -71,7 +73,7 @@ def compute_effective_group_size(sites: Sequence[RosterSite], groups: Sequence[G
     if smallest_size == len(exposures):
         return DEFAULT_GROUP_SIZE
     size = min(DEFAULT_GROUP_SIZE, int(MEAN_EXPOSURE_ALLOWANCE / exposures.mean()))
-    return size if smallest_size >= _SUFFICIENT_MEMBER_COUNT else min(size, smallest_size)
+    return size if smallest_size >= SUFFICIENT_MEMBER_COUNT else min(size, smallest_size)
 
 
 def _split_components(groups: set[frozenset[str]]) -> Iterable[list[frozenset[str]]]:
@@ -115,12 +117,18 @@ def change_roster(
     member_names.get(DEFAULT_DATASET, set()).update(added_keys or ())
     member_names |= {name: set(names) for name, names in (dataset_members or {}).items()}
     previous = {dataset.name: dataset for dataset in roster.datasets}
-    datasets: tuple[Dataset, ...] = tuple(
-        _change_dataset(
-            previous.get(name, build_dataset(name, 0, [])), sites, names, allow_isolation
+    dataset_names = [
+        frozenset(name for name, names in member_names.items() if site.name in names)
+        for site in sites
+    ]
+    datasets: tuple[Dataset, ...] = ()
+    history = roster.list_all_groups()
+    for name, names in member_names.items():
+        dataset = previous.get(name, build_dataset(name, 0, []))
+        datasets += (
+            _change_dataset(dataset, sites, names, history, dataset_names, allow_isolation),
         )
-        for name, names in member_names.items()
-    )
+        history = list(dict.fromkeys(history + datasets[-1].list_groups()))
     active_count = int(np.any([dataset.active_mask for dataset in datasets], axis=0).sum())
     former_groups: tuple[Group, ...] = ()
     if list(member_names) == [DEFAULT_DATASET]:
@@ -178,14 +186,18 @@ def _change_sites(
 
 
 def _change_dataset(
-    dataset: Dataset, sites: Sequence[RosterSite], member_names: set[str], allow_isolation: bool
+    dataset: Dataset,
+    sites: Sequence[RosterSite],
+    member_names: set[str],
+    history: Sequence[Group],
+    dataset_names: Sequence[frozenset[str]],
+    allow_isolation: bool,
 ) -> Dataset:
     """Dissolve the groups that lose a member, and form safe groups among the standby sites."""
     members = {i for i, site in enumerate(sites) if site.name in member_names and not site.revoked}
-    history = dataset.list_all_groups()
     kept_groups = [group for group in dataset.list_groups() if members.issuperset(group)]
     new_groups = _form_safe_groups(
-        sites, members.difference(*kept_groups), history, allow_isolation
+        sites, members.difference(*kept_groups), history, dataset_names, allow_isolation
     )
     unassigned_label = max(dataset.group_labels, default=-1) + 1
     labels = np.full(len(sites), unassigned_label)
@@ -198,22 +210,31 @@ def _change_dataset(
         group_labels=tuple(labels.tolist()),
         grouped_sites=tuple(sorted(members - standby_sites)),
         standby_sites=tuple(sorted(standby_sites)),
-        former_groups=tuple(sorted(set(history).difference(kept_groups, new_groups))),
+        former_groups=tuple(
+            sorted(set(dataset.list_all_groups()).difference(kept_groups, new_groups))
+        ),
     )
 
 
 def _form_safe_groups(
-    sites: Sequence[RosterSite], standby: set[int], history: Sequence[Group], allow_isolation: bool
+    sites: Sequence[RosterSite],
+    standby: set[int],
+    history: Sequence[Group],
+    dataset_names: Sequence[frozenset[str]],
+    allow_isolation: bool,
 ) -> list[Group]:
     """Return new groups, and remove their members from `standby`."""
     if not history:
-        return form_groups(sorted(standby), regions=[site.region for site in sites])
+        regions = [site.region for site in sites]
+        return form_groups(sorted(standby), regions=regions, dataset_names=dataset_names)
     effective_size = compute_effective_group_size(sites, history)
     usual_size = median_low([len(group) for group in history if len(group) > 1] or [1])
     group_size = max(effective_size, min(usual_size, DEFAULT_GROUP_SIZE))
     already_isolated = find_isolated_names(sites, history)
     groups: list[Group] = []
-    for members in _propose_groups(sites, standby, history, group_size, allow_isolation):
+    for members in _propose_groups(
+        sites, standby, history, dataset_names, group_size, allow_isolation
+    ):
         extended = [*history, *groups, members]
         if (group_size > 1 and not allow_isolation) and (
             compute_effective_group_size(sites, extended) < effective_size
@@ -229,6 +250,7 @@ def _propose_groups(
     sites: Sequence[RosterSite],
     standby: set[int],
     history: Sequence[Group],
+    dataset_names: Sequence[frozenset[str]],
     group_size: int,
     allow_small: bool,
 ) -> Iterator[Group]:
@@ -247,7 +269,9 @@ def _propose_groups(
     for excluded_names in (set(), grouped_names):
         pool = sorted(index for index in standby if sites[index].name not in excluded_names)
         if len(pool) >= (1 if allow_small else group_size):
-            yield from form_groups(pool, min(group_size, len(pool)), regions=regions)
+            yield from form_groups(
+                pool, min(group_size, len(pool)), regions=regions, dataset_names=dataset_names
+            )
 
 
 def validate_successor(previous: Roster, current: Roster) -> None:

@@ -79,11 +79,14 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unkno
         return [*self.former_groups, *self.list_groups()]
 
 
-def build_dataset(name: str, site_count: int, groups: Sequence[Sequence[int]]) -> Dataset:
-    """Build a dataset whose members are the sites in `groups`."""
+def build_dataset(
+    name: str, site_count: int, groups: Sequence[Sequence[int]], members: Sequence[int] = ()
+) -> Dataset:
+    """Build a dataset of the sites in `groups`. Any other `members` are on standby."""
     labels = {int(index): label for label, group in enumerate(groups) for index in group}
     return Dataset(
         name=name,
         group_labels=tuple(labels.get(index, len(groups)) for index in range(site_count)),
         grouped_sites=tuple(sorted(labels)),
+        standby_sites=tuple(sorted(set(members).difference(labels))),
     )

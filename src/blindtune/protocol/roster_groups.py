@@ -1,13 +1,21 @@
-"""Divides sites into groups, by region and then by speed."""
+"""Divides sites into groups, by datasets, then by region and then by speed."""
 
+import itertools
 from collections import defaultdict
-from collections.abc import Sequence
+from collections.abc import Collection, Hashable, Mapping, Sequence
 
 from blindtune.protocol.roster_datasets import Group
 from blindtune.schema.errors import InputError
 
 # Regression on totals recovers about 1/size of the variance of the sites' mean scores.
 DEFAULT_GROUP_SIZE = 4
+# The mean exposure may reach this multiple of 1 / (group size).
+MEAN_EXPOSURE_ALLOWANCE = 1.2
+# Some groups may be this small. A roster that was founded by 3 sites keeps their group.
+SUFFICIENT_MEMBER_COUNT = 3
+
+# Sites by the names of the datasets in which they take part.
+_Pools = dict[frozenset[str], list[int]]
 
 
 def form_groups(
@@ -15,34 +23,121 @@ def form_groups(
     group_size: int | None = None,
     relative_speeds: Sequence[float] | None = None,
     regions: Sequence[str] | None = None,
+    dataset_names: Sequence[frozenset[str]] | None = None,
 ) -> list[Group]:
     """Return groups of at least `group_size` `members`, which index the other arguments.
 
-    Groups stay within a region, so that a regional outage splits none. A group is as slow as its
-    slowest member, so it holds sites of adjacent speeds.
+    A group's members have equal `dataset_names` where possible, so that it serves them all. Groups
+    stay within a region, so that a regional outage splits none. A group is as slow as its slowest
+    member, so it holds sites of adjacent speeds.
     """
-    if group_size is None:
-        group_size = min(DEFAULT_GROUP_SIZE, len(members))
-    if not 1 <= group_size <= len(members):
-        raise InputError(f"group_size is {group_size}; it must be between 1 and {len(members)}")
+    group_size = _resolve_group_size(group_size, len(members))
     if group_size > 1 and relative_speeds is not None:
         members = sorted(members, key=relative_speeds.__getitem__)
     groups: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
-    for pool_index, pool in enumerate(_pool_regions(members, group_size, regions)):
+    pools = (
+        pool
+        for sites in _pool_sites(members, group_size, dataset_names)
+        for pool in _pool_sites(sites, group_size, regions)
+    )
+    for pool_index, pool in enumerate(pools):
         for rank, site in enumerate(pool):
             groups[pool_index, rank * (len(pool) // group_size) // len(pool)].append(site)
     return [tuple(sorted(group)) for group in groups.values()]
 
 
-def _pool_regions(
-    members: Sequence[int], group_size: int, regions: Sequence[str] | None
+def form_common_groups(
+    dataset_members: Mapping[str, Collection[int]],
+    minimum_cohort_size: int,
+    group_size: int | None = None,
+    relative_speeds: Sequence[float] | None = None,
+    regions: Sequence[str] | None = None,
+) -> list[Group]:
+    """Return disjoint groups, each of which serves the datasets that all its members hold.
+
+    Two datasets can have the same records, so groups that differ between them could be subtracted.
+    Sites with a rare combination of datasets get mates from other combinations. If that leaves a
+    dataset below `minimum_cohort_size`, they get none, and can remain without a group.
+    """
+    pools: _Pools = {}
+    for site in sorted(set[int]().union(*dataset_members.values())):
+        names = frozenset(name for name, members in dataset_members.items() if site in members)
+        pools.setdefault(names, []).append(site)
+    site_count = sum(map(len, pools.values()))
+    size = _resolve_group_size(group_size, site_count)
+    minimum_sizes = [size] if group_size else [min(size, SUFFICIENT_MEMBER_COUNT), size]
+    candidates = []
+    for may_borrow, minimum_size in itertools.product((True, False), minimum_sizes):
+        groups = [
+            group
+            for pool in _fill_pools(pools, minimum_size, may_borrow).values()
+            for group in form_groups(pool, min(size, len(pool)), relative_speeds, regions)
+        ]
+        if len(groups) * size <= MEAN_EXPOSURE_ALLOWANCE * sum(map(len, groups)):
+            candidates.append(groups)
+
+    def count_missing_sites(groups: list[Group]) -> int:
+        return sum(
+            max(minimum_cohort_size - sum(map(len, select_serving_groups(groups, members))), 0)
+            for members in dataset_members.values()
+        )
+
+    return min(candidates, key=count_missing_sites)
+
+
+def select_serving_groups(groups: Sequence[Group], members: Collection[int]) -> list[Group]:
+    """Return the groups that consist only of a dataset's `members`."""
+    return list(filter(set(members).issuperset, groups))
+
+
+def _fill_pools(pools: _Pools, minimum_size: int, may_borrow: bool) -> _Pools:
+    """Merge or drop each pool below `minimum_size`, greedily keeping the most memberships."""
+    while small := [names for names, pool in pools.items() if len(pool) < minimum_size]:
+        names = max(small, key=len)
+        options = [
+            _merge_pools(pools, names, donor, minimum_size)
+            for donor in pools
+            if donor != names and names & donor and (may_borrow or donor < names or donor in small)
+        ]
+        pools = max(
+            options,
+            key=lambda option: sum(len(key) * len(pool) for key, pool in option.items()),
+            default={key: pool for key, pool in pools.items() if key != names},
+        )
+    return pools
+
+
+def _merge_pools(
+    pools: _Pools, names: frozenset[str], donor: frozenset[str], minimum_size: int
+) -> _Pools:
+    """Move the pool `names`, and enough sites of `donor`, to the pool of their common datasets."""
+    merged, common = dict(pools), names & donor
+    pool = merged.pop(names) + merged.pop(common, [])
+    if (missing_count := minimum_size - len(pool)) > 0 and donor in merged:
+        sites = merged.pop(donor)
+        if len(sites) - missing_count >= minimum_size:
+            sites, merged[donor] = sites[-missing_count:], sites[:-missing_count]
+        pool += sites
+    return merged | {common: sorted(pool)}
+
+
+def _resolve_group_size(group_size: int | None, site_count: int) -> int:
+    if group_size is None:
+        group_size = min(DEFAULT_GROUP_SIZE, site_count)
+    if not 1 <= group_size <= site_count:
+        raise InputError(f"group_size is {group_size}; it must be between 1 and {site_count}")
+    return group_size
+
+
+def _pool_sites(
+    members: Sequence[int], group_size: int, keys: Sequence[Hashable] | None
 ) -> list[list[int]]:
-    """Return the members of each region. Regions that cannot fill a group are merged."""
-    by_region: defaultdict[str, list[int]] = defaultdict(list)
+    """Return the members with each key. Pools that cannot fill a group are merged."""
+    by_key: defaultdict[Hashable, list[int]] = defaultdict(list)
     for site in members:
-        by_region[regions[site] if regions else ""].append(site)
+        by_key[keys[site] if keys else ""].append(site)
     pools: list[list[int]] = [[]]
-    for sites in sorted(by_region.values(), key=len):
+    for sites in sorted(by_key.values(), key=len):
         if min(len(sites), len(pools[0])) < group_size:
             pools[0] += sites
         else:
