@@ -116,7 +116,8 @@ def format_latency(report: Report) -> str:
     )
     return (
         f"release latency p50 {latency['p50']} p99 {latency['p99']},"
-        f" worst study {worst_p99} {worst_name}"
+        f" worst study {worst_p99} {worst_name};"
+        f" failover until a new release is decided {report['failover_release_seconds']}"
     )
 
 

@@ -35,9 +35,10 @@ it was absent during the preparation and then it or the leader was replaced.
 |---|---|
 | 458 | Product: a site whose last `Ready` listed a released evaluation as running blocked all admission |
 | 517, 2277, 4671 | Product: two delayed sites made every prepared round stale, so K ready sites got no round for 14 s |
+| 18781, 18991 | Product: the submission and escrow phases awaited sites that had restarted, and so could not answer |
 | 59, 94, 143, 176, 317 | Harness: the virtual disk lost round secrets at a checkpoint. The new rule reported each as a lost round after a restart, as it should |
 | 172, 566, 1360 | Checker: it ignored exposure charges that a `Sync` had restored |
-| 1780, 8231 | Checker: it dated a session by its process's start, and missed a roster change that no site saw |
+| 1780, 8231, 19983 | Checker: it dated a session by its process's start, missed a roster change that no site saw, and counted a site outside the dataset |
 | 8828 | Checker: see below |
 
 In seed 8828, 8 of 12 sites with one slot were down for 13 s of a deadline of 17 s, and returned 3 s before

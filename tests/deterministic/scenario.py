@@ -266,6 +266,7 @@ def _generate_study(rng: random.Random, index: int) -> StudySpec:
         deadline_base_seconds=rng.choice((5.0, 16.0, 16.0)),
         total_noise=rng.choice((TOTAL_NOISE, TOTAL_NOISE, 0.7 * TOTAL_NOISE, None)),
         budget_fraction=0.5,
+        allow_high_noise=True,
         baseline=rng.choice((None, None, {"rate": 0.5, "depth": 2})),
         record_cap=rng.choice((None, None, 3000)),
     )

@@ -135,6 +135,7 @@ def test_leader_faults(tmp_path):
     report, _ = run_faults(tmp_path, faults, 25, replica_count=3)
     assert len(report["failover_seconds"]) == len(faults)
     assert all(seconds > 0 for seconds in report["failover_seconds"])
+    assert all(seconds > 0 for seconds in report["failover_release_seconds"])
 
 
 @pytest.mark.parametrize("kind", ["isolate_leader", "disconnect_leader"])

@@ -82,9 +82,14 @@ def test_times_count_only_reporting_and_connected_sites(tmp_path, monkeypatch, c
 
 
 def test_a_decision_in_flight_does_not_end_a_failover():
-    closed_seconds, decided_seconds = np.array([9.9, 13.0]), np.array([10.2, 13.5])
-    assert metrics.compute_failover_seconds(10.0, closed_seconds, decided_seconds) == 3.5
-    assert metrics.compute_failover_seconds(14.0, closed_seconds, decided_seconds) is None
+    site = timings.SiteSummary(leads=[(0.0, 1, 0), (10.1, 1, 3), (12.0, 2, 5), (13.4, 2, 8)])
+    seconds = np.array([10.2, 13.5])
+    measured = timings.TraceMeasurements(seconds, seconds, seconds, np.array([5, 7]), [site])
+    failovers = [
+        metrics.compute_failover_seconds(time, seconds[measured.select_later_decisions(time)])
+        for time in (10.0, 14.0)
+    ]
+    assert failovers == [3.5, None]
 
 
 @pytest.mark.parametrize(

@@ -160,9 +160,12 @@ class UnreleasedEvaluations:
             )
             times[positions] = np.minimum(times[positions], np.where(sites, time, np.inf))
         is_short = np.isfinite(times[:-1]).sum(axis=1) < self._get_minimum_sizes()
-        return np.where(
-            is_short[:, None], self._decisions.opened_times[self.rows, None], times[:-1]
-        )
+        decisions, versions = self._decisions, self._get_roster_versions()
+        for position, row in zip(np.flatnonzero(is_short), self.rows[is_short], strict=True):
+            terms = decisions.studies[decisions.study_indices[row]]
+            dataset = self._evidence.rosters[versions[position]].get_dataset(terms.dataset)
+            times[position, np.flatnonzero(dataset.active_mask)] = decisions.opened_times[row]
+        return times[:-1]
 
     def _find_final_rounds(self, releases: ReleaseTable) -> None:
         """Find the round that each evaluation closed in. It may have been committed."""

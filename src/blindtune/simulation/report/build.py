@@ -20,7 +20,7 @@ from blindtune.simulation.report.promise_check import check_simulation
 from blindtune.simulation.report.schema import Report, SiteReport
 from blindtune.simulation.report.slot_time import compute_useful_slot_share
 from blindtune.simulation.report.studies import build_study_reports
-from blindtune.simulation.report.timings import SiteSummary, measure_traces
+from blindtune.simulation.report.timings import SiteSummary, TraceMeasurements, measure_traces
 from blindtune.simulation.scenario import Scenario
 from blindtune.simulation.trace.files import TraceReader
 from blindtune.simulation.trace.recorder import TraceSource
@@ -36,10 +36,10 @@ def write_results(
     record, evaluations = load_campaign(layout.campaign_directory)
     record.leader_fault_times += leader_fault_times
     traces = TraceReader(layout.trace_directory)
-    measured_studies, sites = _measure_studies(scenario, record, evaluations, traces)
+    measured_studies, measurements = _measure_studies(scenario, record, evaluations, traces)
     write_evaluations(layout.evaluations_path, measured_studies, record.start_time)
     check = check_simulation(scenario, studies, layout, record)
-    report = _build_report(scenario, studies, record, measured_studies, sites, check)
+    report = _build_report(scenario, studies, record, measured_studies, measurements, check)
     layout.report_path.write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
     return report
 
@@ -53,7 +53,7 @@ def _measure_studies(
     record: CampaignRecord,
     evaluations: Sequence[EvaluationColumns],
     traces: TraceSource,
-) -> tuple[list[MeasuredStudy], list[SiteSummary]]:
+) -> tuple[list[MeasuredStudy], TraceMeasurements]:
     evaluation_ids = _concatenate_arrays(columns.evaluation_ids for columns in evaluations)
     closed_times = _concatenate_arrays(columns.closed_times for columns in evaluations)
     order = np.argsort(evaluation_ids)
@@ -81,7 +81,7 @@ def _measure_studies(
         measured_studies.append(
             MeasuredStudy(study, history, columns, *(values[rows] for values in seconds))
         )
-    return measured_studies, measurements.sites
+    return measured_studies, measurements
 
 
 def _build_report(
@@ -89,7 +89,7 @@ def _build_report(
     studies: Sequence[SimulatedStudy],
     record: CampaignRecord,
     measured_studies: Sequence[MeasuredStudy],
-    sites: Sequence[SiteSummary],
+    measurements: TraceMeasurements,
     check: CheckResult,
 ) -> Report:
     start_time = record.start_time
@@ -143,13 +143,22 @@ def _build_report(
         ),
         peak_open_aggregations=metrics.count_peak_open(opened_times, closed_times),
         failover_seconds=[
-            metrics.compute_failover_seconds(time - start_time, released_seconds, decided_seconds)
+            metrics.compute_failover_seconds(
+                time - start_time,
+                measurements.decided_seconds[measurements.select_later_decisions(time)],
+            )
+            for time in record.leader_fault_times
+        ],
+        failover_release_seconds=[
+            metrics.compute_failover_seconds(
+                time - start_time, decided_seconds[released_seconds > time - start_time]
+            )
             for time in record.leader_fault_times
         ],
         target_regret=scenario.target_regret,
         resources=record.resources,
         studies=study_reports,
-        sites=_build_site_reports(scenario, record, sites),
+        sites=_build_site_reports(scenario, record, measurements.sites),
     )
 
 

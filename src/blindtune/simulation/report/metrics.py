@@ -43,9 +43,7 @@ def count_peak_open(opened_times: FloatArray, closed_times: FloatArray) -> int:
     return int((np.arange(1, len(opened_times) + 1) - closed_counts).max(initial=0))
 
 
-def compute_failover_seconds(
-    fault_seconds: float, closed_seconds: FloatArray, decided_seconds: FloatArray
-) -> float | None:
-    """Return the time until sites had a decision that was made after the fault, if any."""
-    later_seconds = decided_seconds[(closed_seconds > fault_seconds) & np.isfinite(decided_seconds)]
-    return round(float(later_seconds.min() - fault_seconds), 3) if len(later_seconds) else None
+def compute_failover_seconds(fault_seconds: float, decided_seconds: FloatArray) -> float | None:
+    """Return the time from the fault until the sites had the first of some decisions, if any."""
+    measured = decided_seconds[np.isfinite(decided_seconds)]
+    return round(float(measured.min() - fault_seconds), 3) if len(measured) else None

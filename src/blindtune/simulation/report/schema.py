@@ -66,6 +66,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     useful_slot_share: float | None
     peak_open_aggregations: int
     failover_seconds: list[float | None]
+    failover_release_seconds: list[float | None]
     target_regret: float
     resources: dict[str, RoleUsage]
     studies: list[StudyReport]

@@ -8,7 +8,7 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from blindtune.protocol.bitmaps import select_rows_with_member
-from blindtune.protocol.messages import CoordinatorMessage, Sync, Update
+from blindtune.protocol.messages import CoordinatorMessage, Lead, Sync, Update
 from blindtune.protocol.trial_table import find_sorted, get_trial_ids
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.simulation.cluster.workers import CONTEXT
@@ -30,6 +30,7 @@ class SiteSummary:
     Attributes:
         receipts: Per update: its log index, its arrival time, and since when the site had been
             connected to some replica without interruption.
+        leads: Per `Lead`: its arrival time, its term and its log index.
     """
 
     spent_units: int = 0
@@ -38,6 +39,7 @@ class SiteSummary:
     bytes_received: int = 0
     alarms: list[str] = field(default_factory=list)
     receipts: list[tuple[int, float, float]] = field(default_factory=list)
+    leads: list[tuple[float, int, int]] = field(default_factory=list)
     update_digests: set[bytes] = field(default_factory=set)
 
 
@@ -48,7 +50,15 @@ class TraceMeasurements:
     trained_seconds: FloatArray
     cohort_trained_seconds: FloatArray
     decided_seconds: FloatArray
+    decided_indices: IntArray
     sites: list[SiteSummary]
+
+    def select_later_decisions(self, fault_time: float) -> BoolArray:
+        """Return the decisions that reached the sites from a leader elected after `fault_time`."""
+        leads = [lead for site in self.sites for lead in site.leads]
+        last_term = max((term for time, term, _ in leads if time <= fault_time), default=0)
+        first_index = min((index for _, term, index in leads if term > last_term), default=np.inf)
+        return np.asarray(self.decided_indices > first_index)
 
 
 class SiteQuantile:
@@ -114,7 +124,7 @@ def measure_traces(
     log_indices = _find_closing_indices(list(map(traces.load_message, digests)), evaluation_ids)
     decided_seconds = _find_decided_seconds(sites, log_indices, closed_times, start_time)
     return TraceMeasurements(
-        trained.compute_quantiles(), cohort_times - start_time, decided_seconds, sites
+        trained.compute_quantiles(), cohort_times - start_time, decided_seconds, log_indices, sites
     )
 
 
@@ -173,6 +183,9 @@ def _summarize_site(site_events: list[events.TraceEvent], traces: TraceSource) -
                     summary.update_digests.add(event.digest)
                     update = message.update if isinstance(message, Sync) else message
                     summary.receipts.append((update.position.index, event.time, connected_since))
+            case events.Received(kind="Lead", is_accepted=True):
+                if isinstance(lead := traces.load_message(event.digest), Lead):
+                    summary.leads.append((event.time, lead.term, lead.log_index))
             case events.Started():
                 connected_replicas.clear()
                 earlier_sent, earlier_received = summary.bytes_sent, summary.bytes_received
