@@ -277,13 +277,14 @@ def test_site_list_gives_regions_and_datasets(run_cli):
     Path("sites.csv").write_text("\n".join(["Name,Region,Datasets", *rows]))
     assert "Dataset mri: 9 active sites" in run_cli(*INIT, "--generate-keys")
     ct, mri = load_site_kit(find_site_kit("s0")).roster.datasets
-    assert sorted(ct.list_groups()) == [(0, 2, 4, 6, 8, 10), (1, 3, 5, 7, 9, 11)]
+    assert sorted(ct.list_groups()) == [(0, 2, 4, 6, 8), (1, 3, 5, 7), (9, 10, 11)]
     assert sorted(mri.list_groups()) == [(0, 2, 4, 6, 8), (1, 3, 5, 7)]
 
-    rows[4:] = [f"{row};xray" for row in rows[4:]]
+    rows = [row if index in (1, 3) else f"{row};xray" for index, row in enumerate(rows)]
     Path("sites.csv").write_text("\n".join(["Name,Region,Datasets", *rows]))
     report = run_cli("consortium", "reissue-roster", "out", "--site-list", "sites.csv")
     assert "s11 [region south] [datasets ct,xray] (was active)" in report
     roster = load_site_kit(find_site_kit("s0")).roster
     assert roster.datasets[:2] == (ct, mri)
-    assert roster.get_dataset("xray").list_groups() == [(4, 6, 8, 10), (5, 7, 9, 11)]
+    assert roster.get_dataset("xray").list_groups() == [(0, 2, 4, 6, 8), (9, 10, 11)]
+    assert roster.get_dataset("xray").standby_sites == (5, 7)

@@ -187,6 +187,13 @@ def test_low_cohort_size_needs_consent_to_that_size(load_text):
         consenting.check_roster(create_roster(5))
 
 
+def test_groups_of_another_dataset_must_not_isolate_a_site(load_text):
+    keys = [bytes([index]) * 32 for index in range(5)]
+    groups = {"default": [range(5)], "mri": [range(4)]}
+    with pytest.raises(InputError, match="effective group size is 1"):
+        load_text().check_roster(build_roster("c", list("abcde"), keys, dataset_groups=groups))
+
+
 @pytest.mark.parametrize("group_size", [1, 2, 3])
 def test_small_groups_need_consent_to_that_size(load_text, group_size):
     keys = [bytes([index]) * 32 for index in range(24)]

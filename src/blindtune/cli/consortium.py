@@ -94,7 +94,7 @@ def create_consortium(
         relative_speeds=listing.get_relative_speeds(),
         groups=groups,
         regions=listing.get_regions(),
-        dataset_groups=listing.form_dataset_groups(group_size),
+        dataset_members=listing.get_dataset_members(),
         identity_keys=None if requests is None else match_join_requests(listing.sites, requests),
     )
     _print_roster(consortium)

@@ -36,7 +36,7 @@ def provision_consortium(
     relative_speeds: Sequence[float] | None = None,
     groups: Sequence[int] | None = None,
     regions: Sequence[str] | None = None,
-    dataset_groups: Mapping[str, Sequence[Sequence[int]]] | None = None,
+    dataset_members: Mapping[str, Sequence[int]] | None = None,
     identity_keys: Sequence[bytes] | None = None,
 ) -> Consortium:
     """Write a new consortium to `output_directory`, which must not hold one already.
@@ -60,7 +60,7 @@ def provision_consortium(
             relative_speeds=relative_speeds,
             groups=groups,
             regions=regions,
-            dataset_groups=dataset_groups,
+            dataset_members=dataset_members,
         ),
         roster_signing_key=Ed25519PrivateKey.generate().private_bytes_raw(),
         ca=create_ca_credential("CA"),

@@ -40,7 +40,7 @@ def describe_roster(roster: Roster) -> Iterator[str]:
 
 
 def _describe_groups(roster: Roster, dataset: Dataset) -> Iterator[str]:
-    history = dataset.list_all_groups()
+    history = roster.list_all_groups()
     if all(len(group) == 1 for group in history):
         yield "Groups: none, so regression over many totals can estimate a site's mean score"
     else:

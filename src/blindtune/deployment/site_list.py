@@ -14,8 +14,6 @@ import msgspec
 
 from blindtune.crypto.fixed_point import MAX_SITE_COUNT
 from blindtune.deployment.names import normalize_name
-from blindtune.protocol.roster_datasets import Dataset, Group
-from blindtune.protocol.roster_groups import form_groups
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import load_toml_file, read_text_file
 
@@ -93,18 +91,6 @@ class SiteList(msgspec.Struct, frozen=True):
             for name in site.datasets or ():
                 members.setdefault(name, []).append(index)
         return dict(sorted(members.items()))
-
-    def form_dataset_groups(self, group_size: int | None) -> dict[str, list[Group]]:
-        """Return each dataset's groups. Listed groups apply to those members that hold it."""
-        speeds, regions, labels = self.get_relative_speeds(), self.get_regions(), self.get_groups()
-        return {
-            name: form_groups(members, group_size, speeds, regions)
-            if labels is None
-            else Dataset(
-                name=name, group_labels=tuple(labels), grouped_sites=tuple(members)
-            ).list_groups()
-            for name, members in self.get_dataset_members().items()
-        }
 
     def select_sites(self, names: Sequence[str]) -> "SiteList":
         """Return the entries of `names`, in that order, ignoring letter case."""

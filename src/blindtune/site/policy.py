@@ -176,16 +176,13 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
     def check_roster(self, roster: Roster) -> None:
         """Raise InputError if K is low or the groups are small, unless the policy consents."""
         self._check_cohort_size(roster)
-        datasets = [dataset for dataset in roster.datasets if dataset.name in self.get_datasets()]
-        if not datasets:
+        if not any(dataset.name in self.get_datasets() for dataset in roster.datasets):
             raise InputError(
                 f"the policy has the datasets {list(self.get_datasets())}, but the roster has "
                 f"{[dataset.name for dataset in roster.datasets]}; add a [datasets.NAME] table"
             )
-        group_size = min(
-            compute_effective_group_size(roster.sites, dataset.list_all_groups())
-            for dataset in datasets
-        )
+        # A dataset that only other members of its group hold can isolate this site too.
+        group_size = compute_effective_group_size(roster.sites, roster.list_all_groups())
         if group_size < self.consented_group_size:
             raise InputError(
                 f"the roster's effective group size is {group_size}, below consented_group_size = "

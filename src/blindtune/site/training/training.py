@@ -34,6 +34,7 @@ class Training(msgspec.Struct, frozen=True, kw_only=True):
     metrics: tuple[str, ...] = ()
     study_name: str = ""
     trial_number: int = 0
+    trial_id: int = 0
 
     @property
     def configuration_key(self) -> str:
@@ -42,8 +43,8 @@ class Training(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def seed(self) -> int:
-        """The same at every rung and site of a trial."""
-        return int(compute_path_key(self.study_name, self.trial_number), 16) % SEED_LIMIT
+        """The same at every rung and site: plans cover `trial_id`, but not `trial_number`."""
+        return int(compute_path_key(self.study_name, self.trial_id), 16) % SEED_LIMIT
 
 
 class Scores(NamedTuple):
@@ -88,5 +89,6 @@ def list_evaluations(batch: TrainingBatch) -> list[Evaluation]:
         is_confirmation = bool(batch.is_confirmation[row])
         training = create_training(batch.terms, params, epochs, number, is_confirmation)
         evaluation_id, trial_id = int(batch.evaluation_ids[row]), int(batch.trial_ids[row])
+        training = msgspec.structs.replace(training, trial_id=trial_id)
         evaluations.append(Evaluation(evaluation_id, trial_id, is_confirmation, training))
     return evaluations
