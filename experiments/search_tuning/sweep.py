@@ -20,6 +20,7 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.search.problems import get_best_score, get_family, load_problem, select_problems
+from tests.search import driver
 from tests.search.driver import DrivenStudy, build_spec
 
 SITE_COUNT = 40
@@ -36,7 +37,10 @@ parser.add_argument("--trial-count", type=int, default=100)
 parser.add_argument("--concurrent-trials", type=int, default=4)
 parser.add_argument("--noise-sd", type=float, default=0.0015)
 parser.add_argument("--seconds", type=float, default=60)
+parser.add_argument("--round-seconds", type=float, default=driver.ROUND_SECONDS)
+parser.add_argument("--cut-seconds", type=float, help="report the mean regret over its second half")
 options = parser.parse_args()
+driver.ROUND_SECONDS = options.round_seconds
 FACTORS = {
     name: ast.literal_eval(f"[{values}]")
     for name, values in (item.split("=") for item in options.values)
@@ -67,14 +71,17 @@ def run_study(job):
         max_epochs=MAX_EPOCHS.get(options.trial_count),
         seed=seed,
     )
-    study = DrivenStudy(objective, spec, options.noise_sd).run_study()
+    study = DrivenStudy(objective, spec, options.noise_sd)
+    while study.run_step() and study.now < (options.cut_seconds or np.inf):
+        pass
     best_score = find_best_score(problem, landscape)
     times, trials = np.array(study.recommended_trials).T
     if get_family(problem) == "network":
         times, trials = times[-1:], trials[-1:]
     regrets = np.maximum(best_score - study.compute_true_scores(trials.astype(int)), 0.0)
     target_time = times[regrets > TARGET_REGRET].max(initial=times[0])
-    figures = regrets[-1] + REGRET_FLOOR, target_time, study.now, study.search_seconds
+    regret = regrets[times >= times[-1] / 2].mean() if options.cut_seconds else regrets[-1]
+    figures = regret + REGRET_FLOOR, target_time, study.now, study.search_seconds
     return problem, levels, np.log(figures)
 
 

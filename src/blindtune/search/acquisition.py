@@ -7,8 +7,9 @@ from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.mutation import sample_neighbors
 from blindtune.search.regions import Region
 
-PARENT_COUNT = 16
-GENERATION_COUNT = 2
+# The first parents are the best tenth of the trials, within these bounds.
+PARENT_COUNT_BOUNDS = (16, 48)
+GENERATION_COUNT = 3
 # Each generation has this many candidates, plus this many per requested proposal.
 BASE_CANDIDATE_COUNT = 100
 CANDIDATES_PER_PROPOSAL = 4
@@ -33,7 +34,7 @@ def search_region(
     """
     exploration *= EXPLORATION
     size = BASE_CANDIDATE_COUNT + CANDIDATES_PER_PROPOSAL * count
-    parents = region.get_parents(PARENT_COUNT)
+    parents = region.get_parents(int(np.clip(region.trial_count // 10, *PARENT_COUNT_BOUNDS)))
     forecast = surrogate.screen_codes(parents)
     best = forecast.compute_values().argmax()
     incumbent = forecast.means[best]

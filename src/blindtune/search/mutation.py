@@ -5,7 +5,9 @@ import numpy as np
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
 
-RADIUS_BOUNDS = (0.03, 0.4)
+# The share of neighbors whose numeric settings start from the mean of two parents.
+AVERAGING_RATE = 0.5
+RADIUS_BOUNDS = (0.03, 0.3)
 # The probability that a numeric setting is drawn anew, per unit of radius.
 REDRAW_RATE = 0.4
 # A redrawn number is uniform on the unit range widened by this margin, then clipped: the best
@@ -25,6 +27,9 @@ def sample_neighbors(
     smallest, largest = RADIUS_BOUNDS
     radii = smallest * (largest / smallest) ** rng.random((len(points), 1))
     is_categorical = space.choice_counts > 0
+    midpoints = (points + rng.permutation(points)) / 2
+    is_averaged = (rng.random(radii.shape) < AVERAGING_RATE) & ~is_categorical
+    points = np.where(is_averaged & ~np.isnan(midpoints), midpoints, points)
     step_rates = rng.uniform(0.2, 1.0, radii.shape)
     is_stepped = (rng.random(points.shape) < step_rates) & ~is_categorical
     points += is_stepped * rng.standard_normal(points.shape) * (radii / np.sqrt(step_rates))

@@ -20,6 +20,8 @@ MIN_MODELED_TRIAL_COUNT = 10
 # The share of proposals from restricted regions tends to this as the remaining trials grow, and
 # is half of it with this many remaining.
 MAX_REGIONAL_SHARE = 0.7
+# It starts at 0, and is half as large after this many times `concurrent_trials` have started.
+REGIONAL_WAVE_COUNT = 4
 REGIONAL_TRIAL_COUNT = 200
 REGION_BATCH_SIZE = 16
 # The `exploration` of the search for a configuration that is confirmed without a trial.
@@ -32,11 +34,15 @@ class Proposer:
     """Draws uniformly without a `surrogate`. `predictors` come from earlier studies."""
 
     def __init__(
-        self, space: SearchSpace, surrogate: Surrogate | None, predictors: Sequence[Predictor]
+        self,
+        space: SearchSpace,
+        surrogate: Surrogate | None,
+        predictors: Sequence[Predictor],
+        concurrent_trials: int,
     ) -> None:
         self._space, self._surrogate, self._predictors = space, surrogate, predictors
         self._latest_trials: dict[bytes, int] = {}
-        self._trial_count = 0
+        self._trial_count, self._concurrent_trials = 0, concurrent_trials
 
     def propose_codes(
         self,
@@ -80,6 +86,9 @@ class Proposer:
     ) -> FloatArray:
         ranked_codes = history.codes[np.argsort(-ranking.scores)]
         share = limits.trial_count / (limits.trial_count + REGIONAL_TRIAL_COUNT)
+        share *= len(ranked_codes) / (
+            len(ranked_codes) + REGIONAL_WAVE_COUNT * self._concurrent_trials
+        )
         regional_count = rng.binomial(count, MAX_REGIONAL_SHARE * share)
         batches = []
         for start in range(0, regional_count, REGION_BATCH_SIZE):

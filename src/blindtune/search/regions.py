@@ -20,6 +20,10 @@ class Region:
         self._fixed_point = np.full(len(space.names), np.nan)
         self._excluded_codes: list[FloatArray] = []
 
+    @property
+    def trial_count(self) -> int:
+        return len(self._ranked_codes)
+
     def restrict_randomly(self, rng: np.random.Generator) -> None:
         """Fix one setting to a choice or a bound, or exclude the best few optima."""
         if rng.random() < FIXING_PROBABILITY:

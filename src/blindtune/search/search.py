@@ -98,7 +98,9 @@ class Search:
             trials[rungs == rung] = promotions[rung][: np.count_nonzero(rungs == rung)]
         codes = np.zeros((len(rungs), len(self._space.names)))
         codes[rungs == 0], codes[rungs > 0] = new_codes, history.codes[trials[rungs > 0]]
-        is_complete = select_complete(rungs, ordinals, self._spec.rung_epochs)
+        is_complete = select_complete(
+            rungs, ordinals, self._spec.rung_epochs, self._model.cohort_bias
+        )
         steps = Steps(trials, rungs, codes, is_complete, np.zeros(len(rungs), dtype=np.bool_))
         return steps, EndReason.SPACE_EXHAUSTED if is_exhausted else budget.find_end_reason()
 
@@ -123,7 +125,9 @@ class Search:
             surrogate = Surrogate(encoder, self._spec.rung_epochs)
         self._model = surrogate or Extrapolation()
         self._ranker = Ranker(self._model)
-        self._proposer = Proposer(self._space, surrogate, self._predictors)
+        self._proposer = Proposer(
+            self._space, surrogate, self._predictors, self._spec.concurrent_trials
+        )
         self._has_plateaued = False
         self._seen_means = np.zeros((0, len(self._spec.rung_epochs)))
         self._last_key = b""

@@ -11,6 +11,8 @@ from blindtune.search.model.likelihood import OFFSET_VARIANCE_PRIOR
 class Extrapolation:
     """Adds the mean gain of the remaining rungs to a trial's latest score."""
 
+    cohort_bias = 0.0
+
     def update_model(self, history: History) -> None:
         self._history = history
         self.group_offsets: FloatArray = np.zeros(len(history.population_shares))

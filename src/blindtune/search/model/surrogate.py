@@ -17,9 +17,9 @@ from blindtune.search.model.posterior import Blocks, Posterior
 from blindtune.search.model.warp import ScoreWarp
 
 INDUCING_COUNT = 256
-FITTED_RELEASE_COUNT = 256
+FITTED_RELEASE_COUNT = 320
 # The kernel is fitted again, and a sparse posterior is rebuilt, once the releases grow this much.
-# The first factor applies while the fit has every release.
+# The first factor applies while the posterior is exact.
 GROWTH_FACTORS = (1.12, 1.25)
 FAILURE_GROWTH_FACTOR = 1.1
 _WARPED_RELEASE_COUNT = 4096
@@ -31,8 +31,10 @@ _MAX_WARPED_RANGE = 1000.0
 _IGNORED_VARIANCE = 1e4
 # Scores below this quantile of their rung count as noisier, so that the fit favors good ones.
 GOOD_QUANTILE = 0.9
+# The logarithm of the best trial's sampling weight over the worst one's, by first-rung rank.
+SAMPLE_FOCUS = 4.0
 # The standard deviation of that noise, per unit of distance from the quantile.
-SHORTFALL_NOISE = 0.4
+SHORTFALL_NOISE = 0.3
 # The variance of a group's offset over the settings, relative to that of its constant part.
 OFFSET_VARIATION = 0.1
 
@@ -49,6 +51,7 @@ class Surrogate:
         self._added_counts: IntArray = np.zeros(0, dtype=np.int64)
         self._fitted_count = self._fitted_failure_count = 0
         self.group_offsets: FloatArray = np.zeros(1)
+        self.cohort_bias = 0.0
 
     def update_model(self, history: History) -> None:
         self._history = history
@@ -57,7 +60,7 @@ class Surrogate:
             self._features = np.vstack([self._features, self._encoder.encode_codes(new_codes)])
         added_counts = np.pad(self._added_counts, (0, len(new_codes)))
         release_count = int(history.release_counts.sum())
-        growth = GROWTH_FACTORS[release_count > FITTED_RELEASE_COUNT]
+        growth = GROWTH_FACTORS[release_count > INDUCING_COUNT]
         has_grown = release_count >= growth * self._fitted_count
         failure_count = int(np.count_nonzero(history.has_failed | history.has_diverged))
         if has_grown or failure_count > FAILURE_GROWTH_FACTOR * self._fitted_failure_count:
@@ -148,6 +151,7 @@ class Surrogate:
         fit = self._fitter.fit_kernel(sample)
         basis = basis - history.population_shares @ basis
         self._kernel, self.group_offsets = fit.kernel, basis @ fit.offset_means
+        self.cohort_bias = fit.kernel.cohort_variance * float(self._population @ self._population)
         variances = np.vecdot(basis @ fit.offset_covariance, basis)
         self.group_sds: FloatArray = np.sqrt(
             variances + OFFSET_VARIATION * unit**2 * fit.kernel.offset_variance
@@ -163,9 +167,11 @@ class Surrogate:
         self._posterior = Posterior(self._kernel, points, expit(targets[:, 0]), INDUCING_COUNT)
 
     def _sample_releases(self, count: int, rng: np.random.Generator) -> tuple[IntArray, IntArray]:
-        """Return the trials and rungs of up to `count` releases, preferring long-lived trials."""
+        """Return the trials and rungs of up to `count` releases, preferring good trials."""
         history = self._history
-        order = np.argsort(-(history.release_counts**2) / rng.exponential(size=len(history.codes)))
+        ranks = np.nan_to_num(history.scores[:, 0], nan=-np.inf).argsort().argsort()
+        weights = history.release_counts * np.exp(SAMPLE_FOCUS * ranks / len(ranks))
+        order = np.argsort(-weights / rng.exponential(size=len(weights)))
         rows, rungs = np.nonzero((~np.isnan(history.scores) & ~history.has_diverged)[order])
         return order[rows[:count]], rungs[:count]
 
