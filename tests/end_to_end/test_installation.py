@@ -77,3 +77,10 @@ def test_site_install_has_no_coordinator_dependency(requirement_urls, tmp_path):
     run_command(tmp_path, programs / "python", "-c", IMPORT_SCRIPT)
     run_command(tmp_path, programs / "blindtune", "kit", "request", "alder", "kit")
     assert "preflight" in run_command(tmp_path, programs / "blindtune", "site", "--help")
+
+    example = REPOSITORY / "examples/digits"
+    arguments = ["rehearse", example / "study.toml", "--policy", example / "policy.toml"]
+    command = [programs / "blindtune", *arguments]
+    result = subprocess.run(command, cwd=tmp_path, capture_output=True, text=True)
+    assert result.returncode == 2
+    assert "needs 'blindtune[coordinator]'" in result.stderr

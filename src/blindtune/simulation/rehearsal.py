@@ -21,7 +21,7 @@ from blindtune.deployment.provisioning import provision_consortium
 from blindtune.privacy.accounting import MAX_EPSILON
 from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET
 from blindtune.schema.api import Study
-from blindtune.schema.errors import InputError
+from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.study import StudySpec
 from blindtune.simulation.cluster.ports import reserve_port
 from blindtune.simulation.sites.mirror import MirroredBackend, ResultMirror
@@ -59,7 +59,6 @@ async def run_rehearsal(
         ]
         (health,) = backend.health.values()
         async with AsyncClient(consortium.user_kit_directories["researcher"]) as client:
-            await client.list_sites()  # Returns once the replica leads.
             await run_until_first_exit(
                 _follow_study(client, spec, agent, health, on_progress),
                 *(agent.run() for agent in agents),
@@ -126,8 +125,24 @@ async def _start_consortium(log_path: Path) -> AsyncIterator[tuple[Consortium, P
             stderr=stack.enter_context(log_path.open("wb")),
         )
         try:
+            await run_until_first_exit(
+                _wait_for_leader(consortium), _raise_on_exit(replica, log_path)
+            )
             yield consortium, directory
         finally:
             with contextlib.suppress(ProcessLookupError):
                 replica.terminate()
             await replica.wait()
+
+
+async def _wait_for_leader(consortium: Consortium) -> None:
+    async with AsyncClient(consortium.user_kit_directories["researcher"]) as client:
+        await client.list_sites()
+
+
+async def _raise_on_exit(replica: asyncio.subprocess.Process, log_path: Path) -> None:
+    exit_code = await replica.wait()
+    last_line = log_path.read_text(errors="replace").rstrip().rpartition("\n")[2]
+    raise BlindtuneError(
+        f"the coordinator exited with code {exit_code}: {last_line.removeprefix('error: ')}"
+    )

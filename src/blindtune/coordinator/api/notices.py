@@ -16,7 +16,7 @@ _END_NOTICES = {
     EndReason.MAX_EPOCHS: "The study reached max_epochs = {spec.max_epochs}. " + _EXTEND,
     EndReason.PLATEAU: (
         "The recommendation did not improve in plateau_trials = {spec.plateau_trials} trials. "
-        + _EXTEND
+        "`blindtune study extend NAME --trial-count {spec.trial_count}` runs the remaining trials."
     ),
     EndReason.SPACE_EXHAUSTED: (
         "The study has tried every configuration of its search space, and more repeats would add "
@@ -24,7 +24,8 @@ _END_NOTICES = {
     ),
     EndReason.SITE_BUDGETS: "The study ended because {detail}. See `blindtune status --sites`.",
     EndReason.STUDY_BUDGET: (
-        "The study has spent its budget_fraction = {spec.budget_fraction:.4g}. " + _EXTEND
+        "The study has spent its budget_fraction = {spec.budget_fraction:.4g}. "
+        "`blindtune study extend` with a --trial-count above {spec.trial_count} continues it."
     ),
     EndReason.SITE_POLICIES: (
         "The study ended because {detail}. It must fit the policy of trainer {spec.trainer!r}. "

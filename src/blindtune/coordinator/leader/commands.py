@@ -92,6 +92,7 @@ def _extend_study(
         trial_count=command.trial_count or old.trial_count,
         max_seconds=command.max_seconds or old.max_seconds,
         max_epochs=command.max_epochs or old.max_epochs,
+        plateau_trials=None if progress.end_reason == EndReason.PLATEAU else old.plateau_trials,
     )
     if spec == old:
         return None
@@ -104,9 +105,9 @@ def _extend_study(
         ("max_epochs", spec.max_epochs, progress.assigned_epochs),
     ):
         if limit is not None and limit <= used:
-            raise InputError(f"{name} = {limit:g} must be above the {used:.0f} that are used")
-    if progress.end_reason == EndReason.PLATEAU:
-        spec = replace(spec, plateau_trials=None)
+            raise InputError(
+                f"{name} = {limit:.10g} must be above the {used:.0f} that the study has used"
+            )
     return plan_extension(state, study, spec)
 
 
@@ -120,6 +121,7 @@ def _enqueue_trials(study: Study, params: list[dict[str, Any]]) -> records.Trial
     if added and len(added) > free_count:
         raise StudyConflictError(
             f"study {study.spec.name!r} has {free_count} trials left, "
-            f"fewer than the {len(added)} enqueued configurations"
+            f"fewer than the {len(added)} enqueued configurations; "
+            "raise trial_count with `blindtune study extend`"
         )
     return records.TrialsEnqueued(study.index, np.concatenate(added)) if added else None

@@ -40,6 +40,10 @@ class DisplacedError(ConnectionDroppedError):
         super().__init__("another agent is running with this site's kit: stop one of the two")
 
 
+def format_address(host: str, port: int | None) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
+
+
 def describe_network_error(error: BaseException) -> str:
     """Return one line about `error`. It never contains the proxy's credentials."""
     match error:
@@ -59,11 +63,13 @@ def describe_network_error(error: BaseException) -> str:
             remedy = _STATUS_CAUSES.get(error.status, "the replica is not ready for sites")
             return f"the server answered with HTTP {error.status}: {remedy}"
         case aiohttp.ClientProxyConnectionError():
-            return f"cannot connect to the proxy {error.host}:{error.port} ({_get_cause(error)})"
+            address = format_address(error.host, error.port)
+            return f"cannot connect to the proxy {address} ({_get_cause(error)})"
         case aiohttp.ClientSSLError():
             return f"the TLS handshake failed ({error.os_error})"
         case aiohttp.ClientConnectorError():
-            return f"cannot connect to {error.host}:{error.port} ({_get_cause(error)})"
+            address = format_address(error.host, error.port)
+            return f"cannot connect to {address} ({_get_cause(error)})"
         case TimeoutError():
             return "timed out while connecting: check the firewall, or set proxy in the policy"
         case aiohttp.ServerDisconnectedError() | aiohttp.ClientOSError():

@@ -24,7 +24,7 @@ from blindtune.site.ledger.file import LEDGER_FILE_NAME, LedgerFile
 from blindtune.site.ledger.store import create_ledger_owner, restore_ledger_state
 from blindtune.site.policy import SitePolicy
 from blindtune.site.runtime.connection import ConnectionSettings, Endpoint, get_endpoints
-from blindtune.site.runtime.network_errors import describe_network_error
+from blindtune.site.runtime.network_errors import describe_network_error, format_address
 from blindtune.site.training.checkpoints import CheckpointStore
 from blindtune.site.training.failure_regions import Observation
 from blindtune.site.training.health_check import check_new_trainer, list_corners, run_local_training
@@ -157,7 +157,8 @@ async def check_replica(
     if abs(skew) > CLOCK_WARNING_SECONDS:
         detail = f"reachable, but this machine's clock differs from its clock by {skew:+.0f} s"
         return CheckResult("warning", subject, detail)
-    return CheckResult("ok", subject, f"{endpoint.host}:{endpoint.port} accepts this site")
+    address = format_address(endpoint.host, endpoint.port)
+    return CheckResult("ok", subject, f"{address} accepts this site")
 
 
 async def check_trainer(
