@@ -99,4 +99,4 @@ def test_a_leader_without_releases_opens_only_its_initial_window():
     campaign = build_campaign(
         [1] * 4, 4, 6, studies=studies, config={"initial_rate": 9, "window_safety": 9}
     )
-    assert len(campaign.run_campaign().state.trials) == pytest.approx(135 / 9, abs=1)
+    assert len(campaign.run_campaign().state.trials) == pytest.approx(135 * 0.2, abs=1)

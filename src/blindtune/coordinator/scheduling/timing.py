@@ -13,8 +13,8 @@ from blindtune.search.model.features import FeatureEncoder
 _MEMORY = 20
 # Standard deviations of log times.
 _PRIOR_DEVIATION, _MIN_DEVIATION = 0.3, 0.1
-# Reports are batched, so shorter trainings say little about the deviation.
-_RESOLUTION_SECONDS = 1.0
+# The varying delays of messages dominate the measurements of shorter trainings.
+_RESOLUTION_SECONDS = 3.0
 
 
 class _CostModel:
@@ -50,13 +50,13 @@ class TimingModel:
     """Its tables are indexed by study and site, and use memory only for the studies that run.
 
     Attributes:
-        sample_counts: 0 for a site without a measurement, and -1 if there is only a lower bound.
+        sample_counts: Weighted by precision. -1 for a site with only a lower bound.
     """
 
     def __init__(self, site_count: int) -> None:
         self.costs: dict[int, _CostModel] = {}
         shape = MAX_STUDY_COUNT, site_count
-        self.sample_counts = np.zeros(shape, np.int8)
+        self.sample_counts = np.zeros(shape, np.float32)
         self._epoch_seconds = np.zeros(shape, np.float32)
         self._sample_times = np.zeros(shape)
         self._variances = np.full(MAX_STUDY_COUNT, _PRIOR_DEVIATION**2)
@@ -103,7 +103,9 @@ class TimingModel:
         `costs` has each evaluation's log cost and its number of samples, which this updates.
         """
         (rows, studies, sites), (log_costs, cost_counts) = cells, costs
-        errors = np.log(seconds / epochs / self._epoch_seconds[studies, sites]) - log_costs[rows]
+        predicted = self._epoch_seconds[studies, sites] * np.exp(log_costs[rows]) * epochs
+        errors = np.log(seconds / predicted)
+        weights = 1 / (1 + _RESOLUTION_SECONDS**2 / (seconds * predicted))
         is_known = self.sample_counts[studies, sites] > 0
         cost_counts += np.bincount(rows[is_known], minlength=len(log_costs))
         changes = np.bincount(rows, errors * is_known, len(log_costs)) / (cost_counts + 0.5)
@@ -111,15 +113,16 @@ class TimingModel:
         errors -= changes[rows]
 
         indices, studies = np.unique(studies, return_inverse=True)
-        squares = (errors * seconds / (seconds + _RESOLUTION_SECONDS)) ** 2
+        squares = weights * errors**2
         excess = np.bincount(studies, is_known * (squares - self._variances[indices][studies]))
         self._variances[indices] += excess / (np.bincount(studies, is_known) + _MEMORY)
 
         counts, table = self.sample_counts[indices], np.log(self._epoch_seconds[indices])
         keys = np.ravel_multi_index((studies, sites), table.shape)
-        added = np.bincount(keys, minlength=table.size).reshape(table.shape)
+        added = np.bincount(keys, weights, table.size).reshape(table.shape)
         totals = np.maximum(counts, 0) + added
-        table += np.bincount(keys, errors, table.size).reshape(table.shape) / np.maximum(totals, 1)
+        sums = np.bincount(keys, weights * errors, table.size).reshape(table.shape)
+        table += sums / np.where(totals, totals, 1)
         counts = np.where(added, np.minimum(totals, _MEMORY), counts)
         typical = table.mean(axis=1, where=counts > 0, keepdims=True)
         self._epoch_seconds[indices] = np.exp(np.where(counts == 0, typical, table))

@@ -8,6 +8,8 @@ from blindtune.coordinator.scheduling.config import SchedulerConfig
 from blindtune.schema.arrays import FloatArray
 
 _AVERAGE_SECONDS = 3.0
+# Without any release, the window assumes this fraction of the opening rate.
+_ASSUMED_RATE_FRACTION = 0.2
 _MIN_RATE = 50.0
 _MAX_SHRINK_FACTOR = 4
 
@@ -27,7 +29,7 @@ class InFlightWindow:
     def count_free(self, open_deadlines: FloatArray, deadline: float) -> int:
         """Return how many evaluations with `deadline` may open. Deadlines count from openings."""
         config = self._config
-        assumed_rate = min(self.rate, config.initial_rate) / config.window_safety
+        assumed_rate = min(self.rate, config.initial_rate) * _ASSUMED_RATE_FRACTION
         capacity = (self._release_rate + assumed_rate) / config.window_safety
         free_count = (capacity - float((1 / open_deadlines).sum())) * deadline
         return max(math.ceil(free_count), 0)
