@@ -24,8 +24,8 @@ def list_rounds(margins, extra_round_count=8, cohort_labels=None, **fields):
     return [each.tolist() for each in pack_rounds(due, extra_round_count)]
 
 
-def test_risky_cohorts_share_no_round_with_safe_ones():
-    assert list_rounds([4, 0, 8, 2, 6]) == [[0, 2, 4], [1, 3]]
+def test_risky_cohorts_share_no_round_with_safer_ones():
+    assert list_rounds([4, 0, 8, 2, 6, 3]) == [[0, 2, 4], [1], [3, 5]]
 
 
 @pytest.mark.parametrize("flag", FLAGS[1:])

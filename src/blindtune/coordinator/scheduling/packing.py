@@ -44,11 +44,9 @@ def pack_rounds(due: DueEvaluations, extra_round_count: int) -> list[IntArray]:
     slow links are kept apart from it, and from each other. As far as `extra_round_count` allows,
     an urgent risky cohort shares a round only with identical ones, or else with those of its size.
     """
-    is_risky = due.margins < due.safe_margin
-    kinds = (
-        np.where(due.is_last_attempt, 4, is_risky + 2 * due.has_slow_links) + 5 * due.is_expiring
-    )
-    is_isolated = due.is_urgent & (is_risky | due.is_last_attempt)
+    risks = (due.margins < due.safe_margin).astype(np.int64) + (2 * due.margins < due.safe_margin)
+    kinds = np.where(due.is_last_attempt, 6, risks + 3 * due.has_slow_links) + 7 * due.is_expiring
+    is_isolated = due.is_urgent & ((risks > 0) | due.is_last_attempt)
     rounds = [each for _, each in group_indices_by_value(kinds)]
     if is_isolated.any():
         cohorts = np.unique(pack_rows(due.ready[is_isolated]), axis=0, return_inverse=True)[1]
