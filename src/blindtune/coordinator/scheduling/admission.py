@@ -59,7 +59,9 @@ class Admission:
         """Open what the window admits in an interval of `seconds`, and the sites have time for."""
         context, state, trials = self._context, self._context.state, self._context.state.trials
         offers, interval = self._collect_offers(assigner, now), context.admission_interval
-        burst_count = math.ceil(self.window.rate * min(seconds, 2 * interval))
+        burst_count = math.ceil(
+            self.window.rate * min(seconds, 2 * interval) / max(context.congestion, 1)
+        )
         deadline = min((each.deadline for each in offers), default=0)
         free_count = self.window.count_free(trials.deadline - trials.opened_time, deadline)
         count = min(

@@ -14,7 +14,7 @@ from blindtune.schema.arrays import IntArray
 # Extra rounds take about this much link time at once, within the following number of rounds.
 _EXTRA_ROUND_SECONDS = 2.0
 _EXTRA_ROUND_RANGE = (2, 16)
-_OVERLAP_COUNT = 3
+_OVERLAP_COUNT = 4
 
 
 class RoundPlanner:
@@ -43,9 +43,11 @@ class RoundPlanner:
             round_count = self._plan_dataset(forecast, groups, each)
             if round_count:
                 # Congested links or processors get fewer, fuller rounds.
-                factor = max(context.congestion * round_count, 1)
-                interval = min(durations.release * factor / _OVERLAP_COUNT, durations.submission)
-                self.next_plan_time = now + max(interval, context.round_interval)
+                interval = max(context.round_interval, context.sites.timing.round_trip / 2)
+                overlap = max(context.engine.planned_round_count / _OVERLAP_COUNT, 1)
+                self.next_plan_time = now + min(
+                    interval * overlap, interval + durations.queueing_delay
+                )
             if round_count > 1:
                 self._next_extra_time = now + max(durations.release, 3 * context.round_interval)
 

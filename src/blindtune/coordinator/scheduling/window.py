@@ -7,11 +7,11 @@ import numpy as np
 from blindtune.coordinator.scheduling.config import SchedulerConfig
 from blindtune.schema.arrays import FloatArray
 
-_AVERAGE_SECONDS = 3.0
+_AVERAGE_SECONDS = 2.0
 # Without any release, the window assumes this fraction of the opening rate.
-_ASSUMED_RATE_FRACTION = 0.2
+_ASSUMED_RATE_FRACTION = 0.3
 _MIN_RATE = 50.0
-_MAX_SHRINK_FACTOR = 4
+_MAX_SHRINK_FACTOR = 1
 
 
 class InFlightWindow:
