@@ -29,3 +29,22 @@ def test_a_roster_without_a_remaining_group_splits_every_release():
     verdict = run_without_failures(cluster)
     assert verdict.counts["study_completed"] == 1
     assert verdict.state.fallback_release_count == verdict.state.release_count > 0
+
+
+def test_site_with_a_new_key_and_an_empty_disk_restores_its_charges():
+    cluster = build_cluster({"trial_count": 3}, **EIGHT_SITES)
+    run_without_failures(cluster)
+    expected_units = cluster.sites[0].core.ledger.spent_units
+    for process in (*cluster.sites, *cluster.replicas):
+        process.stop_process()
+    added_keys = {"site-0": cluster._add_site()}
+    cluster.roster = change_roster(cluster.roster, revoked_indices=[0], added_keys=added_keys)
+    for replica in cluster.replicas:
+        replica.is_running = True
+    for site in cluster.sites[1:]:
+        site.start_process(cluster.roster)
+    cluster.loop.run_until(cluster.loop.now + 30)
+    assert cluster.sites[8].core.is_synchronized
+    assert cluster.sites[8].core.ledger.spent_units == expected_units > 0
+    spent_rho = cluster.find_leader().core.state.spent_rho["default"]
+    assert spent_rho[8] == spent_rho[0]

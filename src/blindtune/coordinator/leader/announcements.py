@@ -162,9 +162,14 @@ class SyncBuilder:
         known_index = min([hello.log_index, *newer_rosters])
         # History is in the order of closing, and an evaluation closes after its last plan.
         first_row = history.closed_index.searchsorted(known_index)
+        # A site that replaced its key has an earlier roster entry with the same name.
+        is_charged = [
+            select_rows_with_member(history.charged[first_row:], index)
+            for index, site in enumerate(state.roster.sites)
+            if site.name == state.roster.sites[site_index].name
+        ]
         closed_rows = first_row + np.flatnonzero(
-            (history.plan_index[first_row:] > known_index)
-            & select_rows_with_member(history.charged[first_row:], site_index)
+            (history.plan_index[first_row:] > known_index) & np.any(is_charged, axis=0)
         )
         open_rows = np.flatnonzero(
             (trials.plan_index > known_index) & select_rows_with_member(trials.charged, site_index)

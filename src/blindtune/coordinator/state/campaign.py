@@ -198,7 +198,9 @@ class CampaignState:
         self.profiles += [None] * added_count
         for dataset in roster.datasets:
             spent = self.spent_rho.get(dataset.name, np.zeros(0))
-            self.spent_rho[dataset.name] = np.pad(spent, (0, roster.site_count - len(spent)))
+            by_name = {site.name: amount for site, amount in zip(roster.sites, spent, strict=False)}
+            added = [by_name.get(site.name, 0.0) for site in roster.sites[len(spent) :]]
+            self.spent_rho[dataset.name] = np.append(spent, added)
         self.exposure.adopt_roster(roster)
         self._site_costs.clear()
         self.site_release_counts = np.pad(self.site_release_counts, (0, added_count))
