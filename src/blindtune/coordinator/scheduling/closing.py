@@ -46,6 +46,7 @@ class ClosingRule:
         majority_ages = np.where(3 * reported.sum(axis=1) >= 2 * serving_counts, ages, np.inf)
         progress.majority_age[rows] = np.minimum(progress.majority_age[rows], majority_ages)
         horizons = context.config.straggler_factor * progress.majority_age[rows] - ages
+        horizons -= (context.config.straggler_factor - 1) * context.sites.timing.round_trip
         horizons += (whole_counts < self._safe_size) * durations.submission
         times = forecast.predict_reports(rows)
         keeps_up = (times < horizons.astype(np.float32)[:, None]) & (horizons > 0)[:, None]

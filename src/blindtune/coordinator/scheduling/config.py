@@ -44,7 +44,7 @@ class SchedulerConfig:
     retry_count: int = _declare_parameter(3, 1)
     failover_seconds: float = _declare_parameter(2.0, 0)
     tolerated_delay: float = _declare_parameter(0.65, 0.01)
-    window_safety: float = _declare_parameter(2.0, 0.01)
+    window_safety: float = _declare_parameter(2.5, 0.01)
     initial_rate: float = _declare_parameter(1000.0, 1)
     rate_growth: float = _declare_parameter(0.2, 0, 10)
     scan_seconds: float = _declare_parameter(0.1, 0.001, 0.25)

@@ -111,6 +111,7 @@ class RoundPlanner:
         forecast.progress.record_closings(rows[trials.plan_count[rows] == 0], forecast.now)
         timing = context.sites.timing
         lag = min(2 * float(timing.lags[ready.any(axis=0)].max()), timing.hard_timeout)
+        lag *= bool(due.has_slow_links[positions].any())
         context.engine.start_round(plan, max(lag, context.config.tolerated_delay), forecast.now)
         if plan.split_members:
             context.clear_balances()

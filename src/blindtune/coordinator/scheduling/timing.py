@@ -105,7 +105,7 @@ class TimingModel:
         (rows, studies, sites), (log_costs, cost_counts) = cells, costs
         predicted = self._epoch_seconds[studies, sites] * np.exp(log_costs[rows]) * epochs
         errors = np.log(seconds / predicted)
-        weights = 1 / (1 + _RESOLUTION_SECONDS**2 / (seconds * predicted))
+        weights = 1 / (1 + (_RESOLUTION_SECONDS / np.minimum(seconds, predicted)) ** 2)
         is_known = self.sample_counts[studies, sites] > 0
         cost_counts += np.bincount(rows[is_known], minlength=len(log_costs))
         changes = np.bincount(rows, errors * is_known, len(log_costs)) / (cost_counts + 0.5)
@@ -113,7 +113,7 @@ class TimingModel:
         errors -= changes[rows]
 
         indices, studies = np.unique(studies, return_inverse=True)
-        squares = weights * errors**2
+        squares = (weights * errors) ** 2
         excess = np.bincount(studies, is_known * (squares - self._variances[indices][studies]))
         self._variances[indices] += excess / (np.bincount(studies, is_known) + _MEMORY)
 
