@@ -58,10 +58,14 @@ def restore_charges_beyond_the_budget(coordinator):
 
 
 @register_checked_attack(
-    update_rules.check_restored_charges, "another study than its trial", "overspent", **SMALL_BUDGET
+    update_rules.check_restored_charges,
+    "another study than its trial",
+    "overspent",
+    dataset_groups={name: [[index] for index in range(7)] for name in ("ct", "mri")},
+    **SMALL_BUDGET,
 )
-def restore_charges_at_the_cost_of_another_study(coordinator):
-    update = coordinator.create_trials(3, studies=[create_terms(1, 10_000.0)])
+def restore_charges_to_the_budget_of_another_study(coordinator):
+    update = coordinator.create_trials(3, studies=[create_terms(1, dataset="mri")])
     coordinator.synchronize(
         update=update, charged_ids=update.opened_ids, charged_study_indices=create_ids([1, 1, 1])
     )

@@ -18,12 +18,12 @@ from blindtune.protocol.messages import NO_FLOATS, NO_IDS, SiteProfile, StudyTer
 from blindtune.protocol.plan_values import compute_usual_weights
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.share_holder import RuleViolationError
-from blindtune.protocol.trial_table import get_rungs
+from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, get_rungs, get_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError
 from blindtune.site.core.effects import SiteRules
 from blindtune.site.ledger import entries
-from blindtune.site.ledger.state import CONFIRMATION, LedgerState
+from blindtune.site.ledger.state import CONFIRMATION, SCORED, LedgerState
 
 
 class Spending(NamedTuple):
@@ -61,7 +61,7 @@ class SiteBudgets:
         self._datasets = rules.datasets
         self._ledger = ledger
         self._persist = persist
-        self._study_costs: dict[int, tuple[StudyTerms, FloatArray]] = {}
+        self._study_costs: dict[tuple[int, bool], tuple[StudyTerms, FloatArray]] = {}
 
     def create_profile(self) -> SiteProfile:
         """Return the profile for a `Hello`."""
@@ -95,17 +95,28 @@ class SiteBudgets:
             if not count_effective_records(metric, budget):
                 raise InputError(f"metric {metric!r} needs positive_records and negative_records")
 
-    def _get_study_costs(self, terms: StudyTerms) -> FloatArray:
-        cached = self._study_costs.get(terms.index)
+    def _compute_weight(self, terms: StudyTerms, is_former_roster: bool) -> float:
+        """Return the site's weight or, for an earlier roster version, the highest of its groups."""
+        dataset, sites = self._roster.get_dataset(terms.dataset), self._roster.sites
+        weight = float(compute_usual_weights(terms, dataset)[self._site_index])
+        listed_weights = dict(enumerate(terms.site_weights))
+        for group in dataset.former_groups if is_former_roster else ():
+            if any(sites[index].name == sites[self._site_index].name for index in group):
+                weight = max(weight, min(listed_weights.get(index, 1.0) for index in group))
+        return weight
+
+    def _get_study_costs(self, terms: StudyTerms, is_former_roster: bool) -> FloatArray:
+        key = terms.index, is_former_roster
+        cached = self._study_costs.get(key)
         if cached is None or cached[0] is not terms:
-            weights = compute_usual_weights(terms, self._roster.get_dataset(terms.dataset))
+            weight = self._compute_weight(terms, is_former_roster)
             # The log can have charges for a dataset that the policy no longer lists.
             listed = self._datasets.get(terms.dataset)
             costs = [
-                compute_evaluation_costs(terms, dataset.budget, float(weights[self._site_index]))
+                compute_evaluation_costs(terms, dataset.budget, weight)
                 for dataset in ([listed] if listed else self._datasets.values())
             ]
-            cached = self._study_costs[terms.index] = terms, np.max(costs, axis=0)
+            cached = self._study_costs[key] = terms, np.max(costs, axis=0)
         return cached[1]
 
     def _compute_costs(
@@ -115,8 +126,11 @@ class SiteBudgets:
         evaluation_ids: IntArray,
         is_confirmation: BoolArray,
     ) -> FloatArray:
-        distinct, indices = np.unique(study_indices, return_inverse=True)
-        table = np.array([self._get_study_costs(studies[index]) for index in distinct.tolist()])
+        is_former = get_trial_ids(evaluation_ids) < self._roster.version * IDS_PER_ROSTER_VERSION
+        keys, indices = np.unique(2 * study_indices + is_former, return_inverse=True)
+        table = np.array(
+            [self._get_study_costs(studies[key // 2], bool(key % 2)) for key in keys.tolist()]
+        )
         surcharges = is_confirmation * table[indices, SURCHARGE_INDEX]
         costs: FloatArray = table[indices, get_rungs(evaluation_ids)] + surcharges
         return costs
@@ -133,16 +147,30 @@ class SiteBudgets:
             # Charges restored from the log bypass the filter, so they can exceed the budget.
             if remaining_units >= 0:
                 selected = rows[indices]
+                is_undercharged = self._select_undercharged(selected)
                 if len(uncharged := selected[ledger.trials["cost"][selected] == 0]):
                     self._charge_within_budget(uncharged, remaining_units)
-                may_serve[indices] = ledger.trials["cost"][selected] > 0
+                may_serve[indices] = (ledger.trials["cost"][selected] > 0) & ~is_undercharged
         return may_serve
 
-    def _charge_within_budget(self, rows: IntArray, remaining_units: int) -> None:
+    def _select_undercharged(self, rows: IntArray) -> BoolArray:
+        """Return which rows have no score yet, and were charged for a higher record count."""
+        paid = self._ledger.trials["cost"][rows]
+        is_selected: BoolArray = (paid > 0) & ~self._ledger.select_flag(rows, SCORED)
+        if is_selected.any():
+            is_selected[is_selected] = paid[is_selected] < self._compute_row_costs(
+                rows[is_selected]
+            )
+        return is_selected
+
+    def _compute_row_costs(self, rows: IntArray) -> FloatArray:
         ledger = self._ledger
         ids, study_indices = ledger.trials.evaluation_ids[rows], ledger.trials.study_indices[rows]
         is_confirmation = ledger.select_flag(rows, CONFIRMATION)
-        costs = self._compute_costs(ledger.catalog.terms, study_indices, ids, is_confirmation)
+        return self._compute_costs(ledger.catalog.terms, study_indices, ids, is_confirmation)
+
+    def _charge_within_budget(self, rows: IntArray, remaining_units: int) -> None:
+        ids, costs = self._ledger.trials.evaluation_ids[rows], self._compute_row_costs(rows)
         is_affordable = _select_affordable(costs, remaining_units)
         if is_affordable.any():
             self._persist(entries.EvaluationsCharged(ids[is_affordable], costs[is_affordable]))

@@ -1,0 +1,70 @@
+"""What sites enforce across datasets, and after their policy or roster has changed."""
+
+import pytest
+
+from blindtune.protocol.roster import build_roster
+from blindtune.protocol.roster_changes import change_roster, find_isolated_names
+from blindtune.protocol.roster_groups import form_groups
+from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
+from tests.lying_coordinator import sites
+from tests.lying_coordinator.coordinator import LyingCoordinator, create_ids, create_terms
+
+
+@pytest.mark.parametrize(("has_common_groups", "expected"), [(False, {"site-8"}), (True, set())])
+def test_free_releases_of_two_datasets_isolate_no_site(has_common_groups, expected):
+    members = {"ct": range(12), "mri": range(9)}
+    dataset_groups = {name: form_groups(indices) for name, indices in members.items()}
+    if has_common_groups:
+        keys = [bytes([index]) * 32 for index in range(12)]
+        roster = build_roster("test", list("abcdefghijkl"), keys, dataset_members=members)
+        dataset_groups = {dataset.name: dataset.list_groups() for dataset in roster.datasets}
+    coordinator = LyingCoordinator(12, 7, 0, dataset_groups=dataset_groups, exposure_budget=0.0)
+    coordinator.send(coordinator.create_update(studies=[create_terms(1, dataset="mri")]))
+    requests = [(0, "ct", tuple(set(range(12)) - set(group))) for group in dataset_groups["ct"]]
+    requests.append((1, "mri", tuple(range(9))))
+    for study_index, dataset, cohort in requests:
+        ids = coordinator.start_trials(1, study_index)
+        plan = coordinator.run_round(ids, cohorts=[cohort], dataset=dataset)
+        assert len(coordinator.signatures[plan.digest]) == 12
+    assert coordinator.get_alarms() == []
+    cohorts = [cohort for _, _, cohort in requests]
+    assert find_isolated_names(coordinator.roster.sites, cohorts) == expected
+
+
+@pytest.mark.parametrize(("record_count", "is_trained"), [(100, False), (1000, True), (2000, True)])
+def test_earlier_charge_does_not_cover_a_training_with_fewer_records(
+    record_count, is_trained, monkeypatch
+):
+    coordinator = LyingCoordinator()
+    ids = create_ids(coordinator.start_trials(assignments=[]))
+    coordinator.synchronize(
+        [0],
+        coordinator.create_update(opened_ids=ids, assignments=[]),
+        charged_ids=ids,
+        charged_study_indices=create_ids([0]),
+    )
+    monkeypatch.setattr(sites, "RECORD_COUNT", record_count)
+    coordinator.restart_sites([0])
+    assert bool(coordinator.sites[0].trainings) == is_trained
+
+
+def test_lost_disk_restores_charges_at_the_weight_of_its_former_group():
+    coordinator = LyingCoordinator(6, 4, 0, group_size=2)
+    terms = create_terms(1, site_weights=(1.0, 1.0, 0.1, 0.1, 1.0, 1.0))
+    ids = coordinator.start_trials(1, 1, studies=[terms])
+    coordinator.run_round(ids)
+    expected_units = coordinator.sites[0].core.ledger.spent_units
+
+    roster = coordinator.roster = change_roster(
+        coordinator.roster, revoked_indices=[1, 3], allow_isolation=True
+    )
+    assert (0, 2) in roster.datasets[0].list_groups()
+    site = coordinator.sites[0] = sites.ObservedSite(roster, 0, coordinator.keys[0], seed=1)
+    coordinator.trial_limit = roster.version * IDS_PER_ROSTER_VERSION
+    coordinator.synchronize(
+        [0],
+        coordinator.create_update(studies=[create_terms(0), terms]),
+        charged_ids=create_ids(ids),
+        charged_study_indices=create_ids([1]),
+    )
+    assert (site.alarms, site.core.ledger.spent_units) == ([], expected_units)
