@@ -28,7 +28,7 @@ def _answer_request(request: ProposalRequest) -> ProposalResult:
 
 
 class ProposalPool:
-    """Each study stays with one worker. Workers start on demand, so a follower has none."""
+    """Each study stays with one worker."""
 
     def __init__(self, worker_count: int) -> None:
         self._workers = [

@@ -174,6 +174,13 @@ class Replica:
             adopted_roster = self._loader.state.adopted_roster
             if adopted_roster is not None and adopted_roster.digest != self.kit.roster.digest:
                 validate_successor(adopted_roster, self.kit.roster)
+            if len(self._loader.state.trials):
+                self._start_workers()
+
+    def _start_workers(self) -> None:
+        """A new leader's first decisions need the workers, whose imports take over a second."""
+        self._proposals.start_workers()
+        self._unmasking.start_workers()
 
     async def _follow_until_elected(self) -> int:
         election = asyncio.create_task(self.store.acquire_leadership())
@@ -206,8 +213,7 @@ class Replica:
             for site_index in np.flatnonzero(self.gateway.get_connected_mask()).tolist():
                 core.handle_connect(site_index)
             effects = await self._run_step(core)
-        self._proposals.start_workers()
-        self._unmasking.start_workers()
+        self._start_workers()
         self._resignation.start_term()
         tasks: list[asyncio.Task[None]] = []
         try:

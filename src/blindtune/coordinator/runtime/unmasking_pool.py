@@ -23,7 +23,7 @@ def _initialize_worker() -> None:
 
 
 class UnmaskingPool:
-    """Splits each round among all workers. They start on demand, so a follower has none."""
+    """Splits each round among all workers."""
 
     def __init__(self, site_count: int) -> None:
         self._site_count = site_count

@@ -37,6 +37,7 @@ class WorkerProcess:
     def __init__(self, initialize: Callable[[], None], retry_seconds: float) -> None:
         self._initialize = initialize
         self._retry_seconds = retry_seconds
+        self._has_started = False
         self._executor = self._create_executor()
 
     def _create_executor(self) -> ProcessPoolExecutor:
@@ -45,8 +46,10 @@ class WorkerProcess:
 
     def start(self) -> None:
         """Start the process ahead of the first call, which would wait for its imports."""
-        with contextlib.suppress(BrokenProcessPool):
-            self._executor.submit(os.getpid)
+        if not self._has_started:
+            self._has_started = True
+            with contextlib.suppress(BrokenProcessPool):
+                self._executor.submit(os.getpid)
 
     async def call_function(
         self, function: Callable[[Argument], Result], argument: Argument, description: str
