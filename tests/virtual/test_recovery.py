@@ -195,3 +195,17 @@ def test_sites_that_respond_late_keep_no_round_from_the_others(start_seconds):
     cluster.loop.call_at(START_TIME + start_seconds, send_reports)
     verdict = run_without_failures(cluster)
     assert (verdict.counts["study_completed"], verdict.counts["abandoned"]) == (1, 0)
+
+
+def test_a_round_does_not_await_the_submissions_of_restarted_sites():
+    cluster, restart_times = build_cluster(), []
+
+    def restart_sites(site_index, message):
+        if isinstance(message, messages.Submit) and not restart_times:
+            restart_times.append(cluster.loop.now)
+            cluster.inject_fault(Fault(FaultKind.RESTART_SITES, 0.0, 0.1, (0, 1, 2, 3)))
+        return message
+
+    cluster.network.intercept_message = restart_sites
+    history = run_without_failures(cluster).state.history
+    assert history.closed_time[history.evaluation_id.argmin()] < restart_times[0] + 2

@@ -28,8 +28,10 @@ class UnplannedPhase(PhaseHandler):
     def _check_quorum(self, timer: StepTimer, answered: BoolArray, now: float) -> RoundEvent | None:
         """Complete with K answers once all others are overdue, and fail without K in time."""
         sites, threshold = self._context.sites, self._context.threshold
+        # A request is lost with the connection that carried it.
+        can_answer = timer.asked & (sites.joined_times <= timer.sent_time)
         if answered.sum() >= threshold:
-            awaited = timer.asked & sites.select_responding()
+            awaited = can_answer & sites.select_responding()
             max_lag = _MAX_LAG_SECONDS if self._data.waits_for_slow_sites else 0.0
             if not sites.timing.has_timed_out(
                 timer, awaited, now, max_lag, _TIMEOUT_MARGIN_SECONDS
@@ -37,8 +39,6 @@ class UnplannedPhase(PhaseHandler):
                 return None
             sites.suspect_silent_sites(timer)
             return RoundEvent.COMPLETED
-        # A request is lost with the connection that carried it.
-        can_answer = timer.asked & (sites.joined_times <= timer.sent_time)
         if (answered | can_answer).sum() < threshold:
             return RoundEvent.FAILED
         if now < timer.sent_time + sites.timing.hard_timeout:

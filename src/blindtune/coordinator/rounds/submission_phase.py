@@ -29,7 +29,8 @@ class SubmissionPhase(PhaseHandler):
             self._data.submissions.add_submission(site_index, message)
 
     def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
-        awaited = self._timer.asked & ~self._timer.has_responded
+        self._members = self._members & ~restarted  # A new session cannot submit.
+        awaited = self._timer.asked & ~self._timer.has_responded & ~restarted
         self._context.outbox.broadcast_message(sites & awaited, self._data.plan)
 
     def advance_phase(self, now: float) -> RoundEvent | None:
