@@ -19,6 +19,18 @@ stall expires no site. The priority only delays a claim, by at most 3 s; the com
 One backoff remains. Sites with an older roster disconnect only from the leader, so every follower looks better. The delay
 of a resignation doubles while a replica's terms end without K synchronized sites, and resets as soon as one has them.
 
+`benchmarks.network_failover` (12 sites, 50 ms, silently dropped packets), both commits side by side on a machine with a load
+average above 80. Seconds from the fault's last action to the first decision after the last election:
+
+| Fault | `cf0e848` | Priorities |
+|---|---|---|
+| `partial_recovery`, 85 s | 17.5, 1.3, 17.5 | 6.1, 6.2, 5.1 |
+| `healed_followers`, 19 s | 4.6, 4.6, 5.4 | 5.7, 4.6, 5.1 |
+
+The old time depends on where in a term the outage ends, and grows to 60 s with the outage's length. The new one is mostly the sites'
+reconnection. A shorter ping timeout at the leader would gain about 1.5 s, but a ping queues behind large updates on the leader's
+connection only, so congestion would then cause handovers.
+
 ## Fenced answers
 
 A command that logged nothing was answered from the leader's memory, so a deposed leader said "paused" about a running

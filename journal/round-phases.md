@@ -48,5 +48,9 @@ delayed links but kept sending, so they counted as responding. The pool aborted 
 replacement waited 6 s for them, and was then stale again. No round could be planned for 14 s. The rule came from `cf0e848`.
 
 A stale round is now replaced but kept. Once plans have waited two round trips and a second for a better one, they get
-the stale round with the most sites; if there is none, the oldest preparation stops waiting for slow sites. Offering stale
+the stale round with the most sites, and one preparation stops waiting for slow sites. Offering stale
 rounds at once would be simpler, but after a mass reconnection it would split groups that are whole a second later.
+
+The first version expedited a preparation only when no round at all was prepared. In seed 18991 the prepared ones were useless:
+their only participants were one healthy and one delayed site. Seed 18781 showed that the submission phase awaited restarted
+sites until its hard timeout, although a new session cannot submit.

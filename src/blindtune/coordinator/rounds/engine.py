@@ -150,9 +150,7 @@ class SecureRoundEngine:
             uncommitted.advance_phases(now)
         prepared = self._list_rounds(Phase.PREPARED)
         self._fail_rounds(self._pool_policy.review_rounds(prepared, now), now)
-        if self._pool_policy.has_overdue_plans and not prepared:
-            for oldest in self._list_rounds(*PREPARING_PHASES)[:1]:
-                oldest.data.waits_for_slow_sites = False
+        self._pool_policy.expedite_round(self._list_rounds(*UNPLANNED_PHASES))
         self._estimates.count_dropouts(now)
         return any(each.phase is Phase.ABORTED for each in submitting)
 

@@ -79,7 +79,10 @@ class PoolPolicy:
         responding = self._context.sites.select_responding()
         return max(
             prepared,
-            key=lambda each: int((each.data.preparation.has_acknowledged & responding).sum()),
+            key=lambda each: (
+                int((each.data.preparation.has_acknowledged & responding).sum()),
+                not each.data.waits_for_slow_sites,
+            ),
             default=None,
         )
 
@@ -91,6 +94,15 @@ class PoolPolicy:
         timeout = 2 * self._context.sites.timing.round_trip + _SHORTAGE_MARGIN_SECONDS
         self.has_overdue_plans = now >= self._shortage_start_time + timeout
         return stale[: -self._spare_count]
+
+    def expedite_round(self, pool: Sequence[Round]) -> None:
+        """While plans are overdue, keep one round in the pool that waits for no slow site."""
+        if self.has_overdue_plans and all(each.data.waits_for_slow_sites for each in pool):
+            for each in pool:
+                has_quorum = each.data.preparation.has_escrowed.sum() >= self._context.threshold
+                if has_quorum and each.phase is not Phase.PREPARED:
+                    each.data.waits_for_slow_sites = False
+                    return
 
     def _is_stale(self, prepared: Round, now: float) -> bool:
         sites, opened_time = self._context.sites, prepared.start_times[Phase.ESCROW]

@@ -1,0 +1,48 @@
+# The first seconds of a term, and the leader's cost per round
+
+## Failover
+
+The floor at 600 ms round trips is 2.3 s: 0.8 s to detect and elect, two round trips to finish a committed round, and half
+of one for the result. The goal is 3 s; `cf0e848` took 2.8 to 3.5 s.
+
+Arrival at the median site, in seconds after the leader was killed (`scenarios/faults/leader_faults.toml`, 240 sites,
+16,000 open, before the new scheduler; one run):
+
+| `Lead`, `Commit` | `Sync` | `LatePlan` | `RevealRequest` | Release | First new `Plan` | Its release |
+|---|---|---|---|---|---|---|
+| 1.08 | 1.94 | 2.03 | 2.26 | 3.11 | 5.48 | 9.25 |
+
+The confirmations were back after 1.4 s, and the reveal requests left at 1.95 s: the leader was building 240 `Sync` messages.
+
+| Change | Its own gain |
+|---|---|
+| `Sync` waits until the reveal requests have left, at most 0.4 s | From `Confirm` to `RevealRequest` at 240 sites: 1.14, 1.15 and 1.39 s before; 0.90, 0.85 and 0.92 s after, on a busier machine |
+| The round trip starts from the handshakes, not from 0 | No needless `LatePlan` to every site in two of three failovers |
+| Arrays that a step's messages share are compressed once | With assignments, a `Sync` takes 2.5 to 3 ms to encode, so up to 0.7 s for 240; not measured end to end |
+| Followers start their workers once evaluations are open | First decision at 60 sites: 3.18, 3.44 and 2.94 s before; 3.30, 2.55 and 2.34 s after. One run each. A follower now has the memory of idle workers, up to 100 MiB each |
+
+Each triple is a kill, a pause and an isolation. The load average was 50 to 350 on 32 cores, so these figures show directions, and
+**do not show that the goal is met**. On an idle machine, before the last change, `consortium_leader_kill` reported 3.3 to 3.7 s, as
+`cf0e848` did. That figure counted only decisions about releases after the fault, and a decision now follows its release by one
+answer of the search.
+
+A second gap remains. New plans need a handshake, an escrow and a whole round, which is 4.1 s at the floor and 6.4 to 8.7 s in the
+runs at 60 sites. Not built: treating a refused connection as a dead leader, which gains 0.4 s only if etcd's own leader is elsewhere.
+
+## The gateway's channel
+
+At 1,000 sites a round moves about 250 MB through the leader. `benchmarks.gateway` sends 48 MB and receives 64 MB. CPU time of the
+leader's process, in ms, in alternating runs:
+
+| Channel | Runs | `asyncio` streams in between |
+|---|---|---|
+| One `sock_recv_into` buffer per batch, frames as views | 75, 71, 57 | 166, 158, 112 |
+| One reused buffer, many batches per read (chosen) | 61, 63, 71 | 134, 129, 154 |
+
+Both also have a 4 MiB socket buffer and a reused encoding buffer, whose gains were not separated. The first form needs two
+reads per batch, and real traffic has many batches of one small message. The workers' time fell from 415 to 290 ms.
+
+The rest of a round costs the leader 350 ms at 1,000 sites (`benchmarks.aggregation steps --site-count 1000`): 155 ms to receive the
+submissions and verify their signatures, 90 ms for escrows and routing, and 90 ms for sealed shares. Workers remove the masks. With
+the channel that is about 0.5 s per round, so rounds alone no longer fill the event loop at one plan every 3.2 s. The link is
+unchanged, at about 0.3 Gbit/s each way. No campaign of 1,000 sites was run with these changes.
