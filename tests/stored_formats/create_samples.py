@@ -29,7 +29,7 @@ def create_samples(target, scratch):
         create_study_table("finished", trial_count=12, sampler="gaussian_process"),
         create_study_table("running", trial_count=5000, concurrent_trials=150, seconds_per_epoch=1),
     ]
-    scenario = write_scenario(scratch, time_limit_seconds=4, studies=studies)
+    scenario = write_scenario(scratch, time_limit_seconds=15, studies=studies)
     run_command("simulate", scenario, "--output-directory", scratch / "out", expected_exit_code=1)
     run = scratch / "out" / "run"
     kit_directory = run / "consortium" / "kits" / "sites" / "site-0"
@@ -41,7 +41,7 @@ def create_samples(target, scratch):
     for entry in entries:
         state.apply_payload(entry.payload)
         has_commit = any(logged.commit for logged in state.rounds.values())
-        if has_commit and entry.index < 0.8 * len(entries):
+        if has_commit and len(state.waiting) and entry.index < 0.8 * len(entries):
             write_snapshot(target / "snapshot.npz", capture_snapshot(state))
 
     ledger_path = run / "data" / "site-0" / "ledger.sqlite"

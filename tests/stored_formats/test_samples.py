@@ -4,6 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
+import numpy as np
 import pytest
 
 from blindtune.audit.verification import audit_log
@@ -16,7 +17,7 @@ from blindtune.store.archive import iterate_log_entries, restore_log
 from tests.stored_formats.summaries import summarize_ledger, summarize_state
 
 
-@pytest.fixture(params=["version_1"])
+@pytest.fixture(params=["version_1", "version_2"])
 def samples(request, tmp_path):
     return shutil.copytree(Path(__file__).parent / request.param, tmp_path / "samples")
 
@@ -50,6 +51,17 @@ def test_snapshot_continues_with_the_log(samples, expected):
     state = read_snapshot(samples / "snapshot.npz")
     assert 0 < state.log_index < expected["state"]["log_index"]
     assert replay_log(samples / "log.sqlite", state) == expected["state"]
+
+
+def test_snapshot_restores_what_the_log_gives_at_its_index(samples):
+    restored, replayed = read_snapshot(samples / "snapshot.npz"), CampaignState()
+    for entry in iterate_log_entries(samples / "log.sqlite"):
+        if entry.index <= restored.log_index:
+            replayed.apply_payload(entry.payload)
+    np.testing.assert_equal(restored.trials.trial_number, replayed.trials.trial_number)
+    for study, expected_study in zip(restored.studies, replayed.studies, strict=True):
+        assert study.progress == expected_study.progress
+        np.testing.assert_equal(study.trials.cohorts, expected_study.trials.cohorts)
 
 
 async def test_ledger_opens_from_its_checkpoint_and_from_its_entries(samples, expected, roster):
