@@ -21,6 +21,11 @@ The first version probed only the settings in which the nearest success differs.
 two values too, so the site blocked a third of the working space. Each setting now takes a value from the nearest success that
 differs in it.
 
+The second version compared a failure only with successes of at least as many epochs. On 4 real sites, a trainer that failed
+above x = 0.85 was blocked from x = 0.286 on, optimum included: the third failure was the baseline's confirmation, and only the
+winner had trained as long. The site now first repeats the failure with one epoch, and diagnoses that if it fails too, which also
+makes each probe cheaper. Otherwise the region of a confirmation starts above the epochs that succeeded in it.
+
 A failure that the site cannot reproduce, or that its health check shares, is not counted. Otherwise a flaky GPU would use up the six regions.
 A study might make the check fail, by exhausting memory from another slot, so suspensions only grow while the agent runs.
 

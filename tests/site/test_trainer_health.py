@@ -58,6 +58,25 @@ async def test_trainer_is_blocked_when_its_failures_need_too_many_regions(
     assert driver.alarms[-1].endswith("with any settings")
 
 
+@pytest.mark.parametrize(
+    ("condition", "expected"), [("params['x'] > 0.85", "x > 0.8"), ("epochs > 1", "epochs >= 3")]
+)
+async def test_failures_of_long_trainings_block_no_training_that_worked(
+    open_backend, condition, expected
+):
+    source = f"""
+        def train(params, epochs, completed_epochs, **_):
+            assert completed_epochs or not {condition}
+            return 0.5
+    """
+    driver = await open_backend(source, settings={"x": UNIT_RANGE})
+    assert await driver.train_trial({"x": 0.8}) == 0.5
+    for value in (0.3, 0.9, 0.9, 0.9, 0.9):
+        await driver.train_trial({"x": value}, rung=1)
+    assert await driver.train_trial({"x": 0.8}) == 0.5
+    assert get_problems(driver) == f"not served with {expected}"
+
+
 async def test_failure_is_retried_once(open_backend, tmp_path):
     driver = await open_backend("""
         from pathlib import Path

@@ -87,9 +87,9 @@ async def locate_region(
     a cause if a training then succeeds. A numeric cause is blocked up to the nearest successes, so
     that no later training can locate the boundary more precisely.
     """
-    successes = [item for item in successes if item.epochs >= failure.epochs] or successes
+    comparable = [item for item in successes if item.epochs >= failure.epochs] or successes
     params, causes = failure.params, []
-    working = sorted((item.params for item in successes), key=partial(compute_distance, params))
+    working = sorted((item.params for item in comparable), key=partial(compute_distance, params))
     # Omitted settings are added first, so that a conditional one is never missing.
     for name in sorted(params | working[0], key=params.__contains__):
         probes = _list_probes(params, name, [*working, *corners])
@@ -100,7 +100,16 @@ async def locate_region(
                 break
         else:
             params = probes[0] if name not in params else params
-    return _widen_region(replace(failure, params=params), causes, working)
+    region = _widen_region(replace(failure, params=params), causes, working)
+    if failure.completed_epochs:
+        return region
+    # A confirmation starts at epoch 0, but its failure says nothing against shorter trainings.
+    working_epochs = [
+        item.epochs
+        for item in successes
+        if item.epochs < failure.epochs and region.contains_training(item.params, item.epochs)
+    ]
+    return replace(region, min_epochs=max(working_epochs, default=0) + 1)
 
 
 def _list_probes(params: Params, name: str, sources: Sequence[Params]) -> list[Params]:

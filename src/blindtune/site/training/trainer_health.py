@@ -9,6 +9,7 @@ import logging
 import math
 import time
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import Any
 
@@ -179,21 +180,25 @@ class TrainerHealth:
         return self._record.successes[::-1] + reference
 
     async def _diagnose_failure(self, slot: TrainingSlot, failure: Observation) -> None:
-        async def reproduces_failure(params: dict[str, Any]) -> bool:
+        async def reproduces_failure(training: Observation, params: dict[str, Any]) -> bool:
             with contextlib.suppress(TrainingError):
-                await run_local_training(slot, self.trainer_id, replace(failure, params=params))
+                await run_local_training(slot, self.trainer_id, replace(training, params=params))
                 return False
             return True
 
         record = self._record
-        if not await reproduces_failure(failure.params):
+        if not await reproduces_failure(failure, failure.params):
             record.failures = [item for item in record.failures if item is not failure]
             return
         region = Region()
         if len(self.list_blocked_regions()) < MAX_REGION_COUNT:
+            # Few trainings are long, so the successes nearest to a long failure are far from it.
+            shortest = Observation(failure.params, completed_epochs=0, epochs=1)
+            if failure.epochs > 1 and await reproduces_failure(shortest, failure.params):
+                failure = shortest
             corners = list_corners(slot.policy.get_trainer(*self.trainer_id))
             region = await locate_region(
-                failure, self._list_successes(), corners, reproduces_failure
+                failure, self._list_successes(), corners, partial(reproduces_failure, failure)
             )
         record.regions = [*self.list_blocked_regions(), region]
         self._path.with_suffix(".cleared").unlink(missing_ok=True)
