@@ -10,8 +10,8 @@ import pytest
 from optuna.storages.journal import JournalFileBackend, JournalStorage
 
 from blindtune.cli import study as study_commands
-from blindtune.protocol.records import StudyStateChanged
-from blindtune.schema.study import EndReason
+from blindtune.protocol.records import RecommendationChanged, StudyStateChanged
+from blindtune.schema.study import EndReason, Recommendation
 from tests.api.campaign import build_spec
 from tests.api.names import MARKUP_NAME
 
@@ -119,6 +119,16 @@ def test_show_has_the_confirmed_result(confirmed_study, run_command):
     assert "Confirmed by 1 fresh trial without hospital-9" in output
     assert re.search(r"Gain over baseline +0.1000 \(90% interval 0.0960 to 0.1040\)", output)
     assert re.search(r"dice +0.7000 .* baseline 0.6000", output)
+
+
+def test_show_says_that_the_baseline_was_not_measured(cluster, confirmed_study, run_command):
+    result = Recommendation(0, 0.9, 0.8, 1.0, confirmation_count=1)
+    cluster.append_event(RecommendationChanged(1, result))
+    assert "gain over it is unknown" not in run_command("study", "show", confirmed_study)
+
+    reason = EndReason.TRIAL_COUNT
+    cluster.append_event(StudyStateChanged(1, reason.state, "", reason))
+    assert "gain over it is unknown" in run_command("study", "show", confirmed_study)
 
 
 def test_status_lists_the_offers_for_which_create_refuses_a_study(campaign, run_command):

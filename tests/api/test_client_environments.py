@@ -6,7 +6,9 @@ import sys
 import pytest
 
 from blindtune.client import AsyncClient, proxy
+from blindtune.client.transport import FailoverTransport
 from blindtune.schema.api import UnavailableError
+from blindtune.schema.errors import BlindtuneError
 from tests.site.network_mocks import MockConnectProxy
 
 WITHOUT_POSIX = """
@@ -25,6 +27,16 @@ def test_commands_need_nothing_that_windows_or_macos_lacks(cluster, campaign, tm
     subprocess.run([sys.executable, "-c", WITHOUT_POSIX, kit_directory], cwd=tmp_path, check=True)
 
     assert (tmp_path / "out.csv").stat().st_size and (tmp_path / "log.sqlite").stat().st_size
+
+
+async def test_response_of_another_release_is_an_error_that_says_so(cluster, monkeypatch):
+    async def send_request(*_):
+        return b'[{"title": "chest"}]'
+
+    monkeypatch.setattr(FailoverTransport, "send_request", send_request)
+    async with AsyncClient(cluster.kits["viewer"]) as client:
+        with pytest.raises(BlindtuneError, match="install the release of blindtune"):
+            await client.list_studies()
 
 
 @pytest.mark.parametrize(

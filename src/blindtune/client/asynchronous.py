@@ -181,7 +181,7 @@ class AsyncClient:
             )
         except BlindtuneError as error:
             return ReplicaHealth(name=name, address=address, status=None, error=str(error))
-        status = msgspec.json.decode(data, type=ReplicaStatus)
+        status = _decode_response(data, ReplicaStatus)
         return ReplicaHealth(name=name, address=address, status=status, error=None)
 
     async def _request_json(
@@ -189,7 +189,17 @@ class AsyncClient:
     ) -> T:
         body = None if request is None else msgspec.json.encode(request, enc_hook=_encode_scalar)
         data = await self._transport.send_request(method, path, body)
+        return _decode_response(data, response_type)
+
+
+def _decode_response(data: bytes, response_type: type[T]) -> T:
+    try:
         return msgspec.json.decode(data, type=response_type)
+    except msgspec.ValidationError as error:
+        raise BlindtuneError(
+            f"cannot read the coordinator's response ({error}); "
+            "install the release of blindtune that the replicas run"
+        ) from error
 
 
 def _build_study_path(name: str) -> str:

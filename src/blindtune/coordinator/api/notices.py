@@ -95,9 +95,12 @@ def describe_result(study: Study, best: RecommendedTrial | None) -> str:
         status = "Not confirmed" if has_ended else "Not confirmed yet"
         return f"{status}: the score is a model's estimate, and slow sites may differ."
     confirmed = f"Confirmed by {count} fresh {'trial' if count == 1 else 'trials'}"
-    if not best.missing_sites:
-        return f"{confirmed} at every site."
-    return (
-        f"{confirmed} without {join_names(best.missing_sites)}. "
-        "The score was measured only at the other sites."
-    )
+    summary = f"{confirmed} at every site."
+    if best.missing_sites:
+        summary = (
+            f"{confirmed} without {join_names(best.missing_sites)}. "
+            "The score was measured only at the other sites."
+        )
+    if has_ended and study.spec.baseline is not None and best.gain is None:
+        summary += " The baseline has no released confirmation, so the gain over it is unknown."
+    return summary
