@@ -121,13 +121,16 @@ def test_show_has_the_confirmed_result(confirmed_study, run_command):
     assert re.search(r"dice +0.7000 .* baseline 0.6000", output)
 
 
-def test_show_says_that_the_baseline_was_not_measured(cluster, confirmed_study, run_command):
+def test_show_says_that_the_baseline_was_not_measured(
+    cluster, client, confirmed_study, run_command
+):
+    index = [study.name for study in client.list_studies()].index(confirmed_study)
     result = Recommendation(0, 0.9, 0.8, 1.0, confirmation_count=1)
-    cluster.append_event(RecommendationChanged(1, result))
+    cluster.append_event(RecommendationChanged(index, result))
     assert "gain over it is unknown" not in run_command("study", "show", confirmed_study)
 
     reason = EndReason.TRIAL_COUNT
-    cluster.append_event(StudyStateChanged(1, reason.state, "", reason))
+    cluster.append_event(StudyStateChanged(index, reason.state, "", reason))
     assert "gain over it is unknown" in run_command("study", "show", confirmed_study)
 
 
