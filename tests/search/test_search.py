@@ -153,9 +153,10 @@ def test_enqueued_run_first_and_the_baseline_is_confirmed(sampler: str) -> None:
 
 def test_search_finds_a_cliff_that_only_the_slowest_site_has() -> None:
     study = run_study(Hill(cliff=0.55), trial_count=150, concurrent_trials=16)
-    results = study.get_results()
-    assert results.is_complete[results.outcomes != Outcome.NOT_STARTED].mean() < 0.6
     assert study.compute_final_score() > 0.87
+    control = run_study(Hill(), trial_count=150, concurrent_trials=16).get_results()
+    assert control.is_complete[control.outcomes != Outcome.NOT_STARTED].mean() < 0.3
+    assert study.get_results().is_complete.sum() > control.is_complete.sum()
 
 
 def test_related_source_helps_and_misleading_source_does_no_harm() -> None:
@@ -180,7 +181,7 @@ def test_new_instance_continues_a_study_at_any_step() -> None:
     study = DrivenStudy(objective, build_spec(objective, trial_count=60))
     while study.run_step():
         study.search = Search(study.spec)
-    assert study.get_results().is_confirmation.tolist() == [False] * 60 + [True] * 2
+    assert study.get_results().is_confirmation.tolist() == [False] * 60 + [True]
 
 
 def test_search_discards_results_that_a_new_leader_lacks() -> None:

@@ -8,8 +8,9 @@ from blindtune.schema.arrays import BoolArray, IntArray
 COMPLETE_FRACTION = 0.2
 # At higher rungs, where waiting costs more, the share falls with this power of the epochs.
 COMPLETE_POWER = 0.7
-# The shares grow by this factor per unit of `TrialModel.cohort_bias`.
-BIAS_GAIN = 50.0
+# The shares double at this `TrialModel.cohort_bias`, and grow by at most this factor.
+DOUBLING_BIAS = 0.08
+MAX_GROWTH = 10.0
 
 
 def select_complete(
@@ -19,7 +20,7 @@ def select_complete(
     epochs = np.array(rung_epochs)
     fractions = (
         COMPLETE_FRACTION
-        * (1 + BIAS_GAIN * cohort_bias)
+        * min(1 + (cohort_bias / DOUBLING_BIAS) ** 2, MAX_GROWTH)
         * (epochs[rungs] / epochs[0]) ** -COMPLETE_POWER
     )
     return np.asarray(np.floor((ordinals + 1) * fractions) > np.floor(ordinals * fractions))

@@ -34,7 +34,7 @@ GOOD_QUANTILE = 0.9
 # The logarithm of the best trial's sampling weight over the worst one's, by first-rung rank.
 SAMPLE_FOCUS = 4.0
 # The standard deviation of that noise, per unit of distance from the quantile.
-SHORTFALL_NOISE = 0.3
+SHORTFALL_NOISE = 0.25
 # The variance of a group's offset over the settings, relative to that of its constant part.
 OFFSET_VARIATION = 0.1
 
