@@ -16,7 +16,7 @@ CANDIDATES_PER_PROPOSAL = 4
 # One in this many candidates becomes a parent, and one in this many is drawn uniformly.
 SELECTION_RATIO = 8
 # The expected improvement is multiplied by `Forecast.information` to this power.
-INFORMATION_POWER = 0.3
+INFORMATION_POWER = 0.4
 # The factor of the standard deviations in the expected improvement.
 EXPLORATION = 0.8
 

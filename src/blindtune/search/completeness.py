@@ -9,7 +9,7 @@ COMPLETE_FRACTION = 0.2
 # At higher rungs, where waiting costs more, the share falls with this power of the epochs.
 COMPLETE_POWER = 0.7
 # The shares double at this `TrialModel.cohort_bias`, and grow by at most this factor.
-DOUBLING_BIAS = 0.08
+DOUBLING_BIAS = 0.05
 MAX_GROWTH = 10.0
 
 

@@ -21,7 +21,7 @@ MIN_MODELED_TRIAL_COUNT = 10
 # is half of it with this many remaining.
 MAX_REGIONAL_SHARE = 0.7
 # It starts at 0, and is half as large after this many times `concurrent_trials` have started.
-REGIONAL_WAVE_COUNT = 4
+REGIONAL_WAVE_COUNT = 8
 REGIONAL_TRIAL_COUNT = 200
 REGION_BATCH_SIZE = 16
 # The `exploration` of the search for a configuration that is confirmed without a trial.

@@ -9,7 +9,7 @@ from blindtune.schema.space import SearchSpace
 
 MAX_EMBEDDING_WIDTH = 16
 EMBEDDING_NORM = 0.5
-PRIOR_CURVATURE = 2.0
+PRIOR_CURVATURE = 1.5
 PRIOR_SOURCE_WEIGHT = 1.0
 UNIFORM_SD = 12**-0.5
 

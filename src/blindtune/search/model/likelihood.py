@@ -15,7 +15,7 @@ from blindtune.search.model.kernel import Kernel, Points, compute_distances
 RELEVANCE_PRIOR = (2.8, 0.7)  # The median is divided by the square root of the setting count.
 SCALE_PRIOR = (0.5, 0.7)
 SCALE_RATIO_PRIOR = (1.5, 0.3)  # Of consecutive rungs.
-RUNG_DISTANCE_PRIOR = (0.42, 0.4)  # Per unit of log(epochs).
+RUNG_DISTANCE_PRIOR = (0.38, 0.4)  # Per unit of log(epochs).
 TREND_VARIANCE_PRIOR = (0.3, 1.0)
 COHORT_VARIANCE_PRIOR = (1.0, 2.0)
 TRIAL_VARIANCE_PRIOR = (0.025, 1.6)
