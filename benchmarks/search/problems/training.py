@@ -46,7 +46,7 @@ TRAINING_PROBLEMS = {
     "clusters": TrainingProblem(datasets.generate_clusters, (200, 400, 800), 0.1, 0.6888),
     "signals": TrainingProblem(datasets.generate_signals, (300, 900), 0.0, 0.9491),
     "shifted-digits": TrainingProblem(datasets.load_shifted_digits, (300, 700), 0.05, 0.8209),
-    "teacher": TrainingProblem(datasets.generate_teacher_labels, (1000,), 0.1, 0.7881),
+    "teacher": TrainingProblem(datasets.generate_teacher_labels, (1000,), 0.1, 0.7926),
     "shells": TrainingProblem(datasets.generate_shells, (1000,), 0.0, 0.9370),
     "friedman": TrainingProblem(datasets.generate_friedman_quartiles, (200, 400, 800), 0.0, 0.7490),
 }
