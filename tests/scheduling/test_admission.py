@@ -100,3 +100,8 @@ def test_a_leader_without_releases_opens_only_its_initial_window():
         [1] * 4, 4, 6, studies=studies, config={"initial_rate": 9, "window_safety": 9}
     )
     assert len(campaign.run_campaign().state.trials) == pytest.approx(135 * 0.3, abs=1)
+
+
+def test_a_slow_site_that_every_cohort_needs_is_not_overbooked_before_it_is_measured():
+    result = run_campaign([0.5] * 3 + [7], 4, 300, training_slots=1)
+    assert result.state.release_count >= 3

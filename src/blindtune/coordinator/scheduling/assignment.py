@@ -121,7 +121,10 @@ class Assigner:
         assigned = context.unpack_sites(trials.assigned[row[0]])
         deadline, seconds = trials.deadline[row[0]] - now, progress.predict_seconds(row)[0]
         times = self._queues.predict_waits(deadline) + seconds
-        candidates = self.select_eligible(study) & ~assigned
+        # A queued training that cannot finish would only make the ones behind it late.
+        candidates = (
+            self.select_eligible(study) & ~assigned & (times <= np.maximum(deadline, seconds))
+        )
         if viable.sum() >= groups.minimum_size:
             candidates &= times <= context.compute_cutoffs(row) - now
             candidates &= ~self._queues.select_endangered(deadline, seconds, 1.0)

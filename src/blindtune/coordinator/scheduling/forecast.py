@@ -29,8 +29,8 @@ class Forecast:
         return rows[np.argsort(trials.deadline[rows], kind="stable")]
 
     def assume_seconds(self, studies: IntArray | int, deadlines: FloatArray | float) -> FloatArray:
-        """Return the least time in a slot: a study without measurements may exceed its prior."""
-        is_unknown = ~self.progress.timing.has_samples(studies)
+        """Return the least time in a slot: a site without a measurement may exceed the prior."""
+        is_unknown = self.progress.timing.sample_counts[studies] <= 0
         return np.where(is_unknown, deadlines / self.context.config.deadline_safety, 0.0)
 
     @cached_property
@@ -40,8 +40,8 @@ class Forecast:
         trials, timing = context.state.trials, context.sites.timing
         pending = progress.select_pending(rows) & self._has_queue
         deadline_seconds = trials.deadline[rows] - trials.opened_time[rows]
-        least_seconds = self.assume_seconds(trials.study_indices[rows], deadline_seconds)
-        seconds = np.maximum(progress.predict_seconds(rows), least_seconds[:, None])
+        least_seconds = self.assume_seconds(trials.study_indices[rows], deadline_seconds[:, None])
+        seconds = np.maximum(progress.predict_seconds(rows), least_seconds)
         elapsed = now - trials.opened_time[rows, None] - progress.start_age[rows]
         is_running = pending & ~np.isnan(elapsed)
         # A training that overruns is expected to overrun as much again.

@@ -67,16 +67,16 @@ class TimingModel:
             if study.index not in self.costs:
                 model, speeds = _CostModel(study), np.ones(1)
                 for index, other in self.costs.items():
-                    if other.workload == model.workload and self.has_samples(index):
+                    if other.workload == model.workload and self._has_samples(index):
                         speeds = self._epoch_seconds[index]
-                if not self.has_samples(study.index):
+                if not self._has_samples(study.index):
                     relative = speeds / np.median(speeds)
                     self._epoch_seconds[study.index] = model.prior_seconds * relative
                 self.costs[study.index] = model
         self.costs = {study.index: self.costs[study.index] for study in studies}
 
-    def has_samples(self, studies: IntArray | int) -> BoolArray:
-        return np.asarray((self.sample_counts[studies] > 0).any(axis=-1))
+    def _has_samples(self, study_index: int) -> bool:
+        return bool((self.sample_counts[study_index] > 0).any())
 
     def get_error_factors(self, studies: IntArray | int, deviation_count: float) -> FloatArray:
         """Return by how much a training whose cost is known can differ from its prediction."""
