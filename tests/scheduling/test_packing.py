@@ -13,6 +13,7 @@ def list_rounds(margins, extra_round_count=8, cohort_labels=None, **fields):
     """Pack evaluations with a safe margin of 4. Only equal labels give equal cohorts."""
     count = len(margins)
     values = dict.fromkeys(FLAGS, False) | {"deadlines": np.arange(count)} | fields
+    values["deadlines"] = np.array(values["deadlines"], float)
     due = DueEvaluations(
         rows=np.arange(count),
         ready=np.eye(8, dtype=bool)[cohort_labels or np.arange(count) % 8],
@@ -44,6 +45,10 @@ def test_with_few_rounds_they_are_divided_by_size():
 def test_the_earliest_deadline_gets_the_extra_round():
     fields = {"has_slow_links": [False, False, False, True], "deadlines": [5, 5, 2, 1]}
     assert list_rounds([4, 4, 0, 4], 1, **fields) == [[0, 1], [3]]
+
+
+def test_urgent_evaluations_get_the_first_round():
+    assert list_rounds([4, 4, 0], is_urgent=[False, False, True]) == [[2], [0, 1]]
 
 
 def test_a_full_round_leaves_out_the_latest_deadlines():

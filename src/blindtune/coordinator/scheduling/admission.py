@@ -15,7 +15,7 @@ from blindtune.coordinator.state.study import Study
 from blindtune.protocol.messages import MAX_OPEN_EVALUATIONS
 from blindtune.protocol.plan_builder import estimate_noise_ratio
 from blindtune.schema.arrays import BoolArray, IntArray
-from blindtune.search.advice import NEW_TRIAL, Steps
+from blindtune.search.advice import Steps
 
 # A batch takes at most this fraction of a typical site's slots.
 _BATCH_SLOT_FRACTION = 0.25
@@ -97,11 +97,10 @@ class Admission:
             deadline = float(study.compute_deadline_seconds(study.added_epochs)[0])
             if context.congestion > 1 and context.engine.get_durations().retry > deadline / 2:
                 continue
-            eligible = assigner.select_eligible(study)
-            responding_count = (eligible & context.sites.select_responding()).sum()
-            if responding_count >= context.state.roster.minimum_cohort_size:
-                may_open = (steps.trials != NEW_TRIAL) | self._has_useful_cohort(study, eligible)
-                offers.append(_Offer(driver, study, steps, deadline, np.flatnonzero(may_open)))
+            eligible = assigner.select_eligible(study) & context.sites.select_responding()
+            has_quorum = eligible.sum() >= context.state.roster.minimum_cohort_size
+            if has_quorum and self._has_useful_cohort(study, eligible):
+                offers.append(_Offer(driver, study, steps, deadline, np.arange(len(steps))))
         return offers
 
     def _has_useful_cohort(self, study: Study, eligible: BoolArray) -> bool:

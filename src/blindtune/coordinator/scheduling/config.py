@@ -31,7 +31,7 @@ class SchedulerConfig:
         scan_seconds: The least interval of the work that grows with the open evaluations.
         interval_per_site: A round costs each site's link this much per site of the roster.
         interval_per_pair: A round costs the leader's link this much per pair of sites.
-        max_split_noise: No trial starts while split groups raise the noise of a mean above this
+        max_split_noise: Nothing opens while split groups raise the noise of a mean above this
             fraction of the score range, and by more than `max_split_noise_ratio`.
     """
 
@@ -50,7 +50,7 @@ class SchedulerConfig:
     scan_seconds: float = _declare_parameter(0.1, 0.001, 0.25)
     interval_per_site: float = _declare_parameter(0.002, 0)
     interval_per_pair: float = _declare_parameter(3.2e-6, 0)
-    max_split_noise: float = _declare_parameter(0.25, 0)
+    max_split_noise: float = _declare_parameter(0.1, 0)
     max_split_noise_ratio: float = _declare_parameter(4.0, 1)
 
     def __post_init__(self) -> None:

@@ -61,7 +61,11 @@ def pack_rounds(due: DueEvaluations, extra_round_count: int) -> list[IntArray]:
     # The largest round always runs, and the earliest deadlines get the extra rounds.
     largest = max(rounds, key=len, default=None)
     rounds.sort(key=lambda each: (each is not largest, due.deadlines[each].min()))
+    # Prepared rounds can run out, so urgent evaluations take the first ones.
+    rounds = sorted(
+        rounds[: 1 + extra_round_count],
+        key=lambda each: due.deadlines[each].min(where=due.is_urgent[each], initial=np.inf),
+    )
     return [
-        np.sort(each[np.argsort(due.deadlines[each])[:MAX_PLAN_EVALUATIONS]])
-        for each in rounds[: 1 + extra_round_count]
+        np.sort(each[np.argsort(due.deadlines[each])[:MAX_PLAN_EVALUATIONS]]) for each in rounds
     ]

@@ -61,6 +61,8 @@ class RoundPlanner:
         extra_count = _EXTRA_ROUND_SECONDS / max(
             context.round_interval, context.sites.timing.queueing_delay
         )
+        pool_size = sum(each.plan is None for each in context.state.rounds.values())
+        extra_count = min(extra_count, pool_size - 1)
         has_extra = now >= self._next_extra_time or due.is_urgent.any()
         rounds = pack_rounds(due, int(np.clip(extra_count, *_EXTRA_ROUND_RANGE) * has_extra))
         for count, positions in enumerate(rounds):
