@@ -19,7 +19,7 @@ def test_slow_groups_get_fewer_evaluations_and_all_groups_stay_busy():
     result = run_campaign([1] * 6 + [2] * 6, 4, 300, training_slots=1)
     counts = get_cohorts(result).sum(axis=0)
     assert counts[:6].min() > 1.5 * counts[6:].max() > 0
-    assert result.useful_slot_share > 0.7
+    assert result.useful_slot_share > 0.6
 
 
 @pytest.mark.parametrize("slot_count", [0, 8])

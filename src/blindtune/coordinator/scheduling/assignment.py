@@ -81,9 +81,10 @@ class Assigner:
             if steps.is_confirmation[0]:
                 factor = timing.get_error_factors(study.index, config.overdue_deviations)
                 capable = groups.select_whole(eligible & (seconds <= factor * allowed_seconds))
-                is_timely &= (waits == 0) | (timing.sample_counts[study.index] > 0)
+                is_measured = timing.sample_counts[study.index] > 0
+                is_timely &= (waits == 0) | is_measured
                 if (capable & ~is_timely).any():
-                    self._reserved |= capable & ~is_timely
+                    self._reserved |= capable & ~(is_timely & is_measured)
                     return None
             sites |= groups.select_whole(capable & is_timely)
         sites |= groups.select_whole(eligible & (queues.free_counts >= demand) & (waits == 0))
