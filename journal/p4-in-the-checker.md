@@ -47,5 +47,8 @@ assigns ahead could satisfy. A site with limited slots now answers for the train
 its return, up to the length of its absence. A second agent, checking this change, showed that the first
 version also excused a site whose queue was empty.
 
+An independent check found that a fixed 20 s for a replica's rejoining excused 17 abandonments while that
+replica was already leading. An outage now ends at the first update that a site receives after the fault.
+
 A mutation test found a false excuse: every site is absent before its first connection, so the first
 leader counted as a replaced one for the first round.

@@ -171,5 +171,6 @@ def test_the_schedule_gives_the_times_without_a_majority():
     ]
     scenario = SimpleNamespace(faults=faults, replica_count=3, sites=SimpleNamespace(count=2))
     record = SimpleNamespace(start_time=1000.0, leader_fault_times=[1010.0, 1052.0, 1300.0])
-    assert set(list_majority_outages(scenario, record)) == {(1050, 1077), (1300, 1321)}
+    outages = list_majority_outages(scenario, record, update_times=[1300.5, 1306.0])
+    assert set(outages) == {(1052, 1077), (1300, 1306)}
     assert list_site_outages(scenario, record) == {0: [], 1: [(1400, math.inf)]}

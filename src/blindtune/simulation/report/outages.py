@@ -1,23 +1,33 @@
 """The intervals in which a scenario's faults suspend P4. Times are Unix times."""
 
+from collections.abc import Sequence
+
 from blindtune.simulation import scenario_faults as faults
 from blindtune.simulation.campaign_record import CampaignRecord
 from blindtune.simulation.checker.evidence import Interval
 from blindtune.simulation.scenario import Scenario
 
-# From the end of a replica's fault until it votes again, which can need a new disk.
+# The most from the end of a replica's fault until it votes again, which can need a new disk.
 REJOIN_SECONDS = 20.0
+# Messages from before a fault can arrive for this long.
+_IN_FLIGHT_SECONDS = 2.0
 
 
-def list_majority_outages(scenario: Scenario, record: CampaignRecord) -> list[Interval]:
-    """Return the intervals without a majority of the replicas."""
+def list_majority_outages(
+    scenario: Scenario, record: CampaignRecord, update_times: Sequence[float]
+) -> list[Interval]:
+    """Return the intervals without a majority. An update at a site shows that one is back."""
     outages = []
     absences = _list_replica_absences(scenario, record)
     majority_margin = (scenario.replica_count - 1) // 2
     for start, _ in absences:
         end_times = sorted((end for begin, end in absences if begin <= start < end), reverse=True)
         if len(end_times) > majority_margin:
-            outages.append((start, end_times[majority_margin]))
+            end = end_times[majority_margin]
+            earliest_end = max(start + _IN_FLIGHT_SECONDS, end - REJOIN_SECONDS)
+            outages.append(
+                (start, min([end, *(time for time in update_times if time > earliest_end)]))
+            )
     return outages
 
 
@@ -34,7 +44,7 @@ def _list_replica_absences(scenario: Scenario, record: CampaignRecord) -> list[I
         replica_count = fault.replica_count if isinstance(fault, faults.KillReplicas) else 1
         if isinstance(fault, faults.PowerLossReplicas):
             replica_count = scenario.replica_count
-        absences += [(start, end + delay + REJOIN_SECONDS)] * replica_count
+        absences += [(start + delay, end + delay + REJOIN_SECONDS)] * replica_count
     return absences
 
 

@@ -27,6 +27,7 @@ from blindtune.simulation.report.outages import (
     list_site_outages,
 )
 from blindtune.simulation.scenario import Scenario
+from blindtune.simulation.trace.events import Received
 from blindtune.simulation.trace.files import TraceReader
 from blindtune.site.ledger.entries import LedgerEntry, decode_entry
 from blindtune.site.ledger.file import LEDGER_FILE_NAME, LedgerError, LedgerFile
@@ -45,16 +46,22 @@ def check_simulation(
     roster = load_site_kit(layout.get_kit_directory("sites", get_site_name(0))).roster
     start_time, site_indices = record.start_time, range(roster.site_count)
     links = [compute_link_conditions(scenario, index, -math.inf) for index in site_indices]
+    traces = TraceReader(layout.trace_directory)
+    update_times = [
+        event.time
+        for event in traces.read_events(scenario.list_online_sites()[-1])
+        if isinstance(event, Received) and event.kind in ("Update", "Sync")
+    ]
     evidence = Evidence(
         rosters={roster.version: roster},
         profiles=[build_site_rules(scenario, {}, index).profile for index in site_indices],
         specs={study.spec.name: study.spec for study in studies},
-        traces=TraceReader(layout.trace_directory),
+        traces=traces,
         read_ledger=functools.partial(_read_ledger, layout),
         end_time=record.end_time,
         replica_count=scenario.replica_count,
         round_trip=2 * max(link.delay_seconds for link in links),
-        majority_outages=list_majority_outages(scenario, record),
+        majority_outages=list_majority_outages(scenario, record, update_times),
         leader_fault_times=record.leader_fault_times,
         disk_loss_times=list_disk_losses(scenario, record),
         site_outages=list_site_outages(scenario, record),
