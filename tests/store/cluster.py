@@ -5,6 +5,7 @@ import datetime
 import ipaddress
 import os
 import shutil
+import signal
 from contextlib import ExitStack
 from dataclasses import replace
 from functools import partial
@@ -115,7 +116,11 @@ class Cluster:
         return self.stores[index].store.supervisor
 
     def signal_member(self, index, signal_number):
-        os.kill(self.get_supervisor(index).process.pid, signal_number)
+        pid = self.get_supervisor(index).process.pid
+        os.kill(pid, signal_number)
+        if signal_number == signal.SIGSTOP:
+            # The member's other threads run on until the thread that takes the signal is scheduled.
+            os.waitid(os.P_PID, pid, os.WSTOPPED)
 
     async def wait_for_voter(self, index):
         """Wait until the replica's member votes, and return its member ID."""

@@ -234,3 +234,21 @@ async def test_store_stops_a_task_whose_timeout_expires_in_the_same_iteration(tm
             return not task.cancel()
 
         assert await run_in_store_loop(fail_after_stall())
+
+
+async def test_one_invalid_page_from_etcd_does_not_stop_the_replica(cluster, monkeypatch):
+    term, _ = await cluster.acquire_leadership(0)
+    tail, corrupted_entries = cluster.stores[1].store.tail, []
+    read_tail = tail.read_tail
+
+    async def corrupt_first_page(*arguments, **options):
+        state, entries = await read_tail(*arguments, **options)
+        if entries and not corrupted_entries:
+            corrupted_entries.append(entries[0]._replace(payload=b"corrupt"))
+            return state, corrupted_entries
+        return state, entries
+
+    monkeypatch.setattr(tail, "read_tail", corrupt_first_page)
+    await cluster.stores[0].append(term, 1, [b"entry"])
+    assert await read_payloads(cluster.stores[1], 1) == [b"entry"]
+    assert corrupted_entries
