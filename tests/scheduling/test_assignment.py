@@ -107,3 +107,12 @@ def test_other_studies_leave_the_slow_groups_free_for_a_confirmation():
         [0.5] * 8 + [6] * 2, 6, 240, studies=studies, training_slots=1, kinds=kinds
     )
     assert result.state.history.is_confirmation.any()
+
+
+def test_nothing_opens_without_a_margin_until_the_work_of_lost_sites_is_reassigned():
+    outage = build_fault("disconnect_sites", 10, sites=[4, 8])
+    result = run_campaign(
+        [1] * 8, 4, 20, studies=[{"seconds_per_epoch": 1.0}], training_slots=1, faults=[outage]
+    )
+    seconds = result.state.history.opened_time - result.start_time
+    assert not ((seconds > 10) & (seconds < 13)).any()

@@ -60,6 +60,10 @@ class Assigner:
         groups, seconds = context.groups[study.terms.dataset], batch.seconds.max(axis=0)
         allowed_seconds = deadline - float(context.compute_reserve(deadline))
         eligible = self.select_eligible(study)
+        # Without a margin, the work of sites that have just left must be reassigned first.
+        has_left = self._forecast.reachable & ~context.sites.is_synchronized
+        if eligible.sum() < context.assignment_size and has_left @ study.dataset.active_mask:
+            return None
         if (capable := eligible & (seconds <= allowed_seconds)).sum() < groups.minimum_size:
             capable = eligible
         idle_times = np.where(capable, seconds, np.inf)
@@ -128,7 +132,7 @@ class Assigner:
         )
         if viable.sum() >= groups.minimum_size:
             candidates &= times <= context.compute_cutoffs(row) - now
-            candidates &= ~self._queues.select_endangered(deadline, seconds, 1.0)
+        candidates &= ~self._queues.select_endangered(deadline, seconds, 1.0)
         times = np.where(viable, 0, np.where(candidates, times, np.inf))
         selected = self._select_earliest(groups, times)
         if trials.is_confirmation[row[0]]:
