@@ -70,3 +70,15 @@ new study's time limit would otherwise count from the past. That leaves one way 
 - **NOSPACE.** A full etcd elects no leader, so any replica whose request was refused runs the recovery. Trimming is a plain
   `DeleteRange` and no longer fenced: it deletes only what a majority has archived, which is safe from any replica. Without the
   defragmentation the test fails, because the quota is on the file's size.
+
+## Every read of one key was an open range
+
+Under load, one replica of `test_kill_of_all_replicas_...` exited with "the log in etcd does not continue", and another stayed 543
+entries behind. The wrong guesses were an etcd fault after SIGKILL and holes from a concurrent compaction; 30 repetitions with six kills each
+passed. Commit "Confirm a broken hash chain with a second source before exiting" treated the symptom, and logged the entry. Starting
+one replica 7 s late then reproduced it: the page was contiguous, and the invalid entry was one with chunks.
+
+The descriptors use proto2, so `range_end = b""` was sent as a field that is present and empty. etcd reads that as "all keys from this one on".
+The read of one chunk therefore returned the whole tail, which made a lagging follower time out and fall further behind. If the chunk had
+just been trimmed, the next key's value took its place. The hash chain caught that, so no wrong entry was ever archived. The fault was in
+`cf0e848` too. The field is now omitted, and the second source is removed again.

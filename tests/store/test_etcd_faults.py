@@ -236,19 +236,18 @@ async def test_store_stops_a_task_whose_timeout_expires_in_the_same_iteration(tm
         assert await run_in_store_loop(fail_after_stall())
 
 
-async def test_one_invalid_page_from_etcd_does_not_stop_the_replica(cluster, monkeypatch):
+async def test_a_chunk_that_is_trimmed_during_a_read_is_not_replaced_by_the_next_key(
+    cluster, monkeypatch
+):
     term, _ = await cluster.acquire_leadership(0)
-    tail, corrupted_entries = cluster.stores[1].store.tail, []
-    read_tail = tail.read_tail
+    await cluster.stores[0].append(term, 1, [os.urandom(2 * CHUNK_SIZE) for _ in range(2)])
+    tail = cluster.stores[0].store.tail
+    assemble_entry = tail._assemble_entry
 
-    async def corrupt_first_page(*arguments, **options):
-        state, entries = await read_tail(*arguments, **options)
-        if entries and not corrupted_entries:
-            corrupted_entries.append(entries[0]._replace(payload=b"corrupt"))
-            return state, corrupted_entries
-        return state, entries
+    async def trim_and_assemble(record):
+        await tail.trim_entries(1)
+        return await assemble_entry(record)
 
-    monkeypatch.setattr(tail, "read_tail", corrupt_first_page)
-    await cluster.stores[0].append(term, 1, [b"entry"])
-    assert await read_payloads(cluster.stores[1], 1) == [b"entry"]
-    assert corrupted_entries
+    monkeypatch.setattr(tail, "_assemble_entry", trim_and_assemble)
+    with pytest.raises(EtcdRequestError, match="Entry 1 was trimmed"):
+        await run_in_store_loop(tail.read_tail(0))

@@ -1,7 +1,6 @@
 """Copies committed entries from etcd, or from another replica's archive, to this replica."""
 
 import asyncio
-import logging
 from collections.abc import Awaitable, Callable
 
 from blindtune.store.change_signal import ChangeSignal
@@ -13,17 +12,8 @@ from blindtune.store.etcd.tail import EtcdTail, Head
 from blindtune.store.interface import LogEntry, StorageError
 from blindtune.store.log_file import find_chain_break
 
-logger = logging.getLogger(__name__)
-
 # Polling needs no watch, which can stall silently, and doubles as the heartbeat detector.
 _POLL_INTERVAL_SECONDS = 0.05
-
-
-def _find_break(head: Head, entries: list[LogEntry]) -> int | None:
-    """Return the index of the first of `entries` that does not continue the log at `head`."""
-    if entries[0].index != head.index + 1:
-        return entries[0].index
-    return find_chain_break(head.entry_hash, entries)
 
 
 class Follower:
@@ -69,20 +59,13 @@ class Follower:
         if state.head.index <= local_head.index and state.head != local_head:
             raise self._create_divergence_error(local_head, f"etcd, at index {state.head.index}")
         source = "etcd"
-        if entries and (index := _find_break(local_head, entries)) is not None:
-            # The fault may lie in one read or one member, so ask a second source before exiting.
-            logger.warning(
-                "Entry %d of entries %s from etcd breaks the hash chain after index %d",
-                *(index, [entry.index for entry in entries], local_head.index),
-            )
+        if not entries and state.head.index > local_head.index:
             source, entries = await self._fetch_archived_entries(local_head.index)
-            if not entries:
-                source = "etcd"
-                _, entries = await self._tail.read_tail(local_head.index, serializable=False)
-        elif not entries and state.head.index > local_head.index:
-            source, entries = await self._fetch_archived_entries(local_head.index)
-        if entries and (index := _find_break(local_head, entries)) is not None:
-            raise self._create_divergence_error(local_head, f"{source}, at entry {index},")
+        if entries and (
+            entries[0].index != local_head.index + 1
+            or find_chain_break(local_head.entry_hash, entries) is not None
+        ):
+            raise self._create_divergence_error(local_head, source)
         self._log.add_entries(entries)
         self._election.observe_state(state)
         return bool(entries) and self._log.head.index < state.head.index

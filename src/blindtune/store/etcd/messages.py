@@ -141,9 +141,12 @@ def build_put(key: bytes, value: bytes) -> Message:
 
 
 def build_range(
-    key: bytes, range_end: bytes = b"", *, limit: int = 0, serializable: bool = True
+    key: bytes, range_end: bytes | None = None, *, limit: int = 0, serializable: bool = True
 ) -> Message:
-    """Return a read. A serializable read may be stale, but shows only committed writes."""
+    """Return a read. A serializable read may be stale, but shows only committed writes.
+
+    A read of one key omits `range_end`: etcd takes an empty one for the end of the key space.
+    """
     return _CLASSES["RequestOp"](
         request_range={
             "key": key,
