@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from blindtune.coordinator.scheduling.config import SchedulerConfig
+from blindtune.coordinator.scheduling.config import SchedulerConfig, create_config
 from blindtune.coordinator.scheduling.window import InFlightWindow
 from blindtune.schema.errors import InputError
 from tests.scheduling.support import build_campaign, build_fault, get_durations, run_campaign
@@ -105,3 +105,8 @@ def test_a_leader_without_releases_opens_only_its_initial_window():
 def test_a_slow_site_that_every_cohort_needs_is_not_overbooked_before_it_is_measured():
     result = run_campaign([0.5] * 3 + [7], 4, 300, training_slots=1)
     assert result.state.release_count >= 3
+
+
+def test_a_leader_with_few_cores_starts_more_slowly():
+    rates = [create_config(core_count).initial_rate for core_count in (1, 8, 64)]
+    assert rates == [125, 1000, 1000]

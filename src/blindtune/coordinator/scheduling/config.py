@@ -58,3 +58,8 @@ class SchedulerConfig:
             value, (low, high) = getattr(self, parameter.name), parameter.metadata["range"]
             if not low <= value <= high:
                 raise InputError(f"{parameter.name} = {value} must be in [{low:g}, {high:g}]")
+
+
+def create_config(core_count: int) -> SchedulerConfig:
+    """Return the defaults. Below 8 cores, a new leader starts more slowly in proportion."""
+    return SchedulerConfig(initial_rate=SchedulerConfig.initial_rate * min(core_count / 8, 1))
