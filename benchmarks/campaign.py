@@ -17,6 +17,7 @@ import time
 from collections import defaultdict
 from contextlib import suppress
 from pathlib import Path
+from types import SimpleNamespace
 from typing import Any
 
 import numpy as np
@@ -24,7 +25,6 @@ import psutil
 
 from blindtune.schema.arrays import FloatArray
 from blindtune.simulation.campaign import build_studies
-from blindtune.simulation.campaign_record import load_evaluations
 from blindtune.simulation.layout import RunLayout
 from blindtune.simulation.report.metrics import find_time_to_target, summarize_latency
 from blindtune.simulation.report.slot_time import compute_useful_slot_share
@@ -123,7 +123,11 @@ def format_latency(report: Report) -> str:
 
 def format_slot_time(scenario: Scenario, layout: RunLayout, report: Report) -> str:
     names = [study["name"] for study in report["studies"] if study["state"] != "not_created"]
-    columns = dict(zip(names, load_evaluations(layout.campaign_directory, len(names)), strict=True))
+    columns: dict[str, Any] = {}
+    for index, name in enumerate(names):
+        # Earlier commits store fewer arrays than `EvaluationColumns` requires.
+        with np.load(layout.campaign_directory / f"study-{index}.npz") as archive:
+            columns[name] = SimpleNamespace(**archive)
     duration = report["duration_seconds"]
     share = compute_useful_slot_share(scenario, build_studies(scenario), columns, duration)
     return f"{3600 * report['decision_count'] / duration:.0f} evaluations/h, useful slots {share}"
