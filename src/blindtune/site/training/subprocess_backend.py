@@ -66,6 +66,7 @@ class SubprocessBackend:
         self._ended_trial_ids: set[int] = set()
         self._missing_winners: dict[str, Training] = {}
         self._winner_cancellation: asyncio.Event | None = None
+        self._slot_cleanup = contextlib.AsyncExitStack()
         self._workers: list[asyncio.Task[None]] = []
         self._counts = {"completed": 0, "failed": 0, "cancelled": 0}
 
@@ -83,13 +84,15 @@ class SubprocessBackend:
                 for slot in slots:
                     cleanup.push_async_callback(slot.stop_processes)
                     checks.create_task(self._run_due_checks(slot))
-            cleanup.pop_all()
+            self._slot_cleanup = cleanup.pop_all()
         self._workers = [asyncio.create_task(self._serve_slot(slot)) for slot in slots]
 
     async def close(self) -> None:
         for worker in self._workers:
             worker.cancel()
         await asyncio.gather(*self._workers, return_exceptions=True)
+        # A worker that is cancelled before its first step does not stop its slot's runners.
+        await self._slot_cleanup.aclose()
         self._study_executor.shutdown()
         for health in self.health.values():
             health.save_record()
