@@ -62,9 +62,9 @@ def test_slow_groups_train_complete_evaluations_and_delay_no_others():
 
 def test_a_confirmation_opens_only_when_the_slow_groups_have_time_for_it():
     kinds = [EvaluationKind.COMPLETE] * 4 + [EvaluationKind.CONFIRMATION]
-    result = run_campaign([1] * 8 + [5] * 2, 6, 450, training_slots=1, kinds=kinds)
+    result = run_campaign([1] * 8 + [5] * 2, 6, 600, training_slots=1, kinds=kinds)
     is_confirmation = result.state.history.is_confirmation
-    assert is_confirmation.sum() >= 2
+    assert is_confirmation.sum() >= 3
     assert get_cohorts(result)[is_confirmation].all()
 
 

@@ -96,7 +96,7 @@ def test_a_stream_of_split_cohorts_leaves_rounds_for_marginal_cohorts():
 def test_a_new_leader_plans_without_waiting_for_a_second_escrow():
     latency = 0.6
     cluster = build_cluster(
-        {"trial_count": 300, "concurrent_trials": 300, "rung_epochs": (1,)},
+        {"trial_count": 300, "concurrent_trials": 150, "rung_epochs": (1,)},
         latency=latency,
         training_seconds=(7.0,) * 4,
         faults=(Fault(FaultKind.CRASH_LEADER, 9.0),),
@@ -166,6 +166,7 @@ def test_cohorts_with_a_spare_site_are_not_retried_with_those_without(monkeypatc
 
 
 def test_a_site_with_an_empty_disk_gets_the_study_terms_in_pages(monkeypatch):
+    monkeypatch.setattr(announcements, "MAX_STUDY_PAGE_BYTES", 500)
     synchronized_counts, build_sync = [], announcements.SyncBuilder.build_sync
 
     def record_sync(*arguments):
@@ -179,9 +180,8 @@ def test_a_site_with_an_empty_disk_gets_the_study_terms_in_pages(monkeypatch):
     cluster = VirtualCluster(
         VirtualScenario(minimum_cohort_size=4, studies=studies, faults=(wipe,))
     )
-    cluster.loop.call_later(0.5, monkeypatch.setattr, announcements, "MAX_STUDY_PAGE_BYTES", 500)
     assert run_without_failures(cluster).counts["study_completed"] == len(studies)
-    assert 0 < synchronized_counts[-1] <= 3
+    assert 0 < max(synchronized_counts) <= 3
 
 
 def test_a_study_that_policies_decline_is_not_blamed_on_an_empty_budget_that_answers_first():
