@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import os
 import time
 from collections.abc import AsyncIterator
 
@@ -18,6 +19,7 @@ from blindtune.coordinator.runtime.leader_clock import LeaderClock
 from blindtune.coordinator.runtime.proposal_pool import ProposalPool
 from blindtune.coordinator.runtime.state_loader import StateLoader
 from blindtune.coordinator.runtime.unmasking_pool import UnmaskingPool
+from blindtune.coordinator.scheduling.config import create_config
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.deployment.kits import ReplicaKit
 from blindtune.protocol import records
@@ -208,7 +210,8 @@ class Replica:
         async with self._state_lock:
             self._is_state_ahead = True
             await self._start_clock(term)
-            core = LeaderCore(self._loader.state, self.kit.roster, term, self._clock.get_time())
+            config, now = create_config(len(os.sched_getaffinity(0))), self._clock.get_time()
+            core = LeaderCore(self._loader.state, self.kit.roster, term, now, config=config)
             self._core = core
             for site_index in np.flatnonzero(self.gateway.get_connected_mask()).tolist():
                 core.handle_connect(site_index)
