@@ -92,3 +92,10 @@ Charging all its releases as split would have drained their lifelong budgets.
 
 The ledger sums charges by dataset, not by budget name, and a budget's spending is the sum over the datasets that
 share it. A dataset that the policy no longer lists counts towards every budget. So no renaming resets anything.
+
+## Releases that are of no use
+
+With exactly K = 60 scattered sites left, the open evaluations were released with a noise of 0.9 to 2.4 on a 0-1 score,
+and still spent 75% of those sites' budgets (`independent-promise-check.md`). P4 requires the releases, not their
+precision. Once pacing puts a mean's noise above 0.5, the leader multiplies it by a further 30, which divides the charge
+by 900. The outage figures above predate this rule.

@@ -53,6 +53,14 @@ class Leader:
         return plan
 
 
+def test_releases_that_are_too_noisy_to_use_spend_little_exposure():
+    leader, survivors = Leader(24, 6), np.arange(24) % 4 == 0
+    leader.plan_last_attempt(leader.replace_trials(200), survivors)
+    remaining = leader.get_balances().remaining.min()
+    leader.plan_last_attempt(leader.replace_trials(5000), survivors)
+    assert leader.get_balances().remaining.min() > 0.95 * remaining
+
+
 @pytest.mark.parametrize("cohort_size", [160, 60])
 def test_exactly_k_sites_afford_16000_evaluations_in_each_of_three_outages(cohort_size):
     leader = Leader(240, cohort_size)

@@ -20,6 +20,10 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
 # Factors are sent as float32. This margin covers their rounding.
 _ROUNDING_FACTOR = 1 + 2.0**-22
+# No score in a range has a standard deviation above half of it, so a mean with more noise is of no
+# use. P4 still requires its release. With this further factor, that costs next to no exposure.
+_USELESS_MEAN_NOISE = 0.5
+_USELESS_NOISE_FACTOR = 30.0
 
 
 class Cohorts(NamedTuple):
@@ -100,6 +104,10 @@ def create_plan(
     )
     charges = compute_exposures(plan, total_noise)
     factors = compute_noise_factors(charges, cohorts.split_members, balances)
+    whole_counts = cohorts.groups @ np.bincount(dataset.group_indices, dataset.active_mask)
+    weights = whole_counts + MIN_SPLIT_WEIGHT * cohorts.split_members.sum(axis=1)
+    is_useless = total_noise[: len(factors)] * factors > _USELESS_MEAN_NOISE * weights
+    factors[is_useless & (factors > 1)] *= _USELESS_NOISE_FACTOR
     limits = np.full(len(factors), np.inf)
     np.minimum.at(limits, plan.get_value_positions(), MAX_SPLIT_NOISE / total_noise)
     return replace(plan, noise_factors=_round_factors(factors, limits))
