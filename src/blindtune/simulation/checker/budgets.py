@@ -40,17 +40,21 @@ class BudgetCheck:
         self._ledger = ledger
         self._has_restarted = len(history.starts) > 1
         self._exposures: FloatArray = np.zeros(len(decisions.ids))
+        self._due_exposures = self._exposures.copy()
         log_indices = np.zeros(len(decisions.ids), np.int64)
         for digest, update_count in reversed(history.submissions.items()):
             plan = releases.plans[digest]
-            log_indices[plan.rows[select_site(plan.cohorts, site_index)]] = (
+            log_index = (
                 decisions.log_indices[history.updates[update_count - 1][0]] if update_count else 1
             )
+            log_indices[plan.rows[select_site(plan.cohorts, site_index)]] = log_index
             if (is_split := select_site(plan.split_members, site_index)).any():
                 rows = plan.rows[is_split]
                 ratios = (plan.split_weights / plan.noise_factors)[is_split]
                 charges = ratios**2 * decisions.precisions[rows]
                 self._exposures[rows] = np.maximum(self._exposures[rows], charges)
+                if log_index < ledger.log_index:
+                    self._due_exposures[rows] = np.maximum(self._due_exposures[rows], charges)
         self.has_submitted: BoolArray = log_indices > 0
         # A ledger that has not caught up with a submission may be an old copy that awaits a Sync.
         self._is_due = self.has_submitted & (log_indices < ledger.log_index)
@@ -103,7 +107,8 @@ class BudgetCheck:
         """The log restores only the sum of the charges that a crash or an old disk lost."""
         exposures = self._exposures * self._select_datasets(names)
         self._check_total("P0", "exposure", float(exposures.sum()), budget)
-        shortfalls = self._is_due * (exposures * (1 - _CHARGE_TOLERANCE) - self._ledger.exposures)
+        due_exposures = self._due_exposures * self._select_datasets(names)
+        shortfalls = due_exposures * (1 - _CHARGE_TOLERANCE) - self._ledger.exposures
         restored = sum(self._ledger.restored_exposure.get(name, 0.0) for name in names)
         if shortfalls.clip(0).sum() > restored * self._has_restarted:
             self._report("P0", "without a sufficient exposure charge", shortfalls > 0)
