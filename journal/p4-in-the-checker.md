@@ -36,6 +36,8 @@ it was absent during the preparation and then it or the leader was replaced.
 | 458 | Product: a site whose last `Ready` listed a released evaluation as running blocked all admission |
 | 517, 2277, 4671 | Product: two delayed sites made every prepared round stale, so K ready sites got no round for 14 s |
 | 18781, 18991 | Product: the submission and escrow phases awaited sites that had restarted, and so could not answer |
+| 4982 | Product, open: one of exactly K sites missed a plan, accepted a later one and restarted, so it may not join the round |
+| 41819 | Product, open: preparations wait 4 s for one delayed site while the one expedited round is stale. Expediting a round that opened after the last join cut 5 abandonments to 1 |
 | 59, 94, 143, 176, 317 | Harness: the virtual disk lost round secrets at a checkpoint. The new rule reported each as a lost round after a restart, as it should |
 | 172, 566, 1360 | Checker: it ignored exposure charges that a `Sync` had restored |
 | 1780, 8231, 19983 | Checker: it dated a session by its process's start, missed a roster change that no site saw, and counted a site outside the dataset |
