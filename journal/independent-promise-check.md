@@ -169,3 +169,63 @@ cut from the sites was never elected, in three attempts, so that documented dela
 
 One later commit, `4e6bbdf`, limits forced promotions. The same scripts, run by that commit's author with the 24 overlapping
 faults on one machine, found no violation in 22,294 releases. As in the first run, the scenario ended at its time limit.
+
+## Repetition after assignment and the exposure budget
+
+A new script, whose author wrote none of the product, read the sites' traces and the downloaded results. It shares
+only the decoders and the objectives with the product. Seven alterations of the evidence, which cover P0 to P4, were
+all detected. The script is not in the repository.
+
+| Promise | Check |
+|---|---|
+| P0 | Shares only for K sites that submitted. Its own exposure accounting stays within 50. A regression on all unmasked totals has a standard error of at least 0.1 for every site |
+| P1 | One plan and survivor set per round, and one unmasked round per evaluation. The published cohort is that of the sites. Every mean is within 6 `noise_sd` of the objective's |
+| P2 | Its own zCDP accounting of every unmasked contribution, across wipes, and the traced ledger sums stay within the budget |
+| P3 | One decision per evaluation and one hash per index. The results have every decision that a site saw. No rung without a promotion, and no training after a trial's end |
+| P4 | No late release. No abandonment if K sites responded for the last 5.6 s and neither declined nor dropped out. Queues, failovers and training time excuse nothing |
+
+### Runs
+
+All runs had 3 replicas and links of 2 Mbit/s and 600 ms. The first four are the files in `scenarios/faults/`, with 240
+sites on 4 machines of 8 cores and each replica on a machine of 4 cores. Each machine injected its part of the faults,
+those on the leader about 0.7 s late. The others used `blindtune simulate` on one shared machine, with two studies.
+A cell has the releases and the abandoned evaluations of one run.
+
+| Run | `04fe186` | `99c76ad` | `1982749` |
+|---|---|---|---|
+| `exactly_k60` | 100,304; 37 | 100,292; 0 | 99,858; 0 |
+| `exactly_k160` | 100,059; 13,003 | 100,304; 0 | 100,304; 0 |
+| `replica_loss` | 125,310; **17** | 125,448; 0 | 125,440; 0 |
+| `budget_exhaustion` | 63,967; 2,743 | 63,759; 2,570 | 64,210; 3,435 |
+| 24 sites, 1 slot, 9 epochs of 5 s and 1 s, 10 site and replica faults | 48; 0 * | | 48; 0 |
+| The same with 2 slots, 8 s and 1 s, and 5% dropouts | 71; 0 * | | 69; 0 |
+| 24 sites, 1 slot, 4 s and 1 s, exactly K = 16 for 200 s, restarts, 2 failovers | 47; **8** * | 48; 0 | 47; 0 |
+| 36 sites, 2 slots, 27 epochs of 1 s and 0.5 s, 8 faults, 5% dropouts | 136; 0 (`c25beeb`) | | 136; 0 |
+
+The runs marked * started on `a619444`, and the checkout advanced while they ran. The bold abandonments violate P4.
+All others had fewer than K sites. P0 to P3 held in every run. On `1982749`, contributions cost at most 98.9% of a
+budget, and at 240 sites the errors of the means had 1.000 to 1.001 times the declared standard deviation. Two of its
+small runs reached their time limit of 420 s with one evaluation open and not overdue.
+
+### Findings
+
+8. **P4 violated, fixed in `28bcc46` and `99c76ad`.** With exactly K sites and one slot, admission overbooked the
+   slowest site, which every cohort needed. Evaluations with shorter deadlines overtook its queue, and it then started
+   trainings too late to finish them. Five of the 8 were admitted at least 53 s after the other sites were cut off.
+9. **P4 violated, fixed in `b6f7a2e`.** 17 evaluations were abandoned with K sites ready. The three that were inspected
+   had K ready 25 s before their deadline. A wipe and a failover aborted two rounds. The new leader gave its few
+   prepared rounds to other evaluations, and planned these 6.4 s after the sites had synchronized. The finding depends
+   on timing, so two clean runs are weak evidence for the fix.
+10. **The built-in checker excused finding 9; changed in `65647ec`.** It counted a wiped replica as absent for 20 s,
+    although that replica led after 14 s. The change was not tested on that evidence.
+11. **A short outage spends most of the lifelong exposure budget. This breaks no promise, and is only reduced.** In
+    `exactly_k60`, 35 s with exactly K sites gave 24,223 split releases, most with a `noise_sd` of 0.9 to 2.4, and cost
+    up to 76% of it. Opening nothing useless (`b6f7a2e`) left 13,783 and 75%. More noise on useless releases (`ebb0b24`)
+    left 55%, in a run with 10,172. `exactly_k160` did not improve: 66%, 65% and 71%.
+12. **Open: 30 of the 40 result intervals contained the true score** in the last `budget_exhaustion` run. The probable
+    cause, unconfirmed, is that sites without budget are missing from the last cohorts.
+
+Since `b6f7a2e`, nothing is open when the two `exactly_k` scenarios cut one more site, so they no longer test K - 1.
+
+Not checked: the masks, the entries of the ledger files, the replicas' log files, API reads during a run, a lying
+coordinator, real power loss, several datasets, weights, and the production trainer back end.
