@@ -21,10 +21,19 @@ The confirmations were back after 1.4 s, and the reveal requests left at 1.95 s:
 | Arrays that a step's messages share are compressed once | With assignments, a `Sync` takes 2.5 to 3 ms to encode, so up to 0.7 s for 240; not measured end to end |
 | Followers start their workers once evaluations are open | First decision at 60 sites: 3.18, 3.44 and 2.94 s before; 3.30, 2.55 and 2.34 s after. One run each. A follower now has the memory of idle workers, up to 100 MiB each |
 
-Each triple is a kill, a pause and an isolation. The load average was 50 to 350 on 32 cores, so these figures show directions, and
-**do not show that the goal is met**. On an idle machine, before the last change, `consortium_leader_kill` reported 3.3 to 3.7 s, as
-`cf0e848` did. That figure counted only decisions about releases after the fault, and a decision now follows its release by one
-answer of the search.
+Each triple is a kill, a pause and an isolation. The load average was 50 to 350 on 32 cores, so these figures show only directions.
+
+All changes together, with the new scheduler and search, on an idle machine with 32 cores: `consortium_leader_kill` cut off at 130 s, with the
+kill at 100 s and about 15,000 open, seeds 701 to 703, alternating.
+
+| After the kill | `cf0e848` | `ea021f5` |
+|---|---|---|
+| The first decision, s | 3.13, 3.06, 3.34 | 2.77, 2.57, 2.74 |
+| The first decision about a later release, s | The same | 3.45, 3.49, 3.67 |
+| Decisions per second in the next 10 s | 1,073, 1,501, 1,395 | 960, 258, 134 |
+
+So the goal is met as worded, because a new leader can decide trials that already wait. Throughput recovers more slowly than before, and
+the cause of that was not found.
 
 A second gap remains. New plans need a handshake, an escrow and a whole round, which is 4.1 s at the floor and 6.4 to 8.7 s in the
 runs at 60 sites. Not built: treating a refused connection as a dead leader, which gains 0.4 s only if etcd's own leader is elsewhere.
