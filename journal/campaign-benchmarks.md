@@ -276,3 +276,27 @@ One otherwise idle machine, seeds 501, 502 and 503 in that order. `uneven` alter
   cost one more group of slack. Leakage was 28%, and 27% from the releases alone, with the revised attacker and a new seed.
 - `consortium_k60`, seed 1: 216 s, about 2,270 decisions a second, latency p50 3.0 s and p99 3.5 s, nothing abandoned. Noise 1.146 at
   the median, which barely meets 1.15. Leakage 21%.
+
+## One scheduler and waiting trials
+
+`consortium_leader_kill.toml` cut off at 130 s, with the leader killed from 100 to 110 s. The two commits alternated on an
+idle 32-core machine, on seeds 701, 702 and 703. Neither abandoned an evaluation or violated a promise.
+
+| Figure | `cf0e848` | `ea021f5` |
+|---|---|---|
+| Time to a regret of 0.02, s: first touch; lasting | 36.7, 34.3, 40.0 | 69.2, 55.3, 76.6 |
+| Studies at the target, by the same two definitions | 30, 40, 35 | 31, 39, 32 |
+| Median regret at 130 s | 0.0041, 0.0011, 0.0047 | 0.0070, 0.0032, 0.0097 |
+| Sustained releases/s | 1,938, 1,965, 1,902 | 1,655, 1,531, 1,666 |
+| Latency p99, s: decision; release | 8.7, 9.3, 9.7 | 13.6, 14.2, 14.1 |
+| Failover to a decision on a new release, s | 3.13, 3.06, 3.34 | 3.45, 3.49, 3.67 |
+| Releases/s in the 10 s after the kill | 1,073, 1,501, 1,395 | 960, 258, 134 |
+| CPU seconds of the workers | 462, 438, 453 | 668, 663, 682 |
+
+The first row compares different definitions. The third does not, and shows a regression. The goal was half the time.
+
+An earlier comparison, cut off at 55 s, was far worse: a median regret of 0.045 to 0.067 against 0.010 to 0.021. In virtual
+time, the best trial that the search had started had a regret of 0.010, and its recommendation 0.025. Changes tried on that
+(10 to 15 runs each, so differences of 0.005 are noise): 512 inducing points 0.019, less exploration 0.019, more caution
+0.025, more promotions 0.037, an earlier last start 0.025. Inducing points among the good trials, less exploration and fewer
+complete evaluations together gave 0.016 to 0.023. `search-waiting-trials.md` has what was adopted.

@@ -99,3 +99,6 @@ With exactly K = 60 scattered sites left, the open evaluations were released wit
 and still spent 75% of those sites' budgets (`independent-promise-check.md`). P4 requires the releases, not their
 precision. Once pacing puts a mean's noise above 0.5, the leader multiplies it by a further 30, which divides the charge
 by 900. The outage figures above predate this rule.
+
+It helped less than I expected. On real sites, the highest spending fell from 76% to 55% at K = 60, and stayed at 71% at
+K = 160. The likely cause is the first releases of an outage, before the forecast of the demand has risen.
