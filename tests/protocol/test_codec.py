@@ -34,7 +34,7 @@ SAMPLES += [
 SAMPLES += [
     (records.decode_record, records.LogFormatError, records.encode_record(1.0, event))
     for event in (
-        records.RoundPlanned(PLAN, np.zeros(3)),
+        records.RoundPlanned(PLAN),
         records.TrialsStarted(1, np.arange(2000), IDS / 3),
     )
 ]

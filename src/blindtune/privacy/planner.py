@@ -38,7 +38,6 @@ MAX_RECORD_RATIO = 8.0
 MAX_USEFUL_NOISE = 0.1
 
 _ROUNDING_MARGIN = 1e-6
-_MAX_CHARGED_TRIALS = 10**12
 
 
 class SiteBudget(msgspec.Struct, frozen=True):

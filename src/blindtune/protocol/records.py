@@ -9,7 +9,6 @@ import msgspec
 from blindtune.protocol.codec import StructDecoder, encode_struct
 from blindtune.protocol.messages import (
     NO_BYTES,
-    NO_FLOATS,
     NO_IDS,
     Plan,
     Session,
@@ -161,14 +160,9 @@ class RoundOpened(Event, frozen=True):
 
 
 class RoundPlanned(Event, frozen=True):
-    """A plan. It charges each evaluation to the members of its cohort.
-
-    Attributes:
-        cohort_slowness: Per evaluation, the value for `StudyResults.cohort_slowness`.
-    """
+    """A plan. It charges each evaluation to the members of its cohort."""
 
     plan: Plan
-    cohort_slowness: FloatArray = NO_FLOATS
 
 
 class RoundCommitted(Event, frozen=True):

@@ -1,7 +1,5 @@
 """The log records with which every round engine starts and ends a plan."""
 
-import numpy as np
-
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import records
@@ -16,7 +14,7 @@ def log_plan(
     """Log `plan` with its digests, and return it."""
     rows = state.trials.find_rows(plan.evaluation_ids)
     plan = add_plan_digests(plan, table_digest, state.trials, rows, state.catalog)
-    outbox.log_event(records.RoundPlanned(plan, np.zeros(len(rows))), now)
+    outbox.log_event(records.RoundPlanned(plan), now)
     return plan
 
 
