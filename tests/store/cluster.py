@@ -91,6 +91,19 @@ class Cluster:
         await self.stop(*self.stores)
         self._sockets.close()
 
+    def create_external_client(self, directory, replica_count):
+        """Return replicas that use this cluster's members as an external etcd."""
+        config = self.configs[0]
+        return Cluster(
+            directory,
+            replica_count,
+            etcd_endpoints=tuple(f"{HOST}:{each.etcd_client_port}" for each in config.replicas),
+            etcd_key_prefix="other/",
+            etcd_ca_path=config.ca_path,
+            etcd_certificate_path=config.certificate_path,
+            etcd_key_path=config.key_path,
+        )
+
     def reserve_port(self):
         return reserve_port(HOST, self._sockets)
 

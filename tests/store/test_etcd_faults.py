@@ -177,16 +177,7 @@ async def test_archive_of_another_log_stops_the_replica(cluster, entry_count):
 async def test_external_etcd_keeps_logs_apart_by_prefix(cluster, tmp_path):
     term, _ = await cluster.acquire_leadership(0)
     await cluster.stores[0].append(term, 1, [b"supervised"])
-    config = cluster.configs[0]
-    async with Cluster(
-        tmp_path / "external",
-        3,
-        etcd_endpoints=tuple(f"{HOST}:{replica.etcd_client_port}" for replica in config.replicas),
-        etcd_key_prefix="other/",
-        etcd_ca_path=config.ca_path,
-        etcd_certificate_path=config.certificate_path,
-        etcd_key_path=config.key_path,
-    ) as external:
+    async with cluster.create_external_client(tmp_path / "external", 3) as external:
         await external.start()
         term, _ = await external.acquire_leadership(1)
         await external.stores[1].append(term, 1, [b"external"])

@@ -12,7 +12,7 @@ from blindtune.store.etcd import supervisor
 from blindtune.store.etcd.channels import TlsIdentity
 from blindtune.store.etcd.messages import ALARM, COMPACT, DEFRAGMENT, STATUS
 from blindtune.store.interface import LeadershipLostError, StorageError
-from tests.store.cluster import HOST, Cluster, read_payloads, wait_until
+from tests.store.cluster import Cluster, read_payloads, wait_until
 
 
 @pytest.fixture
@@ -114,16 +114,7 @@ async def test_an_external_etcd_needs_no_root_role(cluster, tmp_path, monkeypatc
 
     monkeypatch.setattr(TlsIdentity, "open_channel", open_restricted_channel)
     monkeypatch.setattr(etcd_store, "TRIM_INTERVAL_SECONDS", 0.2)
-    config = cluster.configs[0]
-    async with Cluster(
-        tmp_path / "external",
-        1,
-        etcd_endpoints=tuple(f"{HOST}:{replica.etcd_client_port}" for replica in config.replicas),
-        etcd_key_prefix="other/",
-        etcd_ca_path=config.ca_path,
-        etcd_certificate_path=config.certificate_path,
-        etcd_key_path=config.key_path,
-    ) as external:
+    async with cluster.create_external_client(tmp_path / "external", 1) as external:
         await external.start()
         term, _ = await external.acquire_leadership(0)
         await wait_until(lambda: "--auto-compaction-retention" in caplog.text)

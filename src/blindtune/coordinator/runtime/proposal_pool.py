@@ -8,7 +8,6 @@ from blindtune.coordinator.effects import ProposalRequest, ProposalResult
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
 from blindtune.coordinator.runtime.worker_process import WorkerProcess
 
-_RETRY_SECONDS = 2.0
 _WORKER_NICENESS = 5
 _worker = ProposalWorker()
 
@@ -31,9 +30,7 @@ class ProposalPool:
     """Each study stays with one worker."""
 
     def __init__(self, worker_count: int) -> None:
-        self._workers = [
-            WorkerProcess(_initialize_worker, _RETRY_SECONDS) for _ in range(worker_count)
-        ]
+        self._workers = [WorkerProcess(_initialize_worker) for _ in range(worker_count)]
 
     def start_workers(self) -> None:
         """Start the processes ahead of the first request."""
@@ -45,7 +42,7 @@ class ProposalPool:
         worker = self._workers[request.study_index % len(self._workers)]
         description = f"the search of study number {request.study_index + 1}"
         try:
-            return await worker.call_function_once(_answer_request, request, description)
+            return await worker.call_function(_answer_request, request, description)
         except Exception as error:
             return ProposalResult(request.study_index, None, repr(error))
 

@@ -1,6 +1,7 @@
 """Removes the masks of large rounds in worker processes, so that the leader keeps running."""
 
 import asyncio
+import contextlib
 import gc
 import math
 import os
@@ -22,6 +23,14 @@ def _initialize_worker() -> None:
     gc.freeze()
 
 
+async def _compute_part(worker: WorkerProcess, part: MaskRemoval) -> UInt64Array:
+    description = f"the unmasking of round {part.round_id}"
+    while True:
+        with contextlib.suppress(Exception):
+            return await worker.call_function(MaskRemoval.compute_totals, part, description)
+        await asyncio.sleep(_RETRY_SECONDS)
+
+
 class UnmaskingPool:
     """Splits each round among all workers."""
 
@@ -29,9 +38,7 @@ class UnmaskingPool:
         self._site_count = site_count
         core_count = len(os.sched_getaffinity(0))
         worker_count = min(math.ceil(site_count / _SITES_PER_WORKER), math.ceil(core_count / 2))
-        self._workers = [
-            WorkerProcess(_initialize_worker, _RETRY_SECONDS) for _ in range(worker_count)
-        ]
+        self._workers = [WorkerProcess(_initialize_worker) for _ in range(worker_count)]
 
     def start_workers(self) -> None:
         """Start the processes ahead of the first round, if the roster is likely to need them."""
@@ -41,12 +48,8 @@ class UnmaskingPool:
 
     async def compute_totals(self, removal: MaskRemoval) -> UInt64Array:
         """Return `removal.compute_totals()`, and retry for as long as a worker fails."""
-        description = f"the unmasking of round {removal.round_id}"
         parts = removal.split_seeds(len(self._workers))
-        calls = [
-            worker.call_function(MaskRemoval.compute_totals, part, description)
-            for worker, part in zip(self._workers, parts, strict=True)
-        ]
+        calls = map(_compute_part, self._workers, parts)
         totals: UInt64Array = np.sum(await asyncio.gather(*calls), axis=0, dtype=np.uint64)
         return totals
 

@@ -34,9 +34,8 @@ def _initialize_process(initialize: Callable[[], None]) -> None:
 class WorkerProcess:
     """Starts on demand, runs `initialize` and then one call at a time, and restarts if it dies."""
 
-    def __init__(self, initialize: Callable[[], None], retry_seconds: float) -> None:
+    def __init__(self, initialize: Callable[[], None]) -> None:
         self._initialize = initialize
-        self._retry_seconds = retry_seconds
         self._has_started = False
         self._executor = self._create_executor()
 
@@ -52,15 +51,6 @@ class WorkerProcess:
                 self._executor.submit(os.getpid)
 
     async def call_function(
-        self, function: Callable[[Argument], Result], argument: Argument, description: str
-    ) -> Result:
-        """Return `function(argument)`, and retry for as long as the call or the process fails."""
-        while True:
-            with contextlib.suppress(Exception):
-                return await self.call_function_once(function, argument, description)
-            await asyncio.sleep(self._retry_seconds)
-
-    async def call_function_once(
         self, function: Callable[[Argument], Result], argument: Argument, description: str
     ) -> Result:
         """Return `function(argument)`, or log and raise the failure of the call or the process."""

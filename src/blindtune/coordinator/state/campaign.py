@@ -1,23 +1,21 @@
 """The coordinator's replicated state: a fold over the log. It does no I/O and runs no search."""
 
 import bisect
-import itertools
-from collections.abc import Iterator
 
 import msgspec
 import numpy as np
 
+from blindtune.coordinator.state.evaluations import EvaluationFold
 from blindtune.coordinator.state.exposure import ExposureMirror
 from blindtune.coordinator.state.release import Release, decode_release
+from blindtune.coordinator.state.site_costs import SiteCosts
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.coordinator.state.tables import EvaluationTable, History
 from blindtune.crypto.hash_chain import GENESIS_HASH, compute_entry_hash
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import count_bitmap_bytes, decode_bitmap, pack_rows, unpack_rows
-from blindtune.protocol.costs import SURCHARGE_INDEX, compute_evaluation_costs
 from blindtune.protocol.messages import (
     HASH_PREFIX_SIZE,
-    NO_IDS,
     LogPosition,
     Plan,
     Session,
@@ -31,8 +29,8 @@ from blindtune.protocol.trial_table import (
     get_rungs,
     group_indices_by_value,
 )
-from blindtune.schema.arrays import AnyArray, FloatArray, IntArray, UInt8Array, UInt64Array
-from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, StudyState
+from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array, UInt64Array
+from blindtune.schema.study import Outcome, StudyState
 
 
 class LoggedRound(msgspec.Struct):
@@ -68,7 +66,7 @@ class CampaignState:
         self.profiles: list[SiteProfile | None] = []
         self.spent_rho: dict[str, FloatArray] = {}
         self.exposure = ExposureMirror()
-        self._site_costs: dict[int, tuple[list[SiteProfile | None], FloatArray]] = {}
+        self._site_costs = SiteCosts()
         self.site_release_counts: IntArray = np.zeros(0, np.int64)
         self.release_count = 0
         self.fallback_release_count = 0
@@ -113,16 +111,6 @@ class CampaignState:
         studies = {index: self.studies[index] for _, index in self.study_ends[start:]}.values()
         return [study.create_end() for study in studies if study.progress.state.is_terminal]
 
-    def _update_studies(
-        self, table: EvaluationTable, rows: IntArray
-    ) -> Iterator[tuple[Study, IntArray, IntArray, IntArray]]:
-        """Yield each study of `rows` with its positions in `rows`, trial numbers and rungs."""
-        numbers, rungs = table.trial_number[rows], get_rungs(table.evaluation_ids[rows])
-        for study_index, positions in group_indices_by_value(table.study_indices[rows]):
-            study = self.studies[study_index]
-            study.trials.changed_index[numbers[positions]] = self.log_index
-            yield study, positions, numbers[positions], rungs[positions]
-
     def apply_payload(self, payload: bytes) -> None:
         """Fold the next log entry into the state."""
         record = records.decode_record(payload)
@@ -156,7 +144,7 @@ class CampaignState:
             case records.ClockCorrected():
                 self._correct_times(event.seconds)
             case records.TrialsDecided():
-                self._decide_trials(event)
+                self._create_fold().decide_trials(event)
             case records.EvaluationsAssigned():
                 rows = self.trials.find_open_rows(event.evaluation_ids)
                 self.trials.assigned[rows] = np.frombuffer(event.sites, np.uint8)
@@ -165,7 +153,7 @@ class CampaignState:
                 codes = event.codes.reshape(-1, len(study.space.names))
                 study.enqueued_codes = np.concatenate([study.enqueued_codes, codes])
             case records.TrialsStarted():
-                self._start_trials(event)
+                self._create_fold().start_trials(event)
             case records.RoundOpened():
                 self.rounds[event.round_id] = LoggedRound()
                 self.highest_round_id = event.round_id
@@ -180,7 +168,7 @@ class CampaignState:
                     del self.rounds[round_id]
                 self.trials["round_id"][np.isin(self.trials["round_id"], event.round_ids)] = 0
             case records.EvaluationsClosed():
-                self._close_without_release(event)
+                self._create_fold().close_without_release(event)
             case records.RecommendationChanged():
                 self.studies[event.study_index].set_recommendation(self.time, event.recommendation)
 
@@ -202,7 +190,7 @@ class CampaignState:
             added = [by_name.get(site.name, 0.0) for site in roster.sites[len(spent) :]]
             self.spent_rho[dataset.name] = np.append(spent, added)
         self.exposure.adopt_roster(roster)
-        self._site_costs.clear()
+        self._site_costs = SiteCosts()
         self.site_release_counts = np.pad(self.site_release_counts, (0, added_count))
         self.trials.trial_limit = self.highest_round_id = roster.version * IDS_PER_ROSTER_VERSION
         self.size_bitmaps()
@@ -224,7 +212,7 @@ class CampaignState:
         progress.ended_time = self.time if event.state.is_terminal else None
         self.study_change_index = self.log_index
         if event.state.is_terminal:
-            self._site_costs.pop(event.study_index, None)
+            self._site_costs.remove_study(event.study_index)
             self.study_ends.append((self.log_index, event.study_index))
 
     def _record_restarts(self, event: records.SitesJoined) -> None:
@@ -235,69 +223,6 @@ class CampaignState:
         }
         for logged in self.rounds.values():
             logged.restarted_indices = tuple(sorted(restarted.union(logged.restarted_indices)))
-
-    def _start_trials(self, event: records.TrialsStarted) -> None:
-        trials, count = self.trials, len(event.study_indices)
-        kinds = event.kinds if len(event.kinds) else np.zeros(count, np.uint8)
-        is_confirmation = kinds == records.EvaluationKind.CONFIRMATION.value
-        rungs = is_confirmation * (self.catalog.rung_counts[event.study_indices] - 1)
-        trial_ids, rows = event.first_trial_id + np.arange(count), len(trials) + np.arange(count)
-        evaluation_ids = trial_ids * MAX_RUNG_COUNT + rungs
-        trials.add_trials(
-            evaluation_ids, event.study_indices, event.codes, self.catalog.setting_counts
-        )
-        trials.trial_limit = event.first_trial_id + count
-        for study_index, positions in group_indices_by_value(event.study_indices):
-            study = self.studies[study_index]
-            if len(event.enqueued_indices):
-                enqueued_indices = event.enqueued_indices[positions]
-            else:
-                unstarted = study.find_unstarted_enqueued_indices()
-                enqueued_indices = np.append(unstarted, np.full(len(positions), -1))
-            trials.trial_number[rows[positions]] = len(study.trials) + np.arange(len(positions))
-            study.trials.append_rows(
-                len(positions),
-                trial_id=trial_ids[positions],
-                codes=trials.codes[rows[positions], : len(study.space.names)],
-                enqueued_index=enqueued_indices[: len(positions)],
-            )
-        self._open_evaluations(rows, kinds)
-
-    def _open_evaluations(self, rows: IntArray, kinds: UInt8Array) -> None:
-        trials = self.trials
-        trials.opened_time[rows] = self.time
-        trials.is_complete[rows] = kinds != records.EvaluationKind.PARTIAL.value
-        trials.is_confirmation[rows] = kinds == records.EvaluationKind.CONFIRMATION.value
-        for study, positions, numbers, rungs in self._update_studies(trials, rows):
-            study.open_evaluations(numbers, rungs, kinds[positions])
-            epochs = study.count_epochs(rungs, study.trials.is_confirmation[numbers])
-            trials.deadline[rows[positions]] = self.time + study.compute_deadline_seconds(epochs)
-
-    def _copy_trials(
-        self, source: EvaluationTable, rows: IntArray, target: EvaluationTable, ids: IntArray
-    ) -> None:
-        setting_counts = self.catalog.setting_counts
-        codes = source.concatenate_codes(rows, setting_counts)
-        target.insert_evaluations(
-            ids,
-            source.study_indices[rows],
-            codes,
-            setting_counts,
-            trial_number=source.trial_number[rows],
-            checkpoint_sites=source.checkpoint_sites[rows],
-        )
-
-    def _decide_trials(self, event: records.TrialsDecided) -> None:
-        rows = self.waiting.find_rows(event.evaluation_ids)
-        if (rows < 0).any():
-            raise records.LogFormatError("a decision is for an evaluation that does not wait")
-        for study, positions, numbers, rungs in self._update_studies(self.waiting, rows):
-            study.apply_decisions(numbers, rungs, event.outcomes[positions])
-        if (is_promoted := event.outcomes == Outcome.PROMOTED.value).any():
-            next_ids = event.evaluation_ids[is_promoted] + 1
-            self._copy_trials(self.waiting, rows[is_promoted], self.trials, next_ids)
-            self._open_evaluations(self.trials.find_rows(next_ids), event.kinds)
-        self.waiting.close_evaluations(event.evaluation_ids, NO_IDS)
 
     def _get_record_counts(self) -> IntArray:
         return np.array(
@@ -318,29 +243,15 @@ class CampaignState:
         trials.plan_index[rows] = self.log_index
         trials.plan_count[rows] += 1
         self.exposure.charge_plan(plan, self.roster, self.catalog, trials)
-        # One row per evaluation selects its entries of `compute_evaluation_costs`.
-        selectors = np.eye(SURCHARGE_INDEX + 1, dtype=np.float32)[get_rungs(plan.evaluation_ids)]
-        selectors[:, SURCHARGE_INDEX] = trials.is_confirmation[rows]
         for study_index, positions in group_indices_by_value(trials.study_indices[rows]):
-            study = self.studies[study_index]
-            counts = is_new_charge[positions].T @ selectors[positions]
-            costs = (counts * self._get_site_costs(study)).sum(axis=1)
-            self.spent_rho[plan.dataset] = self.spent_rho[plan.dataset] + costs
-
-    def _get_site_costs(self, study: Study) -> FloatArray:
-        """Return `compute_evaluation_costs` per site, recomputed where a profile has changed."""
-        site_count = self.roster.site_count
-        if study.index not in self._site_costs:
-            self._site_costs[study.index] = [], np.zeros((site_count, SURCHARGE_INDEX + 1))
-        profiles, costs = self._site_costs[study.index]
-        if profiles != self.profiles:
-            for index, (old, new) in enumerate(itertools.zip_longest(profiles, self.profiles)):
-                if new and new != old and (dataset := new.datasets.get(study.terms.dataset)):
-                    weight = study.population.weights[index] or 1.0
-                    site_costs = compute_evaluation_costs(study.terms, dataset.budget, weight)
-                    costs[index] = np.fmax(site_costs, 0)
-            profiles[:] = self.profiles
-        return costs
+            rho = self._site_costs.compute_rho(
+                self.studies[study_index],
+                self.profiles,
+                get_rungs(plan.evaluation_ids[positions]),
+                trials.is_confirmation[rows[positions]],
+                is_new_charge[positions],
+            )
+            self.spent_rho[plan.dataset] = self.spent_rho[plan.dataset] + rho
 
     def compute_release(
         self, round_id: int, evaluation_ids: IntArray, totals: UInt64Array
@@ -382,54 +293,13 @@ class CampaignState:
             history[:] = [(correct_time(time), item) for time, item in history]
 
     def _release_round(self, event: records.RoundReleased) -> None:
-        trials = self.trials
         release = self.compute_release(event.round_id, event.evaluation_ids, event.totals)
-        # In log format 1, a release also promotes.
-        is_promoted = event.outcomes == Outcome.PROMOTED.value
-        outcomes = np.where(is_promoted, Outcome.WAITING.value, event.outcomes)
-        for study, positions, numbers, rungs in self._update_studies(trials, release.rows):
-            study.store_release(numbers, rungs, release, positions)
-            study.apply_decisions(numbers, rungs, outcomes[positions])
         self.release_count += len(release.rows)
         self.fallback_release_count += int(release.is_split.sum())
         self.site_release_counts += release.cohorts.sum(axis=0)
-        self._append_history(
-            release.rows,
-            cohort=pack_rows(release.cohorts),
-            is_fallback=release.is_split,
-            effective_size=release.effective_sizes,
-        )
-        rows = release.rows[outcomes == Outcome.WAITING.value]
-        trials.checkpoint_sites[rows] = trials.assigned[rows]
-        self._copy_trials(trials, rows, self.waiting, trials.evaluation_ids[rows])
-        trials.close_evaluations(event.evaluation_ids, NO_IDS)
-        if is_promoted.any():
-            ids, outcomes = event.evaluation_ids[is_promoted], event.outcomes[is_promoted]
-            self._decide_trials(records.TrialsDecided(ids, outcomes, np.zeros_like(outcomes)))
+        self._create_fold().store_release(event, release)
         del self.rounds[event.round_id]
 
-    def _close_without_release(self, event: records.EvaluationsClosed) -> None:
-        rows = self.trials.find_rows(event.evaluation_ids)
-        is_refunded = (self.trials.plan_count[rows] == 0) & (not event.has_failed)
-        for study, positions, numbers, rungs in self._update_studies(self.trials, rows):
-            study.end_trials(numbers, rungs, event.outcome, is_refunded[positions])
-            if event.has_failed:
-                study.record_failures(numbers, rungs)
-        self._append_history(rows)
-        self.trials.close_evaluations(event.evaluation_ids, NO_IDS)
-
-    def _append_history(self, rows: IntArray, **release_columns: AnyArray) -> None:
-        trials = self.trials
-        self.history.append_rows(
-            len(rows),
-            evaluation_id=trials.evaluation_ids[rows],
-            study_index=trials.study_indices[rows],
-            opened_time=trials.opened_time[rows],
-            deadline=trials.deadline[rows],
-            plan_index=trials.plan_index[rows],
-            charged=trials.charged[rows],
-            is_confirmation=trials.is_confirmation[rows],
-            closed_time=self.time,
-            closed_index=self.log_index,
-            **release_columns,
-        )
+    def _create_fold(self) -> EvaluationFold:
+        tables = self.trials, self.waiting, self.history
+        return EvaluationFold(*tables, self.studies, self.catalog, self.time, self.log_index)

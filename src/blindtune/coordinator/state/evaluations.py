@@ -1,0 +1,156 @@
+"""Applies the log entries that open, release, decide and close evaluations."""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+
+from blindtune.coordinator.state.release import Release
+from blindtune.coordinator.state.study import Study
+from blindtune.coordinator.state.tables import EvaluationTable, History
+from blindtune.protocol import records
+from blindtune.protocol.bitmaps import pack_rows
+from blindtune.protocol.messages import (
+    NO_IDS,
+)
+from blindtune.protocol.plan import StudyCatalog
+from blindtune.protocol.trial_table import (
+    get_rungs,
+    group_indices_by_value,
+)
+from blindtune.schema.arrays import AnyArray, IntArray, UInt8Array
+from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
+
+
+@dataclass(frozen=True)
+class EvaluationFold:
+    """The tables of `CampaignState`, and the `time` and `log_index` of the entry being applied."""
+
+    trials: EvaluationTable
+    waiting: EvaluationTable
+    history: History
+    studies: list[Study]
+    catalog: StudyCatalog
+    time: float
+    log_index: int
+
+    def start_trials(self, event: records.TrialsStarted) -> None:
+        trials, count = self.trials, len(event.study_indices)
+        kinds = event.kinds if len(event.kinds) else np.zeros(count, np.uint8)
+        is_confirmation = kinds == records.EvaluationKind.CONFIRMATION.value
+        rungs = is_confirmation * (self.catalog.rung_counts[event.study_indices] - 1)
+        trial_ids, rows = event.first_trial_id + np.arange(count), len(trials) + np.arange(count)
+        evaluation_ids = trial_ids * MAX_RUNG_COUNT + rungs
+        trials.add_trials(
+            evaluation_ids, event.study_indices, event.codes, self.catalog.setting_counts
+        )
+        trials.trial_limit = event.first_trial_id + count
+        for study_index, positions in group_indices_by_value(event.study_indices):
+            study = self.studies[study_index]
+            if len(event.enqueued_indices):
+                enqueued_indices = event.enqueued_indices[positions]
+            else:
+                unstarted = study.find_unstarted_enqueued_indices()
+                enqueued_indices = np.append(unstarted, np.full(len(positions), -1))
+            trials.trial_number[rows[positions]] = len(study.trials) + np.arange(len(positions))
+            study.trials.append_rows(
+                len(positions),
+                trial_id=trial_ids[positions],
+                codes=trials.codes[rows[positions], : len(study.space.names)],
+                enqueued_index=enqueued_indices[: len(positions)],
+            )
+        self._open_evaluations(rows, kinds)
+
+    def decide_trials(self, event: records.TrialsDecided) -> None:
+        rows = self.waiting.find_rows(event.evaluation_ids)
+        if (rows < 0).any():
+            raise records.LogFormatError("a decision is for an evaluation that does not wait")
+        for study, positions, numbers, rungs in self._update_studies(self.waiting, rows):
+            study.apply_decisions(numbers, rungs, event.outcomes[positions])
+        if (is_promoted := event.outcomes == Outcome.PROMOTED.value).any():
+            next_ids = event.evaluation_ids[is_promoted] + 1
+            self._copy_trials(self.waiting, rows[is_promoted], self.trials, next_ids)
+            self._open_evaluations(self.trials.find_rows(next_ids), event.kinds)
+        self.waiting.close_evaluations(event.evaluation_ids, NO_IDS)
+
+    def store_release(self, event: records.RoundReleased, release: Release) -> None:
+        trials = self.trials
+        # In log format 1, a release also promotes.
+        is_promoted = event.outcomes == Outcome.PROMOTED.value
+        outcomes = np.where(is_promoted, Outcome.WAITING.value, event.outcomes)
+        for study, positions, numbers, rungs in self._update_studies(trials, release.rows):
+            study.store_release(numbers, rungs, release, positions)
+            study.apply_decisions(numbers, rungs, outcomes[positions])
+        self._append_history(
+            release.rows,
+            cohort=pack_rows(release.cohorts),
+            is_fallback=release.is_split,
+            effective_size=release.effective_sizes,
+        )
+        rows = release.rows[outcomes == Outcome.WAITING.value]
+        trials.checkpoint_sites[rows] = trials.assigned[rows]
+        self._copy_trials(trials, rows, self.waiting, trials.evaluation_ids[rows])
+        trials.close_evaluations(event.evaluation_ids, NO_IDS)
+        if is_promoted.any():
+            ids, outcomes = event.evaluation_ids[is_promoted], event.outcomes[is_promoted]
+            self.decide_trials(records.TrialsDecided(ids, outcomes, np.zeros_like(outcomes)))
+
+    def close_without_release(self, event: records.EvaluationsClosed) -> None:
+        rows = self.trials.find_rows(event.evaluation_ids)
+        is_refunded = (self.trials.plan_count[rows] == 0) & (not event.has_failed)
+        for study, positions, numbers, rungs in self._update_studies(self.trials, rows):
+            study.end_trials(numbers, rungs, event.outcome, is_refunded[positions])
+            if event.has_failed:
+                study.record_failures(numbers, rungs)
+        self._append_history(rows)
+        self.trials.close_evaluations(event.evaluation_ids, NO_IDS)
+
+    def _open_evaluations(self, rows: IntArray, kinds: UInt8Array) -> None:
+        trials = self.trials
+        trials.opened_time[rows] = self.time
+        trials.is_complete[rows] = kinds != records.EvaluationKind.PARTIAL.value
+        trials.is_confirmation[rows] = kinds == records.EvaluationKind.CONFIRMATION.value
+        for study, positions, numbers, rungs in self._update_studies(trials, rows):
+            study.open_evaluations(numbers, rungs, kinds[positions])
+            epochs = study.count_epochs(rungs, study.trials.is_confirmation[numbers])
+            trials.deadline[rows[positions]] = self.time + study.compute_deadline_seconds(epochs)
+
+    def _copy_trials(
+        self, source: EvaluationTable, rows: IntArray, target: EvaluationTable, ids: IntArray
+    ) -> None:
+        setting_counts = self.catalog.setting_counts
+        codes = source.concatenate_codes(rows, setting_counts)
+        target.insert_evaluations(
+            ids,
+            source.study_indices[rows],
+            codes,
+            setting_counts,
+            trial_number=source.trial_number[rows],
+            checkpoint_sites=source.checkpoint_sites[rows],
+        )
+
+    def _update_studies(
+        self, table: EvaluationTable, rows: IntArray
+    ) -> Iterator[tuple[Study, IntArray, IntArray, IntArray]]:
+        """Yield each study of `rows` with its positions in `rows`, trial numbers and rungs."""
+        numbers, rungs = table.trial_number[rows], get_rungs(table.evaluation_ids[rows])
+        for study_index, positions in group_indices_by_value(table.study_indices[rows]):
+            study = self.studies[study_index]
+            study.trials.changed_index[numbers[positions]] = self.log_index
+            yield study, positions, numbers[positions], rungs[positions]
+
+    def _append_history(self, rows: IntArray, **release_columns: AnyArray) -> None:
+        trials = self.trials
+        self.history.append_rows(
+            len(rows),
+            evaluation_id=trials.evaluation_ids[rows],
+            study_index=trials.study_indices[rows],
+            opened_time=trials.opened_time[rows],
+            deadline=trials.deadline[rows],
+            plan_index=trials.plan_index[rows],
+            charged=trials.charged[rows],
+            is_confirmation=trials.is_confirmation[rows],
+            closed_time=self.time,
+            closed_index=self.log_index,
+            **release_columns,
+        )
