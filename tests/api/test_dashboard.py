@@ -153,7 +153,10 @@ def test_result_and_curves_are_reachable_by_mouse_and_keyboard(
 
     expect(page.locator(".statistics")).to_contain_text("Gain over baseline0.1000")
     expect(page.get_by_role("region", name="Confirmation")).to_contain_text(
-        re.compile(r"without hospital-9.*dice0.7000.*winner0.9000.*baseline0.8000")
+        re.compile(
+            r"without hospital-9.*dice0.7000 \(90%: 0.\d+ . 0.\d+\)dice, baseline0.6000 \(90%"
+            r".*winner0.9000.*baseline0.8000"
+        )
     )
     page.locator(".selectable tbody tr").nth(1).click()
     curves = page.get_by_role("region", name="Learning curves")

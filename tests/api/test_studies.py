@@ -203,6 +203,12 @@ def test_spec_takes_optuna_distributions_numpy_values_and_partial_configurations
     assert params["sizes"] == [64, 32] and 1e-4 <= params["rate"] <= 1
 
 
+def test_spec_takes_a_numpy_array_of_rungs(client):
+    study = client.create_study(build_spec(rung_epochs=np.array([2, 6])))
+
+    assert study.spec.rung_epochs == (2, 6)
+
+
 def test_confirmed_result_has_its_gain_metrics_and_missing_sites(client, confirmed_study):
     export = client.export_study(confirmed_study)
 

@@ -31,6 +31,7 @@ def test_byte_order_mark_and_crlf_are_accepted(tmp_path):
         ('limits = {a = "x"}', "{'a': 'x'}"),
         ("other = 1", "unknown field `other`"),
         ("items = ]", "line 1"),
+        ("\r\nitems =\xa0[]\r\n", r"line 2, column 8): 'items =\xa0[]'"),
         pytest.param("items = " + "[" * 100_000, "invalid TOML", id="nesting"),
         pytest.param("#" * (MAX_FILE_BYTES + 1), "exceeds the limit", id="size"),
     ],

@@ -8,7 +8,6 @@ from typing import Any, Self, TypeVar
 from urllib.parse import quote
 
 import msgspec
-import numpy as np
 
 from blindtune.client.export import StudyExport
 from blindtune.client.log_download import write_log_file
@@ -187,7 +186,7 @@ class AsyncClient:
     async def _request_json(
         self, method: str, path: str, response_type: type[T], request: object = None
     ) -> T:
-        body = None if request is None else msgspec.json.encode(request, enc_hook=_encode_scalar)
+        body = None if request is None else msgspec.json.encode(request, enc_hook=_encode_value)
         data = await self._transport.send_request(method, path, body)
         return _decode_response(data, response_type)
 
@@ -206,7 +205,7 @@ def _build_study_path(name: str) -> str:
     return "/studies/" + quote(name, safe="")
 
 
-def _encode_scalar(value: object) -> object:
-    if isinstance(value, np.generic):
-        return value.item()
+def _encode_value(value: object) -> object:
+    if (converted := convert_to_builtins(value)) is not value:
+        return converted
     raise InputError(f"value = {value!r} must be a number, a string, a boolean, a list or a dict")

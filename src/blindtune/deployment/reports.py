@@ -136,12 +136,13 @@ def _describe_entries(roster: Roster) -> Iterator[tuple[str, str]]:
     for index, (site, groups) in enumerate(zip(roster.sites, memberships, strict=True)):
         is_grouped = any(group != "-" for group in groups.values())
         status = "revoked" if site.revoked else "active" if is_grouped else "standby"
-        labels = ",".join(map(str, groups.values())) or "-"
+        labels = [str(group) for group in groups.values()] or ["-"]
+        label = labels[0] if len(set(labels)) == 1 else ",".join(labels)
         details = f" [region {site.region}]" if site.region else ""
         if roster.named_datasets and groups:
             details += f" [datasets {','.join(groups)}]"
         fingerprint, name = format_fingerprint(site.identity_key), _escape_name(site.name + details)
-        yield status, f"{index:>5}  {status:<7}  {labels:>5}  {fingerprint}  {name}"
+        yield status, f"{index:>5}  {status:<7}  {label:>5}  {fingerprint}  {name}"
 
 
 def _escape_name(name: str) -> str:

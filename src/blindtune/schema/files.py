@@ -20,6 +20,7 @@ MAX_FILE_BYTES = 4 * 2**20
 T = TypeVar("T")
 
 _ERROR_LOCATION = re.compile(r" - at `\$((?:\.\w+|\[\d+\]|\[\.\.\.\])*)`$")
+_TOML_POSITION = re.compile(r"\(at line (\d+), column (\d+)\)$")
 _LOCATION_STEP = re.compile(r"\.(\w+)|\[(\d+)\]|\[\.\.\.\]")
 
 
@@ -54,9 +55,17 @@ def read_toml_file(path: Path) -> dict[str, Any]:
     try:
         return tomllib.loads(text)
     except ValueError as error:
-        raise InputError(f"{path}: invalid TOML: {error}") from error
+        raise InputError(f"{path}: invalid TOML: {error}{_quote_line(text, error)}") from error
     except RecursionError as error:
         raise InputError(f"{path}: invalid TOML: values are nested too deeply") from error
+
+
+def _quote_line(text: str, error: ValueError) -> str:
+    """Return the text around a TOML error, with invisible characters escaped."""
+    if (position := _TOML_POSITION.search(str(error))) is None:
+        return ""
+    line, column = re.split(r"\r?\n", text)[int(position[1]) - 1], int(position[2])
+    return f": {line[max(column - 40, 0) : column + 40]!r}"
 
 
 def load_toml_file(path: Path, struct_type: type[T]) -> T:

@@ -82,12 +82,16 @@ function createConfirmationTable({ study: { spec, recommendation }, confirmation
   return createTable(columns, confirmations);
 }
 
+function formatEstimate(value) {
+  return `${formatScore(value.estimate, UNIT_RANGE)} (90%: ${formatInterval(value, UNIT_RANGE)})`;
+}
+
 export function createConfirmationCard(analysis) {
   const { recommendation, result_summary: summary } = analysis.study;
-  const metrics = Object.entries(recommendation?.metrics ?? {}).map(([name, value]) => {
+  const metrics = Object.entries(recommendation?.metrics ?? {}).flatMap(([name, value]) => {
     const baseline = recommendation.baseline_metrics[name];
-    const suffix = baseline ? ` (baseline ${formatScore(baseline.estimate, UNIT_RANGE)})` : "";
-    return [name, formatScore(value.estimate, UNIT_RANGE) + suffix];
+    const rows = [[name, formatEstimate(value)]];
+    return baseline ? [...rows, [`${name}, baseline`, formatEstimate(baseline)]] : rows;
   });
   return createCard(
     "Confirmation",
