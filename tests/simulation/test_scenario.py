@@ -173,3 +173,15 @@ def test_only_a_simulations_own_files_are_replaced(tmp_path):
     with layout.claim_directory():
         assert not layout.trace_directory.exists()
     assert (tmp_path / "notes.txt").read_text() == "kept"
+
+
+def test_a_cut_waits_for_its_message(tmp_path):
+    cut = {"kind": "disconnect_sites", "at_seconds": 10, "duration_seconds": 5}
+    scenario = load_scenario(write_scenario(tmp_path, faults=[cut | {"at_message": "Reveal"}]))
+
+    def is_cut(elapsed_seconds, **step_seconds):
+        return compute_link_conditions(scenario, 0, elapsed_seconds, step_seconds).is_cut
+
+    assert not is_cut(12, Confirm=11, Reveal=9)
+    assert is_cut(12, Confirm=11, Reveal=11.5)
+    assert not is_cut(15, Confirm=11, Reveal=11.5)

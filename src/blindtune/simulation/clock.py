@@ -4,6 +4,11 @@ import asyncio
 import math
 import multiprocessing
 import time
+from typing import get_args
+
+from blindtune.simulation.scenario_faults import RoundStep
+
+_STEP_INDICES = {name: index for index, name in enumerate(get_args(RoundStep))}
 
 
 class CampaignClock:
@@ -11,6 +16,7 @@ class CampaignClock:
 
     def __init__(self, start_time: float = math.inf) -> None:
         self._start_time = multiprocessing.RawValue("d", start_time)
+        self._step_seconds = multiprocessing.RawArray("d", [-math.inf] * len(_STEP_INDICES))
 
     @property
     def start_time(self) -> float:
@@ -23,6 +29,15 @@ class CampaignClock:
     def get_elapsed_seconds(self) -> float:
         """Return the time since the start, or negative infinity before it."""
         return time.time() - self.start_time
+
+    def record_message(self, message_name: str) -> None:
+        """Record that a site sends a message now, if it is a `RoundStep`."""
+        if message_name in _STEP_INDICES:
+            self._step_seconds[_STEP_INDICES[message_name]] = self.get_elapsed_seconds()
+
+    def get_step_seconds(self) -> dict[str, float]:
+        """Return when any site last sent each `RoundStep`."""
+        return dict(zip(_STEP_INDICES, self._step_seconds, strict=True))
 
     async def sleep_until(self, elapsed_seconds: float) -> None:
         """Return at a time of the started campaign, or never if that time is infinite."""

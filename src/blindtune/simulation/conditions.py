@@ -4,6 +4,7 @@ Link and site processes evaluate the fault schedule themselves, so a restarted p
 state from the harness. `elapsed_seconds` is negative infinity until the campaign starts.
 """
 
+from collections.abc import Mapping
 from dataclasses import dataclass
 
 from blindtune.simulation.scenario import LinkOverride, Scenario
@@ -35,9 +36,15 @@ class TrainingConditions:
 
 
 def compute_link_conditions(
-    scenario: Scenario, site_index: int, elapsed_seconds: float
+    scenario: Scenario,
+    site_index: int,
+    elapsed_seconds: float,
+    step_seconds: Mapping[str, float] | None = None,
 ) -> LinkConditions:
-    """Apply the overrides in file order, then the active faults in the order of their starts."""
+    """Apply the overrides in file order, then the active faults in the order of their starts.
+
+    Without `step_seconds`, from `CampaignClock`, no cut waits for its `at_message`.
+    """
     faults = _list_active_faults(scenario, site_index, elapsed_seconds)
     changes: list[LinkOverride | DegradeLinks] = [
         override for override in scenario.links.overrides if site_index in range(*override.sites)
@@ -51,7 +58,11 @@ def compute_link_conditions(
     return LinkConditions(
         bytes_per_second=megabits_per_second * 1e6 / 8,
         delay_seconds=round_trip_ms / 2000,
-        is_cut=any(isinstance(fault, DisconnectSites) for fault in faults),
+        is_cut=any(
+            not (step_seconds and cut.at_message) or step_seconds[cut.at_message] >= cut.at_seconds
+            for cut in faults
+            if isinstance(cut, DisconnectSites)
+        ),
     )
 
 

@@ -1,7 +1,7 @@
 """The `[[faults]]` tables of a scenario file."""
 
 import math
-from typing import Annotated, TypeAlias
+from typing import Annotated, Literal, TypeAlias
 
 import msgspec
 from msgspec import Meta
@@ -12,6 +12,7 @@ SiteRange: TypeAlias = tuple[int, int]
 Probability = Annotated[float, Meta(ge=0, le=1)]
 MegabitsPerSecond = Annotated[float, Meta(ge=0.001, le=1e6)]
 RoundTripMs = Annotated[float, Meta(ge=0, le=600_000)]
+RoundStep = Literal["Escrow", "Acknowledge", "Submit", "SealedShares", "Confirm", "Reveal"]
 
 
 class Fault(
@@ -103,7 +104,9 @@ class RollbackSites(RestartSites, frozen=True, kw_only=True, tag="rollback_sites
 
 
 class DisconnectSites(SiteFault, frozen=True, kw_only=True, tag="disconnect_sites"):
-    pass
+    """With `at_message`, the cut starts when any site first sends that after `at_seconds`."""
+
+    at_message: RoundStep | None = None
 
 
 class DegradeLinks(SiteFault, frozen=True, kw_only=True, tag="degrade_links"):

@@ -84,7 +84,9 @@ async def run_links(
     """
 
     def compute_conditions(site_index: int) -> LinkConditions:
-        return compute_link_conditions(scenario, site_index, clock.get_elapsed_seconds())
+        return compute_link_conditions(
+            scenario, site_index, clock.get_elapsed_seconds(), clock.get_step_seconds()
+        )
 
     links = {index: SiteLink(targets, compute_conditions(index)) for index in site_indices}
     port_pipe.send([link.ports for link in links.values()])

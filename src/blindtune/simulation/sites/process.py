@@ -73,6 +73,7 @@ class _SimulatedSite:
             DropoutFilter(scenario.seed, site_index),
             time.time,
             lambda: compute_training_conditions(scenario, site_index, clock.get_elapsed_seconds()),
+            clock.record_message,
         )
         checkpoints = CheckpointTable(data_directory / "checkpoints.bin")
         self.backend = SyntheticBackend(

@@ -28,6 +28,7 @@ class SiteEnvironment:
     dropouts: DropoutFilter
     get_time: Callable[[], float]
     get_conditions: Callable[[], TrainingConditions]
+    record_message: Callable[[str], None] = lambda message_name: None
 
     def select_silent(self, evaluation_ids: IntArray) -> BoolArray:
         """Return whether the site withholds its report of each evaluation."""
@@ -95,6 +96,7 @@ class TracedSiteCore(SiteCore):
                 self._recorder.record_sent(time, replica, message, is_dropped)
                 if not is_dropped:
                     effects.messages.append((replica, message))
+                    self._environment.record_message(type(message).__name__)
         for alarm in effects.alarms:
             self._recorder.record_event(events.Alarm(time, alarm))
         units = sum(self.ledger.rho_units.values()), sum(self.ledger.exposure_units.values())
