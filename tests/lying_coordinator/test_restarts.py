@@ -42,6 +42,21 @@ def test_site_that_restarted_before_the_plan_supplies_its_shares():
     assert coordinator.get_alarms() == []
 
 
+@pytest.mark.parametrize("uses_checkpoint", [False, True])
+def test_site_that_missed_the_plan_and_accepted_a_later_one_supplies_its_shares(uses_checkpoint):
+    coordinator, survivors = LyingCoordinator(n=4, k=3, c=0), [0, 1, 2]
+    first_id, second_id = coordinator.start_trials(2)
+    plan = coordinator.submit_round([first_id], survivors)
+    coordinator.submit_round([second_id])
+    if uses_checkpoint:
+        replace_entries_with_checkpoint(coordinator.sites[3])
+    coordinator.restart_sites([3])
+    coordinator.send_late_plan(plan, [3])
+    coordinator.finish_round(plan, survivors, [1, 2, 3])
+    assert list(map(len, find_computable_sums(coordinator))) == [3]
+    assert coordinator.get_alarms() == []
+
+
 def test_site_whose_disk_lacks_its_submission_stays_out_without_an_alarm():
     coordinator = LyingCoordinator(n=4, k=3, c=0)
     evaluation_ids, round_id = coordinator.start_trials(), coordinator.open_round()

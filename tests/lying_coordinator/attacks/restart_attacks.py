@@ -1,13 +1,14 @@
 """Attacks on sites that restart in mid-round, and so have only what their disks hold."""
 
+from blindtune.protocol import messages
 from blindtune.site.core.rounds import SiteRounds
 from blindtune.site.ledger.rounds import OpenRounds
 from tests.lying_coordinator.attacks.late_plan_attacks import (
     FIRST_COHORT,
     HOLDER,
-    NO_HISTORY_LIMIT,
     finish_first_round,
     run_second_round,
+    submit_first_round,
 )
 from tests.lying_coordinator.attacks.registry import register_attack, register_checked_attack
 from tests.lying_coordinator.mutation import Mutation
@@ -46,10 +47,28 @@ def send_a_second_plan_after_restarts(coordinator):
     _restart_in_round(coordinator, coordinator.create_plan(plan.round_id, [second]))
 
 
-@register_attack(None, (NO_HISTORY_LIMIT, "released twice"))
+@register_attack(
+    "late plan's evaluations since",
+    (Mutation(OpenRounds.apply_entry, "_record_later_contributions"), "released twice"),
+)
 def send_a_late_plan_for_stored_shares_after_its_retry(coordinator):
     evaluation_ids = coordinator.start_trials()
     first = coordinator.submit_round(evaluation_ids, FIRST_COHORT, cohorts=[FIRST_COHORT])
     run_second_round(coordinator, evaluation_ids)
+    coordinator.restart_sites([HOLDER])
+    finish_first_round(coordinator, first)
+
+
+@register_attack(
+    None, (Mutation(SiteRounds._record_plan, "lowest_id < round_id", "round_id"), "released twice")
+)
+def skip_a_round_that_opened_after_its_retry(coordinator):
+    evaluation_id, other_id = coordinator.start_trials(2)
+    first = submit_first_round(coordinator, [evaluation_id])
+    run_second_round(coordinator, [evaluation_id])
+    coordinator.send(messages.LatePlan(first, coordinator.get_sessions(), None), [HOLDER])
+    run_second_round(coordinator, [other_id])
+    escrows = coordinator.escrows[first.round_id, coordinator.table_digests[first.round_id]]
+    coordinator.route_shares(first.round_id, escrows, [HOLDER])
     coordinator.restart_sites([HOLDER])
     finish_first_round(coordinator, first)

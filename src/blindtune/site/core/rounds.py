@@ -85,8 +85,13 @@ class SiteRounds:
         return [
             round_id
             for round_id in sorted(self._rounds.keys() & stored.secrets.keys())
-            if round_id in stored.planned or self._history.covers_round(round_id)
+            if round_id in stored.planned or self._knows_later_contributions(round_id)
         ]
+
+    def _knows_later_contributions(self, round_id: int) -> bool:
+        """The ledger has them for rounds that were open here, and the history for missed ones."""
+        is_skipped = round_id in self._ledger.rounds.skipped and round_id in self._rounds
+        return is_skipped or self._history.covers_round(round_id)
 
     def end_rounds(self, round_ids: Iterable[int]) -> None:
         """Erase the secrets and shares of rounds that have ended."""
@@ -97,7 +102,7 @@ class SiteRounds:
         """End all rounds but `round_ids`."""
         active_ids, stored = set(round_ids), self._ledger.rounds
         self.end_rounds(self._rounds.keys() - active_ids)
-        if ended_ids := {*stored.secrets, *stored.planned} - active_ids:
+        if ended_ids := {*stored.secrets, *stored.planned, *stored.skipped} - active_ids:
             self._persist(RoundsEnded(sorted(ended_ids)))
 
     def open_round(self, request: messages.Open) -> messages.Escrow:
@@ -176,6 +181,7 @@ class SiteRounds:
         return planned is not None
 
     def _record_plan(self, plan: messages.Plan, member_ids: IntArray, will_submit: bool) -> None:
+        lowest_id = self._ledger.highest_plan_round_id
         self._persist(
             PlanAccepted(
                 plan.round_id,
@@ -184,6 +190,7 @@ class SiteRounds:
                 member_ids,
                 will_submit,
                 plan.evaluation_ids,
+                [round_id for round_id in self._rounds if lowest_id < round_id < plan.round_id],
             )
         )
 
@@ -240,7 +247,7 @@ class SiteRounds:
                 self._load_late_plan(held, plan)
                 held.has_submitted = self._ledger.rounds.planned[round_id].has_submitted
             return
-        if not self._history.covers_round(round_id):
+        if not self._knows_later_contributions(round_id):
             return
         if held is None:
             if request.sessions is None or self._history.has_opened(round_id):
@@ -256,7 +263,10 @@ class SiteRounds:
         _check_plan_form(plan)
         if not self._ledger.select_assigned(plan.evaluation_ids).all():
             raise RuleViolationError("the late plan has an evaluation that this site cannot lock")
-        if self._history.has_later_contribution(plan.round_id, plan.evaluation_ids):
+        stored_ids = self._ledger.rounds.skipped.get(plan.round_id, messages.NO_IDS)
+        if np.isin(plan.evaluation_ids, stored_ids).any() or self._history.has_later_contribution(
+            plan.round_id, plan.evaluation_ids
+        ):
             raise RuleViolationError("this site contributed to the late plan's evaluations since")
         is_member = self._load_late_plan(held, plan).select_evaluations(self._site_index)
         self._record_plan(plan, plan.evaluation_ids[is_member], will_submit=False)

@@ -93,7 +93,11 @@ class RoundsEnded(Entry, frozen=True):
 
 
 class PlanAccepted(Entry, frozen=True):
-    """A round's only plan. The charges of `cohort_evaluation_ids` can no longer be freed."""
+    """A round's only plan. The charges of `cohort_evaluation_ids` can no longer be freed.
+
+    Attributes:
+        skipped_round_ids: The site's open rounds between its highest earlier plan and this one.
+    """
 
     round_id: int
     plan_digest: bytes
@@ -101,6 +105,7 @@ class PlanAccepted(Entry, frozen=True):
     cohort_evaluation_ids: IntArray
     has_submitted: bool
     evaluation_ids: IntArray = NO_IDS
+    skipped_round_ids: list[int] = []
 
 
 class RoundConfirmed(Entry, frozen=True):
@@ -143,6 +148,7 @@ class Checkpoint(Entry, frozen=True):
     exposures: FloatArray = NO_FLOATS
     reported_scores: dict[int, list[float]] = {}
     planned_rounds: dict[int, PlannedRound] = {}
+    skipped_rounds: dict[int, IntArray] = {}
 
 
 LedgerEntry: TypeAlias = (

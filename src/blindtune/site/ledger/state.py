@@ -204,6 +204,7 @@ class LedgerState:
             trials["exposure"].copy(),
             dict(self.reported_scores),
             dict(self.rounds.planned),
+            dict(self.rounds.skipped),
         )
 
 
