@@ -86,7 +86,8 @@ class SecureRoundEngine:
         if prepared is None:
             return None
         participants = prepared.data.preparation.select_participants(self._sites.is_synchronized)
-        return PreparedRound(prepared.data.round_id, participants)
+        opened_before = self._pool_policy.find_first_restart_time(prepared)
+        return PreparedRound(prepared.data.round_id, participants, opened_before)
 
     def start_round(self, plan: messages.Plan, max_lag: float, now: float) -> None:
         # Sites accept plans only in the order of their round ids.
@@ -150,7 +151,6 @@ class SecureRoundEngine:
             uncommitted.advance_phases(now)
         prepared = self._list_rounds(Phase.PREPARED)
         self._fail_rounds(self._pool_policy.review_rounds(prepared, now), now)
-        self._pool_policy.expedite_round(self._list_rounds(*UNPLANNED_PHASES))
         self._estimates.count_dropouts(now)
         return any(each.phase is Phase.ABORTED for each in submitting)
 

@@ -28,11 +28,12 @@ class RoundEstimates:
 
     Attributes:
         is_stalled: A preparation timed out without K sites, and none has succeeded since.
+        has_overdue_plans: Plans have waited too long, so no preparation waits for slow sites.
     """
 
     def __init__(self, timing: LinkTiming) -> None:
         self._timing = timing
-        self.is_stalled = False
+        self.is_stalled = self.has_overdue_plans = False
         self._excess_seconds = dict.fromkeys(_INTERVALS, 0.0)
         self._dropout_rate = _INITIAL_DROPOUT_PROBABILITY
         self._ended_submissions: deque[tuple[float, StepTimer, BoolArray]] = deque()

@@ -1,5 +1,6 @@
 """What the leader and its scheduler need from the rounds. Times are in seconds."""
 
+import math
 from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Protocol, TypeAlias
@@ -13,10 +14,16 @@ from blindtune.schema.arrays import BoolArray, UInt64Array
 
 @dataclass(frozen=True)
 class PreparedRound:
-    """A round that awaits its plan. Its `participants` hold each other's shares."""
+    """A round that awaits its plan. Its `participants` hold each other's shares.
+
+    Attributes:
+        opened_before: The round must not have an evaluation that opened at or after this time. A
+            site that restarted then may be one of its K, and can never get the round's shares (P4).
+    """
 
     round_id: int
     participants: BoolArray
+    opened_before: float = math.inf
 
 
 @dataclass(frozen=True)

@@ -18,7 +18,6 @@ class RoundData:
 
     Attributes:
         invited: The sites that were sent `Open`.
-        waits_for_slow_sites: The preparation allows each site its usual lag behind the median one.
         max_lag: The longest wait for a submission that is later than the median one, in seconds.
         invalid_escrows: The participants whose escrow prevents the unmasking.
     """
@@ -26,7 +25,6 @@ class RoundData:
     round_id: int
     invited: BoolArray = field(init=False)
     preparation: RoundPreparation = field(init=False)
-    waits_for_slow_sites: bool = True
     plan: messages.Plan = field(init=False)
     max_lag: float = field(init=False)
     submissions: RoundSubmissions = field(init=False)

@@ -33,9 +33,6 @@ class PoolPolicy:
 
     A prepared round is *stale* if a new one would have more sites. It is replaced, but kept for
     the case that the replacements are late or no better (P4).
-
-    Attributes:
-        has_overdue_plans: Plans have waited too long for a round that is not stale.
     """
 
     def __init__(self, context: RoundContext) -> None:
@@ -46,7 +43,6 @@ class PoolPolicy:
         self._plan_times: deque[float] = deque()
         self._shortage_count = 0
         self._shortage_start_time = math.inf
-        self.has_overdue_plans = False
         self._stale_rounds: list[Round] = []
         self._last_demand_time = self.last_open_time = -math.inf
         self._first_unanswered_times = np.full(site_count, np.inf)
@@ -74,14 +70,15 @@ class PoolPolicy:
 
     def select_next_round(self, prepared: Sequence[Round]) -> Round | None:
         """Return the round for the next plan."""
-        if not self.has_overdue_plans:
-            return next((each for each in prepared if each not in self._stale_rounds), None)
+        if not self._context.estimates.has_overdue_plans:
+            fresh = [each for each in prepared if each not in self._stale_rounds]
+            return max(fresh, key=self.find_first_restart_time, default=None)
         responding = self._context.sites.select_responding()
         return max(
             prepared,
             key=lambda each: (
+                self.find_first_restart_time(each),
                 int((each.data.preparation.has_acknowledged & responding).sum()),
-                not each.data.waits_for_slow_sites,
             ),
             default=None,
         )
@@ -92,17 +89,15 @@ class PoolPolicy:
         if len(stale) < len(prepared):
             self._shortage_start_time = math.inf
         timeout = 2 * self._context.sites.timing.round_trip + _SHORTAGE_MARGIN_SECONDS
-        self.has_overdue_plans = now >= self._shortage_start_time + timeout
+        self._context.estimates.has_overdue_plans = now >= self._shortage_start_time + timeout
         return stale[: -self._spare_count]
 
-    def expedite_round(self, pool: Sequence[Round]) -> None:
-        """While plans are overdue, keep one round in the pool that waits for no slow site."""
-        if self.has_overdue_plans and all(each.data.waits_for_slow_sites for each in pool):
-            for each in pool:
-                has_quorum = each.data.preparation.has_escrowed.sum() >= self._context.threshold
-                if has_quorum and each.phase is not Phase.PREPARED:
-                    each.data.waits_for_slow_sites = False
-                    return
+    def find_first_restart_time(self, unplanned: Round) -> float:
+        """Return when the first session joined that the round's table lacks, or infinity."""
+        context = self._context
+        indices = list(context.state.rounds[unplanned.data.round_id].restarted_indices)
+        times = context.sites.joined_times[indices][context.sites.is_synchronized[indices]]
+        return float(times.min(initial=math.inf))
 
     def _is_stale(self, prepared: Round, now: float) -> bool:
         sites, opened_time = self._context.sites, prepared.start_times[Phase.ESCROW]
@@ -145,6 +140,8 @@ class PoolPolicy:
             # Sites that are overloaded would never catch up with a full pool after each timeout.
             target_size = prepared_count + 1
         missing_count = target_size - len(pool)
+        if pool and self.find_first_restart_time(pool[-1]) < math.inf:
+            return max(missing_count, 1)
         if len(pool) < _MIN_SPARE_ROUNDS:
             return missing_count
         interval = _OPEN_INTERVAL_SECONDS_PER_SITE * self._context.state.roster.active_count

@@ -32,7 +32,7 @@ class UnplannedPhase(PhaseHandler):
         can_answer = timer.asked & (sites.joined_times <= timer.sent_time)
         if answered.sum() >= threshold:
             awaited = can_answer & sites.select_responding()
-            max_lag = _MAX_LAG_SECONDS if self._data.waits_for_slow_sites else 0.0
+            max_lag = 0.0 if self._context.estimates.has_overdue_plans else _MAX_LAG_SECONDS
             if not sites.timing.has_timed_out(
                 timer, awaited, now, max_lag, _TIMEOUT_MARGIN_SECONDS
             ):

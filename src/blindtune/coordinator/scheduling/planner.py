@@ -53,8 +53,10 @@ class RoundPlanner:
 
     def _plan_dataset(self, forecast: Forecast, groups: Groups, rows: IntArray) -> int:
         context, engine, now = self._context, self._context.engine, forecast.now
-        if not (prepared := engine.get_next_round()):
+        prepared, opened_times = engine.get_next_round(), context.state.trials.opened_time[rows]
+        if not prepared or opened_times.max() >= prepared.opened_before:
             engine.request_rounds(1, now)
+        if not prepared or not len(rows := rows[opened_times < prepared.opened_before]):
             return 0
         available = prepared.participants & context.sites.select_responding()
         due = ClosingRule(forecast, groups, rows, available).select_due()
