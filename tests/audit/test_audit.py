@@ -17,9 +17,9 @@ from blindtune.protocol.messages import DatasetProfile, SiteProfile
 from blindtune.schema.study import Outcome
 from blindtune.site.ledger import entries
 from blindtune.site.ledger.file import LedgerFile
-from blindtune.site.ledger.store import read_ledger_entries
 from blindtune.store.archive import iterate_log_entries
 from blindtune.store.log_file import LogFile, chain_payloads
+from tests.support.ledgers import read_ledger_entries
 
 
 class Forgery:
@@ -30,7 +30,7 @@ class Forgery:
         log_entries = iterate_log_entries(campaign.log_path)
         self.records = [records.decode_record(entry.payload) for entry in log_entries]
         ledger_path = campaign.data_directory / "ledger.sqlite"
-        self.entries = list(read_ledger_entries(ledger_path))
+        self.entries = read_ledger_entries(ledger_path)
         with LedgerFile(ledger_path) as file:
             self.owner = file.owner
 

@@ -81,7 +81,7 @@ def test_a_site_trains_and_is_charged_for_only_its_assignments_earliest_deadline
     assert (ready.evaluation_ids, ready.running_ids) == (THIRD, FIRST)
     site.finish_training()
     assert site.started_ids == [THIRD, FIRST]
-    assert (site.core.ledger.trials["cost"] > 0).tolist() == [True, False, True]
+    assert (site.core.ledger.trials.cost > 0).tolist() == [True, False, True]
 
 
 def test_no_queued_training_starts_without_a_leader():

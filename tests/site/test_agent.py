@@ -24,6 +24,7 @@ from blindtune.site.runtime.status import read_status
 from tests.site.builders import REPLICA_HOST, create_policy, read_trainer_events
 from tests.site.mock_leader import MockLeader
 from tests.site.network_mocks import LOOPBACK, MockLink, MockReplica
+from tests.support.ledgers import read_ledger_entries
 from tests.support.waiting import wait_until
 
 
@@ -53,7 +54,7 @@ async def stop_task(task):
 
 
 def get_charged_ids(tmp_path):
-    entries = ledger.read_ledger_entries(tmp_path / "data/ledger.sqlite")
+    entries = read_ledger_entries(tmp_path / "data/ledger.sqlite")
     return [i for e in entries if isinstance(e, EvaluationsCharged) for i in e.evaluation_ids]
 
 

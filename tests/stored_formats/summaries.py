@@ -15,7 +15,7 @@ def summarize_state(state):
             {
                 "name": study.spec.name,
                 "state": study.progress.state.value,
-                "outcome_counts": np.bincount(study.trials["outcomes"].ravel()).tolist(),
+                "outcome_counts": np.bincount(study.trials.outcomes.ravel()).tolist(),
                 "recommended_trials": [item.trial for _, item in study.progress.recommendations],
                 **{
                     f"{name}_sum": round(float(np.nansum(study.trials[name])), 8)
@@ -34,6 +34,6 @@ def summarize_ledger(ledger):
         "highest_plan_round_id": ledger.highest_plan_round_id,
         "trial_limit": ledger.trials.trial_limit,
         "open_id_sum": int(ledger.trials.evaluation_ids.sum()),
-        "flag_sum": int(ledger.trials["flags"].sum()),
-        "score_sum": round(float(np.nansum(ledger.trials["score"])), 8),
+        "flag_sum": int(ledger.trials.flags.sum()),
+        "score_sum": round(float(np.nansum(ledger.trials.score)), 8),
     }

@@ -12,9 +12,10 @@ from blindtune.coordinator.runtime.snapshot import read_snapshot
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.deployment.kit_files import load_roster
 from blindtune.site.ledger.state import LedgerState
-from blindtune.site.ledger.store import create_ledger_owner, open_ledger, read_ledger_entries
+from blindtune.site.ledger.store import create_ledger_owner, open_ledger
 from blindtune.store.archive import iterate_log_entries, restore_log
 from tests.stored_formats.summaries import summarize_ledger, summarize_state
+from tests.support.ledgers import read_ledger_entries
 
 
 @pytest.fixture(params=["version_1", "version_2"])

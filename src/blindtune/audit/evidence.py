@@ -63,7 +63,7 @@ def collect_evidence(file: LedgerFile, hashes: Sequence[bytes]) -> SiteEvidence:
             case (entries.ExposureCharged() as charged) | entries.ExposureRestored(charged):
                 trials = evidence.state.trials
                 rows = trials.find_open_rows(charged.evaluation_ids)
-                ids, charges = trials.evaluation_ids[rows], trials["exposure"][rows]
+                ids, charges = trials.evaluation_ids[rows], trials.exposure[rows]
                 evidence.exposures.update(zip(ids.tolist(), charges.tolist(), strict=True))
             case entries.PlanAccepted():
                 evidence.plans[entry.round_id] = entry

@@ -27,6 +27,7 @@ from blindtune.protocol.trial_table import (
     is_strictly_increasing,
 )
 from blindtune.schema.arrays import BoolArray, IntArray
+from blindtune.schema.columns import Column
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
 
 
@@ -39,6 +40,14 @@ class AuditedRound:
     survivors: BoolArray | None = None
 
 
+class AuditedTrials(TrialTable):
+    """The evaluations that are open, or wait for their decision."""
+
+    is_committed = Column(np.bool_)
+    is_waiting = Column(np.bool_)
+    is_confirmation = Column(np.bool_)
+
+
 class LogRules:
     """Folds log events, and raises `RecordError` for the first that breaks a rule."""
 
@@ -46,9 +55,7 @@ class LogRules:
 
     def __init__(self) -> None:
         self.catalog = StudyCatalog()
-        self.trials = TrialTable()
-        for name in ("is_committed", "is_waiting", "is_confirmation"):
-            self.trials.add_column(name, np.bool_, False)
+        self.trials = AuditedTrials()
         self._rounds: dict[int, AuditedRound] = {}
         self._sessions: list[Session | None] = []
         self._highest_round_id = 0
@@ -114,7 +121,7 @@ class LogRules:
     def _find_open_rows(self, evaluation_ids: IntArray, is_waiting: bool = False) -> IntArray:
         rows = self.trials.find_rows(evaluation_ids)
         is_valid = rows >= 0
-        is_valid[is_valid] = self.trials["is_waiting"][rows[is_valid]] == is_waiting
+        is_valid[is_valid] = self.trials.is_waiting[rows[is_valid]] == is_waiting
         if not is_valid.all():
             name = describe_evaluation(evaluation_ids[~is_valid][0])
             raise RecordError("P3", f"{name} is not {'waiting' if is_waiting else 'open'}")
@@ -139,7 +146,7 @@ class LogRules:
         self.trials.add_trials(
             evaluation_ids, event.study_indices, event.codes, self.catalog.setting_counts
         )
-        self.trials["is_confirmation"][self.trials.find_rows(evaluation_ids[positions])] = True
+        self.trials.is_confirmation[self.trials.find_rows(evaluation_ids[positions])] = True
 
     def _decide_trials(self, event: records.TrialsDecided) -> None:
         ids, outcomes = event.evaluation_ids, event.outcomes
@@ -169,7 +176,7 @@ class LogRules:
         audited.plan = plan
 
     def _require_uncommitted(self, rows: IntArray) -> None:
-        if len(committed_rows := rows[self.trials["is_committed"][rows]]):
+        if len(committed_rows := rows[self.trials.is_committed[rows]]):
             name = describe_evaluation(self.trials.evaluation_ids[committed_rows[0]])
             raise RecordError("P1", f"{name} is in a second round after a committed one")
 
@@ -194,7 +201,7 @@ class LogRules:
         if invalid_index is not None:
             name = roster.sites[signatures[invalid_index][0]].name
             raise RecordError("P1", f"survivor {name!r} did not sign the plan")
-        self.trials["is_committed"][rows] = True
+        self.trials.is_committed[rows] = True
         self._rounds[event.round_id].survivors = survivors
 
     def _release_round(self, event: records.RoundReleased) -> None:
@@ -214,7 +221,7 @@ class LogRules:
             name = describe_evaluation(ids[~is_valid][0])
             raise RecordError("P3", f"{name} has an outcome that its rung does not allow")
         is_waiting = outcomes == Outcome.WAITING.value
-        self.trials["is_waiting"][self.trials.find_rows(ids[is_waiting])] = True
+        self.trials.is_waiting[self.trials.find_rows(ids[is_waiting])] = True
         self.trials.close_evaluations(ids[~is_waiting], ids[outcomes == Outcome.PROMOTED.value] + 1)
         del self._rounds[event.round_id]
 

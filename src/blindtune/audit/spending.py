@@ -47,7 +47,7 @@ def compute_plan_charges(
         terms, budget = log.catalog.terms[study_index], profile.datasets[plan.dataset].budget
         weight = float(compute_usual_weights(terms, cohorts.dataset)[site_index])
         table = compute_evaluation_costs(terms, budget, weight)
-        surcharges = log.trials["is_confirmation"][rows[indices]] * table[SURCHARGE_INDEX]
+        surcharges = log.trials.is_confirmation[rows[indices]] * table[SURCHARGE_INDEX]
         costs[indices] = table[rungs[indices]] + surcharges
     if plan.split_members:
         exposures = compute_exposures(plan, compute_value_noise(plan, log.catalog, study_indices))

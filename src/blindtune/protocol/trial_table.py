@@ -11,6 +11,7 @@ from typing import Any
 import numpy as np
 
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
+from blindtune.schema.columns import list_columns
 from blindtune.schema.study import MAX_RUNG_COUNT
 
 IDS_PER_ROSTER_VERSION = 2**32
@@ -77,7 +78,8 @@ def _append_rows(buffer: AnyArray, start: int, end: int, values: Any) -> AnyArra
 class TrialTable:
     """One row per open trial, in the order of ids, for the trial's one open evaluation.
 
-    `codes` and the named columns are views that are valid until rows are closed or added.
+    A subclass declares further `Column`s. They and `codes` are views that are valid until rows are
+    closed or added.
     """
 
     def __init__(self) -> None:
@@ -87,6 +89,8 @@ class TrialTable:
         self._codes: FloatArray = np.zeros((0, 0))
         self._columns: dict[str, AnyArray] = {}
         self._defaults: dict[str, Any] = {}
+        for column in list_columns(type(self)):
+            self.add_column(column.name, column.dtype, column.default)
 
     def __len__(self) -> int:
         return len(self.evaluation_ids)

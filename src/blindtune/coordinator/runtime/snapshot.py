@@ -14,7 +14,6 @@ import numpy as np
 
 from blindtune.coordinator.runtime.snapshot_migration import complete_version_1_state
 from blindtune.coordinator.state.campaign import CampaignState, LoggedRound
-from blindtune.coordinator.state.columns import GrowingTable, list_columns
 from blindtune.coordinator.state.exposure import ExposureMirror
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.coordinator.state.tables import EvaluationTable
@@ -24,6 +23,7 @@ from blindtune.protocol.records import StudyCreated
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import AnyArray, FloatArray, IntArray
+from blindtune.schema.columns import GrowingTable, list_columns
 from blindtune.schema.errors import BlindtuneError
 
 

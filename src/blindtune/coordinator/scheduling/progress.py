@@ -4,10 +4,10 @@ import numpy as np
 
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.timing import TimingModel
-from blindtune.coordinator.state.columns import Column, list_columns
 from blindtune.protocol.messages import DeclineReason, Ready
 from blindtune.protocol.trial_table import get_rungs, group_indices_by_value
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
+from blindtune.schema.columns import Column, list_columns
 
 # The values of `Progress.site_status`, besides those of `DeclineReason`.
 PENDING, READY, SILENT = 0, 1, 255

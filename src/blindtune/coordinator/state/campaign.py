@@ -166,7 +166,7 @@ class CampaignState:
             case records.RoundsAborted():
                 for round_id in event.round_ids:
                     del self.rounds[round_id]
-                self.trials["round_id"][np.isin(self.trials["round_id"], event.round_ids)] = 0
+                self.trials.round_id[np.isin(self.trials.round_id, event.round_ids)] = 0
             case records.EvaluationsClosed():
                 self._create_fold().close_without_release(event)
             case records.RecommendationChanged():

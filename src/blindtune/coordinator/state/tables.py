@@ -5,9 +5,9 @@ from typing import Any
 
 import numpy as np
 
-from blindtune.coordinator.state.columns import Column, GrowingTable, list_columns
 from blindtune.protocol.trial_table import TrialTable
 from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.columns import Column, GrowingTable, list_columns
 from blindtune.schema.study import StudySpec
 from blindtune.search.results import Population, StudyResults
 

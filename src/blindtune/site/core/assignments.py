@@ -22,13 +22,21 @@ from blindtune.protocol.trial_table import (
     get_trial_ids,
     group_indices_by_value,
 )
-from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
+from blindtune.schema.columns import Column, list_columns
 from blindtune.schema.errors import InputError
 from blindtune.schema.space import SearchSpace
 from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.effects import SiteEffects, SiteRules, TrainingBatch
 from blindtune.site.ledger.entries import LedgerEntry, ScoresStored
-from blindtune.site.ledger.state import CONFIRMATION, FAILED, LOCKED, SCORED, LedgerState
+from blindtune.site.ledger.state import (
+    CONFIRMATION,
+    FAILED,
+    LOCKED,
+    SCORED,
+    LedgerState,
+    LedgerTrials,
+)
 
 
 class _Status(enum.IntEnum):
@@ -39,6 +47,23 @@ class _Status(enum.IntEnum):
     ASSIGNED = 11
     QUEUED = 12
     RUNNING = 13
+
+
+class _VolatileColumns:
+    """Columns of the ledger's table that are not persisted."""
+
+    status = Column(np.uint8, _Status.UNASSIGNED)
+    is_reported = Column(np.bool_)
+    deadline = Column(np.float64)
+    trial_number = Column(np.int64)
+
+    def __init__(self, trials: LedgerTrials) -> None:
+        self._trials = trials
+        for column in list_columns(_VolatileColumns):
+            trials.add_column(column.name, column.dtype, column.default)
+
+    def __getitem__(self, name: str) -> AnyArray:
+        return self._trials[name]
 
 
 class Assignments:
@@ -64,18 +89,15 @@ class Assignments:
         # Running trainings of the earlier rungs of promoted trials.
         self._trailing_ids = NO_IDS
         self._reported_running_ids = NO_IDS
-        ledger.trials.add_column("status", np.uint8, _Status.UNASSIGNED)
-        ledger.trials.add_column("is_reported", np.bool_, False)
-        ledger.trials.add_column("deadline", np.float64, 0.0)
-        ledger.trials.add_column("trial_number", np.int64, 0)
+        self._columns = _VolatileColumns(ledger.trials)
 
     def _find_rows(self, status: _Status) -> IntArray:
-        return np.flatnonzero(self._ledger.trials["status"] == status.value)
+        return np.flatnonzero(self._columns.status == status.value)
 
     def _select_status(self, evaluation_ids: IntArray, status: _Status) -> BoolArray:
         rows = self._ledger.trials.find_rows(evaluation_ids)
         is_selected: BoolArray = rows >= 0
-        is_selected[is_selected] = self._ledger.trials["status"][rows[is_selected]] == status.value
+        is_selected[is_selected] = self._columns.status[rows[is_selected]] == status.value
         return is_selected
 
     def count_queued(self) -> int:
@@ -107,16 +129,18 @@ class Assignments:
         trials = self._ledger.trials
         is_new = self._select_status(assignment.evaluation_ids, _Status.UNASSIGNED)
         rows = trials.find_rows(assignment.evaluation_ids[is_new])
-        trials["status"][rows] = _Status.ASSIGNED.value
-        trials["deadline"][rows] = assignment.deadline
-        trials["trial_number"][rows] = assignment.trial_numbers[is_new]
+        self._columns.status[rows] = _Status.ASSIGNED.value
+        self._columns.deadline[rows] = assignment.deadline
+        self._columns.trial_number[rows] = assignment.trial_numbers[is_new]
 
     def remove_assignment(self, assignment: Assignment) -> IntArray:
         """Dequeue evaluations that only other sites train. Return the trainings to cancel."""
         trials, evaluation_ids = self._ledger.trials, assignment.evaluation_ids
         running_ids = evaluation_ids[self._select_status(evaluation_ids, _Status.RUNNING)]
         rows = trials.find_open_rows(evaluation_ids)
-        trials["status"][rows] = np.minimum(trials["status"][rows], _Status.UNASSIGNED.value)
+        self._columns.status[rows] = np.minimum(
+            self._columns.status[rows], _Status.UNASSIGNED.value
+        )
         return running_ids
 
     def preempt_trainings(self) -> IntArray:
@@ -142,7 +166,7 @@ class Assignments:
             self._trailing_ids = self._trailing_ids[is_running]
         is_open = self._select_status(evaluation_ids, _Status.RUNNING)
         trials = self._ledger.trials
-        trials["status"][trials.find_rows(evaluation_ids[is_open])] = status
+        self._columns.status[trials.find_rows(evaluation_ids[is_open])] = status
         return is_open
 
     def store_scores(
@@ -167,7 +191,7 @@ class Assignments:
 
     def accept_evaluations(self, effects: SiteEffects) -> None:
         """Check the policy and the budget for each new assignment, charge it, and queue it."""
-        ledger, status = self._ledger, self._ledger.trials["status"]
+        ledger, status = self._ledger, self._columns.status
         if not len(rows := self._drop_locked(self._find_rows(_Status.ASSIGNED))):
             return
         status[rows] = DeclineReason.POLICY.value
@@ -183,7 +207,7 @@ class Assignments:
         if not len(rows):
             return rows
         is_locked = self._ledger.select_flag(rows, LOCKED)
-        self._ledger.trials["status"][rows[is_locked]] = _Status.UNASSIGNED.value
+        self._columns.status[rows[is_locked]] = _Status.UNASSIGNED.value
         return rows[~is_locked]
 
     def _select_allowed_rows(self, rows: IntArray, effects: SiteEffects) -> IntArray:
@@ -236,8 +260,8 @@ class Assignments:
         rows = rows[find_sorted(busy_trial_ids, get_trial_ids(trials.evaluation_ids[rows])) < 0]
         if slot_count := self._rules.training_slots:
             free_count = slot_count - len(self._list_running_ids())
-            rows = rows[np.argsort(trials["deadline"][rows], kind="stable")[:free_count]]
-        trials["status"][rows] = _Status.RUNNING.value
+            rows = rows[np.argsort(self._columns.deadline[rows], kind="stable")[:free_count]]
+        self._columns.status[rows] = _Status.RUNNING.value
         return [
             self._create_batch(study_index, rows[indices])
             for study_index, indices in group_indices_by_value(trials.study_indices[rows])
@@ -252,7 +276,7 @@ class Assignments:
             trial_ids=get_trial_ids(evaluation_ids),
             codes=trials.codes[rows, : catalog.setting_counts[study_index]],
             epochs=catalog.rung_epochs[study_index, get_rungs(evaluation_ids)],
-            trial_numbers=trials["trial_number"][rows],
+            trial_numbers=self._columns.trial_number[rows],
             is_confirmation=self._ledger.select_flag(rows, CONFIRMATION),
         )
 
@@ -265,13 +289,13 @@ class Assignments:
 
     def reset_reports(self) -> None:
         """Report everything again, to a leader that has no record of earlier reports."""
-        self._ledger.trials["is_reported"][:] = False
+        self._columns.is_reported[:] = False
         self._reported_running_ids = NO_IDS
 
     def create_reports(self) -> list[Ready | Decline]:
         """Return the reports that the leader has not received."""
         trials = self._ledger.trials
-        status, is_reported = trials["status"], trials["is_reported"]
+        status, is_reported = self._columns.status, self._columns.is_reported
         rows = np.flatnonzero((status < _Status.UNASSIGNED.value) & ~is_reported)
         is_reported[rows] = True
         rows = rows[~self._ledger.select_flag(rows, LOCKED)]

@@ -148,14 +148,14 @@ class SiteBudgets:
             if remaining_units >= 0:
                 selected = rows[indices]
                 is_undercharged = self._select_undercharged(selected)
-                if len(uncharged := selected[ledger.trials["cost"][selected] == 0]):
+                if len(uncharged := selected[ledger.trials.cost[selected] == 0]):
                     self._charge_within_budget(uncharged, remaining_units)
-                may_serve[indices] = (ledger.trials["cost"][selected] > 0) & ~is_undercharged
+                may_serve[indices] = (ledger.trials.cost[selected] > 0) & ~is_undercharged
         return may_serve
 
     def _select_undercharged(self, rows: IntArray) -> BoolArray:
         """Return which rows have no score yet, and were charged for a higher record count."""
-        paid = self._ledger.trials["cost"][rows]
+        paid = self._ledger.trials.cost[rows]
         is_selected: BoolArray = (paid > 0) & ~self._ledger.select_flag(rows, SCORED)
         if is_selected.any():
             is_selected[is_selected] = paid[is_selected] < self._compute_row_costs(
@@ -189,9 +189,9 @@ class SiteBudgets:
         remaining_units = convert_budget_to_units(budget) - spent_units
         if remaining_units < 0 or charges.max() > budget:
             return trials.evaluation_ids[rows]
-        is_raised = charges > trials["exposure"][rows]
+        is_raised = charges > trials.exposure[rows]
         rows, charges = rows[is_raised], charges[is_raised]
-        ids, paid_units = trials.evaluation_ids[rows], count_rho_units(trials["exposure"][rows])
+        ids, paid_units = trials.evaluation_ids[rows], count_rho_units(trials.exposure[rows])
         is_affordable = _select_affordable(charges, remaining_units + paid_units)
         if len(ids) and is_affordable.all():
             self._persist(entries.ExposureCharged(ids, charges))

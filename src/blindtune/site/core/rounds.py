@@ -293,7 +293,7 @@ class SiteRounds:
 
     def _collect_scores(self, plan: messages.Plan, rows: IntArray) -> FloatArray:
         """Return one score per value. Missing reported scores count as diverged."""
-        parts = [self._ledger.trials["score"][rows]]
+        parts = [self._ledger.trials.score[rows]]
         for position in np.flatnonzero(plan.extra_value_counts).tolist():
             count = int(plan.extra_value_counts[position])
             stored = self._ledger.reported_scores.get(int(plan.evaluation_ids[position]), [])

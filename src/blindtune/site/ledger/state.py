@@ -11,6 +11,7 @@ from blindtune.protocol.plan import StudyCatalog
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.trial_table import TrialTable, find_sorted, get_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.columns import Column
 from blindtune.site.ledger import entries
 from blindtune.site.ledger.rounds import OpenRounds
 
@@ -21,12 +22,23 @@ FAILED = 8
 CONFIRMATION = 16
 
 
+class LedgerTrials(TrialTable):
+    """The open evaluations. One that waits for its decision keeps its row, and is locked.
+
+    Attributes:
+        cost: Its rho, or 0 if it is not charged.
+        flags: `SCORED`, `PLANNED` (a plan had this site in the cohort), `LOCKED`, `FAILED` and
+            `CONFIRMATION`.
+    """
+
+    cost = Column(np.float64)
+    score = Column(np.float64)
+    flags = Column(np.uint8)
+    exposure = Column(np.float64)
+
+
 class LedgerState:
     """The fold of a ledger's entries. Its size depends only on the open evaluations.
-
-    `trials` has the columns `cost` (rho, 0 if not charged), `exposure`, `score` and `flags`:
-    `SCORED`, `PLANNED` (a plan had this site in the cohort), `LOCKED`, `FAILED` and `CONFIRMATION`.
-    An evaluation that waits for its decision keeps its row, and is locked.
 
     Attributes:
         rho_units: The sum of each dataset's charges, in the units of `count_rho_units`.
@@ -41,11 +53,7 @@ class LedgerState:
         self.highest_plan_round_id = 0
         self.rounds = OpenRounds()
         self.catalog = StudyCatalog()
-        self.trials = TrialTable()
-        self.trials.add_column("cost", np.float64, 0.0)
-        self.trials.add_column("score", np.float64, 0.0)
-        self.trials.add_column("flags", np.uint8, 0)
-        self.trials.add_column("exposure", np.float64, 0.0)
+        self.trials = LedgerTrials()
         self._restored: list[entries.ChargesRestored] = []
 
     @property
@@ -55,7 +63,7 @@ class LedgerState:
 
     def select_flag(self, rows: IntArray, flag: int) -> BoolArray:
         """Return whether each of `rows` has `flag`."""
-        return (self.trials["flags"][rows] & flag).astype(np.bool_)
+        return (self.trials.flags[rows] & flag).astype(np.bool_)
 
     def select_assigned(self, evaluation_ids: IntArray) -> BoolArray:
         """Return whether each evaluation is open, or has closed and so can never open again."""
@@ -76,8 +84,8 @@ class LedgerState:
                 self._restore_charges(entry)
             case entries.EvaluationsCharged():
                 rows = trials.find_rows(entry.evaluation_ids)
-                trials["cost"][rows] = entry.costs
-                self.rho_units += self._sum_column("cost", rows)
+                trials.cost[rows] = entry.costs
+                self.rho_units += self._sum_charges(self.trials.cost, rows)
             case entries.ExposureCharged():
                 self._raise_exposures(entry.evaluation_ids, entry.charges)
             case entries.ExposureRestored(statement=statement):
@@ -89,17 +97,17 @@ class LedgerState:
                     }
                 )
             case entries.TrainingsFailed():
-                trials["flags"][trials.find_open_rows(entry.evaluation_ids)] |= FAILED
+                trials.flags[trials.find_open_rows(entry.evaluation_ids)] |= FAILED
             case entries.ScoresStored():
                 rows = trials.find_rows(entry.evaluation_ids)
-                trials["score"][rows] = entry.scores
-                trials["flags"][rows] |= SCORED
+                trials.score[rows] = entry.scores
+                trials.flags[rows] |= SCORED
                 self.reported_scores |= entry.reported_scores
             case entries.PlanAccepted():
                 self.highest_plan_round_id = max(self.highest_plan_round_id, entry.round_id)
-                trials["flags"][trials.find_open_rows(entry.cohort_evaluation_ids)] |= PLANNED
+                trials.flags[trials.find_open_rows(entry.cohort_evaluation_ids)] |= PLANNED
             case entries.RoundConfirmed():
-                trials["flags"][trials.find_open_rows(entry.locked_ids)] |= LOCKED
+                trials.flags[trials.find_open_rows(entry.locked_ids)] |= LOCKED
             case entries.Checkpoint():
                 self._load_checkpoint(entry)
 
@@ -112,29 +120,29 @@ class LedgerState:
         self.exposure_units = _parse_units(entry.exposure_units)
         self.highest_plan_round_id = entry.highest_plan_round_id
         self.reported_scores = dict(entry.reported_scores)
-        trials["cost"][:] = entry.costs
-        trials["score"][:] = entry.scores
-        trials["flags"][:] = entry.flags
-        trials["exposure"][: len(entry.exposures)] = entry.exposures
+        trials.cost[:] = entry.costs
+        trials.score[:] = entry.scores
+        trials.flags[:] = entry.flags
+        trials.exposure[: len(entry.exposures)] = entry.exposures
 
-    def _sum_column(self, column: str, rows: IntArray) -> Counter[str]:
+    def _sum_charges(self, column: FloatArray, rows: IntArray) -> Counter[str]:
         """Return the charges of `rows` in units, by dataset."""
-        charges = self.trials[column][rows]
+        charges = column[rows]
         datasets = self.catalog.group_by_dataset(self.trials.study_indices[rows])
         return Counter({name: count_rho_units(charges[indices]) for name, indices in datasets})
 
     def _raise_exposures(self, evaluation_ids: IntArray, charges: FloatArray) -> None:
-        rows, exposures = self.trials.find_rows(evaluation_ids), self.trials["exposure"]
+        rows, exposures = self.trials.find_rows(evaluation_ids), self.trials.exposure
         charges, rows = charges[rows >= 0], rows[rows >= 0]
-        earlier_units = self._sum_column("exposure", rows)
+        earlier_units = self._sum_charges(self.trials.exposure, rows)
         exposures[rows] = np.maximum(exposures[rows], charges)
-        self.exposure_units += self._sum_column("exposure", rows) - earlier_units
+        self.exposure_units += self._sum_charges(self.trials.exposure, rows) - earlier_units
 
     def _restore_charges(self, entry: entries.ChargesRestored) -> None:
         """Take the union of the ledger's charges and the log's."""
         rows = self.trials.find_rows(entry.evaluation_ids)
         is_new = rows < 0
-        is_new[~is_new] = self.trials["cost"][rows[~is_new]] == 0
+        is_new[~is_new] = self.trials.cost[rows[~is_new]] == 0
         self.rho_units[entry.dataset] += count_rho_units(entry.costs[is_new])
         self._mark_restored(entry)
         self._restored.append(entry)
@@ -143,16 +151,16 @@ class LedgerState:
         trials = self.trials
         rows = trials.find_rows(entry.evaluation_ids)
         costs, rows = entry.costs[rows >= 0], rows[rows >= 0]
-        trials["cost"][rows] = np.where(trials["cost"][rows] > 0, trials["cost"][rows], costs)
-        trials["flags"][rows] |= PLANNED
-        trials["flags"][trials.find_open_rows(entry.locked_ids)] |= LOCKED
+        trials.cost[rows] = np.where(trials.cost[rows] > 0, trials.cost[rows], costs)
+        trials.flags[rows] |= PLANNED
+        trials.flags[trials.find_open_rows(entry.locked_ids)] |= LOCKED
 
     def _apply_update(self, update: Update) -> None:
         trials = self.trials
         # A closed evaluation can never open again, so it is free unless it was planned or failed.
         closed_rows = trials.find_open_rows(update.closed_ids)
         is_free = ~self.select_flag(closed_rows, PLANNED | FAILED)
-        self.rho_units -= self._sum_column("cost", closed_rows[is_free])
+        self.rho_units -= self._sum_charges(self.trials.cost, closed_rows[is_free])
         if self.reported_scores:
             for evaluation_id in self.reported_scores.keys() & update.closed_ids.tolist():
                 del self.reported_scores[evaluation_id]
@@ -170,11 +178,11 @@ class LedgerState:
         )
         trials.trial_limit = update.trial_limit
         self.position = update.position
-        trials["flags"][trials.find_open_rows(update.waiting_ids)] |= LOCKED
+        trials.flags[trials.find_open_rows(update.waiting_ids)] |= LOCKED
         if len(update.confirmation_ids):
             # A confirmation costs more, so an evaluation cannot become one after its charge.
             confirmation_ids = np.intersect1d(update.confirmation_ids, update.opened_ids)
-            trials["flags"][trials.find_rows(confirmation_ids)] |= CONFIRMATION
+            trials.flags[trials.find_rows(confirmation_ids)] |= CONFIRMATION
         while self._restored:
             self._mark_restored(self._restored.pop())
 
@@ -196,12 +204,12 @@ class LedgerState:
             update,
             str(self.spent_units),
             self.highest_plan_round_id,
-            trials["cost"].copy(),
-            trials["score"].copy(),
-            trials["flags"].copy(),
+            trials.cost.copy(),
+            trials.score.copy(),
+            trials.flags.copy(),
             {name: str(units) for name, units in self.rho_units.items()},
             {name: str(units) for name, units in self.exposure_units.items()},
-            trials["exposure"].copy(),
+            trials.exposure.copy(),
             dict(self.reported_scores),
             dict(self.rounds.planned),
             dict(self.rounds.skipped),

@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import time
-from collections.abc import AsyncIterator, Callable, Iterator, Sequence
+from collections.abc import AsyncIterator, Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
@@ -30,12 +30,6 @@ UNSYNCED_WRITE_INTERVAL_SECONDS = 2.0
 def create_ledger_owner(roster: Roster, site_index: int) -> LedgerOwner:
     site = roster.sites[site_index]
     return LedgerOwner(roster.consortium, site.name, site_index, site.identity_key)
-
-
-def read_ledger_entries(path: Path) -> Iterator[LedgerEntry]:
-    """Yield every entry of a ledger, which a running agent may be appending to."""
-    with LedgerFile(path) as file:
-        yield from map(decode_entry, file.read_entries())
 
 
 def restore_ledger_state(file: LedgerFile) -> tuple[LedgerState, int]:
