@@ -1,7 +1,8 @@
 """The error of released means while sites are offline: `uv run python -m benchmarks.exposure`.
 
-The leader's own functions choose the split members and the noise. Each case runs once per split
-weight, so the table compares a lower weight with more noise at equal exposure budgets.
+The leader's own functions choose the split members and the noise. Each case runs with fixed split
+weights and with the leader's, the lowest that sites accept, so the table compares a lower weight
+with more noise at equal exposure budgets.
 """
 
 import numpy as np
@@ -9,10 +10,10 @@ import typer
 
 from blindtune.privacy.exposure import (
     DEFAULT_EXPOSURE_BUDGET,
-    MIN_SPLIT_WEIGHT,
-    REFERENCE_NOISE,
     ExposureBalances,
+    compute_min_split_weights,
     compute_noise_factors,
+    update_split_rates,
 )
 from blindtune.protocol.plan_builder import add_split_members
 from blindtune.protocol.roster_datasets import build_dataset
@@ -31,9 +32,8 @@ CASES = [
     (240, 160, 24, 0.5, 296_000),
     (240, 160, 24, 2.9, 296_000),
 ]
-SPLIT_WEIGHTS = (1.0, 0.3, 0.1)
+SPLIT_WEIGHTS = (1.0, 0.1, "lowest")
 ROUND_COUNT = 300
-MAX_CHARGE = (MIN_SPLIT_WEIGHT / REFERENCE_NOISE) ** 2
 
 
 def measure_case(case, split_weight, dropout_probability, is_paced, seed):
@@ -44,19 +44,25 @@ def measure_case(case, split_weight, dropout_probability, is_paced, seed):
     dataset = build_dataset("default", site_count, groups)
     is_online = rng.permutation(site_count) >= offline_count
     balances = ExposureBalances(*np.full((2, site_count), DEFAULT_EXPOSURE_BUDGET))
-    columns, member_count = [], 0
+    columns = []
     for round_index in range(ROUND_COUNT):
         shape = release_count // ROUND_COUNT, site_count
         ready = is_online & (rng.random(shape) >= dropout_probability)
         ready = ready[ready.sum(axis=1) >= cohort_size]
         whole_groups, members = add_split_members(dataset, ready, cohort_size, balances)
-        charges = np.full(len(ready), (split_weight / total_noise) ** 2)
-        member_count += members.sum()
-        pending_count = member_count / site_count * (ROUND_COUNT / (round_index + 1) - 1)
-        demand = is_paced * pending_count * min((split_weight / total_noise) ** 2, MAX_CHARGE)
-        factors = compute_noise_factors(charges, members, balances._replace(expected_demand=demand))
+        is_whole = whole_groups[:, dataset.group_indices]
+        split_weights = compute_min_split_weights(is_whole.sum(axis=1), cohort_size)
+        if split_weight != "lowest":
+            split_weights[:] = split_weight
+        pending_count = is_paced * release_count * (1 - round_index / ROUND_COUNT)
+        balances = balances._replace(
+            pending_precision=pending_count / total_noise**2,
+            split_rates=update_split_rates(balances.split_rates, members, split_weights),
+        )
+        charges = (split_weights / total_noise) ** 2
+        factors = compute_noise_factors(charges, members, balances)
         balances.remaining[:] -= charges / factors**2 @ members
-        weights = whole_groups[:, dataset.group_indices] + split_weight * members
+        weights = is_whole + split_weights[:, None] * members
         totals = weights.sum(axis=1)
         sizes = totals**2 / (weights**2).sum(axis=1)
         columns.append([members.any(axis=1), total_noise * factors / totals, sizes])

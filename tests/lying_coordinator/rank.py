@@ -196,7 +196,9 @@ def find_violations(coordinator):
                 information[pair] += ((weights[pair[0]] - weights[pair[1]]) / noise) ** 2
                 if pair[0] in unsplit and pair[1] not in site_indices:
                     violations.add("split group")
-        if (weights > 0.099).sum() < roster.minimum_cohort_size - roster.colluder_count:
+        honest_count = roster.minimum_cohort_size - roster.colluder_count
+        effective_size = weights.sum() ** 2 / (weights @ weights)
+        if (weights > 0.0099).sum() < honest_count or effective_size < 0.33 * honest_count:
             violations.add("too few sites")
     for pair, amount in information.items():
         if amount > sum(coordinator.sites[index].exposure_budget for index in pair):

@@ -7,9 +7,14 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from blindtune.coordinator.state.exposure import ExposureMirror
-from blindtune.privacy.exposure import ExposureBalances, compute_noise_factors
+from blindtune.privacy.exposure import (
+    ExposureBalances,
+    compute_min_split_weights,
+    compute_noise_factors,
+)
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import plan_builder
+from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.messages import NO_IDS, SiteProfile
 from blindtune.protocol.plan import PlanCohorts, StudyCatalog
 from blindtune.protocol.plan_values import PlanValues
@@ -30,9 +35,11 @@ class Leader:
         self.catalog, self.trials, self.mirror = StudyCatalog(), TrialTable(), ExposureMirror()
         self.catalog.add_study(create_terms(0))
         self.mirror.adopt_roster(self.roster)
+        self.pending_count = 0
 
     def get_balances(self):
-        return self.mirror.get_balances("default", [PROFILE] * self.roster.site_count)
+        balances = self.mirror.get_balances("default", [PROFILE] * self.roster.site_count)
+        return balances._replace(pending_precision=self.pending_count / 0.2**2)
 
     def replace_trials(self, count):
         trials = self.trials
@@ -43,11 +50,20 @@ class Leader:
         return ids
 
     def plan_last_attempt(self, ids, sites, **changes):
-        balances, ready = self.get_balances(), np.tile(sites, (len(ids), 1))
-        cohorts = plan_builder.split_all_groups(self.dataset, ready, balances)
+        ready = np.tile(sites, (len(ids), 1))
+        cohorts = plan_builder.split_all_groups(self.dataset, ready, self.get_balances())
+        return self._plan_cohorts(ids, sites, cohorts, 240, changes)
+
+    def plan_first_attempt(self, ids, sites, margin=0, **changes):
+        ready, size = np.tile(sites, (len(ids), 1)), self.roster.minimum_cohort_size + margin
+        cohorts = plan_builder.add_split_members(self.dataset, ready, size, self.get_balances())
+        return self._plan_cohorts(ids, sites, cohorts, margin, changes)
+
+    def _plan_cohorts(self, ids, sites, cohorts, slack, changes):
         plan = plan_builder.create_plan(
-            1, sites, self.dataset, ids, np.zeros_like(ids), cohorts, 240, self.catalog, balances
-        )
+            1, sites, self.dataset, ids, np.zeros_like(ids), cohorts, slack, self.catalog,
+            self.get_balances(), self.roster.minimum_cohort_size,
+        )  # fmt: skip
         plan = replace(plan, **changes)
         self.mirror.charge_plan(plan, self.roster, self.catalog, self.trials)
         return plan
@@ -74,6 +90,55 @@ def test_exactly_k_sites_afford_16000_evaluations_in_each_of_three_outages(cohor
             assert leader.get_balances().remaining.min() > 0.05
 
 
+@pytest.mark.parametrize("cohort_size", [160, 60])
+def test_each_of_three_short_outages_under_full_load_spends_under_5_percent(cohort_size):
+    leader = Leader(240, cohort_size)
+    survivors = np.random.default_rng(0).permutation(240) < cohort_size
+    leader.pending_count = 296_000
+    for _ in range(3):
+        remaining = leader.get_balances().remaining
+        for _ in range(50):
+            leader.plan_first_attempt(leader.replace_trials(200), np.ones(240, np.bool_))
+        for ids in np.split(leader.replace_trials(16_000), 8):
+            leader.plan_first_attempt(ids, survivors)
+        assert (remaining - leader.get_balances().remaining).max() < 2.5
+
+
+def test_noise_follows_the_split_rate_of_the_evaluations_own_members():
+    balances = ExposureBalances(*np.full((2, 2), 50.0), 1250.0, np.array([0.0, 1.0]))
+    factors = compute_noise_factors(np.full(2, 0.25), np.eye(2, dtype=np.bool_), balances)
+    assert factors == pytest.approx([1, 10], rel=1e-3)
+
+
+@pytest.mark.parametrize("cohort_size", [2, 6, 16, 60, 160])
+def test_lowest_split_weight_keeps_a_third_of_k_as_the_effective_size(cohort_size):
+    counts = np.arange(cohort_size + 9)
+    for least_count, weight in enumerate(compute_min_split_weights(counts, cohort_size)):
+        whole, split = np.meshgrid(counts[least_count:], counts)
+        is_released = whole + split >= cohort_size
+        whole, split = whole[is_released], split[is_released]
+        sizes = (whole + weight * split) ** 2 / (whole + weight**2 * split)
+        assert sizes.min() >= 0.33 * cohort_size
+
+
+@pytest.mark.parametrize(("margin", "expected"), [(0, 0.01), (4, 0.06)])
+def test_split_weight_is_the_lowest_that_is_safe_after_the_permitted_dropouts(margin, expected):
+    leader, sites = Leader(24, 16), ~np.isin(np.arange(24), [0, 4, 8, 12])
+    plan = leader.plan_first_attempt(leader.replace_trials(1), sites, margin)
+    assert plan.split_weights == pytest.approx([expected])
+    PlanCohorts(plan, leader.roster)
+    with pytest.raises(RemoteProtocolError, match=rf"split_weights must be in \[{expected}, 1\]"):
+        PlanCohorts(replace(plan, split_weights=0.99 * plan.split_weights), leader.roster)
+
+
+def test_optional_members_are_outside_whole_groups_and_have_budget_to_spare():
+    dataset, ready = Leader(8, 4).dataset, np.arange(8)[None] > 0
+    balances = ExposureBalances(np.full(8, 50.0), np.array([50, 50, 37, 38, 50, 50, 50, 50.0]))
+    cohorts = plan_builder.add_split_members(dataset, ready, 4, balances)
+    cohorts = plan_builder.add_optional_members(dataset, cohorts, ready, balances)
+    assert np.flatnonzero(cohorts.split_members).tolist() == [1, 3]
+
+
 @settings(deadline=None, max_examples=60)
 @given(
     st.lists(st.floats(1e-8, 1e12), min_size=1, max_size=4),
@@ -83,7 +148,8 @@ def test_exactly_k_sites_afford_16000_evaluations_in_each_of_three_outages(cohor
 )
 def test_no_plan_exhausts_a_budget(distinct_charges, budget, remaining_fraction, demand):
     charges = np.tile(distinct_charges, 2000)
-    balances = ExposureBalances(np.array([budget]), np.array([budget * remaining_fraction]), demand)
+    remaining = np.array([budget * remaining_fraction])
+    balances = ExposureBalances(np.array([budget]), remaining, demand, split_rates=1.0)
     factors = compute_noise_factors(charges, np.ones((len(charges), 1), np.bool_), balances)
     assert (charges / factors**2).sum() < balances.remaining[0]
 
@@ -92,12 +158,6 @@ def test_noise_is_unchanged_for_half_a_budget_and_then_grows_linearly():
     balances = ExposureBalances(np.array([50.0]), np.array([50.0]))
     factors = compute_noise_factors(np.full(800, 0.25), np.ones((800, 1), np.bool_), balances)
     assert factors[[0, 99, 199, 399, 799]] == pytest.approx([1, 1, 2, 4, 8])
-
-
-def test_expected_demand_raises_the_noise_from_the_first_release():
-    balances = ExposureBalances(np.array([50.0]), np.array([50.0]), expected_demand=5000.0)
-    factors = compute_noise_factors(np.array([0.25]), np.ones((1, 1), np.bool_), balances)
-    assert factors == pytest.approx([10], rel=1e-3)
 
 
 def test_whole_groups_come_first_and_then_the_sites_with_most_budget_left():

@@ -7,7 +7,7 @@ import pytest
 
 from blindtune.coordinator.runtime.snapshot import capture_snapshot
 from blindtune.crypto.fixed_point import SCALE
-from blindtune.privacy.exposure import MIN_SPLIT_WEIGHT
+from blindtune.privacy.exposure import BASE_SPLIT_WEIGHT, MIN_SPLIT_WEIGHT
 from blindtune.protocol import mask_removal, messages, site_round
 from tests.deterministic.scenario import Fault, FaultKind
 from tests.deterministic.verdict import compute_plaintext
@@ -43,14 +43,15 @@ def find_exposed_scores(is_split):
         for part in site.contributions.values():
             if 0 < part.score < 1:
                 value = compute_plaintext(terms, part.score)
-                split_value = compute_plaintext(terms, part.score, MIN_SPLIT_WEIGHT)
                 patterns.add(f"{part.score:.6f}"[:-1].encode())
                 for order in "<>":
                     patterns.add(struct.pack(f"{order}d", part.score))
                     patterns.add(struct.pack(f"{order}f", part.score))
                     patterns.add(struct.pack(f"{order}q", value))
                     patterns.add(struct.pack(f"{order}q", value + part.noise))
-                    patterns.add(struct.pack(f"{order}q", split_value + part.noise))
+                    for weight in (MIN_SPLIT_WEIGHT, BASE_SPLIT_WEIGHT):
+                        split_value = compute_plaintext(terms, part.score, weight)
+                        patterns.add(struct.pack(f"{order}q", split_value + part.noise))
     assert len(patterns) > 100
     submitted = [message for message in received if isinstance(message, messages.Submit)]
     values = np.concatenate([message.masked_values for message in submitted]).astype(np.int64)

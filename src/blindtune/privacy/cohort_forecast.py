@@ -5,7 +5,7 @@ import math
 import msgspec
 import numpy as np
 
-from blindtune.privacy.exposure import MIN_SPLIT_WEIGHT
+from blindtune.privacy.exposure import compute_min_split_weights
 from blindtune.schema.arrays import BoolArray, IntArray
 
 
@@ -14,6 +14,7 @@ class CohortSize(msgspec.Struct, frozen=True):
 
     site_count: int
     noise_ratio: float
+    split_weight: float
 
 
 class CohortForecast(msgspec.Struct, frozen=True):
@@ -40,9 +41,10 @@ def forecast_cohorts(
 
     def describe_cohort(whole_count: int, floor: int = minimum_cohort_size) -> CohortSize:
         site_count = max(whole_count, floor)
-        total_weight = whole_count + MIN_SPLIT_WEIGHT * (site_count - whole_count)
+        weight = float(compute_min_split_weights(np.array([whole_count]), minimum_cohort_size)[0])
+        total_weight = whole_count + weight * (site_count - whole_count)
         honest_count = floor - max(colluder_count, 1)
-        return CohortSize(site_count, math.sqrt(site_count / honest_count) / total_weight)
+        return CohortSize(site_count, math.sqrt(site_count / honest_count) / total_weight, weight)
 
     sizes = np.bincount(groups)
     sizes = np.sort(sizes[(sizes > 0) & (np.bincount(groups, ~has_budget) == 0)])

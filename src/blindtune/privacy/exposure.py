@@ -7,34 +7,77 @@ most `B * d**2` in zCDP. No unbiased estimate of either score has a standard err
 `1 / sqrt(2 * B)`. journal/exposure-budget.md has the measurements.
 """
 
+import functools
+import math
 from typing import NamedTuple
 
 import numpy as np
 
-from blindtune.schema.arrays import BoolArray, FloatArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
 DEFAULT_EXPOSURE_BUDGET = 50.0
 MAX_EXPOSURE_BUDGET = 1e30
-MIN_SPLIT_WEIGHT = 0.1
+MIN_SPLIT_WEIGHT = 0.01
+# With this split weight, every cohort's effective size is at least this fraction of K.
+BASE_SPLIT_WEIGHT, MIN_EFFECTIVE_FRACTION = 0.1, 0.33
 # With this noise on a total, a single site's sigma is within the sampler's range.
 MAX_SPLIT_NOISE = 2.0**15
 # The default noise floor. No release takes a larger part of a budget than one with this noise does.
 REFERENCE_NOISE = 0.2
 
-_MAX_CHARGE_FRACTION = 1.001 * (MIN_SPLIT_WEIGHT / REFERENCE_NOISE) ** 2 / DEFAULT_EXPOSURE_BUDGET
+_MAX_CHARGE_FRACTION = 1.001 * (BASE_SPLIT_WEIGHT / REFERENCE_NOISE) ** 2 / DEFAULT_EXPOSURE_BUDGET
 _MIN_THRESHOLD = 0.5
+# The budget is lifelong, so it is paced for this multiple of the running studies' demand.
+_DEMAND_FACTOR = 4.0
+# `ExposureBalances.split_rates` follows about this many planned evaluations.
+_RATE_WINDOW = 1000
 
 
 class ExposureBalances(NamedTuple):
     """Each site's exposure budget for one dataset, and what is left of it.
 
     Attributes:
-        expected_demand: What the rest of the running studies would cost a site without added noise.
+        pending_precision: The sum of `1 / total_noise**2` over the running studies' next releases.
+        split_rates: Each site's recent mean of the squared split weight, which is 0 in an
+            evaluation that does not have it as a split member.
     """
 
     budgets: FloatArray
     remaining: FloatArray
-    expected_demand: float = 0.0
+    pending_precision: float = 0.0
+    split_rates: FloatArray | float = 0.0
+
+
+def compute_min_split_weights(whole_counts: IntArray, minimum_cohort_size: int) -> FloatArray:
+    """Return the lowest split weight of cohorts that keep at least `whole_counts` in whole groups.
+
+    With it, the effective size `sum(weights)**2 / sum(weights**2)` of any K survivors or more is at
+    least `MIN_EFFECTIVE_FRACTION * K`.
+    """
+    return _tabulate_min_split_weights(minimum_cohort_size).take(whole_counts, mode="clip")
+
+
+@functools.cache
+def _tabulate_min_split_weights(minimum_cohort_size: int) -> FloatArray:
+    weights = np.linspace(MIN_SPLIT_WEIGHT, BASE_SPLIT_WEIGHT, 10)
+    whole_counts = np.arange(minimum_cohort_size + 1)[:, None]
+    split_counts = minimum_cohort_size - whole_counts
+    sizes = (whole_counts + split_counts * weights) ** 2 / (
+        whole_counts + split_counts * weights**2
+    )
+    is_sufficient = sizes >= MIN_EFFECTIVE_FRACTION * minimum_cohort_size
+    minimums = np.append(BASE_SPLIT_WEIGHT, weights[is_sufficient.argmax(axis=1)][1:])
+    # More whole members may survive than are guaranteed, and the size is not monotone in them.
+    return np.maximum.accumulate(minimums[::-1])[::-1]
+
+
+def update_split_rates(
+    rates: FloatArray | float, split_members: BoolArray, split_weights: FloatArray
+) -> FloatArray:
+    """Return `ExposureBalances.split_rates` after a plan. Its `split_weights` may be empty."""
+    count, decay = len(split_members), math.exp(-len(split_members) / _RATE_WINDOW)
+    sums = split_weights**2 @ split_members[: len(split_weights)]
+    return np.asarray(decay * rates + (1 - decay) * sums / max(count, 1))
 
 
 def compute_noise_factors(
@@ -43,9 +86,9 @@ def compute_noise_factors(
     """Return the factor on each evaluation's noise with which no budget ever runs out.
 
     A site that has the fraction r of its budget left needs the factor `max(1, t / r)`, where
-    `t = sqrt(expected_demand / budget)`, at least 1/2. At a constant t, `1 / r` and so the noise
-    grow linearly with the number of releases. Over a campaign, t falls as r does, which keeps the
-    noise nearly level.
+    `t = sqrt(demand / budget)`, at least 1/2, and the demand follows from the site's own split
+    rate. At a constant t, `1 / r` and so the noise grow linearly with the number of releases. Over
+    a campaign, t falls as r does, which keeps the noise nearly level.
 
     Args:
         charges: Each evaluation's charge at a factor of 1.
@@ -53,7 +96,9 @@ def compute_noise_factors(
     """
     is_used = split_members.any(axis=0)
     members, budgets = split_members[:, is_used], balances.budgets[is_used]
-    thresholds = np.maximum(np.sqrt(balances.expected_demand / budgets), _MIN_THRESHOLD)
+    rates = np.broadcast_to(balances.split_rates, is_used.shape)[is_used]
+    demands = _DEMAND_FACTOR * balances.pending_precision * rates
+    thresholds = np.maximum(np.sqrt(demands / budgets), _MIN_THRESHOLD)
     ratios = thresholds * budgets / balances.remaining[is_used]
     fractions = members * charges[:, None] / budgets
     # An upper bound on t / r after each evaluation, wherever that exceeds 1.

@@ -16,7 +16,6 @@ from blindtune.metrics.catalog import count_effective_records
 from blindtune.metrics.weights import equalize_weights
 from blindtune.privacy.accounting import compute_evaluation_rho
 from blindtune.privacy.cohort_forecast import CohortForecast, forecast_cohorts
-from blindtune.privacy.exposure import MIN_SPLIT_WEIGHT
 from blindtune.privacy.planner import (
     MAX_USEFUL_NOISE,
     SiteBudget,
@@ -53,7 +52,7 @@ class RungForecast(msgspec.Struct, frozen=True, kw_only=True):
         mean_noise: Of the smallest cohort of whole groups.
         split_mean_noise: Of a release that splits a group.
         split_release_count: So many of those spend half of the smallest exposure budget. Their
-            noise grows from then on.
+            noise grows from then on, or earlier if the studies could need more.
     """
 
     epochs: int
@@ -217,7 +216,9 @@ class CampaignForecaster:
                 lowest_mean_noise=noise * cohorts.largest.noise_ratio / mean_weight,
                 mean_noise=noise * cohorts.smallest.noise_ratio / mean_weight,
                 split_mean_noise=noise * cohorts.split.noise_ratio / mean_weight,
-                split_release_count=int(half_exposure * (noise / MIN_SPLIT_WEIGHT) ** 2),
+                split_release_count=round(
+                    half_exposure * (noise / cohorts.split.split_weight) ** 2
+                ),
             )
             for epochs, count, noise in zip(
                 spec.rung_epochs, _count_evaluations(spec), plan.total_noise, strict=True

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.crypto.keys import compute_digest
-from blindtune.privacy.exposure import MIN_SPLIT_WEIGHT
+from blindtune.privacy.exposure import compute_min_split_weights
 from blindtune.privacy.noise import compute_site_sigmas
 from blindtune.protocol.bitmaps import decode_bitmap, decode_bitmaps
 from blindtune.protocol.codec import RemoteProtocolError
@@ -115,6 +115,14 @@ def select_whole_groups(dataset: Dataset, sites: BoolArray) -> BoolArray:
     return whole
 
 
+def compute_split_weight_limits(
+    whole_counts: IntArray, sizes: IntArray, slack: int, minimum_cohort_size: int
+) -> FloatArray:
+    """Return each cohort's lowest split weight. All that its floor lets it lose may be whole."""
+    lost_counts = np.minimum(sizes - minimum_cohort_size, slack)
+    return compute_min_split_weights(whole_counts - lost_counts, minimum_cohort_size)
+
+
 class PlanCohorts:
     """A plan's participants and cohorts. A cohort is some whole groups and some split members.
 
@@ -146,6 +154,8 @@ class PlanCohorts:
         self.participants = decode_bitmap(plan.participants, roster.site_count)
         self.sizes = self.count_members(dataset.active_mask)
         self.floors: IntArray = np.maximum(roster.minimum_cohort_size, self.sizes - plan.slack)
+        if plan.split_members:
+            self._check_split_weights()
 
     def _check_fields(self) -> None:
         plan, count = self._plan, len(self._plan.evaluation_ids)
@@ -156,8 +166,6 @@ class PlanCohorts:
             )
         if len(plan.extra_value_counts) not in (0, count):
             raise RemoteProtocolError(f"extra_value_counts must have 0 or {count} elements")
-        if not ((plan.split_weights >= MIN_SPLIT_WEIGHT) & (plan.split_weights <= 1)).all():
-            raise RemoteProtocolError(f"split_weights must be in [{MIN_SPLIT_WEIGHT}, 1]")
         if not (plan.noise_factors >= 1).all():
             raise RemoteProtocolError("noise_factors must be at least 1")
         if not self.dataset.has_groups and self.groups.any():
@@ -166,6 +174,18 @@ class PlanCohorts:
             is_excluded = self.expand_whole_groups() | ~self.dataset.active_mask
             if (self.split_members & is_excluded).any():
                 raise RemoteProtocolError("a split member is in a whole group, or is inactive")
+
+    def _check_split_weights(self) -> None:
+        whole_counts = self.sizes - np.count_nonzero(self.split_members, axis=1)
+        minimums = compute_split_weight_limits(
+            whole_counts, self.sizes, self._plan.slack, self._roster.minimum_cohort_size
+        )
+        weights = self._plan.split_weights
+        if not (is_valid := (weights >= minimums) & (weights <= 1)).all():
+            raise RemoteProtocolError(
+                f"split_weights must be in [{minimums[is_valid.argmin()]:g}, 1] for evaluation "
+                f"{self._plan.evaluation_ids[is_valid.argmin()]}"
+            )
 
     def count_members(self, sites: BoolArray) -> IntArray:
         """Return how many of `sites` each cohort has."""

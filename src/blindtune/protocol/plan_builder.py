@@ -6,14 +6,16 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.privacy.exposure import (
+    BASE_SPLIT_WEIGHT,
     MAX_SPLIT_NOISE,
-    MIN_SPLIT_WEIGHT,
     ExposureBalances,
+    compute_min_split_weights,
     compute_noise_factors,
+    update_split_rates,
 )
 from blindtune.protocol.bitmaps import encode_bitmap
 from blindtune.protocol.messages import PLAN_VERSION, Plan
-from blindtune.protocol.plan import StudyCatalog
+from blindtune.protocol.plan import StudyCatalog, compute_split_weight_limits
 from blindtune.protocol.plan_values import compute_exposures, compute_value_noise
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
@@ -22,8 +24,10 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 _ROUNDING_FACTOR = 1 + 2.0**-22
 # No score in a range has a standard deviation above half of it, so a mean with more noise is of no
 # use. P4 still requires its release. With this further factor, that costs next to no exposure.
-_USELESS_MEAN_NOISE = 0.5
-_USELESS_NOISE_FACTOR = 30.0
+_UNINFORMATIVE_MEAN_NOISE = 0.5
+_UNINFORMATIVE_NOISE_FACTOR = 30.0
+# A site joins a cohort that does not need it only with more than this part of its budget left.
+_OPTIONAL_MEMBER_BALANCE = 0.75
 
 
 class Cohorts(NamedTuple):
@@ -63,6 +67,20 @@ def split_all_groups(dataset: Dataset, ready: BoolArray, balances: ExposureBalan
     return Cohorts(groups, _select_candidates(dataset, ready, balances))
 
 
+def add_optional_members(
+    dataset: Dataset, cohorts: Cohorts, sites: BoolArray, balances: ExposureBalances
+) -> Cohorts:
+    """Add those of `sites`, of shape (evaluations, sites), that have exposure budget to spare."""
+    is_whole = cohorts.groups.take(dataset.group_indices, axis=1)
+    has_surplus = balances.remaining > _OPTIONAL_MEMBER_BALANCE * balances.budgets
+    added = _select_candidates(dataset, sites & ~is_whole & has_surplus, balances)
+    return Cohorts(cohorts.groups, cohorts.split_members | added)
+
+
+def _count_whole_members(dataset: Dataset, groups: BoolArray) -> IntArray:
+    return np.asarray(groups @ np.bincount(dataset.group_indices, dataset.active_mask), np.int64)
+
+
 def _select_candidates(dataset: Dataset, ready: BoolArray, balances: ExposureBalances) -> BoolArray:
     return ready & dataset.active_mask & (balances.remaining > 0)
 
@@ -77,9 +95,13 @@ def create_plan(
     slack: int,
     catalog: StudyCatalog,
     balances: ExposureBalances,
+    minimum_cohort_size: int,
     is_confirmation: BoolArray | None = None,
 ) -> Plan:
-    """Return a plan, without digests, that every split member can afford."""
+    """Return a plan, without digests, that every split member can afford.
+
+    Split members get the lowest weight that sites accept, except in a confirmation.
+    """
     plan = Plan(
         round_id=round_id,
         participants=encode_bitmap(participants),
@@ -97,17 +119,24 @@ def create_plan(
     if not cohorts.split_members.any():
         return plan
     total_noise = compute_value_noise(plan, catalog, study_indices)
-    plan = replace(
-        plan,
-        split_members=encode_bitmap(cohorts.split_members),
-        split_weights=np.full(len(evaluation_ids), MIN_SPLIT_WEIGHT),
+    whole_counts = _count_whole_members(dataset, cohorts.groups)
+    split_counts = cohorts.split_members.sum(axis=1)
+    split_weights = compute_split_weight_limits(
+        whole_counts, whole_counts + split_counts, slack, minimum_cohort_size
     )
+    if is_confirmation is not None:
+        split_weights[is_confirmation] = BASE_SPLIT_WEIGHT
+    plan = replace(
+        plan, split_members=encode_bitmap(cohorts.split_members), split_weights=split_weights
+    )
+    rates = update_split_rates(balances.split_rates, cohorts.split_members, split_weights)
     charges = compute_exposures(plan, total_noise)
-    factors = compute_noise_factors(charges, cohorts.split_members, balances)
-    whole_counts = cohorts.groups @ np.bincount(dataset.group_indices, dataset.active_mask)
-    weights = whole_counts + MIN_SPLIT_WEIGHT * cohorts.split_members.sum(axis=1)
-    is_useless = total_noise[: len(factors)] * factors > _USELESS_MEAN_NOISE * weights
-    factors[is_useless & (factors > 1)] *= _USELESS_NOISE_FACTOR
+    factors = compute_noise_factors(
+        charges, cohorts.split_members, balances._replace(split_rates=rates)
+    )
+    weights = whole_counts + split_weights * split_counts
+    is_uninformative = total_noise[: len(factors)] * factors > _UNINFORMATIVE_MEAN_NOISE * weights
+    factors[is_uninformative & (factors > 1)] *= _UNINFORMATIVE_NOISE_FACTOR
     limits = np.full(len(factors), np.inf)
     np.minimum.at(limits, plan.get_value_positions(), MAX_SPLIT_NOISE / total_noise)
     return replace(plan, noise_factors=_round_factors(factors, limits))
@@ -121,17 +150,20 @@ def _round_factors(factors: FloatArray, limits: FloatArray) -> FloatArray:
 def estimate_noise_ratio(
     dataset: Dataset,
     responding: BoolArray,
-    target_size: int,
+    minimum_cohort_size: int,
     total_noise: float,
     balances: ExposureBalances,
 ) -> float:
-    """Return the noise of the next released mean, over that of `target_size` sites in whole groups.
+    """Return the noise of a mean while only `responding` take part, over that of K whole sites.
 
     The result is infinite if `responding` has no cohort at all.
     """
-    groups, split_members = add_split_members(dataset, responding[None], target_size, balances)
-    whole_count = int((groups[0, dataset.group_indices] & dataset.active_mask).sum())
-    total_weight = whole_count + MIN_SPLIT_WEIGHT * int(split_members.sum())
-    charges = np.array([(MIN_SPLIT_WEIGHT / total_noise) ** 2])
-    factor = float(compute_noise_factors(charges, split_members, balances)[0])
-    return factor * target_size / total_weight if total_weight else np.inf
+    groups, members = add_split_members(dataset, responding[None], minimum_cohort_size, balances)
+    whole_counts, split_count = _count_whole_members(dataset, groups), int(members.sum())
+    weights = compute_min_split_weights(whole_counts, minimum_cohort_size)
+    # The responding sites outside whole groups take turns.
+    candidate_count = max(int((responding & dataset.active_mask).sum() - whole_counts[0]), 1)
+    balances = balances._replace(split_rates=weights[0] ** 2 * split_count / candidate_count)
+    factor = float(compute_noise_factors((weights / total_noise) ** 2, members, balances)[0])
+    total_weight = float(whole_counts[0] + weights[0] * split_count)
+    return factor * minimum_cohort_size / total_weight if total_weight else np.inf

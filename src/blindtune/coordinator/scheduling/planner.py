@@ -110,6 +110,7 @@ class RoundPlanner:
             slack,
             context.state.catalog,
             balances,
+            groups.minimum_size,
             trials.is_confirmation[rows],
         )
         forecast.progress.record_closings(rows[trials.plan_count[rows] == 0], forecast.now)

@@ -6,7 +6,7 @@ import msgspec
 import numpy as np
 
 from blindtune.coordinator.state.study import Study
-from blindtune.privacy.exposure import MIN_SPLIT_WEIGHT, REFERENCE_NOISE, ExposureBalances
+from blindtune.privacy.exposure import REFERENCE_NOISE, ExposureBalances, update_split_rates
 from blindtune.privacy.planner import compute_evaluation_counts
 from blindtune.protocol.bitmaps import (
     count_bitmap_bytes,
@@ -20,11 +20,8 @@ from blindtune.protocol.plan import StudyCatalog
 from blindtune.protocol.plan_values import compute_exposures, compute_value_noise
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.trial_table import TrialTable, find_sorted
-from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.schema.study import StudyState
-
-# The estimate of how often a site is a split member follows about the last 50 plans.
-_DECAY_PER_PLAN = 0.98
 
 
 class _Attempt(msgspec.Struct, frozen=True, eq=False):
@@ -44,17 +41,16 @@ class ExposureMirror(msgspec.Struct, eq=False):
     Attributes:
         spent: By dataset, each site's sum of charges.
         attempts: The plans with split members of which an evaluation may still be open.
-        recent_counts: By dataset, decaying counts of split members and of participants, each summed
-            over evaluations.
+        split_rates: By dataset, `ExposureBalances.split_rates`.
     """
 
     spent: dict[str, FloatArray] = {}
     attempts: list[_Attempt] = []
-    recent_counts: dict[str, tuple[float, float]] = {}
+    split_rates: dict[str, FloatArray] = {}
 
     def adopt_roster(self, roster: Roster) -> None:
         """Add the new sites and datasets. A site that rejoins under its name keeps its charges."""
-        self.attempts = []
+        self.attempts, self.split_rates = [], {}
         for dataset in roster.datasets:
             spent = self.spent.get(dataset.name, np.zeros(0))
             by_name = {site.name: amount for site, amount in zip(roster.sites, spent, strict=False)}
@@ -72,13 +68,17 @@ class ExposureMirror(msgspec.Struct, eq=False):
         self, plan: Plan, roster: Roster, catalog: StudyCatalog, trials: TrialTable
     ) -> None:
         """Raise each split member's charge for an evaluation to the maximum over its attempts."""
-        self._count_split_members(plan)
+        ids, site_count = plan.evaluation_ids, roster.site_count
+        members: BoolArray = np.broadcast_to(False, (len(ids), site_count))
+        if plan.split_members:
+            members = decode_bitmaps(plan.split_members, len(ids), site_count)
+        rates = self.split_rates.get(plan.dataset, 0.0)
+        self.split_rates[plan.dataset] = update_split_rates(rates, members, plan.split_weights)
         if not plan.split_members:
             return
-        ids, site_count = plan.evaluation_ids, roster.site_count
         study_indices = trials.study_indices[trials.find_rows(ids)]
         charges = compute_exposures(plan, compute_value_noise(plan, catalog, study_indices))
-        increases = decode_bitmaps(plan.split_members, len(ids), site_count) * charges[:, None]
+        increases = members * charges[:, None]
         self.attempts = [
             attempt
             for attempt in self.attempts
@@ -92,14 +92,6 @@ class ExposureMirror(msgspec.Struct, eq=False):
             increases[rows] = np.clip(unpaid, 0, increases[rows])
         self.spent[plan.dataset] = self.spent.get(plan.dataset, 0) + increases.sum(axis=0)
         self.attempts.append(_Attempt(ids, plan.split_members, charges))
-
-    def _count_split_members(self, plan: Plan) -> None:
-        split_count, total_count = self.recent_counts.get(plan.dataset, (0.0, 0.0))
-        participant_count = int.from_bytes(plan.participants).bit_count()
-        self.recent_counts[plan.dataset] = (
-            _DECAY_PER_PLAN * split_count + int.from_bytes(plan.split_members).bit_count(),
-            _DECAY_PER_PLAN * total_count + participant_count * len(plan.evaluation_ids),
-        )
 
     def get_site_spending(self, site_index: int) -> dict[str, float]:
         """Return a site's sums of charges, by dataset."""
@@ -118,14 +110,13 @@ class ExposureMirror(msgspec.Struct, eq=False):
             if profile and (dataset := profile.datasets.get(dataset_name)):
                 budgets[index] = dataset.exposure_budget
                 spent[index] = profile.sum_spending(self.get_site_spending(index), dataset_name)
-        split_count, total_count = self.recent_counts.get(dataset_name, (0.0, 1.0))
         precision = sum(
             _estimate_pending_precision(study)
             for study in studies
             if study.progress.state == StudyState.RUNNING and study.terms.dataset == dataset_name
         )
-        demand = MIN_SPLIT_WEIGHT**2 * precision * split_count / total_count
-        return ExposureBalances(budgets, np.maximum(budgets - spent, 0), demand)
+        rates = self.split_rates.get(dataset_name, 0.0)
+        return ExposureBalances(budgets, np.maximum(budgets - spent, 0), precision, rates)
 
     def create_statement(
         self, site_index: int, roster: Roster, trials: TrialTable
