@@ -288,3 +288,5 @@ def test_site_list_gives_regions_and_datasets(run_cli):
     assert roster.datasets[:2] == (ct, mri)
     assert roster.get_dataset("xray").list_groups() == [(0, 2, 4, 6, 8), (9, 10, 11)]
     assert roster.get_dataset("xray").standby_sites == (5, 7)
+    rows = run_cli("consortium", "show", "out").splitlines()[-12:]
+    assert [rows[index].split()[2] for index in (2, 3, 5, 11)] == ["0", "1", "1,1,-", "9"]

@@ -35,6 +35,7 @@ def test_membership_changes_keep_the_study_and_the_budgets(live, run_cli):
         (site.is_active, site.is_connected, site.release_count)
         for site in live.client.list_sites()[:2]
     ] == [(False, False, count) for count in release_counts]
+    assert [site.group for site in live.client.list_sites()] == [None, None, 2, 2]
     live.stop_members("b")
 
     run_cli("consortium", "add-site", "out", live.create_request("e"))

@@ -21,6 +21,14 @@ from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.roster_groups import DEFAULT_GROUP_SIZE
 
 
+def map_group_ids(dataset: Dataset) -> dict[int, int]:
+    """Map each grouped site to its group's lowest site index.
+
+    Unlike `group_labels`, that identifies a group in every dataset and roster version.
+    """
+    return {index: group[0] for group in dataset.list_groups() for index in group}
+
+
 def describe_roster(roster: Roster) -> Iterator[str]:
     yield f"Consortium: {_escape_name(roster.consortium)}"
     yield f"Roster version: {roster.version}"
@@ -129,8 +137,8 @@ def _describe_entries(roster: Roster) -> Iterator[tuple[str, str]]:
     """Yield the status and the table row of each roster entry."""
     memberships: list[dict[str, int | str]] = [{} for _ in roster.sites]
     for dataset in roster.datasets:
-        for index in dataset.grouped_sites:
-            memberships[index][dataset.name] = dataset.group_labels[index]
+        for index, group_id in map_group_ids(dataset).items():
+            memberships[index][dataset.name] = group_id
         for index in dataset.standby_sites:
             memberships[index][dataset.name] = "-"
     for index, (site, groups) in enumerate(zip(roster.sites, memberships, strict=True)):

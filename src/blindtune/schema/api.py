@@ -186,12 +186,13 @@ class ReplicaHealth(msgspec.Struct, frozen=True, kw_only=True):
 class SiteDataset(msgspec.Struct, frozen=True):
     """A site's group and budgets in one dataset.
 
+    `group` is the lowest site index in the site's group, or null while the site is on standby.
     The fractions are the log's mirror of the site's ledger, which is the authority. They are null
     until the site has declared the dataset.
     """
 
     name: str
-    group: int
+    group: int | None
     budget_fraction_spent: float | None = None
     exposure_fraction_spent: float | None = None
 
@@ -200,13 +201,13 @@ class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
     """One site's participation. It holds nothing that depends on the site's scores.
 
     A site that is revoked, or on standby while groups remain, is not active.
-    `group` is that of its first dataset, and the spent fractions are the largest of `datasets`.
+    `group` is its first in `datasets`, and the spent fractions are the largest of `datasets`.
     `slot_utilization` is the busy fraction of its training slots, which only the leader knows.
     """
 
     index: int
     name: str
-    group: int
+    group: int | None
     is_active: bool
     is_connected: bool
     release_count: int

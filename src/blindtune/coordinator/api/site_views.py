@@ -7,8 +7,8 @@ import numpy as np
 
 from blindtune.coordinator.api.context import ReplicaInterface
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.deployment.reports import map_group_ids
 from blindtune.protocol.messages import SiteProfile
-from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema import api
 from blindtune.schema.arrays import FloatArray
 
@@ -42,12 +42,15 @@ def build_status(replica: ReplicaInterface, state: CampaignState) -> api.Replica
 def build_sites(replica: ReplicaInterface, state: CampaignState) -> list[api.SiteStatus]:
     roster, is_connected = replica.kit.roster, replica.get_connected_mask().tolist()
     utilization = replica.get_slot_utilization().tolist()
+    group_ids = {dataset.name: map_group_ids(dataset) for dataset in roster.datasets}
     sites = []
     for index, site in enumerate(roster.sites):
         # The kit's roster has more sites than the log until a leader adopts it.
         profile = state.profiles[index] if index < len(state.profiles) else None
         datasets = [
-            _build_site_dataset(state, index, profile, dataset)
+            _build_site_dataset(
+                state, index, profile, dataset.name, group_ids[dataset.name].get(index)
+            )
             for dataset in roster.datasets
             if dataset.active_mask[index] or (profile and dataset.name in profile.datasets)
         ]
@@ -56,7 +59,7 @@ def build_sites(replica: ReplicaInterface, state: CampaignState) -> list[api.Sit
                 index=index,
                 name=site.name,
                 region=site.region or None,
-                group=datasets[0].group if datasets else site.group,
+                group=next((each.group for each in datasets if each.group is not None), None),
                 is_active=bool(roster.active_mask[index]),
                 is_connected=is_connected[index],
                 release_count=int(state.site_release_counts[index]) if profile else 0,
@@ -77,9 +80,8 @@ def _find_maximum(values: list[float | None]) -> float | None:
 
 
 def _build_site_dataset(
-    state: CampaignState, index: int, profile: SiteProfile | None, dataset: Dataset
+    state: CampaignState, index: int, profile: SiteProfile | None, name: str, group: int | None
 ) -> api.SiteDataset:
-    name, group = dataset.name, dataset.group_labels[index]
     if profile is None or (declared := profile.datasets.get(name)) is None:
         return api.SiteDataset(name, group)
 

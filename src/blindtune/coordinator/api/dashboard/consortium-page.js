@@ -58,7 +58,7 @@ function createSiteMap(sites, getParticipation) {
         ]),
       onpointerleave: hideTooltip,
     });
-  const groups = [...Map.groupBy(sites, (site) => `${site.datasets[0]?.name} ${site.group}`).values()];
+  const groups = [...Map.groupBy(sites, (site) => site.group).values()];
   return createHtml("div", { class: "site-map" }, groups.map((group) => createHtml("div", {}, group.map(createCell))));
 }
 
@@ -73,7 +73,7 @@ function listBudgetColumns(title, key) {
 }
 
 function listColumns(getParticipation) {
-  const formatDatasets = (site) => site.datasets.map(({ name, group }) => `${name} (${group})`).join(", ");
+  const formatDatasets = (site) => site.datasets.map(({ name, group }) => `${name} (${group ?? "standby"})`).join(", ");
   return [
     { title: "Site", getKey: (site) => site.name, render: (site) => createName(site.name) },
     { title: "State", getKey: (site) => describeSite(site)[0], render: (site) => createBadge(...describeSite(site)) },
