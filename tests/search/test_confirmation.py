@@ -1,3 +1,5 @@
+from dataclasses import replace
+
 import numpy as np
 import pytest
 
@@ -80,8 +82,39 @@ def test_missing_group_is_named_and_filled_in_and_repeats_do_not_shrink_its_vari
     result = recommend_confirmed(build_spec(), results, predictor)
     assert (result.missing_site_indices, result.confirmation_count) == ((8, 9, 10, 11), 2)
     assert result.estimate == pytest.approx(0.8)
-    sampling_sd = 0.06 * np.sqrt(1 / 2 - 1 / 3)
+    excess_shares, group_effects = np.array([[1 / 6, 1 / 6, -1 / 3], [0.1, 0.1, -0.2]])
+    sampling_sd = np.sqrt(excess_shares**2 @ (0.06**2 + group_effects**2))
     assert result.upper_bound - 0.8 == pytest.approx(NORMAL_MARGIN * sampling_sd, rel=1e-3)
+
+
+@pytest.mark.parametrize("direction", ["maximize", "minimize"])
+def test_interval_covers_a_candidate_that_diverges_at_groups_which_the_model_does_not_know(
+    direction,
+):
+    """Each of 40 sites is a group, 4 of them diverge, and each is missing with probability 0.14."""
+    rng, spec = np.random.default_rng(0), build_spec(direction=direction)
+    scores = np.abs((direction == "minimize") - 0.85 * (np.arange(40) >= 4))
+    group_sds = np.full((1, 40), 0.02)
+    prior = CandidatePrior(scores[-1:], np.eye(1) * 0.005**2, 0 * group_sds, group_sds)
+    is_covered = []
+    for cohort in rng.random((200, 40)) > 0.14:
+        results = replace(
+            build_results([1], [rng.normal(scores[cohort].mean(), 0.002)], 0.002),
+            cohorts=np.packbits([[np.ones(40, np.bool_)], [cohort]], axis=-1, bitorder="little"),
+            population=Population(np.ones(40), np.arange(40)),
+        )
+        result = recommend_confirmed(spec, results, lambda _: prior)
+        is_covered.append(result.lower_bound <= scores.mean() <= result.upper_bound)
+    assert 0.8 <= np.mean(is_covered) <= 0.95
+
+
+def test_score_above_the_forecast_does_not_widen_the_interval():
+    results = build_results([1], [0.8], cohorts=GROUP_INDICES < 2)
+    exact, pessimistic = (
+        recommend_confirmed(build_spec(), results, build_predictor(mean, 0.001, group_sd=0.02))
+        for mean in (0.8, 0.6)
+    )
+    assert exact == pessimistic
 
 
 def test_repeats_that_each_lack_another_group_cancel_the_groups_errors():

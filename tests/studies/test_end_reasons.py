@@ -55,6 +55,14 @@ def test_unloadable_checkpoints_end_the_study_early(trial_count):
     assert len(study.trials) <= 60
 
 
+def test_a_study_whose_trainers_fail_at_the_last_rungs_does_not_complete():
+    campaign = ScriptedCampaign()
+    study = campaign.create_study(rung_epochs=(1, 3, 9, 27))
+    campaign.run_to_end(lambda trials: get_rungs(trials.evaluation_ids) >= 2)
+    assert study.progress.end_reason == EndReason.TRAINER_FAILURES
+    assert "9 epochs" in study.progress.end_detail
+
+
 def test_a_study_completes_although_some_settings_always_fail():
     campaign = ScriptedCampaign()
     study = campaign.create_study(trial_count=60)

@@ -52,18 +52,11 @@ def recommend_confirmed(
     weights = results.population.weights
     observed_weights = weights * _select_observed_sites(results)
     unobserved_share = 1 - observed_weights.sum() / weights.sum()
-    scores, variances = np.transpose(
-        [
-            _pool_releases(results, trials, observed_weights, effects, sds)
-            for trials, effects, sds in zip(
-                candidates, prior.group_effects, prior.group_sds, strict=True
-            )
-        ]
-    )
+    scores, variances = _estimate_scores(spec, results, candidates, observed_weights, prior)
     sign = 1.0 if spec.direction == "maximize" else -1.0
     is_baseline = _match_baseline(spec, codes)
-    merits = sign * _compute_posterior_means(prior, scores, variances)
-    winner = int(np.where(is_baseline, -np.inf, merits).argmax())
+    utilities = sign * _compute_posterior_means(prior, scores, variances)
+    winner = int(np.where(is_baseline, -np.inf, utilities).argmax())
     low, high = spec.score_range
     margins = _compute_margins(len(candidates))
     gain = None
@@ -72,11 +65,11 @@ def recommend_confirmed(
         difference = sign * (scores[winner] - scores[baseline])
         if difference > 0:
             gains = difference + margins * np.sqrt(variances[winner] + variances[baseline])
-            gain = _extend_to_all_sites(gains, unobserved_share, low - high, high - low)
+            gain = extend_to_all_sites(gains, unobserved_share, low - high, high - low)
         else:
             winner, gain = baseline, Estimate(0.0, 0.0, 0.0)
     values = scores[winner] + sign * margins * np.sqrt(variances[winner])
-    score = _extend_to_all_sites(values, unobserved_share, low, high)
+    score = extend_to_all_sites(values, unobserved_share, low, high)
     trials = candidates[winner]
     is_missing = (weights > 0) & ~results.unpack_cohorts(trials, -1).any(axis=0)
     return Recommendation(
@@ -111,24 +104,54 @@ def _select_observed_sites(results: StudyResults) -> BoolArray:
     return np.asarray(results.unpack_cohorts(trials, rungs).any(axis=0))
 
 
+def _estimate_scores(
+    spec: StudySpec,
+    results: StudyResults,
+    candidates: list[IntArray],
+    target_weights: FloatArray,
+    prior: CandidatePrior,
+) -> FloatArray:
+    """Return the candidates' scores and their variances, with shape (2, candidates).
+
+    The groups' effects are averages over the settings, so at one candidate each is uncertain by
+    its own size. A score below the forecast can mean that some groups fail at this candidate
+    alone. That adds the variance between groups that the shortfall has if it is concentrated in
+    as few of them as the score range allows (Bhatia and Davis, 2000).
+    """
+
+    def pool_candidates(group_variances: FloatArray) -> FloatArray:
+        rows = zip(candidates, prior.group_effects, group_variances, strict=True)
+        return np.transpose([_pool_releases(results, target_weights, *row) for row in rows])
+
+    group_variances = prior.group_sds**2 + prior.group_effects**2
+    scores, variances = pool_candidates(group_variances)
+    worst_score = spec.score_range[spec.direction == "minimize"]
+    residuals = scores - prior.means
+    squares = np.maximum(residuals**2 - prior.covariance.diagonal() - variances, 0.0)
+    shortfalls = np.sqrt(squares) * ((residuals < 0) == (spec.direction == "maximize"))
+    group_count = len(np.unique(results.population.group_indices[target_weights > 0]))
+    depths = np.minimum(group_count * shortfalls, np.abs(scores - worst_score))
+    return pool_candidates(group_variances + (shortfalls * depths)[:, None])
+
+
 def _pool_releases(
     results: StudyResults,
-    trials: IntArray,
     target_weights: FloatArray,
+    trials: IntArray,
     group_effects: FloatArray,
-    group_sds: FloatArray,
+    group_variances: FloatArray,
 ) -> tuple[float, float]:
     """Return one configuration's mean score under `target_weights`, and its variance.
 
     This is generalized least squares: releases that lack the same sites share an error.
     """
     weights, groups = results.population.weights, results.population.group_indices
-    is_mate = (groups[:, None] == groups) & (weights > 0)[:, None]
+    is_same_group = (groups[:, None] == groups) & (weights > 0)[:, None]
     cohorts = results.unpack_cohorts(trials, -1)
-    is_split = ~cohorts @ is_mate
+    is_split = ~cohorts @ is_same_group
     shares = cohorts * weights * np.where(is_split, results.split_weights[trials, -1, None], 1.0)
     excess = shares / shares.sum(axis=1, keepdims=True) - target_weights / target_weights.sum()
-    site_variances = group_sds[groups] ** 2 * is_mate.sum(axis=0)
+    site_variances = group_variances[groups] * is_same_group.sum(axis=0)
     covariance = (excess * site_variances) @ excess.T + np.diag(results.noise_sds[trials, -1] ** 2)
     precisions = np.linalg.solve(covariance, np.ones(len(trials)))
     scores = results.means[trials, -1] - excess @ group_effects[groups]
@@ -140,8 +163,10 @@ def _compute_posterior_means(
 ) -> FloatArray:
     """Update the prior, first widened by any variance of `scores` that it does not explain."""
     residuals = scores - prior.means
-    misfit = max(float(np.mean(residuals**2 - prior.covariance.diagonal() - variances)), 0.0)
-    covariance = prior.covariance + misfit * np.eye(len(scores))
+    unexplained_variance = max(
+        float(np.mean(residuals**2 - prior.covariance.diagonal() - variances)), 0.0
+    )
+    covariance = prior.covariance + unexplained_variance * np.eye(len(scores))
     return prior.means + covariance @ np.linalg.solve(covariance + np.diag(variances), residuals)
 
 
@@ -156,7 +181,7 @@ def _compute_margins(candidate_count: int) -> FloatArray:
     return -ndtri(np.array([tail + COVERAGE, 0.5, tail]))
 
 
-def _extend_to_all_sites(
+def extend_to_all_sites(
     values: FloatArray, unobserved_share: float, low: float, high: float
 ) -> Estimate:
     """Widen the observed sites' bounds and estimate for any value in [low, high] at the others."""

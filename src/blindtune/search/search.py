@@ -6,7 +6,7 @@ import numpy as np
 
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
-from blindtune.schema.study import EndReason, Outcome, StudySpec
+from blindtune.schema.study import EndReason, Outcome, Recommendation, StudySpec
 from blindtune.search.advice import NEW_TRIAL, Advice, SearchLimits, Steps
 from blindtune.search.budget import Budget, plan_confirmations
 from blindtune.search.completeness import select_complete
@@ -18,7 +18,11 @@ from blindtune.search.model.forecast import TrialModel
 from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.proposals import Proposer
 from blindtune.search.ranking import Ranker, Ranking, queue_promotions
-from blindtune.search.recommendation import recommend_trial
+from blindtune.search.recommendation import (
+    recommend_challenger,
+    recommend_finalist,
+    recommend_leader,
+)
 from blindtune.search.results import StudyResults
 from blindtune.search.warm_start import Source, fit_predictors
 
@@ -61,20 +65,38 @@ class Search:
         if ranking is None:
             return Advice(steps, waiting, None, end_reason)
 
-        # Confirmations overlap only last-rung promotions, which take about as long as they do.
-        rungs = np.r_[history.release_counts[history.open_trials], steps.rungs]
-        rungs = np.r_[rungs, limits.queued.rungs[~limits.queued.is_confirmation]]
         count = min(budget.confirmation_count, limits.step_count - len(steps))
-        if count and (rungs >= max(history.rung_count - 1, 1)).all():
+        if count and finalists.is_search_ending(steps.rungs, self._spec.rung_epochs):
             others = np.vstack([self._baseline, self._proposer.predict_optimum(history, ranking)])
             steps += self._build_confirmations(finalists.select_codes(ranking, others, count))
-        is_settled = finalists.is_settled and len(steps) == 0
+        result = None
+        if finalists.is_settled and len(steps) == 0:
+            result = recommend_finalist(self._spec, history, self._model)
+        if result and finalists.may_challenge:
+            result, steps = self._challenge_result(result, history, finalists, limits)
         return Advice(
             steps,
             np.setdiff1d(waiting, np.concatenate(promotions)),
-            recommend_trial(self._spec, history, self._model, ranking, is_settled),
+            result or recommend_leader(history, self._model, ranking),
             end_reason,
         )
+
+    def _challenge_result(
+        self, result: Recommendation, history: History, finalists: Finalists, limits: SearchLimits
+    ) -> tuple[Recommendation, Steps]:
+        """Confirm a trial whose release beats `result`. Without budget or time, recommend it.
+
+        Only a confirmation replaces a result that a challenger or a baseline was compared with.
+        """
+        budget = Budget(self._spec, history.results, limits, confirmation_count=1)
+        is_confirmable = budget.confirmation_count > 0 and limits.time_fraction < 1
+        codes = history.codes[:0]
+        if (trial := finalists.find_challenger(result, is_confirmable)) is not None:
+            if is_confirmable:
+                codes = history.codes[[trial]][: limits.step_count]
+            elif not finalists.is_challenged and self._spec.baseline is None:
+                result = recommend_challenger(history, self._model, trial, result)
+        return result, self._build_confirmations(codes)
 
     def _plan_steps(
         self,

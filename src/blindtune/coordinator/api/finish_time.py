@@ -1,44 +1,84 @@
 """Extrapolates a running study's finish time from its recent evaluations."""
 
+import math
+
 import numpy as np
 
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.state.tables import History
-from blindtune.protocol.trial_table import get_rungs
+from blindtune.privacy.planner import compute_evaluation_counts
+from blindtune.protocol.trial_table import get_rungs, get_trial_ids
+from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.search.budget import plan_confirmations
 
 # The campaign's latest evaluations. A bound keeps the cost independent of the campaign's size.
 WINDOW_ROW_COUNT = 50_000
 
 
 def estimate_end_time(study: Study, history: History, now: float) -> float | None:
-    """Return when the study's limits are reached at its recent rate, plus one full training.
+    """Return when the remaining evaluations and then a confirmation end, at the recent rate.
 
-    The rate counts only the time in which the study had an open evaluation, so a pause does not
-    lower it. The result is None without a recent evaluation of the first rung.
+    An evaluation takes a fixed overhead plus a time per epoch. The result is None without a recent
+    release.
     """
     start = max(len(history) - WINDOW_ROW_COUNT, 0)
     rows = start + np.flatnonzero(history.study_index[start:] == study.index)
-    rungs = get_rungs(history.evaluation_id[rows])
-    is_new_trial = (rungs == 0) & history.cohort[rows].any(axis=1)
-    if not is_new_trial.any():
+    rows = rows[history.cohort[rows].any(axis=1)]
+    if history.is_confirmation[rows].all():
         return None
+    spec, ids = study.spec, history.evaluation_id[rows]
     opened_times, closed_times = history.opened_time[rows], history.closed_time[rows]
-    window_start = history.closed_time[start] if start else -np.inf
-    # Between two successive closings, the study was busy since the earliest opening of a later row.
-    busy_starts = np.maximum(
-        np.minimum.accumulate(opened_times[::-1])[::-1], np.append(window_start, closed_times[:-1])
-    )
-    busy_seconds = (closed_times - busy_starts).sum()
-    epochs = study.count_epochs(rungs, history.is_confirmation[rows])
+    epochs = study.count_epochs(get_rungs(ids), history.is_confirmation[rows])
+    seconds = closed_times - opened_times
+    overhead = _fit_overhead(epochs, seconds, spec.seconds_per_epoch)
+    epoch_seconds = max((seconds - overhead).sum() / epochs.sum(), 0.0)
 
-    spec, progress = study.spec, study.progress
-    remaining_count = spec.trial_count - np.count_nonzero(~np.isnan(study.trials.means[:, 0]))
-    work_ratio = remaining_count / is_new_trial.sum()
-    if spec.max_epochs is not None:
-        work_ratio = min(work_ratio, (spec.max_epochs - progress.assigned_epochs) / epochs.sum())
-    last_start_time = closed_times[is_new_trial][-1] + max(work_ratio, 0) * busy_seconds
-    if spec.max_seconds is not None:
-        last_start_time = min(last_start_time, progress.created_time + spec.max_seconds)
-    is_longest = epochs == epochs.max()
-    seconds_per_epoch = (closed_times - opened_times)[is_longest].mean() / epochs.max()
-    return max(float(last_start_time + seconds_per_epoch * spec.rung_epochs[-1]), now)
+    confirmation_time = closed_times[~history.is_confirmation[rows]][-1]
+    if not study.trials.is_confirmation[-1]:
+        window_start = history.closed_time[start] if start else -np.inf
+        busy_seconds = _sum_busy_seconds(opened_times, closed_times, window_start)
+        work_seconds = _count_remaining_work(study) @ [overhead, epoch_seconds]
+        confirmation_time += busy_seconds * work_seconds / seconds.sum()
+        confirmation_time = max(confirmation_time, now)
+    limit = study.progress.created_time + (spec.max_seconds or math.inf)
+
+    # Only the complete evaluations have waited for the slowest sites, as a confirmation does.
+    numbers = study.trials.trial_id.searchsorted(get_trial_ids(ids))
+    is_complete = study.trials.is_complete[numbers, get_rungs(ids)]
+    complete_seconds = float((seconds - overhead) @ is_complete) / max(int(epochs @ is_complete), 1)
+    confirmation_seconds = overhead + spec.rung_epochs[-1] * max(epoch_seconds, complete_seconds)
+    return max(float(min(confirmation_time, limit) + confirmation_seconds), now)
+
+
+def _fit_overhead(epochs: IntArray, seconds: FloatArray, declared_epoch_seconds: float) -> float:
+    """Return the intercept of `seconds` over `epochs`. Equal `epochs` use the declared slope."""
+    if np.ptp(epochs):
+        intercept = np.polyfit(epochs, seconds, 1, w=epochs**-0.5)[1]
+    else:
+        intercept = seconds.mean() - declared_epoch_seconds * epochs[0]
+    return float(np.clip(intercept, 0, np.median(seconds)))
+
+
+def _sum_busy_seconds(
+    opened_times: FloatArray, closed_times: FloatArray, start_time: float
+) -> float:
+    """Return the time since `start_time` with an open evaluation, which a pause does not add to."""
+    # Between two successive closings, the study was busy since the earliest opening of a later row.
+    earliest_times = np.minimum.accumulate(opened_times[::-1])[::-1]
+    busy_starts = np.maximum(earliest_times, np.append(start_time, closed_times[:-1]))
+    return float((closed_times - busy_starts).sum())
+
+
+def _count_remaining_work(study: Study) -> FloatArray:
+    """Return the evaluations and the epochs that are left before the confirmations.
+
+    They follow successive halving, or the study's evaluations per trial if those are more.
+    """
+    spec, trials = study.spec, study.trials
+    costs = np.array([np.ones(len(study.added_epochs)), study.added_epochs])
+    planned_counts = np.array(compute_evaluation_counts(spec), np.float64)
+    planned_counts *= min((spec.max_epochs or math.inf) / (costs[1] @ planned_counts), 1.0)
+    planned = costs @ planned_counts - [0, plan_confirmations(spec) * spec.rung_epochs[-1]]
+    counts = np.count_nonzero(~np.isnan(trials.means[~trials.is_confirmation]), axis=0)
+    planned[0] = max(planned[0], counts.sum() * planned_counts[0] / counts[0])
+    return np.asarray(np.maximum(planned - costs @ counts, 0.0))

@@ -1,5 +1,7 @@
 """Tells a researcher why a study makes no progress or ended early, and what its result covers."""
 
+import numpy as np
+
 from blindtune.coordinator.api.context import ReplicaInterface
 from blindtune.coordinator.state.study import Study
 from blindtune.deployment.names import join_names
@@ -8,6 +10,9 @@ from blindtune.schema.study import EndReason, StudyState
 
 _EXTEND = "`blindtune study extend` continues it."
 _SITE_STATUS = "`blindtune site status` at a site has the details."
+# A rung looks clipped if the mean of this many releases or more is within this many standard errors
+# of the best bound, and the standard error is below this fraction of the score range.
+_MIN_SATURATED_COUNT, _SATURATION_SDS, _MAX_SATURATION_ERROR = 3, 2.0, 0.02
 # Format strings over the study's `spec` and the logged `detail`.
 _END_NOTICES = {
     EndReason.TRIAL_COUNT: "",
@@ -85,7 +90,30 @@ def _describe_stall(replica: ReplicaInterface, study: Study, abandoned_count: in
 
 
 def describe_result(study: Study, best: RecommendedTrial | None) -> str:
-    """Say how well the recommendation is confirmed, and which sites it describes."""
+    """Say how well the recommendation is confirmed, which sites it describes, and any clipping."""
+    summary = _describe_confirmation(study, best)
+    if best is not None and (epochs := _find_saturated_epochs(study)):
+        summary += (
+            f" The releases at {epochs} epochs are at the best bound of score_range = "
+            f"{list(study.spec.score_range)}, to which sites clip their scores. {_SITE_STATUS}"
+        )
+    return summary
+
+
+def _find_saturated_epochs(study: Study) -> int | None:
+    """Return the epochs of the first rung whose mean release is the best possible score."""
+    spec, trials = study.spec, study.trials
+    low, high = spec.score_range
+    gaps = high - trials.means if spec.direction == "maximize" else trials.means - low
+    counts = np.maximum(np.count_nonzero(~np.isnan(gaps), axis=0), 1)
+    errors = np.sqrt(np.nansum(trials.noise_sds**2, axis=0)) / counts
+    is_saturated = np.nansum(gaps, axis=0) / counts < _SATURATION_SDS * errors
+    is_saturated &= counts >= _MIN_SATURATED_COUNT
+    is_saturated &= errors < _MAX_SATURATION_ERROR * (high - low)
+    return spec.rung_epochs[is_saturated.argmax()] if is_saturated.any() else None
+
+
+def _describe_confirmation(study: Study, best: RecommendedTrial | None) -> str:
     has_ended = study.progress.state.is_terminal
     if best is None:
         return (
@@ -93,7 +121,10 @@ def describe_result(study: Study, best: RecommendedTrial | None) -> str:
         )
     if not (count := best.confirmation_count):
         status = "Not confirmed" if has_ended else "Not confirmed yet"
-        return f"{status}: the score is a model's estimate, and slow sites may differ."
+        return (
+            f"{status}: the score is an estimate, and its interval allows for any score at the "
+            "sites that have not trained these settings."
+        )
     confirmed = f"Confirmed by {count} fresh {'trial' if count == 1 else 'trials'}"
     summary = f"{confirmed} at every site."
     if best.missing_sites:

@@ -1,4 +1,4 @@
-"""Drives one study in the leader: it consults the search, queues its steps, and ends the study."""
+"""Drives one study in the leader: it queries the search, queues its steps, and ends the study."""
 
 import math
 
@@ -43,7 +43,7 @@ class StudyDriver:
         self._queue = Steps.create_empty(len(study.space.names))
         self._enqueued_indices: IntArray = np.zeros(0, np.int64)
         self._overdue_streak = OverdueStreak(study)
-        self._obstacle: Ending | None = None
+        self._blocking_ending: Ending | None = None
         self._request: ProposalRequest | None = None
         self._result: ProposalResult | None = None
         self._requested_enqueued_indices = self._enqueued_indices
@@ -60,7 +60,7 @@ class StudyDriver:
 
     def count_demand(self, now: float, planned_count: int = 0) -> int:
         """Return how many evaluations may open once `planned_count` open ones are released."""
-        if self._obstacle or self.study.progress.state != StudyState.RUNNING:
+        if self._blocking_ending or self.study.progress.state != StudyState.RUNNING:
             return 0
         free_count = self.study.spec.concurrent_trials - self.study.progress.open_count
         # Half of the steps wait for the planned results, and all do if only one is planned.
@@ -156,7 +156,7 @@ class StudyDriver:
         study, cohort_size = self.study, self._state.roster.minimum_cohort_size
         if study.progress.state.is_terminal:
             return
-        self._obstacle = (
+        self._blocking_ending = (
             find_site_shortage(study, declines, cohort_size)
             or find_trainer_fault(study)
             or self._overdue_streak.find_ending()
@@ -171,12 +171,12 @@ class StudyDriver:
             event = records.StudyStateChanged(study.index, reason.state, detail, reason)
             self._outbox.log_event(event, now)
         elif not self.is_requesting and now >= self._retry_time:
-            self._consult_search(demand, is_current, now)
+            self._request_advice(demand, is_current, now)
 
     def _find_ending(self, now: float) -> Ending | None:
         study = self.study
-        if self._obstacle or study.search_error:
-            return self._obstacle
+        if self._blocking_ending or study.search_error:
+            return self._blocking_ending
         if len(self._queue) or not self._has_all_steps:
             # Confirmations that cannot open get the time that one may take, after `max_seconds`.
             seconds = float(study.compute_deadline_seconds(np.array(study.spec.rung_epochs))[-1])
@@ -205,7 +205,7 @@ class StudyDriver:
                 self._outbox.log_event(records.RecommendationChanged(self.study.index, latest), now)
                 self._logged_time = now
 
-    def _consult_search(self, demand: int, is_current: bool, now: float) -> None:
+    def _request_advice(self, demand: int, is_current: bool, now: float) -> None:
         study, progress = self.study, self.study.progress
         enqueued = study.find_unstarted_enqueued_indices()
         if len(enqueued):

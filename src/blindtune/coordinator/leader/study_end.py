@@ -63,6 +63,11 @@ def find_trainer_fault(study: Study, is_final: bool = False) -> Ending | None:
         if streak >= _MIN_STREAK or not has_resumed:
             detail = f"the sites' trainers failed to resume {streak} checkpoints in a row"
             return Ending(EndReason.CHECKPOINT_FAILURES, detail)
+    if is_final and trials.has_failed[:, -1].any() and np.isnan(trials.means[:, -1]).all():
+        is_failing = trials.has_failed.any(axis=0) & np.isnan(trials.means).all(axis=0)
+        epochs = study.spec.rung_epochs[is_failing.argmax()]
+        detail = f"the sites' trainers failed, and no evaluation of {epochs} epochs was released"
+        return Ending(EndReason.TRAINER_FAILURES, detail)
     return None
 
 

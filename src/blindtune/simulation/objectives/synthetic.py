@@ -36,7 +36,7 @@ NETWORK_SPACE: dict[str, dict[str, Any]] = {
 NUMERIC_COUNT = 10
 OPTIMIZER_COUNT = 4
 ACTIVATION_COUNT = 3
-LEARNING_RATE, BATCH_SIZE, LAYER_COUNT, HIDDEN_UNITS, DROPOUT = range(5)
+LEARNING_RATE, BATCH_SIZE, HIDDEN_UNITS, DROPOUT = 0, 1, 3, 4
 
 # Linear forms over the numeric settings in [-0.5, 0.5], in the order of `NETWORK_SPACE`.
 # Large, regularized networks with small steps converge late, so learning curves cross.

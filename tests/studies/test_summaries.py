@@ -1,0 +1,41 @@
+"""What the API says about a study's result and its finish time."""
+
+import numpy as np
+import pytest
+
+from blindtune.coordinator.api.finish_time import estimate_end_time
+from blindtune.coordinator.api.notices import describe_result
+from blindtune.coordinator.api.results import capture_recommendations
+from blindtune.protocol.trial_table import get_rungs
+from tests.studies.support import ScriptedCampaign
+
+
+def test_summary_names_the_rung_whose_scores_are_clipped():
+    campaign = ScriptedCampaign()
+    study = campaign.create_study(total_noise=0.2)
+    campaign.run_to_end()
+    [best] = capture_recommendations(
+        study, campaign.state.roster, study.progress.recommendations[-1:]
+    )()
+    assert "clip" not in describe_result(study, best)
+    means = study.trials.means[:, 1:]
+    means[~np.isnan(means)] = 1.0
+    assert "at 3 epochs are at the best bound" in describe_result(study, best)
+
+
+@pytest.mark.parametrize(("overhead", "epoch_seconds"), [(10.0, 0.01), (0.0, 10.0)])
+def test_finish_time_separates_the_overhead_from_the_time_per_epoch(overhead, epoch_seconds):
+    campaign = ScriptedCampaign()
+    study = campaign.create_study(
+        trial_count=40, concurrent_trials=1, rung_epochs=(1, 27), seconds_per_epoch=epoch_seconds
+    )
+    start_time, end_times = campaign.now, []
+    while not study.progress.state.is_terminal:
+        campaign.open_evaluations()
+        trials = campaign.state.trials
+        epochs = study.count_epochs(get_rungs(trials.evaluation_ids), trials.is_confirmation)
+        campaign.now += float((overhead + epoch_seconds * epochs).sum())
+        campaign.release_evaluations()
+        end_times.append(estimate_end_time(study, campaign.state.history, campaign.now))
+    durations = np.array(end_times[3:]) - start_time
+    assert durations == pytest.approx(campaign.now - start_time, rel=0.2)
