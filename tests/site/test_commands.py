@@ -99,7 +99,8 @@ async def test_status_follows_the_agent_until_a_clean_stop(deployment, tmp_path)
     await wait_until(lambda: read_status(tmp_path / "data").trainings.get("completed") == 1)
     exit_code, output = await deployment.run_command("status", "--json")
     status = json.loads(output)
-    assert (exit_code, status["trainings"]["failed"], status["trainings"]["queued"]) == (0, 1, 1)
+    assert (exit_code, status["trainings"]["failed"], status["trainings"]["queued"]) == (1, 1, 1)
+    assert "no longer serves it with behavior = 'raise'" in output
     # Each evaluation costs (1 / 100 records) ** 2 / (2 * 0.5 ** 2).
     assert status["budget_fraction_spent"] == pytest.approx(4 * 2e-4 / 0.185069, rel=1e-3)
     await wait_until(lambda: len(read_trainer_events(tmp_path)) == 4)

@@ -6,10 +6,13 @@ import time
 import numpy as np
 import pytest
 
+from blindtune.privacy.planner import SiteBudget
 from blindtune.site.trainer_policy import TrainerPolicy
 from blindtune.site.training import trainer_health
+from blindtune.site.training.durations import estimate_training_seconds
 from blindtune.site.training.failure_regions import Observation, locate_region
-from blindtune.site.training.health_check import list_corners
+from blindtune.site.training.health_check import list_corners, list_probe_values
+from blindtune.site.training.score_file import read_scores
 from tests.site.backend_driver import FAILURE
 from tests.support.waiting import wait_until
 
@@ -22,28 +25,46 @@ THRESHOLD_SOURCE = f"""
             raise ValueError
         return 0.5
 """
+PROBE_VALUES = list_probe_values(
+    TrainerPolicy(
+        function="a:b",
+        settings={f"x{index}": UNIT_RANGE for index in range(10)}
+        | {"solver": {"type": "categorical", "choices": ["lbfgs", "saga"]}}
+        | {"penalty": {"type": "categorical", "choices": ["l1", "l2"]}},
+    )
+)
 
 
 def get_problems(driver):
     return " ".join(next(iter(driver.backend.health.values())).list_problems())
 
 
-async def test_bisection_of_a_record_ends_after_three_failures(open_backend, tmp_path):
-    driver, rng = await open_backend(THRESHOLD_SOURCE, settings=SETTINGS), np.random.default_rng(0)
+async def test_threshold_of_one_setting_is_blocked_before_any_query(open_backend):
+    driver = await open_backend(THRESHOLD_SOURCE, settings=SETTINGS)
+    values = np.linspace(0.68, 0.75, 8)
+    outcomes = [await driver.train_trial({"x": value, "unused": 0.3}) for value in values]
+    assert outcomes == [0.5] + [FAILURE] * 7
+    assert [alarm.split(" with ")[1] for alarm in driver.alarms] == ["x > 0.6875"]
+
+
+async def test_bisection_of_a_record_ends_at_its_first_failure(open_backend, tmp_path):
+    """The first check misses this threshold, because it needs another categorical value."""
+    source = THRESHOLD_SOURCE.replace("if ", "if params['kind'] == 'b' and ")
+    settings = SETTINGS | {"kind": {"type": "categorical", "choices": ["a", "b"]}}
+    driver, rng = await open_backend(source, settings=settings), np.random.default_rng(0)
     bounds = [0.0, 1.0]
     for _ in range(24):
-        params = {"x": sum(bounds) / 2, "unused": rng.random()}
+        params = {"x": sum(bounds) / 2, "unused": rng.random(), "kind": "b"}
         bounds[await driver.train_trial(params) == FAILURE] = params["x"]
-    assert abs(bounds[0] - SECRET_VALUE) > 0.001
-    assert len(driver.alarms) == 1
-    assert driver.alarms[0].endswith("with x > 0.730469")
+    assert bounds == pytest.approx([0.6875] * 2, abs=1e-6)
+    assert [alarm.split(" with ")[1] for alarm in driver.alarms] == ["kind = 'b' and x > 0.6875"]
 
     await driver.backend.close()
-    driver = await open_backend(THRESHOLD_SOURCE, settings=SETTINGS)
-    codes = np.array([[0.731, 0], [0.7, 0]])
+    driver = await open_backend(source, settings=settings)
+    codes = np.array([[0.731, 0, 1], [0.68, 0, 1]])
     assert driver.backend.select_blocked(driver.terms, codes).tolist() == [True, False]
     trainer_health.clear_blocked_regions(tmp_path / "data")
-    assert await driver.train_trial({"x": 0.731, "unused": 0}) == 0.5
+    assert await driver.train_trial({"x": 0.731, "unused": 0, "kind": "b"}) == 0.5
 
 
 async def test_trainer_is_blocked_when_its_failures_need_too_many_regions(
@@ -52,14 +73,13 @@ async def test_trainer_is_blocked_when_its_failures_need_too_many_regions(
     monkeypatch.setattr(trainer_health, "MAX_REGION_COUNT", 1)
     driver = await open_backend()
     for behavior, expected in (("raise", 0.01), ("kill", FAILURE)):
-        for _ in range(3):
-            await driver.train_trial(behavior)
+        await driver.train_trial(behavior)
         assert await driver.train_trial() == expected
     assert driver.alarms[-1].endswith("with any settings")
 
 
 @pytest.mark.parametrize(
-    ("condition", "expected"), [("params['x'] > 0.85", "x > 0.8"), ("epochs > 1", "epochs >= 3")]
+    ("condition", "expected"), [("params['x'] > 0.85", "x > 0.8125"), ("epochs > 1", "epochs >= 3")]
 )
 async def test_failures_of_long_trainings_block_no_training_that_worked(
     open_backend, condition, expected
@@ -147,6 +167,7 @@ async def test_diverged_run_takes_as_long_as_a_successful_one(open_backend):
     [
         lambda params: (params["solver"], params["penalty"]) == ("lbfgs", "l1"),
         lambda params: params["x3"] > 0.7,
+        lambda params: 0.1 < params["x3"] < 0.3,
     ],
 )
 async def test_region_has_the_failures_and_few_working_settings(is_failing):
@@ -162,11 +183,61 @@ async def test_region_has_the_failures_and_few_working_settings(is_failing):
     async def reproduces_failure(params):
         return is_failing(params)
 
-    region = await locate_region(failure, successes, [], reproduces_failure)
+    region = await locate_region(failure, successes, PROBE_VALUES, reproduces_failure)
     is_blocked = np.array([region.contains_training(params, 1) for params in configurations])
     expected = np.array(list(map(is_failing, configurations)))
     assert is_blocked[expected].all()
-    assert is_blocked[~expected].mean() < 0.25
+    assert is_blocked[~expected].mean() < 0.12
+
+
+@pytest.mark.parametrize(
+    ("is_failing", "expected"),
+    [
+        (lambda x0, x1: x0 * x1 > 0.3, "x0 > 0.3125 and x1 > 0.5"),
+        (lambda x0, x1: max(x0, x1) > 0.7, "x1 > 0.6875"),
+    ],
+)
+async def test_failure_that_no_value_of_a_success_removes_has_a_bounded_region(
+    is_failing, expected
+):
+    async def reproduces_failure(params):
+        return is_failing(**params)
+
+    failure, success = (Observation({"x0": value, "x1": value}, 0, 1) for value in (0.9, 0.5))
+    assert (
+        str(await locate_region(failure, [success], PROBE_VALUES, reproduces_failure)) == expected
+    )
+
+
+def test_diverged_run_is_not_early_when_its_neighbors_are_cheaper():
+    rng = np.random.default_rng(0)
+
+    def observe_training():
+        params = {f"x{index}": rng.random() for index in range(10)} | {"width": rng.uniform(1, 50)}
+        return Observation(params, 0, 1, params["width"] * rng.lognormal(sigma=0.05))
+
+    successes, trainings = ([observe_training() for _ in range(count)] for count in (60, 200))
+    ratios = [estimate_training_seconds(item, successes) / item.seconds for item in trainings]
+    assert np.mean(np.less(ratios, 1)) < 0.05
+    assert 0.9 < min(ratios) < max(ratios) < 1.5
+
+
+async def test_problems_and_logs_quote_no_score(open_backend, caplog):
+    driver = await open_backend("def train(epochs, **_): return 0.5 if epochs < 3 else 1.731592")
+    assert await driver.train_trial(rung=1) == 1.731592
+    assert "score_range" in caplog.text
+    assert "1.7" not in caplog.text + get_problems(driver)
+
+
+@pytest.mark.parametrize(("invalid_count", "expected"), [(1, False), (10, True)])
+@pytest.mark.parametrize("value", [math.nan, math.inf])
+def test_only_mostly_invalid_predictions_count_as_diverged(
+    tmp_path, value, invalid_count, expected
+):
+    predictions = [value] * invalid_count + [0.5] * (10 - invalid_count)
+    np.savez(tmp_path / "score.npz", predictions=predictions, labels=np.arange(10) % 2)
+    scores = read_scores(tmp_path / "score.npz", ("accuracy",), SiteBudget(1, 10, 0.2), (0, 1))
+    assert scores.has_diverged == expected
 
 
 @pytest.mark.parametrize("setting_count", [1, 2, 3, 12])

@@ -1,7 +1,7 @@
 """Generalizes a failed training to the region of the settings that a site stops serving."""
 
 import math
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Mapping, Sequence
 from functools import partial
 from typing import Any, TypeAlias, TypeGuard
 
@@ -11,6 +11,7 @@ from msgspec.structs import replace
 MAX_PROBED_CHOICES = 4
 
 Params: TypeAlias = dict[str, Any]
+FailureTest: TypeAlias = Callable[[Params], Awaitable[bool]]
 
 
 class Observation(msgspec.Struct, frozen=True):
@@ -42,7 +43,7 @@ class Region(msgspec.Struct, frozen=True):
             and params.keys().isdisjoint(self.omitted)
             and all(name in params and params[name] == self.values[name] for name in self.values)
             and all(
-                _is_number(value := params.get(name))
+                is_number(value := params.get(name))
                 and (low is None or low < value)
                 and (high is None or value < high)
                 for name, (low, high) in self.intervals.items()
@@ -67,9 +68,7 @@ def compute_distance(first: Params, second: Params) -> float:
     """Return the sum of the settings' relative differences, each between 0 and 1."""
     pairs = [(first.get(name), second.get(name)) for name in first | second]
     return math.fsum(
-        abs(left - right) / (abs(left) + abs(right))
-        if _is_number(left) and _is_number(right)
-        else 1
+        abs(left - right) / (abs(left) + abs(right)) if is_number(left) and is_number(right) else 1
         for left, right in pairs
         if left != right
     )
@@ -78,29 +77,33 @@ def compute_distance(first: Params, second: Params) -> float:
 async def locate_region(
     failure: Observation,
     successes: Sequence[Observation],
-    corners: Sequence[Params],
-    reproduces_failure: Callable[[Params], Awaitable[bool]],
+    probe_values: Mapping[str, Sequence[Any]],
+    reproduces_failure: FailureTest,
 ) -> Region:
     """Return the region around `failure` in the settings that cause it. `successes` is not empty.
 
-    Each setting in turn takes its values from the nearest successes, or else from `corners`, and is
-    a cause if a training then succeeds. A numeric cause is blocked up to the nearest successes, so
-    that no later training can locate the boundary more precisely.
+    Each setting in turn takes values from the nearest successes and from `probe_values`, and is a
+    cause if a training then succeeds. A numeric cause is blocked up to the nearest of those values
+    that work, so that no later training can locate the boundary more precisely.
     """
     comparable = [item for item in successes if item.epochs >= failure.epochs] or successes
     params, causes = failure.params, []
     working = sorted((item.params for item in comparable), key=partial(compute_distance, params))
     # Omitted settings are added first, so that a conditional one is never missing.
     for name in sorted(params | working[0], key=params.__contains__):
-        probes = _list_probes(params, name, [*working, *corners])
-        for probe in probes:
+        for probe in _list_probes(params, name, working, probe_values[name]):
             if not await reproduces_failure(probe):
                 causes.append(name)
                 working.append(probe)
                 break
         else:
-            params = probes[0] if name not in params else params
+            # This also removes the first of two independent causes, so that the second shows.
+            params = params | {name: working[0].get(name, params.get(name))}
     region = _widen_region(replace(failure, params=params), causes, working)
+    for name, (low, high) in region.intervals.items():
+        find_bound = partial(_find_bound, params, name, probe_values[name], reproduces_failure)
+        bounds = await find_bound(low, direction=-1), await find_bound(high, direction=1)
+        region = replace(region, intervals=region.intervals | {name: bounds})
     if failure.completed_epochs:
         return region
     # A confirmation starts at epoch 0, but its failure says nothing against shorter trainings.
@@ -112,17 +115,51 @@ async def locate_region(
     return replace(region, min_epochs=max(working_epochs, default=0) + 1)
 
 
-def _list_probes(params: Params, name: str, sources: Sequence[Params]) -> list[Params]:
+def _list_probes(
+    params: Params, name: str, working: Sequence[Params], probe_values: Sequence[Any]
+) -> list[Params]:
     """Return copies of `params` with other values of one setting."""
-    values = {repr(item[name]): item[name] for item in sources if name in item}
-    probes = [probe for value in values.values() if (probe := params | {name: value}) != params]
-    return probes[: 1 if _is_number(params.get(name)) else MAX_PROBED_CHOICES]
+    values = [item[name] for item in working if name in item]
+    if is_number(params.get(name)):
+        nearest = [value for value in values if value != params[name]][:1]
+        values = [*nearest, probe_values[0], probe_values[-1]]
+    else:
+        values += probe_values
+    distinct = {repr(value): params | {name: value} for value in values}.values()
+    return [probe for probe in distinct if probe != params][
+        : MAX_PROBED_CHOICES if name in params else 1
+    ]
+
+
+async def _find_bound(
+    params: Params,
+    name: str,
+    probe_values: Sequence[Any],
+    reproduces_failure: FailureTest,
+    bound: float | None,
+    direction: int,
+) -> float | None:
+    """Bisect the `probe_values` between a failure and `bound`. Return the nearest that works."""
+    limit = math.inf if bound is None else direction * bound
+    values = [
+        value
+        for value in probe_values
+        if is_number(value) and direction * params[name] < direction * value < limit
+    ]
+    values.sort(key=lambda value: direction * value)
+    while values:
+        index = len(values) - 1 if bound is None else len(values) // 2
+        if await reproduces_failure(params | {name: values[index]}):
+            values = values[index + 1 :]
+        else:
+            bound, values = values[index], values[:index]
+    return bound
 
 
 def _widen_region(failure: Observation, causes: list[str], working: Sequence[Params]) -> Region:
     params = failure.params
     values = {name: params[name] for name in causes if name in params}
-    numbers = {name: value for name, value in values.items() if _is_number(value)}
+    numbers = {name: value for name, value in values.items() if is_number(value)}
     region = Region(
         min_epochs=failure.completed_epochs + 1,
         values={name: value for name, value in values.items() if name not in numbers},
@@ -143,5 +180,5 @@ def _widen_region(failure: Observation, causes: list[str], working: Sequence[Par
     return region
 
 
-def _is_number(value: Any) -> TypeGuard[float]:
+def is_number(value: Any) -> TypeGuard[float]:
     return isinstance(value, int | float) and not isinstance(value, bool)

@@ -1,5 +1,6 @@
 """Trainings that a site runs for itself. They cost no budget, and their results stay local."""
 
+import contextlib
 import time
 from typing import Any
 
@@ -9,13 +10,17 @@ from msgspec.structs import replace
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
 from blindtune.site.trainer_policy import TrainerPolicy
-from blindtune.site.training.failure_regions import Observation
+from blindtune.site.training.failure_regions import Observation, Params
 from blindtune.site.training.trainer_process import TrainingError
 from blindtune.site.training.training import Scores, TrainerId, Training
 from blindtune.site.training.training_slot import TrainingSlot
 
 # Some settings may always fail, so a trainer is healthy if one of this many configurations works.
 CANDIDATE_COUNT = 8
+# Probes locate a failure to this fraction of a setting's range, so its region reveals no more.
+PROBE_STEP = 1 / 16
+# Probes stay this far inside the range, because a bound itself, such as 0, is often invalid.
+_PROBE_MARGIN = 2.0**-10
 
 
 async def run_local_training(
@@ -41,6 +46,15 @@ async def run_local_training(
     return replace(request, seconds=time.monotonic() - start_time), scores
 
 
+async def probe_training(
+    slot: TrainingSlot, trainer_id: TrainerId, request: Observation
+) -> Observation | None:
+    """Return `request` with its duration, or None if it fails."""
+    with contextlib.suppress(TrainingError):
+        return (await run_local_training(slot, trainer_id, request))[0]
+    return None
+
+
 async def check_new_trainer(slot: TrainingSlot, trainer_id: TrainerId) -> Observation:
     """Return a training that resumes and has a plausible score, or raise the first error."""
     trainer = slot.policy.get_trainer(*trainer_id)
@@ -64,6 +78,41 @@ async def check_new_trainer(slot: TrainingSlot, trainer_id: TrainerId) -> Observ
     if errors:
         raise TrainingError(errors[0])
     return diverged[0]
+
+
+async def probe_bounds(
+    slot: TrainingSlot, trainer_id: TrainerId, reference: Params
+) -> tuple[list[Observation], list[Observation]]:
+    """Move the numeric settings of `reference` to their bounds. Return successes and failures.
+
+    They move all together, and one at a time only if that fails.
+    """
+    space = SearchSpace(slot.policy.get_trainer(*trainer_id).settings)
+    center = np.nan_to_num(space.convert_to_unit(space.encode_params([reference])), nan=0.5)
+    is_numeric, successes, failures = space.choice_counts == 0, [], []
+    for bound in (_PROBE_MARGIN, 1 - _PROBE_MARGIN) if is_numeric.any() else ():
+        is_moved = np.vstack([is_numeric, np.diag(is_numeric)[is_numeric]])
+        points = np.where(is_moved, bound, center)
+        for index, params in enumerate(space.decode_params(space.convert_from_unit(points))):
+            if success := await probe_training(slot, trainer_id, Observation(params, 0, 1)):
+                successes.append(success)
+                if not index:
+                    break
+            elif index:
+                failures.append(Observation(params, 0, 1))
+    return successes, failures
+
+
+def list_probe_values(trainer: TrainerPolicy) -> dict[str, list[Any]]:
+    """Return each setting's choices, or its values at intervals of `PROBE_STEP`, in order."""
+    steps = np.arange(0, 1 + PROBE_STEP, PROBE_STEP).clip(_PROBE_MARGIN, 1 - _PROBE_MARGIN)
+    values = {}
+    for name, definition in trainer.settings.items():
+        space = SearchSpace({name: {key: definition[key] for key in definition if key != "when"}})
+        count = int(space.choice_counts[0])
+        points = (np.arange(count) + 0.5) / count if count else steps
+        values[name] = [item[name] for item in _decode_distinct_points(space, points[:, None])]
+    return values
 
 
 def list_corners(trainer: TrainerPolicy) -> list[dict[str, Any]]:

@@ -68,7 +68,8 @@ def _compute_metrics(
             f"validation_records = {counts.validation_records}"
         )
     values = tuple(metric.compute_score(predictions, counts) for metric in metrics)
-    has_diverged = bool(np.isnan(predictions.values).any())
+    # The coordinator sees the delay of a diverged run, so a few records must not cause it.
+    has_diverged = bool(np.isfinite(predictions.values).mean() < 0.5)
     return Scores(values, has_diverged, _find_problem(predictions, metrics, counts))
 
 

@@ -1,7 +1,8 @@
 """Decides what one trainer still serves. See journal/trainer-failures.md.
 
 The coordinator sees whether a training failed, without noise. A trainer whose failure depends on a
-setting and a record therefore answers exact queries about that record, so a site allows only a few.
+setting and a record therefore answers exact queries about that record, so a site blocks the
+region of each failure, and a new trainer is probed for failures before it serves any query.
 """
 
 import contextlib
@@ -19,13 +20,15 @@ from msgspec.structs import replace
 from blindtune.schema.files import write_file_atomically
 from blindtune.site.policy import SitePolicy
 from blindtune.site.training.checkpoints import compute_path_key
-from blindtune.site.training.failure_regions import (
-    Observation,
-    Region,
-    compute_distance,
-    locate_region,
+from blindtune.site.training.durations import estimate_training_seconds
+from blindtune.site.training.failure_regions import Observation, Params, Region, locate_region
+from blindtune.site.training.health_check import (
+    check_new_trainer,
+    list_probe_values,
+    probe_bounds,
+    probe_training,
+    run_local_training,
 )
-from blindtune.site.training.health_check import check_new_trainer, list_corners, run_local_training
 from blindtune.site.training.trainer_process import TrainingError
 from blindtune.site.training.training import TrainerId
 from blindtune.site.training.training_slot import TrainingSlot
@@ -33,10 +36,8 @@ from blindtune.site.training.training_slot import TrainingSlot
 logger = logging.getLogger(__name__)
 
 HEALTH_DIRECTORY_NAME = "trainer-health"
-MAX_UNEXPLAINED_FAILURES = 3
-MAX_REGION_COUNT = 6
+MAX_REGION_COUNT = 12
 KEPT_SUCCESS_COUNT = 256
-DURATION_NEIGHBOR_COUNT = 3
 CHECK_INTERVAL_SECONDS = 24 * 3600.0
 MIN_SUSPENSION_SECONDS = 5.0
 MAX_SUSPENSION_SECONDS = 3600.0
@@ -47,13 +48,15 @@ class HealthRecord(msgspec.Struct):
 
     Attributes:
         reference: The training that passed the trainer's first check. Later checks repeat it.
-        failures: Those that no health check explains and no blocked region contains.
+        failures: Those that wait for a health check.
+        initial_region_count: The regions from the first check. No limit applies to these.
     """
 
     reference: Observation | None = None
     successes: list[Observation] = []
     failures: list[Observation] = []
     regions: list[Region] = []
+    initial_region_count: int = 0
 
 
 class TrainerHealth:
@@ -78,12 +81,11 @@ class TrainerHealth:
         self._path = data_directory / HEALTH_DIRECTORY_NAME / f"{key}.json"
         self._raise_alarm = raise_alarm
         self._record = _read_record(self._path)
-        self._unchecked_count = 0
         self._is_checking = False
         self._suspension_seconds = MIN_SUSPENSION_SECONDS
         self.error: str | None = None
         self.warning: str | None = None
-        is_due = not self.is_offered or len(self._record.failures) >= MAX_UNEXPLAINED_FAILURES
+        is_due = not self.is_offered or bool(self._record.failures)
         self.next_check_time = time.monotonic() + (0 if is_due else CHECK_INTERVAL_SECONDS)
 
     @property
@@ -103,7 +105,7 @@ class TrainerHealth:
         if self.error:
             return [Region()]
         if self._record.regions and self._path.with_suffix(".cleared").exists():
-            self._record.regions, self._record.failures = [], []
+            self._record.regions, self._record.initial_region_count = [], 0
             self.save_record()
         return self._record.regions
 
@@ -126,45 +128,36 @@ class TrainerHealth:
     def record_failure(self, failure: Observation) -> None:
         """Count a failure, and schedule a health check ahead of the trainer's next training."""
         self._record.failures.append(failure)
-        self._unchecked_count += 1
         self.save_record()
         if not self.is_check_pending:
             self.next_check_time = time.monotonic()
 
     def estimate_seconds(self, training: Observation) -> float:
         """Return a high estimate of how long `training` takes when it does not diverge."""
-        added_epochs = training.epochs - training.completed_epochs
-
-        def rank_similarity(item: Observation) -> tuple[int, float]:
-            epoch_difference = abs(item.epochs - item.completed_epochs - added_epochs)
-            return epoch_difference, compute_distance(item.params, training.params)
-
-        neighbors = sorted(self._list_successes(), key=rank_similarity)[:DURATION_NEIGHBOR_COUNT]
-        return max(
-            item.seconds * max(1, added_epochs / max(item.epochs - item.completed_epochs, 1))
-            for item in neighbors
-            if rank_similarity(item)[0] == rank_similarity(neighbors[0])[0]
-        )
+        return estimate_training_seconds(training, self._list_successes())
 
     async def run_check(self, slot: TrainingSlot) -> None:
         """Run the health check, and block the regions of failures that it does not explain."""
         record, self._is_checking, self.next_check_time = self._record, True, math.inf
         try:
             if record.reference is None:
-                record.reference = await check_new_trainer(slot, self.trainer_id)
+                await self._check_new_trainer(slot)
             else:
                 await run_local_training(slot, self.trainer_id, record.reference)
         except TrainingError as error:
             logger.error("trainer %s fails its health check %s", self.trainer_id, error)
-            del record.failures[max(len(record.failures) - self._unchecked_count, 0) :]
+            record.failures = []
             self.error, delay_seconds = str(error), self._suspension_seconds
             # The suspension never shrinks, in case a study's trainings make the check fail.
             self._suspension_seconds = min(2 * delay_seconds, MAX_SUSPENSION_SECONDS)
         else:
             self.error, delay_seconds = None, CHECK_INTERVAL_SECONDS
-            while len(record.failures) >= MAX_UNEXPLAINED_FAILURES:
-                await self._diagnose_failure(slot, record.failures[-1])
-        self._unchecked_count, self._is_checking = 0, False
+            while record.failures:
+                region_count = len(self.list_blocked_regions()) - record.initial_region_count
+                failure, successes = record.failures[0], self._list_successes()
+                await self._block_failure(slot, failure, successes, region_count < MAX_REGION_COUNT)
+                del record.failures[0]
+        self._is_checking = False
         if self.is_offered:  # Otherwise the next check is at the agent's next start.
             self.save_record()
             self.next_check_time = time.monotonic() + delay_seconds
@@ -179,32 +172,41 @@ class TrainerHealth:
         reference = [self._record.reference] if self._record.reference else []
         return self._record.successes[::-1] + reference
 
-    async def _diagnose_failure(self, slot: TrainingSlot, failure: Observation) -> None:
-        async def reproduces_failure(training: Observation, params: dict[str, Any]) -> bool:
-            with contextlib.suppress(TrainingError):
-                await run_local_training(slot, self.trainer_id, replace(training, params=params))
-                return False
-            return True
+    async def _check_new_trainer(self, slot: TrainingSlot) -> None:
+        reference = await check_new_trainer(slot, self.trainer_id)
+        successes, failures = await probe_bounds(slot, self.trainer_id, reference.params)
+        for failure in failures:
+            await self._block_failure(slot, failure, [reference, *successes], may_add_region=True)
+        self._record.reference, self._record.successes = reference, successes
+        self._record.initial_region_count = len(self._record.regions)
 
-        record = self._record
-        if not await reproduces_failure(failure, failure.params):
-            record.failures = [item for item in record.failures if item is not failure]
+    async def _block_failure(
+        self,
+        slot: TrainingSlot,
+        failure: Observation,
+        successes: list[Observation],
+        may_add_region: bool,
+    ) -> None:
+        """Block the region of a failure that the site can reproduce, or else the whole trainer."""
+
+        async def reproduces_failure(training: Observation, params: Params) -> bool:
+            return not await probe_training(slot, self.trainer_id, replace(training, params=params))
+
+        is_new = not self.is_blocked(failure.params, failure.epochs)
+        if not is_new or not await reproduces_failure(failure, failure.params):
             return
         region = Region()
-        if len(self.list_blocked_regions()) < MAX_REGION_COUNT:
+        if may_add_region:
             # Few trainings are long, so the successes nearest to a long failure are far from it.
             shortest = Observation(failure.params, completed_epochs=0, epochs=1)
             if failure.epochs > 1 and await reproduces_failure(shortest, failure.params):
                 failure = shortest
-            corners = list_corners(slot.policy.get_trainer(*self.trainer_id))
+            values = list_probe_values(slot.policy.get_trainer(*self.trainer_id))
             region = await locate_region(
-                failure, self._list_successes(), corners, partial(reproduces_failure, failure)
+                failure, successes, values, partial(reproduces_failure, failure)
             )
-        record.regions = [*self.list_blocked_regions(), region]
+        self._record.regions = [*self.list_blocked_regions(), region]
         self._path.with_suffix(".cleared").unlink(missing_ok=True)
-        record.failures = [
-            item for item in record.failures if not self.is_blocked(item.params, item.epochs)
-        ]
         self._raise_alarm(
             f"trainer {self.trainer_id} passes its health check but fails repeatedly, so the site "
             f"no longer serves it with {region}"
