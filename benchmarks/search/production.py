@@ -2,13 +2,19 @@
 
 from collections.abc import Callable
 from dataclasses import replace
+from functools import partial
+from typing import Any
 
+import msgspec
 import numpy as np
 
 from benchmarks.search.results import Incumbent, StudySummary, StudyTrace
 from benchmarks.search.settings import RUNG_EPOCHS, RunSettings
 from blindtune.coordinator.effects import ProposalRequest, ProposalResult
+from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
+from blindtune.coordinator.scheduling.config import SchedulerConfig
+from blindtune.schema.errors import InputError
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import StudySpec
 from blindtune.simulation.campaign import SimulatedStudy
@@ -20,12 +26,16 @@ ROUND_TRIP_MS = 600.0
 TICKS_PER_EPOCH = 5
 # A study fails if it takes this many times as long as its epochs, one at a time at the median site.
 TIME_LIMIT_FACTOR = 30
+# Every site meets deadlines of this many times the median site's training time.
+WAITING_DEADLINE_COST_FACTOR = 60.0
 
 
 def run_production(
     settings: RunSettings,
     objective: Objective,
     answer_request: Callable[[ProposalRequest], ProposalResult] | None = None,
+    config: SchedulerConfig | None = None,
+    **spec_fields: Any,
 ) -> StudyTrace:
     spec = StudySpec(
         name=settings.problem,
@@ -40,6 +50,7 @@ def run_production(
         seed=settings.seed,
         max_epochs=settings.compute_epoch_budget(),
         allow_high_noise=True,
+        **spec_fields,
     )
     space = SearchSpace(objective.search_space)
     study = SimulatedStudy(spec, objective, space, 0.0, range(settings.site_count))
@@ -47,13 +58,22 @@ def run_production(
         _build_scenario(settings),
         [study],
         tick_seconds=settings.seconds_per_epoch / TICKS_PER_EPOCH,
+        create_leader=partial(LeaderCore, config=config),
         answer_request=answer_request,
     )
     return _trace_study(campaign.run_campaign())
 
 
 def run_waiting_for_all(settings: RunSettings, objective: Objective) -> StudyTrace:
-    """Run the product with every evaluation complete."""
+    """Run the product with every site in every release.
+
+    Every evaluation is complete, no site is ever overdue, and no site has a queue.
+    """
+    if settings.dropout_probability:
+        raise InputError(
+            f"dropout_probability = {settings.dropout_probability} must be 0 for wait-for-all, "
+            "which would wait for a silent site until the deadline"
+        )
     worker = ProposalWorker()
 
     def answer_request(request: ProposalRequest) -> ProposalResult:
@@ -63,7 +83,14 @@ def run_waiting_for_all(settings: RunSettings, objective: Objective) -> StudyTra
         )
         return replace(result, advice=replace(result.advice, steps=steps))
 
-    return run_production(settings, objective, answer_request)
+    open_count = min(settings.concurrent_trials, settings.training_slots or settings.trial_count)
+    return run_production(
+        msgspec.structs.replace(settings, concurrent_trials=open_count, training_slots=0),
+        objective,
+        answer_request,
+        SchedulerConfig(overdue_deviations=20),
+        deadline_cost_factor=WAITING_DEADLINE_COST_FACTOR,
+    )
 
 
 def _build_scenario(settings: RunSettings) -> Scenario:

@@ -40,6 +40,12 @@ SUITES = {
             dropout_probability=[0.05],
         ),
     ),
+    "waiting": Suite(
+        ("slow", "synthetic"),
+        _define_conditions(
+            [(5000, 400), (300, 24), (30, 8)], site_count=[240, 71, 12], training_slots=[2, 0]
+        ),
+    ),
     "offline": Suite(
         ("synthetic",),
         _define_conditions(
