@@ -43,7 +43,12 @@ class Fault(
 
 
 class LeaderFault(Fault, frozen=True, kw_only=True):
-    """A fault that removes the leader. The report has one `failover_seconds` value for each."""
+    """A fault that removes the leader. The report has one `failover_seconds` value for each.
+
+    With `at_message`, it starts when any site first sends that after `at_seconds`.
+    """
+
+    at_message: RoundStep | None = None
 
 
 class KillLeader(LeaderFault, frozen=True, kw_only=True, tag="kill_leader"):

@@ -21,6 +21,7 @@ from blindtune.simulation.layout import RunLayout, get_replica_name, get_site_na
 logger = logging.getLogger(__name__)
 
 LEADER_POLL_SECONDS = 0.1
+MESSAGE_POLL_SECONDS = 0.02
 
 
 class FaultInjector:
@@ -97,6 +98,9 @@ class FaultInjector:
         else:
             replica_count = fault.replica_count if isinstance(fault, faults.KillReplicas) else 1
             indices = (await self._list_leader_first())[:replica_count]
+        if fault.at_message:
+            while self._clock.get_step_seconds()[fault.at_message] < fault.at_seconds:
+                await asyncio.sleep(MESSAGE_POLL_SECONDS)
         leader, names = indices[0], ", ".join(map(get_replica_name, indices))
         if isinstance(fault, faults.PauseLeader):
             self._paused_replicas.add(leader)
