@@ -8,7 +8,9 @@ from msgspec.structs import replace
 
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.rounds.engine import SecureRoundEngine
+from blindtune.coordinator.rounds.pool_policy import PoolPolicy
 from blindtune.coordinator.rounds.reveal_exchange import RevealExchange
+from blindtune.coordinator.rounds.submission_phase import SubmissionPhase
 from blindtune.protocol import messages
 from blindtune.simulation import scenario_faults
 from blindtune.simulation.report.outages import list_majority_outages, list_site_outages
@@ -19,6 +21,7 @@ from blindtune.site.core.assignments import Assignments
 from tests.checker.support import find_violations, run_checker
 from tests.deterministic.scenario import Fault, FaultKind
 from tests.virtual.support import build_cluster
+from tests.virtual.test_returning_sites import build_returning_site_cluster
 from tests.virtual.test_share_holders import ExactQuorum
 
 ABANDONED = "P4: abandoned although K sites responded"
@@ -159,6 +162,23 @@ def test_a_committed_round_that_k_sites_could_finish_is_reported(monkeypatch, mi
     cluster = ExactQuorum(missed_step, messages.SealedShares).cluster
     cuts = dict.fromkeys((4, 5), ((START_TIME, math.inf),))
     assert ABANDONED in find_violations(cluster, site_outages=cuts)
+
+
+@pytest.mark.parametrize("absence_kind", [FaultKind.DISCONNECT_SITES, FaultKind.RESTART_SITES])
+def test_a_returned_site_that_the_leader_left_without_shares_is_reported(monkeypatch, absence_kind):
+    monkeypatch.setattr(PoolPolicy, "find_first_restart_time", lambda self, unplanned: math.inf)
+    monkeypatch.setattr(SubmissionPhase, "_send_missed_shares", lambda self, sites: None)
+    assert ABANDONED in find_violations(build_returning_site_cluster(absence_kind, True))
+
+
+@pytest.mark.parametrize(("change_seconds", "is_reported"), [(10.0, False), (22.0, True)])
+def test_a_roster_change_excuses_only_what_it_ends_before_the_deadline(change_seconds, is_reported):
+    faults = (
+        Fault(FaultKind.PAUSE_LEADER, FAULT_TIME, 40.0),
+        Fault(FaultKind.ADD_SITE, change_seconds),
+    )
+    cluster = build_cluster(replica_count=1, faults=faults)
+    assert (ABANDONED in find_violations(cluster, majority_outages=())) == is_reported
 
 
 def test_the_schedule_gives_the_times_without_a_majority():

@@ -155,7 +155,7 @@ class VirtualCluster:
         elif kind in (FaultKind.CANCEL_STUDY, FaultKind.PAUSE_STUDY):
             self._change_study(fault)
         else:
-            self._disturb_links(fault)
+            self._inject_link_fault(fault)
 
     def _crash_leader(self, leader: VirtualReplica, fault: Fault) -> None:
         self.fault_counts[fault.kind] += 1
@@ -196,7 +196,7 @@ class VirtualCluster:
             site.disk_loss_times.append(self.loop.now)
         self.loop.call_later(fault.duration, self._start_site, site)
 
-    def _disturb_links(self, fault: Fault) -> None:
+    def _inject_link_fault(self, fault: Fault) -> None:
         self.fault_counts[fault.kind] += 1
         end_time = self.loop.now + fault.duration
         for index in fault.sites:

@@ -18,40 +18,40 @@ from tests.deterministic.scenario import (
 )
 from tests.virtual.support import list_cohorts, list_events, run_without_failures
 
-HOLDER, VANISHING_SITES = 0, {4, 5}
+HOLDER, DROPOUT_SITES = 0, {4, 5}
 STUDY_FIELDS = {"trial_count": 4, "rung_epochs": (1,), "deadline_base_seconds": 30.0}
 
 
 class ExactQuorum:
-    """Six sites with K = 4. Two vanish in the first committed round, which lacks `HOLDER`.
+    """Six sites with K = 4. Two drop out in the first committed round, which lacks `HOLDER`.
 
     `missed_step` is the first message that the holder does not send in time, or `Open` or `Plan`
     if its connection is down when the leader sends that.
     """
 
-    def __init__(self, missed_step, vanishing_step, on_vanished=lambda cluster: None, **fields):
+    def __init__(self, missed_step, dropout_step, on_dropout=lambda cluster: None, **fields):
         fields.setdefault("studies", (build_study_spec(**STUDY_FIELDS),))
         self.cluster = VirtualCluster(
             VirtualScenario(site_count=6, minimum_cohort_size=4, colluder_count=1, **fields)
         )
-        self._missed_step, self._vanishing_step = missed_step, vanishing_step
-        self._on_vanished = on_vanished
-        self._has_vanished = False
+        self._missed_step, self._dropout_step = missed_step, dropout_step
+        self._on_dropout = on_dropout
+        self._has_dropped_out = False
         self.cluster.network.intercept_message = self._intercept_message
 
     def _intercept_message(self, site_index, message):
         network = self.cluster.network
         # The separate confirm and reveal steps follow only if the sealed shares are lost.
-        is_separate = self._vanishing_step in (messages.Confirm, messages.Reveal)
-        if is_separate and not self._has_vanished and isinstance(message, messages.SealedShares):
+        is_separate = self._dropout_step in (messages.Confirm, messages.Reveal)
+        if is_separate and not self._has_dropped_out and isinstance(message, messages.SealedShares):
             return None
-        if site_index in VANISHING_SITES:
-            if isinstance(message, self._vanishing_step) and not self._has_vanished:
-                self._has_vanished = True
+        if site_index in DROPOUT_SITES:
+            if isinstance(message, self._dropout_step) and not self._has_dropped_out:
+                self._has_dropped_out = True
                 network.cut_until.pop(HOLDER, None)
-                self._on_vanished(self.cluster)
-            return None if self._has_vanished else message
-        if site_index != HOLDER or self._has_vanished:
+                self._on_dropout(self.cluster)
+            return None if self._has_dropped_out else message
+        if site_index != HOLDER or self._has_dropped_out:
             return message
         last_message = {messages.Open: messages.Hello, messages.Plan: messages.Ready}
         if isinstance(message, last_message.get(self._missed_step, ())):
@@ -74,14 +74,12 @@ class ExactQuorum:
         return verdict
 
 
-@pytest.mark.parametrize(
-    "vanishing_step", [messages.SealedShares, messages.Confirm, messages.Reveal]
-)
+@pytest.mark.parametrize("dropout_step", [messages.SealedShares, messages.Confirm, messages.Reveal])
 @pytest.mark.parametrize(
     "missed_step", [messages.Open, messages.Escrow, messages.Acknowledge, messages.Plan]
 )
-def test_a_site_that_missed_a_step_completes_the_quorum(missed_step, vanishing_step):
-    quorum = ExactQuorum(missed_step, vanishing_step)
+def test_a_site_that_missed_a_step_completes_the_quorum(missed_step, dropout_step):
+    quorum = ExactQuorum(missed_step, dropout_step)
     quorum.check_first_round_is_released()
     round_id = list_events(quorum.cluster, records.RoundCommitted)[0].round_id
     receivers = [
@@ -115,17 +113,17 @@ def test_a_holder_completes_a_round_with_closed_evaluations():
     assert np.isin(closed.evaluation_ids, plan.evaluation_ids).all()
 
 
-@pytest.mark.parametrize("vanishing_step", [messages.SealedShares, messages.Reveal])
+@pytest.mark.parametrize("dropout_step", [messages.SealedShares, messages.Reveal])
 @pytest.mark.parametrize("downtime_seconds", [0.1, 20.0])
 @pytest.mark.parametrize("failover_seconds", [None, 0.0, 0.35])
-def test_restarted_sites_finish_the_round(vanishing_step, downtime_seconds, failover_seconds):
+def test_restarted_sites_finish_the_round(dropout_step, downtime_seconds, failover_seconds):
     def restart_sites(cluster):
         cluster.inject_fault(Fault(FaultKind.RESTART_SITES, 0.0, downtime_seconds, (HOLDER, 1, 2)))
         if failover_seconds is not None:
             crash = Fault(FaultKind.CRASH_LEADER, 0.0)
             cluster.loop.call_later(failover_seconds, cluster.inject_fault, crash)
 
-    quorum = ExactQuorum(messages.Escrow, vanishing_step, restart_sites)
+    quorum = ExactQuorum(messages.Escrow, dropout_step, restart_sites)
     assert quorum.check_first_round_is_released().counts[FaultKind.RESTART_SITES] > 0
 
 
@@ -144,5 +142,5 @@ def test_holders_with_empty_disks_end_the_round_at_once_and_raise_no_alarm(has_f
 
 
 def test_a_round_with_enough_participants_sends_no_late_plan():
-    verdict = ExactQuorum(messages.Escrow, vanishing_step=()).check_first_round_is_released()
+    verdict = ExactQuorum(messages.Escrow, dropout_step=()).check_first_round_is_released()
     assert verdict.counts["late_plan"] == 0

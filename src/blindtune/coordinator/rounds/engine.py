@@ -53,6 +53,7 @@ class SecureRoundEngine:
         self._suspended_sessions: dict[int, messages.Session | None] = {}
         self._table_sessions: list[messages.Session | None] = []
         self._table_digest = b""
+        self._is_first_step = True
         self._has_table = np.zeros(state.roster.site_count, np.bool_)
         for logged in state.rounds.values():
             if logged.plan and logged.commit:
@@ -109,13 +110,13 @@ class SecureRoundEngine:
             self._fail_rounds(self._list_rounds(Phase.PREPARED)[:1], now)
 
     def handle_response(self, site_index: int, message: messages.RoundResponse, now: float) -> None:
-        timer_type = _TIMER_TYPES.get(type(message))
-        if timer_type and not self._sites.is_synchronized[site_index]:
+        sites, timer_type = self._sites, _TIMER_TYPES.get(type(message))
+        if timer_type and not (sites.is_synchronized[site_index] or sites.is_inherited[site_index]):
             return
         if addressed := self._rounds.get(message.round_id):
             addressed.handler.handle_response(site_index, message)
         if timer_type:
-            self._sites.timing.record_response((message.round_id, timer_type), site_index, now)
+            sites.timing.record_response((message.round_id, timer_type), site_index, now)
             if timer_type is not messages.Submit:
                 self._pool_policy.clear_backlog(site_index)
 
@@ -128,7 +129,8 @@ class SecureRoundEngine:
             each.handler.handle_handshakes(sites)
 
     def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
-        self._has_table &= ~sites
+        self._has_table &= ~sites | self._sites.is_inherited
+        self._sites.record_synchronized(sites, restarted)
         self._pool_policy.clear_backlog(sites)
         for each in self._rounds.values():
             each.handler.handle_synchronized(sites, restarted)
@@ -155,6 +157,10 @@ class SecureRoundEngine:
         return any(each.phase is Phase.ABORTED for each in submitting)
 
     def open_rounds(self, now: float) -> None:
+        if self._is_first_step:
+            has_session = np.array([session is not None for session in self._state.sessions])
+            self._sites.inherit_sites(has_session, now)
+            self._is_first_step = False
         for invited in self._pool_policy.plan_openings(self._list_rounds(*UNPLANNED_PHASES), now):
             self._open_round(invited, now)
 
@@ -190,7 +196,7 @@ class SecureRoundEngine:
         outbox.broadcast_message(invited & ~self._has_table, messages.Open(round_id, sessions))
         self._has_table |= invited
         data = RoundData(round_id)
-        data.invited = invited
+        data.opened_time, data.invited = now, invited
         data.preparation = RoundPreparation(state.roster, round_id, self._table_digest, sessions)
         self._rounds[round_id] = Round(self._context, data, Phase.ESCROW, now)
 

@@ -23,6 +23,7 @@ class RoundData:
     """
 
     round_id: int
+    opened_time: float = field(init=False)
     invited: BoolArray = field(init=False)
     preparation: RoundPreparation = field(init=False)
     plan: messages.Plan = field(init=False)

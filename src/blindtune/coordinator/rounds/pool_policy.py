@@ -105,7 +105,7 @@ class PoolPolicy:
         missing = responding & ~prepared.data.preparation.has_acknowledged
         if not missing.any():
             return False
-        joined_count = (sites.joined_times[missing] > opened_time).sum()
+        joined_count = (sites.reachable_times[missing] > opened_time).sum()
         expiry_time = now - sites.timing.hard_timeout
         return bool(
             joined_count > _STALE_JOINED_FRACTION * responding.sum()
@@ -123,7 +123,7 @@ class PoolPolicy:
             return []
         self._deferral_start_time = min(self._deferral_start_time, now)
         if (
-            now < sites.joined_times.max() + _JOIN_INTERVAL_SECONDS
+            now < sites.reachable_times.max() + _JOIN_INTERVAL_SECONDS
             and now < self._deferral_start_time + _MAX_JOIN_WAIT_SECONDS
             and not invited[self._context.state.roster.active_mask].all()
         ):
@@ -169,5 +169,5 @@ class PoolPolicy:
         sites = self._context.sites
         is_backlogged = self._first_unanswered_times < now - sites.timing.hard_timeout
         is_due = self._invitation_times < now - _BACKLOGGED_REQUEST_INTERVAL_SECONDS
-        invited: BoolArray = sites.is_synchronized & (~is_backlogged | is_due)
-        return invited if invited.sum() >= self._context.threshold else sites.is_synchronized.copy()
+        invited: BoolArray = sites.select_reachable() & (~is_backlogged | is_due)
+        return invited if invited.sum() >= self._context.threshold else sites.select_reachable()

@@ -8,7 +8,7 @@ from blindtune.protocol import messages
 from blindtune.schema.arrays import BoolArray
 
 # A site that misses the preparation can be in no cohort of the round, and its group is split.
-# Waiting for it is cheap, because rounds are prepared ahead of time.
+# Waiting for it adds no latency, because rounds are prepared ahead of time.
 _MAX_LAG_SECONDS = 5.0
 _TIMEOUT_MARGIN_SECONDS = 1.0
 
@@ -29,9 +29,9 @@ class UnplannedPhase(PhaseHandler):
         """Complete with K answers once all others are overdue, and fail without K in time."""
         sites, threshold = self._context.sites, self._context.threshold
         # A request is lost with the connection that carried it.
-        can_answer = timer.asked & (sites.joined_times <= timer.sent_time)
+        can_answer = timer.asked & (sites.reachable_times <= timer.sent_time)
         if answered.sum() >= threshold:
-            awaited = can_answer & sites.select_responding()
+            awaited = can_answer & sites.select_reachable() & ~sites.is_suspected
             max_lag = 0.0 if self._context.estimates.has_overdue_plans else _MAX_LAG_SECONDS
             if not sites.timing.has_timed_out(
                 timer, awaited, now, max_lag, _TIMEOUT_MARGIN_SECONDS
@@ -66,7 +66,7 @@ class AcknowledgementPhase(UnplannedPhase):
     def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
         super().__init__(context, data, now)
         # Sites without an escrow get shares too, because a failover would lose them (P4).
-        recipients = data.invited & context.sites.is_synchronized
+        recipients = data.invited & context.sites.select_reachable()
         context.outbox.send_messages(
             pair for pair in data.preparation.route_shares() if recipients[pair[0]]
         )

@@ -20,6 +20,9 @@ class SiteDirectory:
         is_synchronized: The site has been sent `Sync` on its current connection.
         is_suspected: The site missed a step of a round, and has sent nothing since.
         joined_times: When each site was last synchronized.
+        is_inherited: The site was connected when the term began, and awaits `Sync`. It can help
+            to prepare rounds, unless its `Hello` shows a new session.
+        reachable_times: From when on each site's current session has received every `Open`.
         has_corrupt_seal: The site's sealed shares were probably why a round's did not decrypt.
         has_wrong_pads: The site's `Submit.pads` probably spoiled the shares of its self mask.
         rejected_macs: By receiver, the senders whose confirmations it could not verify.
@@ -35,6 +38,8 @@ class SiteDirectory:
         self.is_synchronized = np.zeros(site_count, np.bool_)
         self.is_suspected = np.zeros(site_count, np.bool_)
         self.joined_times = np.full(site_count, -np.inf)
+        self.is_inherited = np.zeros(site_count, np.bool_)
+        self.reachable_times = np.full(site_count, -np.inf)
         self.has_corrupt_seal = np.zeros(site_count, np.bool_)
         self.has_wrong_pads = np.zeros(site_count, np.bool_)
         self.rejected_macs: dict[int, BoolArray] = {}
@@ -52,6 +57,21 @@ class SiteDirectory:
         """Return the sites that are expected to answer a request."""
         return self.is_synchronized & ~self.is_suspected
 
+    def select_reachable(self) -> BoolArray:
+        """Return the sites that accept the requests of a preparation."""
+        return self.is_synchronized | self.is_inherited
+
+    def inherit_sites(self, has_session: BoolArray, now: float) -> None:
+        """Trust the logged sessions of the connected sites, which saves a round trip."""
+        self.is_inherited = self.is_connected & has_session
+        self.reachable_times[self.is_inherited] = now
+
+    def record_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
+        """End the inheritance of `sites`."""
+        is_new = sites & (restarted | ~self.is_inherited)
+        self.reachable_times[is_new] = self.joined_times[is_new]
+        self.is_inherited &= ~sites
+
     def select_available(self, joined_before: FloatArray, active_after: FloatArray) -> BoolArray:
         """Return, per row of the two columns of times, which sites have stayed responsive."""
         is_available: BoolArray = self.joined_times <= joined_before
@@ -61,7 +81,7 @@ class SiteDirectory:
     def set_connected(self, site_index: int, is_connected: bool) -> None:
         """Start or end a connection. A new one needs a new handshake."""
         self.is_connected[site_index] = self.needs_lead[site_index] = is_connected
-        self.is_synchronized[site_index] = False
+        self.is_synchronized[site_index] = self.is_inherited[site_index] = False
         self.pending_hellos.pop(site_index, None)
         self._deferred_hellos.pop(site_index, None)
         self._lead_times.pop(site_index, None)

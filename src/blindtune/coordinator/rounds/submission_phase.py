@@ -23,6 +23,19 @@ class SubmissionPhase(PhaseHandler):
         self._members = data.submissions.cohorts.select_any_members()
         key = data.round_id, messages.Submit
         self._timer = context.sites.timing.start_timer(key, now, participants)
+        self._send_missed_shares(context.sites.reachable_times > data.opened_time)
+
+    def _send_missed_shares(self, sites: BoolArray) -> None:
+        """Only this leader has the shares of a site that reconnected, and it may fail (P4)."""
+        context, data = self._context, self._data
+        restarted_indices = context.state.rounds[data.round_id].restarted_indices
+        context.outbox.send_messages(
+            (site_index, data.preparation.create_late_plan(site_index, data.plan))
+            for site_index in data.preparation.unacknowledged_shares
+            if sites[site_index]
+            and context.sites.is_synchronized[site_index]
+            and site_index not in restarted_indices
+        )
 
     def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
         if isinstance(message, messages.Submit):
@@ -32,6 +45,7 @@ class SubmissionPhase(PhaseHandler):
         self._members = self._members & ~restarted  # A new session cannot submit.
         awaited = self._timer.asked & ~self._timer.has_responded & ~restarted
         self._context.outbox.broadcast_message(sites & awaited, self._data.plan)
+        self._send_missed_shares(sites)
 
     def advance_phase(self, now: float) -> RoundEvent | None:
         sites, timer, submissions = self._context.sites, self._timer, self._data.submissions

@@ -63,16 +63,21 @@ class SiteActivity:
         np.minimum.at(ready_times, self._report_rows[is_kept], self._report_times[is_kept])
         return np.asarray(ready_times[rows])
 
-    def sum_other_trainings(
-        self, rows: IntArray, starts: FloatArray, ends: FloatArray
-    ) -> FloatArray:
-        """Return the seconds of the trainings that started in each window, ahead of the row's."""
+    def sum_backlog(self, rows: IntArray, return_times: FloatArray, ends: FloatArray) -> FloatArray:
+        """Return the seconds of the trainings that opened before a return, and started after it.
+
+        Only those count that started by `ends`, and ahead of the row's own training.
+        """
         own_indices = np.full(len(self.has_refused), len(self._durations))
         own_indices[self._training_rows] = np.arange(len(self._durations))
-        first, last = self._start_times.searchsorted([starts, np.maximum(starts, ends)])
+        first, last = self._start_times.searchsorted([return_times, np.maximum(return_times, ends)])
         last = np.where(own_indices[rows] >= first, np.minimum(own_indices[rows], last), last)
-        sums = np.append(0.0, self._durations.cumsum())
-        return np.asarray(sums[last] - sums[first])
+        opened_times = np.append(self._decisions.opened_times, np.inf)[self._training_rows]
+        seconds = np.zeros(len(rows))
+        for return_time in np.unique(return_times):
+            sums = np.append(0.0, (self._durations * (opened_times <= return_time)).cumsum())
+            seconds = np.where(return_times == return_time, sums[last] - sums[first], seconds)
+        return seconds
 
     def estimate_training_seconds(self, rows: IntArray, deadlines: FloatArray) -> FloatArray:
         """Return each training's duration, without the time that it waited for a slot.

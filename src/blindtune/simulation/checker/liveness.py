@@ -186,10 +186,10 @@ class UnreleasedEvaluations:
         assigned_times = self._assigned_times[:, site_index]
         start_times = np.maximum(return_times, assigned_times)
         if slot_count := self._evidence.profiles[site_index].training_slots:
-            # The queue stood still while the site was absent, and that backlog is the site's.
+            # What was queued before the site's return could not run while it was absent.
             start_times += np.minimum(
                 _sum_covered_seconds(absences, assigned_times, self._deadlines),
-                activity.sum_other_trainings(self.rows, start_times, self._deadlines) / slot_count,
+                activity.sum_backlog(self.rows, return_times, self._deadlines) / slot_count,
             )
         possible_times = start_times + activity.estimate_training_seconds(
             self.rows, self._deadlines
@@ -200,8 +200,18 @@ class UnreleasedEvaluations:
         can_serve = np.maximum(ready_times, return_times) <= self._due_times
         can_serve &= ~activity.has_refused[self.rows]
         can_serve &= ~self._select_missed_rounds(site_index, history, absences)
+        can_serve &= self._find_upgrade_times(history) > self._deadlines
         end_times = self._latest_deadlines + OVERDUE_SECONDS
         return np.array([can_serve, _find_last_ends(absences, end_times) < self._latest_deadlines])
+
+    def _find_upgrade_times(self, history: SiteHistory) -> FloatArray:
+        """Return when the site followed a later roster. It then serves no round of the row's."""
+        times = np.full(len(self.rows), np.inf)
+        for digest, time in history.lead_times.items():
+            if isinstance(lead := self._evidence.traces.load_message(digest), Lead):
+                is_later = lead.roster_version > self._get_roster_versions()
+                times[is_later] = np.minimum(times[is_later], time)
+        return times
 
     def _select_missed_rounds(
         self, site_index: int, history: SiteHistory, absences: Sequence[Interval]
@@ -215,7 +225,7 @@ class UnreleasedEvaluations:
                 has_missed[positions] |= is_final | (end_time >= self._due_times[positions])
             if len(positions := positions[is_final]):
                 has_missed[positions] |= self._select_lost_shares(
-                    site_index, history, absences, plan, self._deadlines[positions]
+                    site_index, history, absences, plan, positions
                 )
         return has_missed
 
@@ -225,38 +235,47 @@ class UnreleasedEvaluations:
         history: SiteHistory,
         absences: Sequence[Interval],
         plan: ObservedPlan,
-        end_times: FloatArray,
+        positions: IntArray,
     ) -> BoolArray:
-        """A site loses a round's shares with its disk.
+        """A site loses a round's shares with its disk. See journal/p4-in-the-checker.md.
 
-        One that was absent during the round's preparation can get them only from the same leader
-        and for the same session.
+        One that was absent during the preparation depends on its session and on the leader, until
+        it is back for the plan. A new session must be back before the evaluation opens.
         """
-        loss_times = list(self._evidence.disk_loss_times.get(site_index, ()))
-        join_time = plan.opened_time - compute_release_seconds(self._evidence.round_trip)
-        was_absent = _find_last_ends(absences, np.array([plan.first_time]))[0] >= join_time
-        if was_absent and not plan.participants[site_index]:
-            table_time = history.opened_times.get(plan.round_id, join_time)
-            session_times = {process: time for _, time, process in reversed(history.updates)}
-            restart_times = [time for time in session_times.values() if time > table_time]
-            loss_times += [*self._term_start_times, *np.maximum(restart_times, plan.first_time)]
-        return _count_between(loss_times, plan.opened_time, end_times) > 0
+        evidence, end_times = self._evidence, self._deadlines[positions]
+        loss_times = evidence.disk_loss_times.get(site_index, ())
+        is_lost = _count_between(loss_times, plan.opened_time, end_times) > 0
+        join_time = plan.opened_time - compute_release_seconds(evidence.round_trip)
+        plan_time = plan.first_time + evidence.round_trip
+        absence_end = _find_last_ends(absences, np.array([plan_time]))[0]
+        if plan.participants[site_index] or absence_end < join_time:
+            return is_lost
+        return_time = min((t for t in history.sync_times if t >= absence_end), default=np.inf)
+        table_time = history.opened_times.get(plan.round_id, join_time)
+        session_times = {process: time for _, time, process in reversed(history.updates)}
+        restart_times = [time for time in session_times.values() if time > table_time]
+        has_restarted = _count_between(restart_times, -np.inf, end_times) > 0
+        has_new_leader = _count_between(self._term_start_times, plan.opened_time, end_times) > 0
+        is_lost |= has_restarted & (
+            return_time >= self._opened_times[positions] - evidence.clock_tolerance
+        )
+        return is_lost | (has_new_leader & (return_time >= plan.first_time))
 
     def check_liveness(self, responding_counts: IntArray) -> tuple[list[str], dict[str, int]]:
         """Return the violations, and the number of abandonments that each reason excuses."""
         ids, evidence = self._decisions.ids[self.rows], self._evidence
         could_release, could_see_closing = responding_counts >= self._get_minimum_sizes()
         outage_ends = _find_last_ends(evidence.majority_outages, self._deadlines)
-        excuses = {
-            "roster_change": self._decisions.closed_versions[self.rows]
-            > self._get_roster_versions(),
+        has_new_roster = self._decisions.closed_versions[self.rows] > self._get_roster_versions()
+        exemptions = {
+            "roster_change": ~could_release & has_new_roster,
             "no_majority": ~could_release & (outage_ends >= self._opened_times),
             "too_few_sites": ~could_release,
         }
-        is_violated, excused_counts = self._is_abandoned.copy(), {}
-        for reason, is_excused in excuses.items():
-            excused_counts[reason] = int((is_violated & is_excused).sum())
-            is_violated &= ~is_excused
+        is_violated, exempt_counts = self._is_abandoned.copy(), {}
+        for reason, is_exempt in exemptions.items():
+            exempt_counts[reason] = int((is_violated & is_exempt).sum())
+            is_violated &= ~is_exempt
         violations = describe_evaluations(
             "P4", "abandoned although K sites responded and had time to train", ids[is_violated]
         ) + describe_evaluations(
@@ -264,4 +283,4 @@ class UnreleasedEvaluations:
             f"still open {OVERDUE_SECONDS:g} s after the deadline",
             ids[self._is_overdue & could_see_closing],
         )
-        return violations, excused_counts
+        return violations, exempt_counts

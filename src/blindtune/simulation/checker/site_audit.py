@@ -53,9 +53,11 @@ class AuditResult:
 def compute_site_weight(roster: Roster, terms: StudyTerms, site_index: int) -> float:
     """Return the lowest of the `site_weights` in the site's group."""
     dataset, listed = roster.get_dataset(terms.dataset), dict(enumerate(terms.site_weights))
-    is_mate = np.isin(dataset.group_indices, dataset.group_indices[site_index : site_index + 1])
-    mates = np.flatnonzero(is_mate & dataset.active_mask).tolist()
-    return min((listed.get(index, 1.0) for index in mates), default=1.0)
+    is_group_peer = np.isin(
+        dataset.group_indices, dataset.group_indices[site_index : site_index + 1]
+    )
+    group_peers = np.flatnonzero(is_group_peer & dataset.active_mask).tolist()
+    return min((listed.get(index, 1.0) for index in group_peers), default=1.0)
 
 
 class SiteAuditor:

@@ -105,6 +105,14 @@ class SiteRounds:
         if ended_ids := {*stored.secrets, *stored.planned, *stored.skipped} - active_ids:
             self._persist(RoundsEnded(sorted(ended_ids)))
 
+    def is_for_earlier_session(self, request: messages.Open | messages.RoundRequest) -> bool:
+        """Until it has read `Hello`, a new leader opens rounds with the sessions of its log."""
+        if not isinstance(request, messages.Open):
+            return False
+        if request.sessions is None:
+            return self._table is None
+        return self.session.session not in request.sessions
+
     def open_round(self, request: messages.Open) -> messages.Escrow:
         """Escrow once per round id."""
         if request.sessions is not None:

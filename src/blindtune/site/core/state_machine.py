@@ -148,7 +148,7 @@ class SiteCore:
         return self._assignments.count_queued()
 
     def select_ended_trials(self, trial_ids: IntArray) -> BoolArray:
-        """Return whether each trial has ended for good, according to the ledger."""
+        """Return whether each trial has ended permanently, according to the ledger."""
         trials = self.ledger.trials
         is_open = find_sorted(get_trial_ids(trials.evaluation_ids), trial_ids) >= 0
         return (trial_ids < trials.trial_limit) & ~is_open
@@ -240,9 +240,11 @@ class SiteCore:
     def _answer_round_request(
         self, replica: int, request: messages.Open | messages.RoundRequest
     ) -> None:
-        # A new leader finishes committed rounds at once. Their plans passed a synchronized ledger.
-        if not isinstance(request, messages.Commit | messages.RevealRequest | messages.SeedRequest):
+        # Only a plan depends on the ledger, so a new leader prepares and finishes rounds at once.
+        if isinstance(request, messages.Plan | messages.LatePlan):
             self._require_synchronized()
+        elif not self.is_synchronized and self._rounds.is_for_earlier_session(request):
+            return
         try:
             responses: list[messages.RoundResponse] = (
                 [self._rounds.open_round(request)]

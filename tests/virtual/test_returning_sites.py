@@ -1,0 +1,94 @@
+"""A site returns after the rounds were prepared, and is then one of exactly K sites (P4)."""
+
+import pytest
+
+from blindtune.privacy.planner import SiteBudget
+from blindtune.protocol import messages, records
+from blindtune.simulation.trace.events import Received
+from blindtune.simulation.virtual_loop import START_TIME
+from tests.deterministic.cluster import VirtualCluster
+from tests.deterministic.scenario import (
+    LARGE_BUDGET,
+    Fault,
+    FaultKind,
+    VirtualScenario,
+    build_study_spec,
+)
+from tests.virtual.support import build_cluster, list_events, run_without_failures
+
+DROPOUTS = (8, 9, 10, 11)
+STUDY_FIELDS = {"trial_count": 1, "rung_epochs": (1,)}
+
+
+def build_returning_site_cluster(absence_kind, has_failover):
+    """Site 0 is back for the only trial. One of 12 sites is too few to make a round stale."""
+    scenario = VirtualScenario(
+        site_count=12,
+        minimum_cohort_size=8,
+        studies=(build_study_spec(**STUDY_FIELDS),),
+        faults=(Fault(absence_kind, 0.85, 0.2, (0,)),),
+        latency=0.3,
+        training_seconds=(0.01,) * 12,
+    )
+    cluster = VirtualCluster(scenario)
+    command = cluster.commands.pop()
+
+    def intercept_message(site_index, message):
+        if isinstance(message, messages.Hello) and cluster.fault_counts and site_index == 0:
+            cluster.loop.call_later(0.35, create_study)
+        if isinstance(message, messages.SealedShares) and not cluster.sites[-1].outages:
+            cluster.inject_fault(Fault(FaultKind.DISCONNECT_SITES, 0.0, 40.0, DROPOUTS))
+            if has_failover:
+                cluster.inject_fault(Fault(FaultKind.CRASH_LEADER, 0.0))
+        return message
+
+    def create_study():
+        if not list_events(cluster, records.StudyCreated):
+            cluster.commands.append(command)
+
+    cluster.network.intercept_message = intercept_message
+    is_finished = cluster._is_finished
+    cluster._is_finished = lambda: cluster.loop.now > START_TIME + 5 and is_finished()
+    return cluster
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize("absence_kind", [FaultKind.DISCONNECT_SITES, FaultKind.RESTART_SITES])
+def test_a_site_that_is_back_when_an_evaluation_opens_has_its_shares(absence_kind, has_failover):
+    verdict = run_without_failures(build_returning_site_cluster(absence_kind, has_failover))
+    assert (verdict.counts["abandoned"], verdict.counts["study_completed"]) == (0, 1)
+
+
+def test_a_stale_round_does_not_keep_its_replacements_waiting_for_a_slow_site():
+    """The cohort needs sites 0 and 1, which miss the first rounds. Site 5 is usually 5 s late."""
+    cluster = build_cluster(
+        STUDY_FIELDS | {"deadline_base_seconds": 5.0},
+        site_count=6,
+        budgets=(LARGE_BUDGET,) * 2 + (SiteBudget(0.0, 2000, 0.0),) * 2,
+        faults=(Fault(FaultKind.DISCONNECT_SITES, 0.01, 0.5, (0, 1)),),
+    )
+    cluster.sites[5].outages.append((START_TIME, START_TIME + 60))
+
+    def report_slow_site():
+        core = cluster.find_leader().core
+        core.sites.timing.lags[5] = 5.0
+        old_escrow = messages.Escrow(0, b"", b"", b"")
+        core.handle_message(5, old_escrow, cluster.loop.now)
+        cluster.loop.call_later(0.05, report_slow_site)
+
+    cluster.loop.call_later(0.3, report_slow_site)
+    cluster.network.intercept_message = lambda site_index, message: (
+        message if site_index != 5 or isinstance(message, messages.Hello) else None
+    )
+    assert run_without_failures(cluster).counts["abandoned"] == 0
+
+
+def test_a_new_leader_prepares_its_first_rounds_during_the_handshakes():
+    crash = Fault(FaultKind.CRASH_LEADER, 2.0)
+    cluster = build_cluster(STUDY_FIELDS, latency=0.3, training_seconds=(1.0,) * 4, faults=(crash,))
+    run_without_failures(cluster)
+    trace = [event for event in cluster.traces.events[0] if isinstance(event, Received)]
+    kinds = [event.kind for event in trace]
+    kinds = kinds[kinds.index("Lead", 1) :]
+    assert kinds.index("Open") < kinds.index("Sync") < kinds.index("Plan")
+    assert kinds[: kinds.index("Plan")].count("Open") == kinds[: kinds.index("Sync")].count("Open")
