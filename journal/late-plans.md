@@ -48,6 +48,21 @@ Two releases of one evaluation in rounds r1 < r2 need K confirmers of r1 and K c
 breaks 2 or 3. The proof of submission is unchanged, since a late site refuses survivors that list it. With a
 lower K the coordinator is assumed honest, and learns from a late site what a participant would have revealed.
 
+### A skipped plan and a restart
+
+That last sentence was wrong: a site also holds shares on disk from its earlier session. In seed 4982 one of exactly K sites
+missed a plan, accepted a later one and restarted. Its history then started above the committed round, so it stayed out.
+
+| Option | Verdict |
+|---|---|
+| Put the whole history in the ledger | 128 rounds of ids, 2 MB in each checkpoint at full load, for a rare case |
+| A column "last contributed round" | Fails as under "Wrong guesses" |
+| **Record later contributions only for skipped rounds** | `PlanAccepted` names the open rounds between the previous plan and itself. Each collects the ids of all later contributions until it ends. Usually there is none, or the next update ends it. |
+
+A round enters that list only while it is above every accepted plan, or its record would lack earlier contributions.
+`skip_a_round_that_opened_after_its_retry` releases an evaluation twice without that condition. After 250,000 ids the site drops
+the record and stays out, so a round that never ends cannot fill its memory.
+
 ## Evidence
 
 | Test | Result |
@@ -72,8 +87,8 @@ A committed round needs K responding sites that can have its shares. Two kinds c
 
 - A process that started after the round was opened. Shares are encrypted to a session key that is in memory only.
   Encrypting them to a stored key would let a stolen disk and a traffic record open old rounds.
-- A site that had not received its shares when the leader changed. That takes three faults in one round: the site's
-  link is down from the routing to the failover, the failover, and the loss of all other spare sites. Logging the
-  ciphertexts would cover it, at the cost above.
+- A site that had not received its shares when the leader changed. One that is back by the plan gets a late plan at once, so that
+  takes three faults in one round: its link is down from the routing to the commit, the failover, and the loss of all other spare
+  sites. Logging the ciphertexts would cover it, at the cost above.
 
-The checker excuses exactly these, and also a session whose first `Sync` arrived after the round was opened.
+Neither happens to a site that responds throughout the evaluation (p4-in-the-checker.md).

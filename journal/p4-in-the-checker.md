@@ -25,9 +25,36 @@ A training that never started has no measured duration. Calling the objective wo
 deterministic simulation and outside runs have none. The checker scales the study's nominal time by the
 slowdown of the training that blocked the site, so a fault that slows all trainings is still excused.
 
-Two excuses remain that P4 does not name. A roster change ends all open evaluations, and is counted
-under its own name. A site does not count for a round whose shares it cannot have: its disk was lost, or
-it was absent during the preparation and then it or the leader was replaced.
+## Three exemptions that P4 did not name
+
+After that change the checker still excused three cases with K sites responding. Each is now tied to P4's own condition:
+**a site that responds from an evaluation's opening to its deadline, on its own disk, always counts.**
+
+| Case | Was excused | Product change | Is excused |
+|---|---|---|---|
+| A restarted site is not in a round's session table | Whenever it was absent during the preparation | An evaluation takes no round that lacks a session which joined before the evaluation opened | Only if the site returned after the evaluation opened |
+| A site missed its shares, and the leader is replaced | The same | A site that has reconnected gets its shares with the plan, a round trip before the commit | Only if it returned after the plan |
+| Backlog | Any trainings that ran first after the site's return | None | Only trainings of evaluations that opened before its return, up to the length of its absence |
+| Roster change | Every evaluation that it closed, even after the deadline | None | Only if fewer than K sites were still on the old roster at the deadline |
+
+The first two were real violations. Rounds are prepared ahead of time, so a site could be back before an evaluation existed,
+respond throughout, and still be unable to finish its round. `test_returning_sites.py` has both, and the checker
+reports each when its fix is removed.
+
+**Why the rest stays.**
+
+- *Shares.* Once a round is committed, its evaluations cannot be planned again: the sites that vanished may have revealed, and a
+  second total breaks P1. So a site that was away helps only if it can get that round's shares. That is not impossible, but
+  it has two costs, and neither was built. The ciphertexts of every absent site would have to be in each commit record: 11.5 KB per
+  site, 0.25 MB with 24 of 240 offline, twice a second. And they would have to be encrypted to a key on disk, so stolen disks
+  and recorded traffic would open old rounds (round-secrets-on-disk.md). Refusing every round that lacks a current session was
+  also rejected: one site that restarts every second would stop all plans.
+- *Backlog.* A site with one slot and q seconds of queued training, absent until t < q before their deadlines, loses some in any
+  order. Only a leader that never queues avoids that, and then every slot idles for a round trip or more per training.
+- *Roster change.* A site cannot verify that an evaluation was never committed under the old roster; only an honest site in
+  both quorums can. Two rosters' quorums need not share one: K can drop, sites can be replaced, and a restore from a backup
+  forgets commits. Carrying an evaluation over would let a lying coordinator release it twice. A site that has installed the new
+  roster therefore no longer responds for the old one's evaluations. An operator who wants none abandoned pauses the studies first.
 
 ## What the first sweeps found
 
@@ -36,8 +63,8 @@ it was absent during the preparation and then it or the leader was replaced.
 | 458 | Product: a site whose last `Ready` listed a released evaluation as running blocked all admission |
 | 517, 2277, 4671 | Product: two delayed sites made every prepared round stale, so K ready sites got no round for 14 s |
 | 18781, 18991 | Product: the submission and escrow phases awaited sites that had restarted, and so could not answer |
-| 4982 | Product, open: one of exactly K sites missed a plan, accepted a later one and restarted, so it may not join the round |
-| 41819 | Product, open: preparations wait 4 s for one delayed site while the one expedited round is stale. Expediting a round that opened after the last join cut 5 abandonments to 1 |
+| 4982 | Product: one of exactly K sites missed a plan, accepted a later one and restarted, so it could not join the round (late-plans.md) |
+| 41819 | Product: preparations waited 4 s for one delayed site while the one expedited round was stale (round-phases.md) |
 | 59, 94, 143, 176, 317 | Harness: the virtual disk lost round secrets at a checkpoint. The new rule reported each as a lost round after a restart, as it should |
 | 172, 566, 1360 | Checker: it ignored exposure charges that a `Sync` had restored |
 | 1780, 8231, 19983 | Checker: it dated a session by its process's start, missed a roster change that no site saw, and counted a site outside the dataset |

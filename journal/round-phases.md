@@ -54,3 +54,27 @@ rounds at once would be simpler, but after a mass reconnection it would split gr
 The first version expedited a preparation only when no round at all was prepared. In seed 18991 the prepared ones were useless:
 their only participants were one healthy and one delayed site. Seed 18781 showed that the submission phase awaited restarted
 sites until its hard timeout, although a new session cannot submit.
+
+Expediting one round was still too little. In seed 41819 that round had opened before two sites rejoined, so it was stale at once, and
+it kept all others waiting. Expediting a round that opened after the last join cut 5 abandonments to 1. Deleting the choice cut them
+to 0: while plans are overdue, no preparation waits for slow sites.
+
+## Preparing rounds under a new leader
+
+A new leader opened its first rounds after `Sync`, so the first plan needed three round trips: the handshake, the escrow and the
+acknowledgement. But the log has the session table, and neither an escrow nor shares depend on a site's ledger. `Open` now follows
+`Lead` by 0.1 s, and the two steps travel with `Hello` and with the repeated reports. A site whose process has restarted ignores
+a table without its session. The 0.1 s keep the escrows behind the confirmations of committed rounds.
+
+Seconds from the kill until the median site received each message, with 240 sites on three 8-core VMs, 600 ms, 2 Mbit/s and
+about 11,000 evaluations open. These are the second of three kills, in one run each.
+
+| | `Lead` | `Open` | `Sync` | `Shares` | First plan | First decision, all three kills |
+|---|---|---|---|---|---|---|
+| Before | 1.2 | 2.7 | 2.4 | 3.9 | 5.0 | 2.40, 2.49, 2.51 |
+| After | 1.2 | 1.3 | 2.5 | 2.7 | 3.9 | 2.39, 2.54, 2.44 |
+
+By itself this did not raise the releases in the 10 s after a kill (590 to 770 a second before, 520 to 870 after). The first plans held under
+20 evaluations, because the closing rule took the repeated reports for slow trainings and waited another 3 s.
+
+Taking over the predecessor's prepared rounds would gain nothing more: the plan also needs the reports, which follow `Sync`.
