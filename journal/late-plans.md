@@ -42,7 +42,7 @@ confirmers are participants: the coordinator chooses those. It used three facts 
    plan may therefore name only evaluations that are open, or that have closed and so can never open.
 3. **It confirms no round after contributing to one of its evaluations under a higher id.** The order of plans gave
    this. Now the same history holds the contributed ids. After a restart the history starts above the ledger's
-   highest plan id, which a late plan never lowers. No honest round is lost by that: a table with the new session is newer.
+   highest plan id, which a late plan never lowers.
 
 Two releases of one evaluation in rounds r1 < r2 need K confirmers of r1 and K contributors in r2. The honest site in both
 breaks 2 or 3. The proof of submission is unchanged, since a late site refuses survivors that list it. With a
@@ -50,7 +50,8 @@ lower K the coordinator is assumed honest, and learns from a late site what a pa
 
 ### A skipped plan and a restart
 
-That last sentence was wrong: a site also holds shares on disk from its earlier session. In seed 4982 one of exactly K sites
+Starting the history above the highest plan seemed to lose no honest round, since a table with the new session is newer. But a
+site also holds shares on disk from its earlier session. In seed 4982 one of exactly K sites
 missed a plan, accepted a later one and restarted. Its history then started above the committed round, so it stayed out.
 
 | Option | Verdict |

@@ -3,6 +3,7 @@
 import math
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -13,12 +14,15 @@ from blindtune.coordinator.rounds.reveal_exchange import RevealExchange
 from blindtune.coordinator.rounds.submission_phase import SubmissionPhase
 from blindtune.protocol import messages
 from blindtune.simulation import scenario_faults
+from blindtune.simulation.checker.availability import SiteActivity
 from blindtune.simulation.report.outages import list_majority_outages, list_site_outages
 from blindtune.simulation.report.promise_check import MAX_SILENCE_SECONDS
 from blindtune.simulation.trace.events import Stalled
+from blindtune.simulation.trace.recorder import TraceRecorder
 from blindtune.simulation.virtual_loop import START_TIME
 from blindtune.site.core.assignments import Assignments
 from tests.checker.support import find_violations, run_checker
+from tests.deterministic.disks import MemoryTraces
 from tests.deterministic.scenario import Fault, FaultKind
 from tests.virtual.support import build_cluster
 from tests.virtual.test_returning_sites import build_returning_site_cluster
@@ -136,6 +140,21 @@ def test_an_absence_excuses_no_wait_behind_an_empty_queue(monkeypatch):
 
     monkeypatch.setattr(Assignments, "add_assignment", lose_repeated_assignment)
     assert ABANDONED in find_violations(cluster)
+
+
+def test_a_backlog_has_only_trainings_that_opened_before_the_return():
+    ids = np.arange(3)
+    decisions = SimpleNamespace(ids=ids, opened_times=np.array([0.0, 11.0, 0.0]), find_rows=np.copy)
+    evidence = SimpleNamespace(
+        site_outages={}, disk_loss_times={}, max_silence=math.inf, replica_count=1
+    )
+    traces = MemoryTraces()
+    recorder = TraceRecorder(traces.create_sink(0))
+    for row, start_time in enumerate([10.0, 12.0, 14.0]):
+        recorder.record_trainings(start_time, ids[[row]], np.array([start_time + 2]), ids[:0])
+    recorder.flush_events()
+    activity = SiteActivity(evidence, decisions, 0, traces.events[0])
+    assert activity.sum_backlog(ids[[2]], np.array([10.0]), np.array([20.0])).tolist() == [2.0]
 
 
 def test_an_early_abandonment_after_a_restart_on_the_same_disk_is_reported(monkeypatch):

@@ -43,3 +43,9 @@ def test_a_disconnected_site_starts_no_queued_training():
     seconds = np.array([event.time for event in trained]) - START_TIME
     assert (seconds < 2).any() and (seconds > 10).any()
     assert not ((seconds > 2.6) & (seconds < 10)).any()
+
+
+def test_a_roster_change_while_the_studies_are_paused_abandons_nothing():
+    faults = Fault(FaultKind.PAUSE_STUDY, 0.8, 8.0), Fault(FaultKind.ADD_SITE, 5.0)
+    counts = run_without_failures(build_cluster({"trial_count": 20}, faults=faults)).counts
+    assert (counts[FaultKind.ADD_SITE], counts["abandoned"], counts["study_completed"]) == (1, 0, 1)
