@@ -1,15 +1,18 @@
 """Runs proposal requests in worker processes, so that a surrogate fit never delays a decision."""
 
+import functools
 import os
+from typing import TYPE_CHECKING
 
 import threadpoolctl
 
 from blindtune.coordinator.effects import ProposalRequest, ProposalResult
-from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
 from blindtune.coordinator.runtime.worker_process import WorkerProcess
 
+if TYPE_CHECKING:
+    from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
+
 _WORKER_NICENESS = 5
-_worker = ProposalWorker()
 
 
 def count_default_workers() -> int:
@@ -17,13 +20,22 @@ def count_default_workers() -> int:
     return max(1, min(len(os.sched_getaffinity(0)) - 2, 6))
 
 
+@functools.cache
+def _load_worker() -> "ProposalWorker":
+    """Import the search in the worker only. SciPy would delay the replica's start by half."""
+    from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
+
+    return ProposalWorker()
+
+
 def _initialize_worker() -> None:
+    _load_worker()  # `threadpool_limits` affects only the libraries that are loaded.
     os.nice(_WORKER_NICENESS)
     threadpoolctl.threadpool_limits(1)
 
 
 def _answer_request(request: ProposalRequest) -> ProposalResult:
-    return _worker.answer_request(request)
+    return _load_worker().answer_request(request)
 
 
 class ProposalPool:
