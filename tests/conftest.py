@@ -1,12 +1,18 @@
 import os
 import sys
 
+import hypothesis
 import pytest
 
 from blindtune.cli.main import main
 
 # The tests already occupy every core. Idle BLAS threads spin, and slow the other workers down.
 os.environ["OMP_NUM_THREADS"] = os.environ["OPENBLAS_NUM_THREADS"] = "1"
+# Hypothesis would otherwise fail an example that a busy machine runs slowly.
+hypothesis.settings.register_profile(
+    "untimed", deadline=None, suppress_health_check=[hypothesis.HealthCheck.too_slow]
+)
+hypothesis.settings.load_profile("untimed")
 
 
 @pytest.fixture

@@ -9,6 +9,8 @@ from pathlib import Path
 
 import pytest
 
+from tests.simulation.simulation_support import get_states, load_checked_results
+
 REPOSITORY = Path(__file__).parents[2]
 COORDINATOR_PACKAGES = {"grpcio", "prometheus-client", "protobuf", "scipy", "threadpoolctl"}
 IMPORT_SCRIPT = """
@@ -20,7 +22,9 @@ for name in ("blindtune.site", "blindtune.audit"):
 
 
 def run_command(directory, *arguments):
-    environment = {name: value for name, value in os.environ.items() if name != "PYTHONPATH"}
+    # With bytecode files, a module is compiled once and not in every process.
+    removed_names = ("PYTHONPATH", "PYTHONDONTWRITEBYTECODE")
+    environment = {name: value for name, value in os.environ.items() if name not in removed_names}
     result = subprocess.run(
         arguments, cwd=directory, env=environment, capture_output=True, text=True
     )
@@ -31,16 +35,7 @@ def run_command(directory, *arguments):
 def install_package(directory, requirement):
     """Return the `bin` directory of a new environment with only `requirement`."""
     run_command(directory, "uv", "venv", "--python", sys.executable, "environment")
-    run_command(
-        directory,
-        "uv",
-        "pip",
-        "install",
-        "--compile-bytecode",
-        "--python",
-        "environment",
-        requirement,
-    )
+    run_command(directory, "uv", "pip", "install", "--python", "environment", requirement)
     return directory / "environment/bin"
 
 
@@ -60,14 +55,51 @@ def requirement_urls(tmp_path_factory):
     return {"wheel": next(source.glob("dist/*.whl")).as_uri(), "git": f"git+{source.as_uri()}"}
 
 
-@pytest.mark.parametrize("kind", ["wheel", "git"])
-def test_installed_package_runs_the_quickstart(requirement_urls, tmp_path, kind):
-    programs = install_package(tmp_path, f"blindtune[coordinator] @ {requirement_urls[kind]}")
+def test_installed_package_runs_the_quickstart_and_reports_every_key(requirement_urls, tmp_path):
+    programs = install_package(tmp_path, f"blindtune[coordinator] @ {requirement_urls['wheel']}")
     scenario = shutil.copy(REPOSITORY / "scenarios/quickstart.toml", tmp_path)
     run_command(tmp_path, programs / "blindtune", "simulate", scenario, "--output-directory", "out")
-    report = json.loads((tmp_path / "out/report.json").read_text())
-    assert {study["state"] for study in report["studies"]} == {"completed"}
-    assert report["promise_violations"] == []
+    report, rows = load_checked_results(Path(scenario), tmp_path / "out")
+    assert set(get_states(report).values()) == {"completed"}
+    released_rows = [row for row in rows if row["mean"]]
+    assert report["decisions_per_second"] == pytest.approx(
+        len(released_rows) / report["duration_seconds"], rel=1e-3
+    )
+    latency = report["release_latency_seconds"]
+    assert 0 < latency["p50"] <= latency["p99"]
+    assert report["peak_open_aggregations"] > 1
+    assert report["failover_seconds"] == []
+    for study in report["studies"]:
+        assert study["best_params"] == study["recommendations"][-1]["params"]
+        assert study["best_score_estimate"] == pytest.approx(study["true_score"], abs=0.15)
+    assert all(site["bytes_sent"] > 0 < site["bytes_received"] for site in report["sites"])
+    assert all(site["budget_fraction_spent"] > 0 for site in report["sites"])
+    assert report["resources"]["site"]["process_count"] == len(report["sites"])
+
+
+def test_git_installs_the_same_files_as_the_wheel(requirement_urls, tmp_path):
+    contents = {}
+    for kind, url in requirement_urls.items():
+        run_command(
+            tmp_path,
+            "uv",
+            "pip",
+            "install",
+            "--no-deps",
+            "--python",
+            sys.executable,
+            "--target",
+            kind,
+            f"blindtune @ {url}",
+        )
+        patterns = ("blindtune/**/*.*", "*.dist-info/METADATA", "*.dist-info/entry_points.txt")
+        contents[kind] = {
+            path.relative_to(tmp_path / kind): path.read_bytes()
+            for pattern in patterns
+            for path in (tmp_path / kind).glob(pattern)
+        }
+    assert Path("blindtune/coordinator/api/dashboard/index.html") in contents["git"]
+    assert contents["git"] == contents["wheel"]
 
 
 def test_site_install_has_no_coordinator_dependency(requirement_urls, tmp_path):

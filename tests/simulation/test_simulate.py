@@ -18,7 +18,6 @@ from blindtune.store.archive import iterate_log_entries
 from tests.simulation.simulation_support import (
     COMMAND,
     OBJECTIVE_SOURCE,
-    SCENARIO_DIRECTORY,
     create_study_table,
     get_states,
     load_checked_results,
@@ -64,25 +63,6 @@ def wait_until(condition):
     while not condition():
         assert time.monotonic() < deadline
         time.sleep(0.1)
-
-
-def test_quickstart_completes_and_reports_every_documented_key(tmp_path):
-    report, rows = run_simulation(SCENARIO_DIRECTORY / "quickstart.toml", tmp_path)
-    assert set(get_states(report).values()) == {"completed"}
-    released_rows = [row for row in rows if row["mean"]]
-    assert report["decisions_per_second"] == pytest.approx(
-        len(released_rows) / report["duration_seconds"], rel=1e-3
-    )
-    latency = report["release_latency_seconds"]
-    assert 0 < latency["p50"] <= latency["p99"]
-    assert report["peak_open_aggregations"] > 1
-    assert report["failover_seconds"] == []
-    for study in report["studies"]:
-        assert study["best_params"] == study["recommendations"][-1]["params"]
-        assert study["best_score_estimate"] == pytest.approx(study["true_score"], abs=0.15)
-    assert all(site["bytes_sent"] > 0 < site["bytes_received"] for site in report["sites"])
-    assert all(site["budget_fraction_spent"] > 0 for site in report["sites"])
-    assert report["resources"]["site"]["process_count"] == len(report["sites"])
 
 
 def test_site_and_link_faults(tmp_path):
