@@ -60,8 +60,8 @@ def reset_the_exposure_with_abandonments_and_restarts(coordinator):
     (
         Mutation(
             SiteBudgets.charge_exposure,
-            "charges > trials['exposure'][rows]",
-            "trials['exposure'][rows] == 0",
+            "charges > trials.exposure[rows]",
+            "trials.exposure[rows] == 0",
         ),
         "exposed",
     ),
