@@ -206,7 +206,9 @@ class UnreleasedEvaluations:
 
     def _find_upgrade_times(self, history: SiteHistory) -> FloatArray:
         """Return when the site followed a later roster. It then serves no round of the row's."""
-        times = np.full(len(self.rows), np.inf)
+        # A run can end before its sites see the last roster.
+        has_successor = self._get_roster_versions() < max(self._evidence.rosters)
+        times = np.where(has_successor, self._evidence.end_time, np.inf)
         for digest, time in history.lead_times.items():
             if isinstance(lead := self._evidence.traces.load_message(digest), Lead):
                 is_later = lead.roster_version > self._get_roster_versions()
