@@ -1,5 +1,6 @@
 """The product as a method: its leader, scheduler and search, in the virtual-time harness."""
 
+import zlib
 from collections.abc import Callable
 from dataclasses import replace
 from functools import partial
@@ -99,7 +100,8 @@ def _build_scenario(settings: RunSettings) -> Scenario:
         name=settings.problem, objective=settings.problem, trial_count=settings.trial_count
     )
     return Scenario(
-        seed=settings.seed,
+        # Otherwise all problems would share their dropouts and their privacy noise.
+        seed=zlib.crc32(f"{settings.problem} {settings.seed} {settings.trial_count}".encode()),
         time_limit_seconds=TIME_LIMIT_FACTOR * serial_seconds,
         sites=SitesTable(
             count=settings.site_count,

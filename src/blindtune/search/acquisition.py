@@ -3,6 +3,7 @@
 import numpy as np
 
 from blindtune.schema.arrays import FloatArray
+from blindtune.search.model.forecast import Forecast
 from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.mutation import sample_neighbors
 from blindtune.search.regions import Region
@@ -19,6 +20,15 @@ SELECTION_RATIO = 8
 INFORMATION_POWER = 0.4
 # The factor of the standard deviations in the expected improvement.
 EXPLORATION = 0.8
+
+
+def compute_gains(forecast: Forecast, incumbent: float, exploration: float = 1.0) -> FloatArray:
+    """Return what each next release is worth: the augmented expected improvement.
+
+    As in Huang et al. (2006), a release counts as far as it reveals the last rung's score.
+    """
+    improvements = forecast.compute_improvements(incumbent, exploration)
+    return np.asarray(improvements * forecast.information**INFORMATION_POWER)
 
 
 def search_region(

@@ -1,25 +1,28 @@
-"""Divides what is left of a study's epochs, precision and time among the rungs."""
+"""Chooses the rung of each step within what is left of a study's epochs, precision and time.
+
+No rung has a quota. New trials keep pace with the promotions' spending, and each promotion goes to
+the highest index: its gain, over its cost, over what its rung has cost so far. The last divisor
+hedges the gains, which rest on few releases at the high rungs: a rung cannot be neglected for long.
+"""
 
 import copy
 import math
+from collections.abc import Sequence
 
 import numpy as np
 
 from blindtune.privacy.planner import compute_evaluation_counts, count_confirmations
-from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.study import EndReason, Outcome, StudySpec
 from blindtune.search.advice import SearchLimits
 from blindtune.search.results import StudyResults
 
 # This many trials start before the first promotion, but at most half of all.
 INITIAL_TRIAL_COUNT = 10
-# The last trial starts when this fraction of the promotions' epochs is spent.
-LAST_START_FRACTION = 0.8
-# From each rung to the next, the planned count relative to successive halving falls by this factor.
-RUNG_SHARE_DECAY = 0.45
+# The last trial starts when this fraction of the promotions' budget is spent.
+LAST_START_FRACTION = 0.9
 # Confirmations start at this fraction of `max_seconds` at the latest.
 LAST_STEP_TIME_FRACTION = 0.9
-_EPSILON = 1e-9
 
 
 def plan_confirmations(spec: StudySpec) -> int:
@@ -43,7 +46,7 @@ class Budget:
         nominal_epochs = float(nominal_counts @ epochs)
         # Confirmations replace last-rung promotions of as many epochs.
         confirmation_epochs = plan_confirmations(spec) * spec.rung_epochs[-1]
-        nominal_counts[-1] = max(nominal_counts[-1] - confirmation_epochs / epochs[-1], _EPSILON)
+        nominal_counts[-1] = max(nominal_counts[-1] - confirmation_epochs / epochs[-1], 0.0)
         queued_rungs = limits.queued.rungs[~limits.queued.is_confirmation]
         self.counts: IntArray = np.bincount(queued_rungs, minlength=len(epochs))
         self.counts += np.count_nonzero(results.outcomes != Outcome.NOT_STARTED.value, axis=0)
@@ -66,49 +69,56 @@ class Budget:
         scale = min((spec.max_epochs or math.inf) / nominal_epochs, 1.0)
         self._start_count = limits.trial_count - math.floor((1 - scale) * spec.trial_count)
         self._trial_count = limits.trial_count
-        self._end_fractions = np.linspace(LAST_START_FRACTION, 1.0, len(epochs))
         self._is_late = limits.time_fraction >= LAST_STEP_TIME_FRACTION
-        self._planned_counts = nominal_counts * RUNG_SHARE_DECAY ** np.arange(len(epochs))
-        if len(epochs) > 1:
-            spare = self._compute_spare(max(self._start_count, 0))
-            totals = np.maximum(spare + self.counts[1:] @ self._costs[1:], _EPSILON)
-            self._planned_counts *= (totals / (self._planned_counts[1:] @ self._costs[1:])).min()
-        self._planned_counts[0] = max(self.counts[0] + self._start_count, 1)
 
-    def count_starts(self, candidate_counts: IntArray, step_count: int) -> int:
+    def count_starts(self, gains: Sequence[FloatArray], step_count: int) -> int:
         """Return the number of new trials that `charge_steps` would choose."""
-        rungs, _ = copy.deepcopy(self).charge_steps(candidate_counts, step_count)
+        rungs, _ = copy.deepcopy(self).charge_steps(gains, step_count, step_count)
         return int(np.count_nonzero(rungs == 0))
 
     def charge_steps(
-        self, candidate_counts: IntArray, step_count: int
+        self, gains: Sequence[FloatArray], step_count: int, start_limit: int
     ) -> tuple[IntArray, IntArray]:
-        """Return the rungs of up to `step_count` steps, and each step's ordinal at its rung."""
-        count_limits = self.counts + candidate_counts
+        """Return the rungs of up to `step_count` steps, and each step's ordinal at its rung.
+
+        Args:
+            gains: For each rung, those of the possible promotions to it, in descending order.
+            start_limit: The most new trials.
+        """
+        queues = [iter([0.0] * start_limit), *map(iter, gains[1:])]
+        next_gains = np.array([next(queue, np.nan) for queue in queues])
         rungs: list[int] = []
         ordinals = []
-        while len(rungs) < step_count:
-            rung = self._choose_rung(self.counts < count_limits)
-            if rung is None:
+        while len(rungs) < step_count and not self._is_late:
+            if (rung := self._choose_rung(next_gains)) is None:
                 break
             rungs.append(rung)
             ordinals.append(self.counts[rung])
             self._charge_step(rung)
+            next_gains[rung] = next(queues[rung], np.nan)
         return np.array(rungs, dtype=np.int64), np.array(ordinals, dtype=np.int64)
 
-    def _choose_rung(self, has_candidate: BoolArray) -> int | None:
-        """Return the affordable rung that is furthest behind its planned count, if any."""
+    def _choose_rung(self, gains: FloatArray) -> int | None:
+        """Return the next step's rung, if any. The gain of a rung without a candidate is NaN."""
+        has_candidate = ~np.isnan(gains)
         start_count = max(self._start_count, 0) * has_candidate[0]
-        is_allowed = np.asarray((self._costs <= self._compute_spare(start_count)).all(axis=1))
-        is_allowed[0] = start_count and (self._costs[0, :2] <= self._remaining[:2]).all()
-        is_allowed &= has_candidate
-        if self._is_late or not is_allowed.any():
-            return None
-        progress = (self.counts + 0.5) / self._planned_counts
-        initial_count = min(INITIAL_TRIAL_COUNT, self._planned_counts[0] / 2)
-        progress[0] = (self.counts[0] - initial_count) / (self._planned_counts[0] - initial_count)
-        progress *= self._end_fractions
-        return int(np.where(is_allowed, progress, np.inf).argmin())
+        can_start = start_count and (self._costs[0, :2] <= self._remaining[:2]).all()
+        spare = self._compute_spare(start_count)
+        rungs = 1 + np.flatnonzero((has_candidate & (self._costs <= spare).all(axis=1))[1:])
+        if not len(rungs):
+            return 0 if can_start else None
+        if can_start and self._is_start_due(spare):
+            return 0
+        # A promotion costs its share of whichever resource is scarcest.
+        costs = (self._costs[rungs] / spare).max(axis=1)
+        return int(rungs[(gains[rungs] / (costs**2 * (self.counts[rungs] + 1))).argmax()])
+
+    def _is_start_due(self, spare: FloatArray) -> bool:
+        spent = self.counts[1:] @ self._costs[1:]
+        progress = (spent / (spent + spare)).max() / LAST_START_FRACTION
+        total_count = self.counts[0] + self._start_count
+        initial_count = min(INITIAL_TRIAL_COUNT, total_count / 2)
+        return bool(self.counts[0] <= initial_count + progress * (total_count - initial_count))
 
     def _compute_spare(self, start_count: int) -> FloatArray:
         """Return what promotions can spend if `start_count` more trials start."""

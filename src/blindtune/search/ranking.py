@@ -6,6 +6,7 @@ import numpy as np
 
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.study import Outcome
+from blindtune.search.acquisition import compute_gains
 from blindtune.search.history import History
 from blindtune.search.model.forecast import Forecast, TrialModel
 
@@ -34,6 +35,17 @@ class Ranking(NamedTuple):
     @property
     def incumbent(self) -> float:
         return float(self.forecast.means[0])
+
+
+class Promotions(NamedTuple):
+    """For each rung, the waiting trials that are worth promoting to it, best first.
+
+    Attributes:
+        gains: Each trial's `compute_gains`.
+    """
+
+    trials: list[IntArray]
+    gains: list[FloatArray]
 
 
 class Ranker:
@@ -72,15 +84,16 @@ class Ranker:
 
 def queue_promotions(
     history: History, ranking: Ranking | None, waiting: IntArray, concurrent_trials: int
-) -> list[IntArray]:
-    """Return, for each rung, the `waiting` trials that are worth promoting to it, best first."""
+) -> Promotions:
+    """Return the `waiting` trials to keep. The others are pruned."""
     if ranking is None:
-        return [waiting[:0]] * history.rung_count
+        return Promotions([waiting[:0]] * history.rung_count, [np.zeros(0)] * history.rung_count)
     forecast = ranking.forecast
-    values = forecast.compute_improvements(ranking.incumbent)
+    gains = compute_gains(forecast, ranking.incumbent)
     is_kept = forecast.means + PRUNING_SDS * forecast.relative_sds >= ranking.incumbent
     is_kept &= (forecast.risks < 1) & np.isin(ranking.trials, waiting)
-    trials = ranking.trials[is_kept][np.argsort(-values[is_kept], kind="stable")]
+    rows = np.flatnonzero(is_kept)[np.argsort(-gains[is_kept], kind="stable")]
     limit = max(MIN_WAITING_COUNT, concurrent_trials // 3)
-    rungs = history.release_counts[trials]
-    return [trials[rungs == rung][:limit] for rung in range(history.rung_count)]
+    rungs = history.release_counts[ranking.trials[rows]]
+    queues = [rows[rungs == rung][:limit] for rung in range(history.rung_count)]
+    return Promotions([ranking.trials[each] for each in queues], [gains[each] for each in queues])

@@ -4,7 +4,7 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import EndReason, Outcome, Recommendation, StudySpec
 from blindtune.search.advice import NEW_TRIAL, Advice, SearchLimits, Steps
@@ -17,7 +17,7 @@ from blindtune.search.model.features import FeatureEncoder
 from blindtune.search.model.forecast import TrialModel
 from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.proposals import Proposer
-from blindtune.search.ranking import Ranker, Ranking, queue_promotions
+from blindtune.search.ranking import Promotions, Ranker, Ranking, queue_promotions
 from blindtune.search.recommendation import (
     recommend_challenger,
     recommend_finalist,
@@ -76,7 +76,7 @@ class Search:
             result, steps = self._challenge_result(result, history, finalists, limits)
         return Advice(
             steps,
-            np.setdiff1d(waiting, np.concatenate(promotions)),
+            np.setdiff1d(waiting, np.concatenate(promotions.trials)),
             result or recommend_leader(history, self._model, ranking),
             end_reason,
         )
@@ -104,20 +104,18 @@ class Search:
         ranking: Ranking | None,
         limits: SearchLimits,
         budget: Budget,
-        promotions: list[IntArray],
+        promotions: Promotions,
     ) -> tuple[Steps, EndReason | None]:
-        candidate_counts = np.array([limits.step_count, *map(len, promotions[1:])])
-        start_count = budget.count_starts(candidate_counts, limits.step_count)
+        start_count = budget.count_starts(promotions.gains, limits.step_count)
         rng = np.random.default_rng([self._spec.seed, len(history.codes), len(limits.queued)])
         new_codes = self._proposer.propose_codes(history, ranking, limits, start_count, rng)
         is_exhausted = len(new_codes) < start_count
-        if is_exhausted:
-            candidate_counts[0] = len(new_codes)
-        rungs, ordinals = budget.charge_steps(candidate_counts, limits.step_count)
+        start_limit = len(new_codes) if is_exhausted else limits.step_count
+        rungs, ordinals = budget.charge_steps(promotions.gains, limits.step_count, start_limit)
 
         trials = np.full(len(rungs), NEW_TRIAL)
         for rung in range(1, history.rung_count):
-            trials[rungs == rung] = promotions[rung][: np.count_nonzero(rungs == rung)]
+            trials[rungs == rung] = promotions.trials[rung][: np.count_nonzero(rungs == rung)]
         codes = np.zeros((len(rungs), len(self._space.names)))
         codes[rungs == 0], codes[rungs > 0] = new_codes, history.codes[trials[rungs > 0]]
         is_complete = select_complete(
