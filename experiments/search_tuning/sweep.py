@@ -1,7 +1,9 @@
 """A factorial sweep of the search's constants on the tuning problems.
 
-Every run draws each constant from its listed values, and a regression on the logarithm of the
-regret gives each value's own effect. From the repository's root, with OMP_NUM_THREADS=1:
+Every run draws each constant from its listed values. A gamma regression gives each value's own
+effect on the logarithm of the mean regret, which is the benchmark's measure. The problems
+`warped-TASK` and `plateau-TASK` are those of `lcbench_variants`.
+From the repository's root, with OMP_NUM_THREADS=1:
 
     python -m experiments.search_tuning.sweep --lcbench-directory DIR \
         --problems tuning:network --values 'model.warp.MARGIN_FRACTION=0.1,0.3'
@@ -20,12 +22,13 @@ from pathlib import Path
 import numpy as np
 
 from benchmarks.search.problems import get_best_score, get_family, load_problem, select_problems
+from experiments.search_tuning.lcbench_variants import VARIANTS
 from tests.search import driver
 from tests.search.driver import DrivenStudy, build_spec
 
 SITE_COUNT = 40
 LANDSCAPE_COUNT = 6
-REGRET_FLOOR = 0.001
+REGRET_FLOOR = 0.004
 TARGET_REGRET = 0.02
 MAX_EPOCHS = {30: 110, 100: 312, 300: 920, 1000: 3024, 5000: 15018}
 
@@ -36,6 +39,7 @@ parser.add_argument("--values", nargs="*", default=[])
 parser.add_argument("--trial-count", type=int, default=100)
 parser.add_argument("--concurrent-trials", type=int, default=4)
 parser.add_argument("--noise-sd", type=float, default=0.0015)
+parser.add_argument("--process-count", type=int, default=os.cpu_count())
 parser.add_argument("--seconds", type=float, default=60)
 parser.add_argument("--round-seconds", type=float, default=driver.ROUND_SECONDS)
 parser.add_argument("--cut-seconds", type=float, help="report the mean regret over its second half")
@@ -47,9 +51,16 @@ FACTORS = {
 }
 
 
+def load_objective(problem, landscape):
+    family, _, task = problem.partition("-")
+    if family in VARIANTS:
+        return VARIANTS[family](options.lcbench_directory, task, SITE_COUNT, landscape)
+    return load_problem(problem, SITE_COUNT, landscape, options.lcbench_directory)
+
+
 @cache
 def find_best_score(problem, landscape):
-    objective = load_problem(problem, SITE_COUNT, landscape, options.lcbench_directory)
+    objective = load_objective(problem, landscape)
     return get_best_score(objective, SITE_COUNT) * (1 if objective.direction == "maximize" else -1)
 
 
@@ -63,7 +74,7 @@ def run_study(job):
         getattr(module, constant)
         setattr(module, constant, values[level])
     landscape = seed % LANDSCAPE_COUNT if get_family(problem) != "lcbench" else 0
-    objective = load_problem(problem, SITE_COUNT, landscape, options.lcbench_directory)
+    objective = load_objective(problem, landscape)
     spec = build_spec(
         objective,
         trial_count=options.trial_count,
@@ -99,8 +110,10 @@ def print_effects(runs):
         design[:, len(problems) :] -= design[:, len(problems) :].mean(axis=0)
         figures = np.array([run[2] for run in rows])
         effects = np.linalg.lstsq(design, figures)[0]
-        spread = (figures - design @ effects)[:, 0].std()
-        errors = spread * np.sqrt(np.linalg.pinv(design.T @ design).diagonal())
+        for _ in range(30):
+            ratios = np.exp(figures[:, 0] - design @ effects[:, 0])
+            effects[:, 0] += 0.7 * np.linalg.lstsq(design, ratios - 1)[0]
+        errors = ratios.std() * np.sqrt(np.linalg.pinv(design.T @ design).diagonal())
         regret, target, duration, cpu = np.exp(effects[: len(problems)].mean(axis=0))
         each = np.round(1000 * np.exp(effects[: len(problems), 0]), 1) if family != "all" else ""
         print(
@@ -122,10 +135,12 @@ def print_effects(runs):
 if __name__ == "__main__":
     # Proposal seeds are far above the benchmark's, and differ between sweeps.
     seeds = range(time.time_ns() // 10**6, time.time_ns() // 10**6 + 500)
-    pairs = itertools.product(seeds, select_problems(options.problems))
+    variants = [name for name in options.problems if get_family(name) in VARIANTS]
+    selectors = [name for name in options.problems if name not in variants]
+    pairs = itertools.product(seeds, select_problems(selectors) + variants)
     jobs = [(index, problem, seed) for index, (seed, problem) in enumerate(pairs)]
     deadline, runs = time.monotonic() + options.seconds, []
-    with multiprocessing.Pool(len(os.sched_getaffinity(0))) as pool:
+    with multiprocessing.Pool(options.process_count) as pool:
         for run in pool.imap_unordered(run_study, jobs):
             runs.append(run)
             if time.monotonic() > deadline:
