@@ -75,9 +75,9 @@ def test_dataset_that_the_policy_omits_counts_towards_every_budget():
 
 
 @pytest.mark.parametrize("is_rule_removed", [False, True])
-def test_failed_training_is_charged_for_good_and_runs_once(is_rule_removed, monkeypatch):
+def test_failed_training_is_charged_permanently_and_runs_once(is_rule_removed, monkeypatch):
     if is_rule_removed:
-        Mutation(LedgerState._apply_update, " | FAILED", "").apply(monkeypatch)
+        Mutation(LedgerState._find_refundable_rows, " | FAILED", "").apply(monkeypatch)
     coordinator = LyingCoordinator(rho_budget=2.1 * RHO)
     site = coordinator.sites[0]
     site.is_failing = True

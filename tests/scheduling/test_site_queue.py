@@ -124,6 +124,15 @@ def test_waiting_trials_hold_no_slot():
     assert (site.started_ids, site.cancelled_ids) == ([FIRST, THIRD], [FIRST])
 
 
+def test_an_evaluation_that_was_released_without_the_site_is_refunded_once():
+    site = Site(build_assignment(FIRST), build_assignment(SECOND))
+    units = site.core.ledger.spent_units
+    site.apply_update(waiting_ids=[FIRST])
+    assert site.core.ledger.spent_units == units // 2
+    site.apply_update(closed_ids=[FIRST], outcomes=[Outcome.PRUNED])
+    assert site.core.ledger.spent_units == units // 2
+
+
 def test_a_failed_training_is_neither_repeated_after_a_restart_nor_refunded():
     site = Site(build_assignment(FIRST))
     site.core.handle_failures(np.array([FIRST]))

@@ -36,6 +36,7 @@ Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
 Signature = Annotated[bytes, Meta(min_length=64, max_length=64)]
 TotalNoise = Annotated[float, Meta(gt=0, le=MAX_TOTAL_NOISE)]
 Exposure = Annotated[float, Meta(ge=0, le=MAX_EXPOSURE_BUDGET)]
+Rho = Annotated[float, Meta(ge=0, le=1e30)]
 Weight = Annotated[float, Meta(gt=0, le=1)]
 Amount = TypeVar("Amount", int, float)
 
@@ -49,11 +50,15 @@ class Message(msgspec.Struct, frozen=True, array_like=True, eq=False, tag=True):
 
 
 class DeclineReason(enum.IntEnum):
-    """Why a site does not serve an evaluation."""
+    """Why a site does not serve an evaluation.
+
+    `BUDGET` is permanent. With `BUDGET_RESERVED`, refunds of open evaluations could still pay it.
+    """
 
     POLICY = 2
     BUDGET = 3
     TRAINER_FAILURE = 4
+    BUDGET_RESERVED = 5
 
 
 class LogPosition(msgspec.Struct, frozen=True, array_like=True):
@@ -253,6 +258,7 @@ class Sync(Message, frozen=True):
         site_entry_hash: The hash of the entry at `Hello.log_index`, empty if the log is shorter.
         charged_ids: Evaluations that the log charged to the site after `Hello.log_index`.
         locked_ids: Open evaluations whose round is committed.
+        failure_rho: The highest `Decline.failure_rho` of the site that the log has.
     """
 
     update: Update
@@ -262,6 +268,7 @@ class Sync(Message, frozen=True):
     locked_ids: IntArray
     active_round_ids: list[int]
     exposure: ExposureStatement = ExposureStatement()
+    failure_rho: dict[Name, Rho] = {}
 
 
 class Open(Message, frozen=True):
@@ -396,10 +403,15 @@ class Ready(Message, frozen=True):
 
 
 class Decline(Message, frozen=True):
-    """The site will not serve these evaluations."""
+    """The site will not serve these evaluations.
+
+    Attributes:
+        failure_rho: By dataset, the charges of all its failed trainings, if the log lacks some.
+    """
 
     evaluation_ids: IntArray
     reason: DeclineReason
+    failure_rho: dict[Name, Rho] = {}
 
 
 class Escrow(Message, frozen=True):

@@ -52,6 +52,12 @@ class SitesJoined(Event, frozen=True):
     profiles: list[SiteProfile]
 
 
+class FailuresCharged(Event, frozen=True):
+    """By site index and dataset, the rho that all of a site's failed trainings have cost."""
+
+    failure_rho: dict[int, dict[str, float]]
+
+
 class StudyCreated(Event, frozen=True):
     """A study gets the next study index.
 
@@ -225,6 +231,7 @@ class ClockCorrected(Event, frozen=True):
 LogEvent: TypeAlias = (
     RosterAdopted
     | SitesJoined
+    | FailuresCharged
     | StudyCreated
     | StudyStateChanged
     | TrialsEnqueued

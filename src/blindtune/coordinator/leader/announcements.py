@@ -163,10 +163,11 @@ class SyncBuilder:
         # History is in the order of closing, and an evaluation closes after its last plan.
         first_row = history.closed_index.searchsorted(known_index)
         # A site that replaced its key has an earlier roster entry with the same name.
+        site_name = state.roster.sites[site_index].name
         is_charged = [
             select_rows_with_member(history.charged[first_row:], index)
             for index, site in enumerate(state.roster.sites)
-            if site.name == state.roster.sites[site_index].name
+            if site.name == site_name
         ]
         closed_rows = first_row + np.flatnonzero(
             (history.plan_index[first_row:] > known_index) & np.any(is_charged, axis=0)
@@ -201,4 +202,5 @@ class SyncBuilder:
             locked_ids=self._locked_ids,
             active_round_ids=list(state.rounds),
             exposure=state.exposure.create_statement(site_index, state.roster, trials),
+            failure_rho=dict(state.exposure.failure_rho.get(site_name, {})),
         )

@@ -46,6 +46,7 @@ class LeaderCore:
         self.term = term
         self._announced_index = state.log_index
         self._study_pages: dict[int, list[messages.StudyTerms]] = {}
+        self._failure_rho: dict[int, dict[str, float]] = {}
         self._outbox = outbox = Outbox(state)
         if state.adopted_roster is None or state.roster.digest != roster.digest:
             self._adopt_roster(roster, now)
@@ -110,6 +111,8 @@ class LeaderCore:
             progress.add_ready(site_index, message, now)
         elif isinstance(message, messages.Decline):
             progress.add_report(site_index, message.evaluation_ids, message.reason.value)
+            for name in sorted(message.failure_rho.keys() & self.state.spent_rho.keys()):
+                self._failure_rho.setdefault(site_index, {})[name] = message.failure_rho[name]
         elif isinstance(message, messages.Abstain):
             reason = messages.DeclineReason.TRAINER_FAILURE.value
             progress.add_report(site_index, message.evaluation_ids, reason)
@@ -132,6 +135,9 @@ class LeaderCore:
     def run_step(self, now: float) -> LeaderEffects:
         """Act on the events since the last step, and on the time."""
         self._start_handshakes(now)
+        if self._failure_rho:
+            self._outbox.log_event(records.FailuresCharged(self._failure_rho), now)
+            self._failure_rho = {}
         self.scheduler.close_evaluations(now)
         release_count = self.state.release_count
         if self._engine.advance_rounds(now):

@@ -30,10 +30,10 @@ class Ending(NamedTuple):
 def find_site_shortage(study: Study, declines: IntArray, cohort_size: int) -> Ending | None:
     """Return an ending if fewer than `cohort_size` sites are left that have not declined."""
     spare_count = study.dataset.active_count - cohort_size
-    if (declined_count := np.count_nonzero(declines)) <= spare_count:
-        return None
     policy_count = np.count_nonzero(declines == DeclineReason.POLICY.value)
-    budget_count = declined_count - policy_count
+    budget_count = np.count_nonzero(declines == DeclineReason.BUDGET.value)
+    if policy_count + budget_count <= spare_count:
+        return None
     shortage = f"which leaves fewer than K = {cohort_size}"
     if policy_count > spare_count:
         causes = f"the policies of {policy_count} sites"

@@ -49,6 +49,7 @@ class Progress:
             self._trials.add_column(column.name, column.dtype, column.default, shape)
         self._reports: dict[int, _Reports] = {}
         self._study_declines: dict[int, IntArray] = {}
+        self._reservation_times: dict[int, float] = {}
         self._running_ids: list[set[int]] = [set() for _ in range(site_count)]
         self.report_times = np.zeros(site_count)
         self.responding_times = np.full(site_count, -np.inf)
@@ -99,6 +100,7 @@ class Progress:
     def apply_reports(self, now: float) -> None:
         """Apply the buffered reports. A decline is final until the site's next `Sync`."""
         reports, self._reports = self._reports, {}
+        self._expire_reservations()
         for status in sorted(reports):
             rows, sites = self._find_cells(reports[status])
             if status in (PENDING, READY, SILENT):
@@ -114,7 +116,7 @@ class Progress:
                 is_sampled = (rows + sites) % (1 + np.bincount(sites) // _SAMPLE_COUNT)[sites] == 0
                 self._measure_trainings(rows[is_sampled], sites[is_sampled], now)
             elif status != SILENT:
-                self._record_declines(rows, sites, status)
+                self._record_declines(rows, sites, status, now)
 
     def _find_cells(self, reports: _Reports) -> tuple[IntArray, IntArray]:
         rows = self._trials.find_rows(np.concatenate([ids for _, ids in reports]))
@@ -128,12 +130,24 @@ class Progress:
         self.ready_count[rows] = (status == READY).sum(axis=1)
         self.declined_count[rows] = ((status > READY) & (status < SILENT)).sum(axis=1)
 
-    def _record_declines(self, rows: IntArray, sites: IntArray, reason: int) -> None:
+    def _record_declines(self, rows: IntArray, sites: IntArray, reason: int, now: float) -> None:
         self._count_reports(np.unique(rows))
         if reason != DeclineReason.TRAINER_FAILURE:
             for index, positions in group_indices_by_value(self._trials.study_indices[rows]):
                 reasons = self._study_declines[index] = self.get_study_declines(index)
-                reasons[sites[positions]] = reason
+                declining = sites[positions]
+                if reason == DeclineReason.BUDGET_RESERVED:
+                    declining = declining[reasons[declining] == PENDING]
+                    self._reservation_times.setdefault(index, now)
+                reasons[declining] = reason
+
+    def _expire_reservations(self) -> None:
+        """A site has its refunds once the evaluations that were open at its decline have closed."""
+        for index, time in list(self._reservation_times.items()):
+            if not (self._trials.opened_time <= time).any():
+                reasons = self._study_declines[index]
+                reasons[reasons == DeclineReason.BUDGET_RESERVED.value] = PENDING
+                del self._reservation_times[index]
 
     def _get_start_times(self, rows: IntArray, sites: IntArray) -> FloatArray:
         """Return NaN for a queued training. A site without a queue starts one when it arrives."""

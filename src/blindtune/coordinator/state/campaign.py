@@ -129,6 +129,8 @@ class CampaignState:
                     self.sessions[site_index] = event.sessions[position]
                     self.profiles[site_index] = event.profiles[position]
                     self.exposure.record_profile(site_index, event.profiles[position])
+            case records.FailuresCharged():
+                self._charge_failures(event)
             case records.StudyCreated():
                 progress = StudyProgress(self.time)
                 self.add_study(Study(len(self.studies), event, progress, self.roster))
@@ -214,6 +216,14 @@ class CampaignState:
         if event.state.is_terminal:
             self._site_costs.remove_study(event.study_index)
             self.study_ends.append((self.log_index, event.study_index))
+
+    def _charge_failures(self, event: records.FailuresCharged) -> None:
+        for site_index, amounts in event.failure_rho.items():
+            site_name = self.roster.sites[site_index].name
+            for name, amount in amounts.items():
+                increase = self.exposure.raise_failure_rho(site_name, name, amount)
+                self.spent_rho[name] = self.spent_rho[name].copy()  # A decoded array is read-only.
+                self.spent_rho[name][site_index] += increase
 
     def _record_restarts(self, event: records.SitesJoined) -> None:
         restarted = {

@@ -1,4 +1,4 @@
-"""The log's mirror of the sites' exposure charges. Each site's ledger is the authority."""
+"""The log's mirror of the sites' exposure and failure charges. Each ledger is the authority."""
 
 from collections.abc import Iterable, Sequence
 
@@ -42,11 +42,14 @@ class ExposureMirror(msgspec.Struct, eq=False):
         spent: By dataset, each site's sum of charges.
         attempts: The plans with split members of which an evaluation may still be open.
         split_rates: By dataset, `ExposureBalances.split_rates`.
+        failure_rho: By site name and dataset, the highest sum of rho that the site has reported for
+            its failed trainings.
     """
 
     spent: dict[str, FloatArray] = {}
     attempts: list[_Attempt] = []
     split_rates: dict[str, FloatArray] = {}
+    failure_rho: dict[str, dict[str, float]] = {}
 
     def adopt_roster(self, roster: Roster) -> None:
         """Add the new sites and datasets. A site that rejoins under its name keeps its charges."""
@@ -63,6 +66,13 @@ class ExposureMirror(msgspec.Struct, eq=False):
             if name in self.spent and amount > self.spent[name][site_index]:
                 self.spent[name] = self.spent[name].copy()  # A decoded array is read-only.
                 self.spent[name][site_index] = amount
+
+    def raise_failure_rho(self, site_name: str, dataset_name: str, amount: float) -> float:
+        """Return the increase."""
+        amounts = self.failure_rho.setdefault(site_name, {})
+        earlier = amounts.get(dataset_name, 0.0)
+        amounts[dataset_name] = max(earlier, amount)
+        return amounts[dataset_name] - earlier
 
     def charge_plan(
         self, plan: Plan, roster: Roster, catalog: StudyCatalog, trials: TrialTable

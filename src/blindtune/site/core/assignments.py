@@ -198,8 +198,13 @@ class Assignments:
         rows = self._select_allowed_rows(rows, effects)
         status[rows] = DeclineReason.TRAINER_FAILURE.value
         rows = rows[~ledger.select_flag(rows, FAILED) & ~self._select_blocked(rows)]
-        status[rows] = DeclineReason.BUDGET.value
-        rows = rows[self._budgets.charge_evaluations(rows)]
+        may_serve = self._budgets.charge_evaluations(rows)
+        declined_rows, rows = rows[~may_serve], rows[may_serve]
+        status[declined_rows] = np.where(
+            self._budgets.select_affordable_after_refunds(declined_rows),
+            DeclineReason.BUDGET_RESERVED.value,
+            DeclineReason.BUDGET.value,
+        )
         is_scored = ledger.select_flag(rows, SCORED)
         status[rows] = np.where(is_scored, _Status.READY.value, _Status.QUEUED.value)
 
@@ -304,9 +309,12 @@ class Assignments:
             for value in np.flatnonzero(np.bincount(status[rows])).tolist()
         }
         ready_ids, running_ids = ids_by_status.pop(_Status.READY, NO_IDS), self._list_running_ids()
+        failed_ids = ids_by_status.pop(DeclineReason.TRAINER_FAILURE, NO_IDS)
         reports: list[Ready | Decline] = [
             Decline(ids, DeclineReason(value)) for value, ids in ids_by_status.items()
         ]
+        if (failure_rho := self._budgets.collect_failure_rho()) or len(failed_ids):
+            reports.append(Decline(failed_ids, DeclineReason.TRAINER_FAILURE, failure_rho))
         if len(ready_ids) or not np.array_equal(running_ids, self._reported_running_ids):
             self._reported_running_ids = running_ids
             reports.append(Ready(ready_ids, running_ids))

@@ -62,6 +62,7 @@ class SiteBudgets:
         self._ledger = ledger
         self._persist = persist
         self._study_costs: dict[tuple[int, bool], tuple[StudyTerms, FloatArray]] = {}
+        self._reported_failure_rho: dict[str, float] = {}
 
     def create_profile(self) -> SiteProfile:
         """Return the profile for a `Hello`."""
@@ -142,8 +143,7 @@ class SiteBudgets:
         """
         ledger, may_serve = self._ledger, np.zeros(len(rows), np.bool_)
         for name, indices in ledger.catalog.group_by_dataset(ledger.trials.study_indices[rows]):
-            budget_units = convert_budget_to_units(self._datasets[name].budget.rho_budget)
-            remaining_units = budget_units - self._profile.sum_spending(ledger.rho_units, name)
+            remaining_units = self._count_remaining_units(name)
             # Charges restored from the log bypass the filter, so they can exceed the budget.
             if remaining_units >= 0:
                 selected = rows[indices]
@@ -152,6 +152,20 @@ class SiteBudgets:
                     self._charge_within_budget(uncharged, remaining_units)
                 may_serve[indices] = (ledger.trials.cost[selected] > 0) & ~is_undercharged
         return may_serve
+
+    def _count_remaining_units(self, dataset_name: str) -> int:
+        budget_units = convert_budget_to_units(self._datasets[dataset_name].budget.rho_budget)
+        return budget_units - self._profile.sum_spending(self._ledger.rho_units, dataset_name)
+
+    def select_affordable_after_refunds(self, rows: IntArray) -> BoolArray:
+        """Return which of `rows` the site could pay for if it freed all refundable charges."""
+        ledger, is_affordable = self._ledger, np.zeros(len(rows), np.bool_)
+        for name, indices in ledger.catalog.group_by_dataset(ledger.trials.study_indices[rows]):
+            refunds = ledger.sum_refundable_units(np.arange(len(ledger.trials)))
+            units = self._count_remaining_units(name) + self._profile.sum_spending(refunds, name)
+            costs = self._compute_row_costs(rows[indices])
+            is_affordable[indices] = costs <= convert_units_to_amount(max(units, 0))
+        return is_affordable
 
     def _select_undercharged(self, rows: IntArray) -> BoolArray:
         """Return which rows have no score yet, and were charged for a higher record count."""
@@ -176,9 +190,19 @@ class SiteBudgets:
             self._persist(entries.EvaluationsCharged(ids[is_affordable], costs[is_affordable]))
 
     def record_failures(self, evaluation_ids: IntArray) -> None:
-        """Keep the charges of failed trainings for good: a failure can depend on a record."""
+        """Keep the charges of failed trainings permanently: a failure can depend on a record."""
         if len(evaluation_ids):
             self._persist(entries.TrainingsFailed(evaluation_ids))
+
+    def collect_failure_rho(self) -> dict[str, float]:
+        """Return `Decline.failure_rho`: those sums that the leader has not received."""
+        amounts = {
+            name: amount
+            for name, units in self._ledger.failure_units.items()
+            if (amount := convert_units_to_amount(units)) > self._reported_failure_rho.get(name, 0)
+        }
+        self._reported_failure_rho |= amounts
+        return amounts
 
     def charge_exposure(self, dataset_name: str, rows: IntArray, charges: FloatArray) -> IntArray:
         """Raise the exposure charges of all `rows`, or else return the ids that are too costly."""
@@ -217,8 +241,15 @@ class SiteBudgets:
         for entry in restored or [entries.ChargesRestored(NO_IDS, NO_FLOATS, sync.locked_ids)]:
             self._persist(entry)
 
-    def restore_exposure(self, sync: Sync) -> None:
-        """Persist the log's exposure charges, after the ledger has applied the update."""
+    def restore_sums(self, sync: Sync) -> None:
+        """Persist the log's exposure and failure charges, once the ledger has the update."""
+        self._reported_failure_rho, units = dict(sync.failure_rho), self._ledger.failure_units
+        if missing := {
+            name: amount
+            for name, amount in sync.failure_rho.items()
+            if amount > convert_units_to_amount(units[name])
+        }:
+            self._persist(entries.FailureChargesRestored(missing))
         if sync.exposure.spent:
             self._persist(entries.ExposureRestored(sync.exposure))
 

@@ -201,7 +201,7 @@ class SiteCore:
         check_restored_charges(sync, update, self.ledger, len(studies))
         self._budgets.restore_charges(sync, studies)
         self._apply_update(update)
-        self._budgets.restore_exposure(sync)
+        self._budgets.restore_sums(sync)
         self._rounds.retain_rounds(sync.active_round_ids)
         self._assignments.reset_reports()
         self.is_synchronized = True

@@ -67,6 +67,12 @@ class TrainingsFailed(Entry, frozen=True):
     evaluation_ids: IntArray
 
 
+class FailureChargesRestored(Entry, frozen=True):
+    """The log's sums of this site's charges for failed trainings, where the ledger's are lower."""
+
+    failure_rho: dict[str, float]
+
+
 class ScoresStored(Entry, frozen=True):
     """The trainer's scores. They can be recomputed, so this entry needs no fsync.
 
@@ -149,6 +155,7 @@ class Checkpoint(Entry, frozen=True):
     reported_scores: dict[int, list[float]] = {}
     planned_rounds: dict[int, PlannedRound] = {}
     skipped_rounds: dict[int, IntArray] = {}
+    failure_units: dict[str, str] = {}
 
 
 LedgerEntry: TypeAlias = (
@@ -158,6 +165,7 @@ LedgerEntry: TypeAlias = (
     | ExposureRestored
     | ExposureCharged
     | TrainingsFailed
+    | FailureChargesRestored
     | ScoresStored
     | RoundSecretsStored
     | RoundsEnded

@@ -43,12 +43,14 @@ class LedgerState:
     Attributes:
         rho_units: The sum of each dataset's charges, in the units of `count_rho_units`.
         exposure_units: The same for the exposure charges.
+        failure_units: The part of `rho_units` that only failed trainings keep from a refund.
     """
 
     def __init__(self) -> None:
         self.position = LogPosition(0, GENESIS_HASH, 0)
         self.rho_units: Counter[str] = Counter()
         self.exposure_units: Counter[str] = Counter()
+        self.failure_units: Counter[str] = Counter()
         self.reported_scores: dict[int, list[float]] = {}
         self.highest_plan_round_id = 0
         self.rounds = OpenRounds()
@@ -64,6 +66,13 @@ class LedgerState:
     def select_flag(self, rows: IntArray, flag: int) -> BoolArray:
         """Return whether each of `rows` has `flag`."""
         return (self.trials.flags[rows] & flag).astype(np.bool_)
+
+    def _find_refundable_rows(self, rows: IntArray) -> IntArray:
+        return rows[~self.select_flag(rows, PLANNED | FAILED)]
+
+    def sum_refundable_units(self, rows: IntArray) -> Counter[str]:
+        """Return, by dataset, the charges of `rows` that were neither planned nor failed."""
+        return self._sum_charges(self.trials.cost, self._find_refundable_rows(rows))
 
     def select_assigned(self, evaluation_ids: IntArray) -> BoolArray:
         """Return whether each evaluation is open, or has closed and so can never open again."""
@@ -90,14 +99,15 @@ class LedgerState:
                 self._raise_exposures(entry.evaluation_ids, entry.charges)
             case entries.ExposureRestored(statement=statement):
                 self._raise_exposures(statement.evaluation_ids, statement.charges)
-                self.exposure_units |= Counter(
-                    {
-                        name: convert_budget_to_units(value)
-                        for name, value in statement.spent.items()
-                    }
-                )
+                self.exposure_units |= _convert_amounts(statement.spent)
             case entries.TrainingsFailed():
-                trials.flags[trials.find_open_rows(entry.evaluation_ids)] |= FAILED
+                rows = trials.find_open_rows(entry.evaluation_ids)
+                self.failure_units += self.sum_refundable_units(rows)
+                trials.flags[rows] |= FAILED
+            case entries.FailureChargesRestored():
+                missing_units = _convert_amounts(entry.failure_rho) - self.failure_units
+                self.failure_units += missing_units
+                self.rho_units += missing_units
             case entries.ScoresStored():
                 rows = trials.find_rows(entry.evaluation_ids)
                 trials.score[rows] = entry.scores
@@ -118,6 +128,7 @@ class LedgerState:
         self._apply_update(entry.update)
         self.rho_units = _parse_units(entry.rho_units or {DEFAULT_DATASET: entry.spent_units})
         self.exposure_units = _parse_units(entry.exposure_units)
+        self.failure_units = _parse_units(entry.failure_units)
         self.highest_plan_round_id = entry.highest_plan_round_id
         self.reported_scores = dict(entry.reported_scores)
         trials.cost[:] = entry.costs
@@ -157,10 +168,10 @@ class LedgerState:
 
     def _apply_update(self, update: Update) -> None:
         trials = self.trials
-        # A closed evaluation can never open again, so it is free unless it was planned or failed.
-        closed_rows = trials.find_open_rows(update.closed_ids)
-        is_free = ~self.select_flag(closed_rows, PLANNED | FAILED)
-        self.rho_units -= self._sum_charges(self.trials.cost, closed_rows[is_free])
+        # The site never again contributes to a closed or waiting evaluation.
+        rows = trials.find_open_rows(np.union1d(update.closed_ids, update.waiting_ids))
+        self.rho_units -= self.sum_refundable_units(rows)
+        trials.cost[self._find_refundable_rows(rows)] = 0
         if self.reported_scores:
             for evaluation_id in self.reported_scores.keys() & update.closed_ids.tolist():
                 del self.reported_scores[evaluation_id]
@@ -213,7 +224,12 @@ class LedgerState:
             dict(self.reported_scores),
             dict(self.rounds.planned),
             dict(self.rounds.skipped),
+            {name: str(units) for name, units in self.failure_units.items()},
         )
+
+
+def _convert_amounts(amounts: dict[str, float]) -> Counter[str]:
+    return Counter({name: convert_budget_to_units(amount) for name, amount in amounts.items()})
 
 
 def _parse_units(stored: dict[str, str]) -> Counter[str]:

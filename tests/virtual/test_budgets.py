@@ -1,0 +1,57 @@
+"""Refunds and the charges of failed trainings, between the real leader and real sites."""
+
+import pytest
+
+from blindtune.coordinator.leader.commands import CreateStudy, SetStudyState
+from blindtune.privacy.accounting import convert_units_to_amount
+from blindtune.privacy.planner import SiteBudget
+from blindtune.protocol import records
+from blindtune.schema.study import StudyState
+from blindtune.simulation.virtual_loop import START_TIME
+from tests.deterministic.cluster import VirtualCluster
+from tests.deterministic.scenario import VirtualScenario, build_study_spec
+from tests.lying_coordinator.campaign import Campaign
+from tests.virtual.support import run_without_failures
+
+EVALUATION_RHO = 0.00125
+
+
+def test_a_study_that_sites_declined_completes_once_refunds_free_their_budgets():
+    """The first study holds all of each budget until it is cancelled without a release."""
+    first = build_study_spec("first", trial_count=20, concurrent_trials=20)
+    second = build_study_spec("second")
+    budgets = (SiteBudget(20.5 * EVALUATION_RHO, 2000, 0.0),) * 4
+    cluster = VirtualCluster(
+        VirtualScenario(studies=(first, second), budgets=budgets, training_seconds=(5.0,) * 4)
+    )
+    cluster.commands[:] = [CreateStudy(first)]
+    for seconds, command in (
+        (2, CreateStudy(second)),
+        (4, SetStudyState("first", StudyState.CANCELLED)),
+    ):
+        cluster.loop.call_at(START_TIME + seconds, cluster.commands.append, command)
+    study = run_without_failures(cluster).state.studies_by_name["second"]
+    assert len(study.trials) > 7  # Some trials were declined and replaced.
+    assert study.progress.state == StudyState.COMPLETED
+
+
+@pytest.mark.parametrize("kept_fraction", [0, 0.5, 1])
+def test_a_wiped_or_old_ledger_restores_the_charges_of_failed_trainings(kept_fraction):
+    campaign = Campaign()
+    site = campaign.sites[0]
+    site.is_failing = True
+    while not campaign.leader.state.studies[0].progress.state.is_terminal:
+        campaign.run_step()
+    spent_rho = convert_units_to_amount(site.core.ledger.spent_units)
+    record_count = len(campaign.get_events(records.FailuresCharged))
+    assert spent_rho == pytest.approx(len(site.trainings) * 1.25e-5, rel=1e-3)
+    assert campaign.replay_log().spent_rho["default"][0] == pytest.approx(spent_rho)
+
+    del site.entries[int(kept_fraction * len(site.entries)) :]
+    for _ in range(2):
+        site.restart()
+        campaign.elect_leader()
+        for _ in range(5):
+            campaign.run_step()
+        assert convert_units_to_amount(site.core.ledger.spent_units) == pytest.approx(spent_rho)
+    assert len(campaign.get_events(records.FailuresCharged)) == record_count
