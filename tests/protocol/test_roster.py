@@ -116,8 +116,8 @@ def test_signature_covers_the_roster():
     for invalid in (edited, sign_roster(roster, Ed25519PrivateKey.generate())):
         with pytest.raises(InputError, match="not signed"):
             decode_signed_roster(invalid, key.public_key(), "file")
-    newer_format = content.replace(b'"format_version":1', b'"format_version":2')
-    with pytest.raises(InputError, match="format_version is 2"):
+    newer_format = content.replace(b'"format_version":1', b'"format_version":3,"new_field":0')
+    with pytest.raises(InputError, match=r"format_version is 3; .* upgrade blindtune"):
         decode_signed_roster(newer_format, key.public_key(), "file")
 
 
@@ -248,6 +248,35 @@ def test_version_1_roster_keeps_its_digest():
     stored = bytes(msgspec.json.decode(path.read_bytes(), type=dict[str, msgspec.Raw])["roster"])
     expected = hashlib.sha256(b"blindtune roster\0" + stored).digest()
     assert msgspec.json.decode(stored, type=Roster).digest == expected
+
+
+def test_version_2_roster_keeps_its_digest_and_shows_the_first_release_only_known_fields():
+    samples = Path(__file__).parents[1] / "stored_formats"
+    content = (samples / "version_2/roster_with_datasets.json").read_bytes()
+    key = Ed25519PrivateKey.from_private_bytes(bytes(32))
+    roster = decode_signed_roster(content, key.public_key(), "file")
+    assert roster.digest.hex().startswith("8bce8b7260b11f087565c5b9b28312e8")
+    assert (roster.sites[7].region, roster.get_dataset("mri").active_count) == ("south", 4)
+    assert sign_roster(roster, key) == content
+    name, placeholder = next(iter(msgspec.json.decode(content).items()))
+    known = msgspec.json.decode((samples / "version_1/roster.json").read_bytes())["roster"]
+    assert (name, placeholder["format_version"], placeholder["sites"]) == ("roster", 2, [])
+    assert placeholder.keys() == known.keys() - {"former_groups"}
+
+
+def test_format_version_rises_only_with_regions_or_datasets():
+    plain = create_roster(8)
+    names = [site.name for site in plain.sites]
+    changes = [{}, {"regions": {"site-0": "north"}}, {"dataset_members": {"ct": names}}]
+    assert [change_roster(plain, **each).format_version for each in changes] == [1, 2, 2]
+    assert (plain.format_version, create_roster(8, regions="aaaabbbb").format_version) == (1, 2)
+
+
+def test_refusal_of_a_dataset_names_its_standby_sites_and_a_cohort_size_that_works():
+    members = {"ct": range(8), "mri": [0, 3, 4, 5, 6, 7], "pet": [0, 2, 4, 5, 6, 7]}
+    with pytest.raises(InputError, match=r"standby: 'site-3'.*--minimum-cohort-size 5,"):
+        create_roster(8, dataset_members=members)
+    create_roster(8, dataset_members=members, minimum_cohort_size=5)
 
 
 @pytest.mark.parametrize(("old", "new"), [(b"north", b"south"), (b"[0,0,1,1]", b"[0,1,0,1]")])

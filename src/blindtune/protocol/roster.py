@@ -17,7 +17,8 @@ from blindtune.protocol.roster_groups import form_common_groups, form_groups, se
 from blindtune.schema.arrays import BoolArray
 from blindtune.schema.errors import InputError
 
-ROSTER_FORMAT_VERSION = 1
+# Format 2 adds regions and named datasets. A roster without them keeps format 1.
+ROSTER_FORMAT_VERSION = 2
 IDENTITY_KEY_SIZE = 32
 
 
@@ -43,7 +44,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     `former_groups` describe. Read either form through `datasets`.
     """
 
-    format_version: int = ROSTER_FORMAT_VERSION
+    format_version: int = 1
     consortium: str
     version: int
     sites: tuple[RosterSite, ...]
@@ -53,11 +54,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     named_datasets: tuple[Dataset, ...] = ()
 
     def __post_init__(self) -> None:
-        if self.format_version != ROSTER_FORMAT_VERSION:
-            raise InputError(
-                f"roster format_version is {self.format_version}; "
-                f"this release reads only {ROSTER_FORMAT_VERSION}"
-            )
+        _validate_format_version(self.format_version)
         if self.version < 1:
             raise InputError(f"roster version is {self.version}; it must be at least 1")
         _validate_sites(self.sites)
@@ -77,16 +74,29 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
             )
         for dataset in self.named_datasets:
             if dataset.active_count < self.minimum_cohort_size:
-                standby_count = len(dataset.member_sites) - dataset.active_count
-                cause = (
-                    f". {standby_count} more are on standby, because their groups would overlap "
-                    "others; lower minimum_cohort_size, or list whole groups for the dataset"
-                )
                 raise InputError(
                     f"dataset {dataset.name!r} has {dataset.active_count} active sites; "
                     f"it needs at least {self.minimum_cohort_size} (minimum_cohort_size)"
-                    + (cause if standby_count else "")
+                    + self._describe_remedies(dataset)
                 )
+
+    def _describe_remedies(self, dataset: Dataset) -> str:
+        size = min(each.active_count for each in self.named_datasets)
+        remedies = ["list the dataset for more sites"]
+        if size >= self.colluder_count + 2:
+            remedies.append(
+                f"pass --minimum-cohort-size {size}, to which each site may have to consent with "
+                f"consented_cohort_size = {size} in its policy"
+            )
+        if not dataset.has_groups or not dataset.standby_sites:
+            return f". To continue, {', or '.join(remedies)}"
+        names = ", ".join(repr(self.sites[index].name) for index in dataset.standby_sites)
+        remedies.append("if no other dataset has its records, give it a consortium of its own")
+        return (
+            f". Also listed, but on standby: {names}. A site takes part only with a group that all "
+            "its datasets share, because the difference of two datasets' totals could reveal its "
+            f"score. To continue, {'; or '.join(remedies)}"
+        )
 
     @cached_property
     def datasets(self) -> tuple[Dataset, ...]:
@@ -141,6 +151,20 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     def tolerates_lying_coordinator(self) -> bool:
         """Whether 2K > n + c, so that any two quorums share an honest site."""
         return 2 * self.minimum_cohort_size > self.active_count + self.colluder_count
+
+
+def _validate_format_version(format_version: int) -> None:
+    if not 1 <= format_version <= ROSTER_FORMAT_VERSION:
+        raise InputError(
+            f"roster format_version is {format_version}; this release reads 1 to "
+            f"{ROSTER_FORMAT_VERSION}, so upgrade blindtune"
+        )
+
+
+def set_format_version(roster: Roster) -> Roster:
+    """Return `roster` with the lowest format that has its fields."""
+    is_extended = roster.named_datasets or any(site.region for site in roster.sites)
+    return msgspec.structs.replace(roster, format_version=2 if is_extended else 1)
 
 
 def _encode_signed_fields(roster: Roster) -> bytes:
@@ -263,7 +287,7 @@ def build_roster(
         }
     if groups is None:
         groups = assign_groups(speeds, group_size, regions)
-    return Roster(
+    roster = Roster(
         consortium=consortium,
         version=1,
         sites=tuple(
@@ -277,28 +301,53 @@ def build_roster(
             for name, listed_groups in (dataset_groups or {}).items()
         ),
     )
+    return set_format_version(roster)
+
+
+class _FormatHeader(msgspec.Struct):
+    format_version: int = 1
+
+
+class _SignedHeader(msgspec.Struct):
+    roster: _FormatHeader
 
 
 class _SignedRoster(msgspec.Struct, forbid_unknown_fields=True):
-    roster: Roster
+    """The first release rejects an unknown field of `roster` before it checks the format version.
+
+    So from format 2 on, `roster` is a placeholder that reaches that check, and `content` has the
+    roster.
+    """
+
+    roster: msgspec.Raw
     signature: bytes
+    content: Roster | None = None
 
 
 def sign_roster(roster: Roster, signing_key: Ed25519PrivateKey) -> bytes:
     """Return the content of a signed roster file."""
-    encoded = msgspec.Raw(_encode_signed_fields(roster))
-    return msgspec.json.encode({"roster": encoded, "signature": signing_key.sign(roster.digest)})
+    fields: dict[str, object] = {"roster": msgspec.Raw(_encode_signed_fields(roster))}
+    if roster.format_version > 1:
+        names = ["format_version", "consortium", "version", "minimum_cohort_size", "colluder_count"]
+        placeholder: dict[str, object] = {name: getattr(roster, name) for name in names} | {
+            "sites": []
+        }
+        fields = {"roster": placeholder, "content": fields["roster"]}
+    return msgspec.json.encode(fields | {"signature": signing_key.sign(roster.digest)})
 
 
 def decode_signed_roster(content: bytes, verification_key: Ed25519PublicKey, source: str) -> Roster:
     """Return the roster in `content` if its signature is valid. Errors name `source`."""
     try:
+        header = msgspec.json.decode(content, type=_SignedHeader).roster
+        _validate_format_version(header.format_version)
         signed = msgspec.json.decode(content, type=_SignedRoster)
-        verification_key.verify(signed.signature, signed.roster.digest)
-    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        roster = signed.content or msgspec.json.decode(signed.roster, type=Roster)
+        verification_key.verify(signed.signature, roster.digest)
+    except (msgspec.DecodeError, UnicodeDecodeError, InputError) as error:
         raise InputError(f"{source}: invalid roster: {error}") from error
     except InvalidSignature as error:
         raise InputError(
             f"{source}: the roster is not signed by the consortium's pinned roster key"
         ) from error
-    return signed.roster
+    return roster

@@ -22,6 +22,7 @@ from blindtune.protocol.roster import (
     RosterSite,
     compute_default_cohort_size,
     compute_default_colluder_count,
+    set_format_version,
 )
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET, Dataset, Group, build_dataset
 from blindtune.protocol.roster_groups import (
@@ -164,7 +165,7 @@ def change_roster(
             "no longer protects against a lying coordinator; set it explicitly, to at least "
             f"{(active_count + colluder_count) // 2 + 1} to keep that protection"
         )
-    return changed
+    return set_format_version(changed)
 
 
 def _change_sites(

@@ -77,7 +77,7 @@ def form_common_groups(
             candidates.append(groups)
 
     def count_missing_sites(groups: list[Group]) -> int:
-        return sum(
+        return max(
             max(minimum_cohort_size - sum(map(len, select_serving_groups(groups, members))), 0)
             for members in dataset_members.values()
         )
@@ -95,9 +95,11 @@ def _fill_pools(pools: _Pools, minimum_size: int, may_borrow: bool) -> _Pools:
     while small := [names for names, pool in pools.items() if len(pool) < minimum_size]:
         names = max(small, key=len)
         options = [
-            _merge_pools(pools, names, donor, minimum_size)
-            for donor in pools
-            if donor != names and names & donor and (may_borrow or donor < names or donor in small)
+            _merge_pools(pools, names, source, minimum_size)
+            for source in pools
+            if source != names
+            and names & source
+            and (may_borrow or source < names or source in small)
         ]
         pools = max(
             options,
@@ -108,15 +110,15 @@ def _fill_pools(pools: _Pools, minimum_size: int, may_borrow: bool) -> _Pools:
 
 
 def _merge_pools(
-    pools: _Pools, names: frozenset[str], donor: frozenset[str], minimum_size: int
+    pools: _Pools, names: frozenset[str], source: frozenset[str], minimum_size: int
 ) -> _Pools:
-    """Move the pool `names`, and enough sites of `donor`, to the pool of their common datasets."""
-    merged, common = dict(pools), names & donor
+    """Move the pool `names`, and enough sites of `source`, to the pool of their common datasets."""
+    merged, common = dict(pools), names & source
     pool = merged.pop(names) + merged.pop(common, [])
-    if (missing_count := minimum_size - len(pool)) > 0 and donor in merged:
-        sites = merged.pop(donor)
+    if (missing_count := minimum_size - len(pool)) > 0 and source in merged:
+        sites = merged.pop(source)
         if len(sites) - missing_count >= minimum_size:
-            sites, merged[donor] = sites[-missing_count:], sites[:-missing_count]
+            sites, merged[source] = sites[-missing_count:], sites[:-missing_count]
         pool += sites
     return merged | {common: sorted(pool)}
 
