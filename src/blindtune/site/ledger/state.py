@@ -233,4 +233,4 @@ def _convert_amounts(amounts: dict[str, float]) -> Counter[str]:
 
 
 def _parse_units(stored: dict[str, str]) -> Counter[str]:
-    return Counter({name: int(units) for name, units in stored.items()})
+    return Counter({name: int(units) for name, units in stored.items() if int(units)})
