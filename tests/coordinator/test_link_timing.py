@@ -42,3 +42,12 @@ def test_a_standing_queue_stays_visible():
     for step in range(60, 360, 3):
         run_step(timing, step, step, dict.fromkeys(range(10), 2.6))
     assert timing.queueing_delay > 1.5
+
+
+def test_an_unanswered_request_shows_a_queue_until_a_later_one_is_answered():
+    timing = create_timing_with_a_slow_site()
+    timing.start_timer("unanswered", 60.0, SITES)
+    timing.update_lags(63.0)
+    assert timing.queueing_delay > 2
+    run_step(timing, "answered", 63.0, dict.fromkeys(range(10), 0.6))
+    assert timing.queueing_delay < 0.1

@@ -3,9 +3,12 @@
 import numpy as np
 import pytest
 
+from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.rounds.interface import RoundDurations
 from blindtune.coordinator.scheduling.config import SchedulerConfig, create_config
 from blindtune.coordinator.scheduling.window import InFlightWindow
 from blindtune.schema.errors import InputError
+from blindtune.simulation.model.rounds import IdealRoundEngine
 from tests.scheduling.support import build_campaign, build_fault, get_durations, run_campaign
 
 
@@ -66,7 +69,8 @@ def test_slot_utilization_is_known_only_for_sites_with_a_limit():
 
 def simulate_window(release_rate, congestion=0.0, deadline=18.0):
     """Return the largest backlog and the last burst of a server that releases at a fixed rate."""
-    window, open_count, release_count, peak_count = InFlightWindow(SchedulerConfig(), 0), 0, 0, 0
+    window = InFlightWindow(SchedulerConfig(), 0, 0.0)
+    open_count = release_count = peak_count = 0
     for _ in range(300):
         count = min(
             window.count_free(np.full(open_count, deadline), deadline), int(window.rate / 10) + 1
@@ -81,12 +85,12 @@ def simulate_window(release_rate, congestion=0.0, deadline=18.0):
 @pytest.mark.parametrize("release_rate", [400, 4000])
 def test_the_window_follows_the_release_rate(release_rate):
     peak_count, burst_count = simulate_window(release_rate)
-    assert peak_count / release_rate < 15
+    assert peak_count / release_rate < 12
     assert burst_count == pytest.approx(release_rate / 10, rel=0.05)
 
 
 def test_congestion_slows_admission():
-    assert simulate_window(4000, congestion=2.0)[1] < 10
+    assert simulate_window(4000, congestion=2.0)[1] <= 10
 
 
 def test_the_config_names_an_invalid_parameter():
@@ -109,4 +113,26 @@ def test_a_slow_site_that_every_cohort_needs_is_not_overbooked_before_it_is_meas
 
 def test_a_leader_with_few_cores_starts_more_slowly():
     rates = [create_config(core_count).initial_rate for core_count in (1, 8, 64)]
-    assert rates == [125, 1000, 1000]
+    assert rates == [125, 1000, 2000]
+
+
+def test_a_new_leader_continues_at_the_release_rate_of_the_log():
+    config = {"initial_rate": 2, "rate_growth": 1}
+    studies = [{"seconds_per_epoch": 0.1, "concurrent_trials": 40, "trial_count": 300}]
+    state = run_campaign([1] * 4, 4, 60, studies=studies, config=config).state
+    leader = LeaderCore(state, state.roster, 2, state.time, config=SchedulerConfig(**config))
+    assert leader.scheduler.admission.window.rate > 10
+
+
+@pytest.mark.parametrize("waits", [False, True])
+def test_a_leader_with_few_cores_opens_nothing_before_its_first_round(monkeypatch, waits):
+    monkeypatch.setattr(IdealRoundEngine, "get_next_round", lambda engine: None)
+    campaign = build_campaign([1] * 4, 4, 5, config={"waits_for_first_round": waits})
+    assert (len(campaign.run_campaign().state.trials) == 0) == waits
+
+
+@pytest.mark.parametrize(("delay", "is_admitted"), [(0.0, True), (20.0, False)])
+def test_nothing_opens_while_rounds_need_half_of_the_deadline(monkeypatch, delay, is_admitted):
+    durations = RoundDurations(0.2, 0.1, 0.1, queueing_delay=delay)
+    monkeypatch.setattr(IdealRoundEngine, "get_durations", lambda engine: durations)
+    assert (len(build_campaign([1] * 4, 4, 9).run_campaign().state.trials) > 0) == is_admitted

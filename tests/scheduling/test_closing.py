@@ -3,7 +3,9 @@
 import numpy as np
 import pytest
 
+from blindtune.coordinator.rounds.interface import RoundDurations
 from blindtune.protocol.records import EvaluationKind
+from blindtune.simulation.model.rounds import IdealRoundEngine
 from tests.scheduling.support import (
     build_campaign,
     build_fault,
@@ -90,3 +92,32 @@ def test_a_confirmation_waits_for_a_group_that_is_predicted_to_miss_the_deadline
         training_time_log_sigma=0,
     )
     assert get_cohorts(result).sum(axis=1).tolist() == [4, 6]
+
+
+@pytest.mark.parametrize("slot_count", [0, 1])
+def test_a_confirmation_waits_for_a_site_whose_group_has_an_absent_member(slot_count):
+    result = run_campaign(
+        [1] * 6 + [3] * 2,
+        4,
+        80,
+        studies=[{"concurrent_trials": 1, "arrival_seconds": 10}],
+        kinds=[EvaluationKind.CONFIRMATION],
+        faults=[build_fault("disconnect_sites", 1, sites=[7, 8])],
+        training_slots=slot_count,
+    )
+    assert get_cohorts(result)[:, :7].all()
+
+
+def test_a_partial_evaluation_with_a_safe_cohort_waits_no_longer_after_a_reconnection():
+    outage = build_fault("disconnect_sites", 8, 22, sites=[0, 30])
+    campaign = build_campaign(
+        [1] * 30, 8, 33, faults=[outage], dropout_probability=0.05, mid_round_dropout_fraction=0.0
+    )
+    state = campaign.run_campaign().state
+    assert state.trials.opened_time.min() > state.history.opened_time.max()
+
+
+def test_an_evaluation_is_planned_although_recent_rounds_took_longer_than_it_has(monkeypatch):
+    durations = RoundDurations(preparation=0.2, submission=40.0, unmasking=0.1, queueing_delay=0.0)
+    monkeypatch.setattr(IdealRoundEngine, "get_durations", lambda engine: durations)
+    run_campaign([7] * 4, 4, 140, studies=[{"concurrent_trials": 1}])

@@ -19,6 +19,7 @@ def list_rounds(margins, extra_round_count=8, cohort_labels=None, **fields):
         ready=np.eye(8, dtype=bool)[cohort_labels or np.arange(count) % 8],
         margins=np.array(margins),
         slack=8,
+        is_tight=np.zeros(count, bool),
         safe_margin=4,
         **{name: np.broadcast_to(value, count) for name, value in values.items()},
     )

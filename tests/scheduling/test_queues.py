@@ -37,7 +37,7 @@ def test_an_earlier_deadline_overtakes_only_trainings_that_have_not_started_on_i
     assert build_queues(1, [0.2], [50]).predict_waits(20.0) >= 50
 
 
-@pytest.mark.parametrize(("seconds", "is_endangered"), [(10.0, False), (30.0, True)])
-def test_overtaking_endangers_a_training_without_spare_time(seconds, is_endangered):
+@pytest.mark.parametrize(("seconds", "is_at_risk"), [(10.0, False), (30.0, True)])
+def test_overtaking_risks_the_deadline_of_a_training_without_slack(seconds, is_at_risk):
     queues = build_queues(1, [5], [20], deadline=100.0)
-    assert queues.select_endangered(50.0, np.array([seconds]), 2.0) == is_endangered
+    assert queues.select_at_deadline_risk(50.0, np.array([seconds]), 2.0) == is_at_risk

@@ -28,6 +28,11 @@ def list_events(cluster, event_type):
     return [event for event in events if isinstance(event, event_type)]
 
 
+def list_times(cluster, event_type):
+    logged = map(decode_record, cluster.log.payloads)
+    return np.array([each.time for each in logged if isinstance(each.event, event_type)])
+
+
 def list_cohorts(state):
     """Return the site indices of each released total."""
     rows = np.unpackbits(state.history["cohort"], axis=1, bitorder="little")

@@ -7,7 +7,6 @@ import numpy as np
 import pytest
 
 from blindtune.coordinator.leader import announcements, core
-from blindtune.coordinator.leader.commands import CreateStudy
 from blindtune.coordinator.scheduling import planner
 from blindtune.coordinator.scheduling.config import SchedulerConfig
 from blindtune.protocol import messages, records
@@ -24,7 +23,13 @@ from tests.deterministic.scenario import (
     VirtualScenario,
     build_study_spec,
 )
-from tests.virtual.support import build_cluster, list_cohorts, list_events, run_without_failures
+from tests.virtual.support import (
+    build_cluster,
+    list_cohorts,
+    list_events,
+    list_times,
+    run_without_failures,
+)
 
 
 @pytest.fixture
@@ -98,7 +103,6 @@ def test_a_new_leader_plans_without_waiting_for_a_second_escrow():
     cluster = build_cluster(
         {"trial_count": 300, "concurrent_trials": 150, "rung_epochs": (1,)},
         latency=latency,
-        training_seconds=(7.0,) * 4,
         faults=(Fault(FaultKind.CRASH_LEADER, 9.0),),
     )
     run_without_failures(cluster)
@@ -196,11 +200,6 @@ def test_a_study_that_policies_decline_is_not_blamed_on_an_empty_budget_that_ans
 ONE_TRIAL = {"trial_count": 1, "rung_epochs": (1,)}
 
 
-def list_times(cluster, event_type):
-    logged = map(records.decode_record, cluster.log.payloads)
-    return np.array([each.time for each in logged if isinstance(each.event, event_type)])
-
-
 def test_partial_evaluations_leave_out_a_slow_link_and_confirmations_do_not():
     cluster = build_cluster(
         {"trial_count": 20}, site_count=8, minimum_cohort_size=3, training_seconds=(3.0,) * 8
@@ -220,24 +219,6 @@ def test_a_last_attempt_needs_only_k_survivors_of_any_groups():
         None if site_index == 0 and isinstance(message, messages.Submit) else message
     )
     assert list_cohorts(run_without_failures(cluster).state)[0] == set(range(1, 8))
-
-
-def test_a_new_leader_opens_no_trial_before_it_has_a_round_for_the_inherited_ones():
-    cluster = build_cluster(
-        {"trial_count": 30, "concurrent_trials": 10, "rung_epochs": (1,)},
-        latency=0.3,
-        faults=(Fault(FaultKind.CRASH_LEADER, 3.0),),
-    )
-    cluster.loop.call_later(3.1, cluster.commands.append, CreateStudy(build_study_spec("late")))
-    run_without_failures(cluster)
-    first_times = [
-        times[times > START_TIME + 3].min()
-        for times in (
-            list_times(cluster, records.TrialsStarted),
-            list_times(cluster, records.RoundPlanned),
-        )
-    ]
-    assert first_times[0] > first_times[1] - 0.2
 
 
 def test_an_aborted_round_is_planned_again_at_once(monkeypatch):

@@ -13,7 +13,7 @@ from blindtune.schema.arrays import BoolArray, FloatArray
 
 TIMEOUT_MARGIN = 0.03
 _SMOOTHING = 0.2
-_CONGESTION_SECONDS = 2.0
+_CONGESTION_SECONDS = 1.0
 # A step that timed out is the only evidence of a round trip that has grown past the timeout.
 _MAX_REFERENCE_WAIT_SECONDS = 60.0
 _MAX_EXCESS_SECONDS = 0.5
@@ -54,7 +54,7 @@ class LinkTiming:
 
     Attributes:
         round_trip: From a request to the reference response, queueing and computing included.
-        queueing_delay: How much longer `round_trip` is than the shortest one.
+        queueing_delay: How much longer it is than the shortest one, or an unanswered request is.
     """
 
     def __init__(self, site_count: int, minimum_cohort_size: int) -> None:
@@ -72,6 +72,11 @@ class LinkTiming:
     def hard_timeout(self) -> float:
         """The longest wait for a step that lacks the responses that it needs."""
         return 2.0 + 3 * self.round_trip
+
+    @property
+    def base_round_trip(self) -> float:
+        """The round trip without queues."""
+        return min(self._base_round_trip, self.round_trip)
 
     @property
     def is_congested(self) -> bool:
@@ -117,6 +122,17 @@ class LinkTiming:
             has_no_reference = timer.reference_time is None
             if timer.sent_time < expiry - has_no_reference * _MAX_REFERENCE_WAIT_SECONDS:
                 del self._timers[key]
+        self._record_unanswered_requests(now)
+
+    def _record_unanswered_requests(self, now: float) -> None:
+        """A request that is overdue at most sites shows a queue before any response does."""
+        sent_time = now
+        for timer in reversed(self._timers.values()):
+            if timer.reference_time is not None:
+                break
+            sent_time = timer.sent_time
+        if self.round_trip:
+            self.queueing_delay = max(self.round_trip, now - sent_time) - self.base_round_trip
 
     def _record_round_trip(self, now: float, seconds: float) -> None:
         # One stall, also of the leader itself, must not hold back the rounds that follow it.

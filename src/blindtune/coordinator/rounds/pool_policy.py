@@ -22,7 +22,7 @@ _OPEN_INTERVAL_SECONDS_PER_SITE = 0.0012
 # While sites join at this interval, an opening waits for them, but no longer than the maximum.
 _JOIN_INTERVAL_SECONDS = 0.1
 _MAX_JOIN_WAIT_SECONDS = 1.0
-_STALE_JOINED_FRACTION = 0.1
+_STALE_SITE_FRACTION = 0.1
 # Plans wait for a round with every responding site for two round trips and this long.
 _SHORTAGE_MARGIN_SECONDS = 1.0
 _BACKLOGGED_REQUEST_INTERVAL_SECONDS = 10.0
@@ -44,7 +44,7 @@ class PoolPolicy:
         self._shortage_count = 0
         self._shortage_start_time = math.inf
         self._stale_rounds: list[Round] = []
-        self._last_demand_time = self.last_open_time = -math.inf
+        self._last_demand_time = self._last_plan_time = self.last_open_time = -math.inf
         self._first_unanswered_times = np.full(site_count, np.inf)
         self._invitation_times = np.zeros(site_count)
         self._deferral_start_time = math.inf
@@ -57,6 +57,7 @@ class PoolPolicy:
     def record_plan(self, now: float) -> None:
         """Record a plan that took a prepared round."""
         self._plan_times.append(now)
+        self._last_plan_time = now
         self._shortage_count, self._last_demand_time = max(self._shortage_count - 1, 0), now
 
     def record_shortage(self, missing_count: int, now: float) -> None:
@@ -70,16 +71,18 @@ class PoolPolicy:
 
     def select_next_round(self, prepared: Sequence[Round]) -> Round | None:
         """Return the round for the next plan."""
-        if not self._context.estimates.has_overdue_plans:
-            fresh = [each for each in prepared if each not in self._stale_rounds]
-            return max(fresh, key=self.find_first_restart_time, default=None)
         responding = self._context.sites.select_responding()
+        is_overdue = self._context.estimates.has_overdue_plans
+        counts = {
+            each: int((each.data.preparation.has_acknowledged & responding).sum())
+            for each in prepared
+            if is_overdue or each not in self._stale_rounds
+        }
+        # A plan aborts the earlier rounds, so usually only many more sites justify a later one.
+        limit = max(counts.values(), default=0) * (1 - _STALE_SITE_FRACTION * (not is_overdue))
         return max(
-            prepared,
-            key=lambda each: (
-                self.find_first_restart_time(each),
-                int((each.data.preparation.has_acknowledged & responding).sum()),
-            ),
+            counts,
+            key=lambda each: (self.find_first_restart_time(each), counts[each] >= limit),
             default=None,
         )
 
@@ -89,6 +92,7 @@ class PoolPolicy:
         if len(stale) < len(prepared):
             self._shortage_start_time = math.inf
         timeout = 2 * self._context.sites.timing.round_trip + _SHORTAGE_MARGIN_SECONDS
+        timeout *= bool(prepared)
         self._context.estimates.has_overdue_plans = now >= self._shortage_start_time + timeout
         return stale[: -self._spare_count]
 
@@ -107,11 +111,11 @@ class PoolPolicy:
             return False
         joined_count = (sites.reachable_times[missing] > opened_time).sum()
         expiry_time = now - sites.timing.hard_timeout
+        # While plans consume the pool, they replace its rounds anyway.
+        is_blocking = self._last_plan_time < expiry_time < self._last_demand_time
         return bool(
-            joined_count > _STALE_JOINED_FRACTION * responding.sum()
-            or (
-                opened_time < expiry_time and (joined_count or self._last_demand_time > expiry_time)
-            )
+            joined_count > _STALE_SITE_FRACTION * responding.sum()
+            or (opened_time < expiry_time and (joined_count or is_blocking))
         )
 
     def plan_openings(self, pool: Sequence[Round], now: float) -> list[BoolArray]:
@@ -145,6 +149,7 @@ class PoolPolicy:
         if len(pool) < _MIN_SPARE_ROUNDS:
             return missing_count
         interval = _OPEN_INTERVAL_SECONDS_PER_SITE * self._context.state.roster.active_count
+        interval = max(interval, self._context.sites.timing.queueing_delay)
         if prepared_count < _MIN_SPARE_ROUNDS:
             interval /= 2
         return min(missing_count, int(now >= self.last_open_time + interval))

@@ -11,6 +11,7 @@ from blindtune.schema.arrays import BoolArray
 # Waiting for it adds no latency, because rounds are prepared ahead of time.
 _MAX_LAG_SECONDS = 5.0
 _TIMEOUT_MARGIN_SECONDS = 1.0
+_MAX_TIMEOUT_COUNT = 4
 
 
 class UnplannedPhase(PhaseHandler):
@@ -33,9 +34,8 @@ class UnplannedPhase(PhaseHandler):
         if answered.sum() >= threshold:
             awaited = can_answer & sites.select_reachable() & ~sites.is_suspected
             max_lag = 0.0 if self._context.estimates.has_overdue_plans else _MAX_LAG_SECONDS
-            if not sites.timing.has_timed_out(
-                timer, awaited, now, max_lag, _TIMEOUT_MARGIN_SECONDS
-            ):
+            margin = _TIMEOUT_MARGIN_SECONDS + sites.timing.queueing_delay
+            if not sites.timing.has_timed_out(timer, awaited, now, max_lag, margin):
                 return None
             sites.suspect_silent_sites(timer)
             return RoundEvent.COMPLETED
@@ -45,7 +45,10 @@ class UnplannedPhase(PhaseHandler):
             return None
         sites.suspect_silent_sites(timer)
         self._context.estimates.is_stalled = True
-        return RoundEvent.FAILED
+        # Requests are answered in order, so a new round is faster only if it has other sites.
+        is_expired = now >= timer.sent_time + _MAX_TIMEOUT_COUNT * sites.timing.hard_timeout
+        has_other_sites = (sites.is_synchronized & ~can_answer).any()
+        return RoundEvent.FAILED if is_expired or has_other_sites else None
 
 
 class EscrowPhase(UnplannedPhase):

@@ -30,14 +30,14 @@ def find_overdue(context: SchedulerContext, progress: Progress, now: float) -> I
     outage, but ends if its deadlines are too short. See journal/short-deadlines.md.
     """
     trials, timing = context.state.trials, context.sites.timing
-    is_late = trials.deadline <= now + timing.hard_timeout - 3 * timing.queueing_delay
+    is_late = trials.deadline <= now + 2 + 3 * timing.base_round_trip
     rows = np.flatnonzero(is_late & ~progress.is_examined)
     progress.is_examined[rows] = True
     if not len(rows) or context.congestion > 1:
         return rows[:0]
     opened_times = trials.opened_time[rows, None]
-    heard_times = np.minimum((opened_times + now) / 2, now - timing.hard_timeout)
-    is_training = context.sites.select_available(opened_times, heard_times)
+    last_message_times = np.minimum((opened_times + now) / 2, now - timing.hard_timeout)
+    is_training = context.sites.select_available(opened_times, last_message_times)
     is_training &= progress.select_pending(rows)
     # Time in a queue is not the study's fault.
     is_training &= np.isinf(progress.slot_counts) | (progress.start_age[rows] < timing.hard_timeout)

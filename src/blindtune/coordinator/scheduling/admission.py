@@ -20,6 +20,8 @@ from blindtune.search.advice import Steps
 # A batch takes at most this fraction of a typical site's slots.
 _BATCH_SLOT_FRACTION = 0.25
 _PREFETCH_SECONDS = 2.0
+# A new leader takes the release rate from this much of the log's end.
+_INHERITED_SECONDS = 10.0
 # Each batch has a fixed cost, so steps below this fraction of a study's open ones wait briefly.
 _SMALL_OFFER_FRACTION, _SMALL_OFFER_SECONDS = 0.1, 0.7
 
@@ -47,13 +49,15 @@ class Admission:
         self._context = context
         self._progress = progress
         self._drivers = drivers
-        self.window = InFlightWindow(context.config, context.state.release_count)
+        state, history = context.state, context.state.history
+        is_released = history.cohort[history.closed_time > state.time - _INHERITED_SECONDS].any(1)
+        release_rate = float(is_released.sum()) / _INHERITED_SECONDS
+        self.window = InFlightWindow(context.config, state.release_count, release_rate)
         self.awaited_sites: dict[int, IntArray] = {}
         self._virtual_times: dict[int, float] = {}
         self._virtual_time = 0.0
         self._opened_times: dict[int, float] = {}
-        # New settings on the links would delay the rounds that inherited evaluations need.
-        self._has_had_round = not len(context.state.trials)
+        self._has_started = not context.config.waits_for_first_round
 
     def open_evaluations(self, assigner: Assigner, seconds: float, now: float) -> None:
         """Open what the window admits in an interval of `seconds`, and the sites have time for."""
@@ -83,9 +87,11 @@ class Admission:
 
     def _collect_offers(self, assigner: Assigner, now: float) -> list[_Offer]:
         context, offers, self.awaited_sites = self._context, [], {}
-        self._has_had_round = self._has_had_round or context.engine.get_next_round() is not None
-        if context.engine.is_stalled or not self._has_had_round:
+        self._has_started |= context.engine.get_next_round() is not None
+        if context.engine.is_stalled or not self._has_started:
             return []
+        durations = context.engine.get_durations()
+        retry_seconds = max(durations.retry, 4 * durations.queueing_delay)
         for driver in self._drivers.list_drivers(now):
             study, steps, times = driver.study, driver.get_steps(now), self._virtual_times
             # An idle study saves up no slot time.
@@ -95,15 +101,15 @@ class Admission:
             if len(steps) <= is_recent * _SMALL_OFFER_FRACTION * typical_count:
                 continue
             deadline = float(study.compute_deadline_seconds(study.added_epochs)[0])
-            if context.congestion > 1 and context.engine.get_durations().retry > deadline / 2:
+            if context.congestion > 1 and retry_seconds > deadline / 2:
                 continue
             eligible = assigner.select_eligible(study) & context.sites.select_responding()
             has_quorum = eligible.sum() >= context.state.roster.minimum_cohort_size
-            if has_quorum and self._has_useful_cohort(study, eligible):
+            if has_quorum and self._has_acceptable_noise(study, eligible):
                 offers.append(_Offer(driver, study, steps, deadline, np.arange(len(steps))))
         return offers
 
-    def _has_useful_cohort(self, study: Study, eligible: BoolArray) -> bool:
+    def _has_acceptable_noise(self, study: Study, eligible: BoolArray) -> bool:
         groups, config = self._context.groups[study.terms.dataset], self._context.config
         dataset, size, noise = groups.dataset, groups.minimum_size, study.terms.total_noise[0]
         serving = dataset.active_mask & ~self._progress.select_decliners(study.index)

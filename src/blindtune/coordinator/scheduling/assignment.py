@@ -74,7 +74,7 @@ class Assigner:
         waits = queues.predict_waits(deadline)
         ahead = (1 + config.lookahead) * limit + context.engine.get_durations().retry
         limit = max(limit, min(ahead, allowed_seconds / safety))
-        waits[queues.select_endangered(deadline, seconds, safety) | self._reserved] += (
+        waits[queues.select_at_deadline_risk(deadline, seconds, safety) | self._reserved] += (
             limit + deadline
         )
         sites = self._select_earliest(groups, idle_times + waits)
@@ -84,12 +84,13 @@ class Assigner:
             is_timely = safety * waits + seconds <= np.maximum(allowed_seconds, seconds)
             if steps.is_confirmation[0]:
                 factor = timing.get_error_factors(study.index, config.overdue_deviations)
-                capable = groups.select_whole(eligible & (seconds <= factor * allowed_seconds))
+                capable = eligible & (seconds <= factor * allowed_seconds)
                 is_measured = timing.sample_counts[study.index] > 0
                 is_timely &= (waits == 0) | is_measured
                 if (capable & ~is_timely).any():
                     self._reserved |= capable & ~(is_timely & is_measured)
                     return None
+                sites |= capable
             sites |= groups.select_whole(capable & is_timely)
         sites |= groups.select_whole(eligible & (queues.free_counts >= demand) & (waits == 0))
         least_seconds = self._forecast.assume_seconds(study.index, deadline)
@@ -113,10 +114,10 @@ class Assigner:
                 continue
             ready = (self._progress.site_status[rows] == READY) & self._forecast.reachable
             viable = ready | np.isfinite(self._forecast.predict_reports(rows))
-            is_enough = groups.count_whole(viable) >= groups.minimum_size
-            is_enough &= viable.sum(axis=1) >= context.assignment_size
-            is_enough |= groups.count_whole(ready) >= groups.minimum_size
-            for index in np.flatnonzero(~is_enough | trials.is_confirmation[rows]):
+            has_margin = groups.count_whole(viable) >= groups.minimum_size
+            has_margin &= viable.sum(axis=1) >= context.assignment_size
+            has_margin |= groups.count_whole(ready) >= groups.minimum_size
+            for index in np.flatnonzero(~has_margin | trials.is_confirmation[rows]):
                 self._widen_assignment(groups, rows[index : index + 1], viable[index])
 
     def _widen_assignment(self, groups: Groups, row: IntArray, viable: BoolArray) -> None:
@@ -132,11 +133,11 @@ class Assigner:
         )
         if viable.sum() >= groups.minimum_size:
             candidates &= times <= context.compute_cutoffs(row) - now
-        candidates &= ~self._queues.select_endangered(deadline, seconds, 1.0)
+        candidates &= ~self._queues.select_at_deadline_risk(deadline, seconds, 1.0)
         times = np.where(viable, 0, np.where(candidates, times, np.inf))
         selected = self._select_earliest(groups, times)
         if trials.is_confirmation[row[0]]:
-            selected |= groups.select_whole(viable | candidates)
+            selected |= viable | candidates
         self._queues = self._queues.add_trainings(deadline, seconds[None] * (selected & ~assigned))
         sites = assigned | selected | (progress.select_decliners(study.index))
         # The other members of a group with a dropout start nothing that will close without them.
@@ -146,7 +147,7 @@ class Assigner:
         remaining = kept & (viable | selected)
         has_cohort = groups.count_whole(remaining) >= groups.minimum_size
         if has_cohort and remaining.sum() >= context.assignment_size:
-            sites = kept
+            sites = sites if trials.is_confirmation[row[0]] else kept
         if (sites != assigned).any():
             self.assign_sites(trials.evaluation_ids[row], sites)
 

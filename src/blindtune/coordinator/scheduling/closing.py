@@ -21,7 +21,8 @@ class ClosingRule:
         self._members = forecast.reachable & groups.dataset.active_mask
         self._reported = (forecast.progress.site_status[rows] == READY) & self._members
         self._whole_counts = groups.count_whole(self._reported)
-        self._is_in_reserve = context.compute_cutoffs(rows) <= forecast.now
+        spare_seconds = context.compute_cutoffs(rows) - forecast.now
+        self._is_in_reserve = spare_seconds <= 0
         self._losses = groups.largest_size, context.engine.dropout_probability
         largest, bound = int(self._whole_counts.max(initial=size)), context.config.abort_probability
         self._slack = compute_slack(largest, *self._losses, bound)
@@ -32,8 +33,10 @@ class ClosingRule:
         self._is_slow = timing.lags > context.config.tolerated_delay + timing.queueing_delay
         if self._is_slow.any():
             is_optional = groups.count_whole(self._ready & ~self._is_slow) >= self._safe_size
-            is_optional &= self._is_in_reserve | ~context.state.trials.is_complete[rows]
-            self._ready[is_optional] &= ~self._is_slow
+            self._ready[is_optional & ~context.state.trials.is_complete[rows]] &= ~self._is_slow
+            # A round that waits for a slow link in vain must leave the reserve for another one.
+            timely = self._ready & ~(self._is_slow & (2 * timing.lags > spare_seconds[:, None]))
+            np.copyto(self._ready, timely, where=timely.sum(axis=1)[:, None] >= self._safe_size)
 
     def _select_finished(self) -> BoolArray:
         """Return which evaluations wait for no more training. None does in its reserve."""
@@ -48,6 +51,9 @@ class ClosingRule:
         horizons = context.config.straggler_factor * progress.majority_age[rows] - ages
         horizons -= (context.config.straggler_factor - 1) * context.sites.timing.round_trip
         horizons += (whole_counts < self._safe_size) * durations.submission
+        # Reports that were repeated after a failover do not show how long the trainings took.
+        is_inherited = trials.opened_time[rows] < np.median(context.sites.joined_times)
+        horizons[is_inherited & (whole_counts >= self._safe_size)] = 0
         times = forecast.predict_reports(rows)
         keeps_up = (times < horizons.astype(np.float32)[:, None]) & (horizons > 0)[:, None]
         viable_counts = groups.count_whole(reported | np.isfinite(times))
@@ -56,6 +62,8 @@ class ClosingRule:
         awaits_all |= (whole_counts < size) & (viable_counts >= size)
         counts = np.where(awaits_all, viable_counts, groups.count_whole(reported | keeps_up))
         has_members = (whole_counts >= size) | ~keeps_up.any(axis=1)
+        # A confirmation also awaits the sites whose groups have an absent member.
+        has_members &= ~(trials.is_confirmation[rows] & np.isfinite(times).any(axis=1))
         return np.asarray((counts == whole_counts) & has_members)
 
     def _select_held(self, whole_counts: IntArray) -> BoolArray:
@@ -66,8 +74,10 @@ class ClosingRule:
         forecast, groups, rows = self._forecast, self._groups, self._rows
         context, is_short = forecast.context, whole_counts < groups.minimum_size
         due_seconds = forecast.now - forecast.progress.due_time[rows]
-        is_held = is_short | context.state.trials.is_confirmation[rows]
-        is_held &= whole_counts < self._whole_counts
+        is_held = is_short & (whole_counts < self._whole_counts)
+        is_held |= context.state.trials.is_confirmation[rows] & (self._reported > self._ready).any(
+            1
+        )
         is_held &= due_seconds < context.compute_reserve(np.inf)
         is_short &= (due_seconds >= 0) & (due_seconds < context.sites.timing.hard_timeout)
         possible = self._reported[is_short] | forecast.progress.select_pending(rows[is_short])
@@ -88,9 +98,14 @@ class ClosingRule:
         is_due &= ~is_held
 
         remaining, plan_counts = trials.deadline[rows] - now, trials.plan_count[rows]
-        # Congestion is left out, because it passes, and the exposure of a last attempt does not.
-        attempt_seconds = 1 + 8 * (timing.round_trip - timing.queueing_delay)
-        is_last_attempt = self._is_in_reserve & (remaining <= attempt_seconds)
+        # Congestion counts only after an abort: it passes, and a last attempt's exposure does not.
+        round_seconds = context.engine.get_durations().release
+        attempt_seconds = np.maximum(
+            8 * timing.base_round_trip, 2 * round_seconds * (plan_counts > 0)
+        )
+        is_tight = self._is_in_reserve & (remaining <= 1 + attempt_seconds)
+        is_safe = (whole_counts >= self._safe_size) & (plan_counts == 0)
+        is_last_attempt = is_tight & ~(is_safe & (remaining > 1 + 4 * timing.base_round_trip))
         is_last_attempt |= plan_counts >= context.config.retry_count
         is_urgent = self._is_in_reserve | (plan_counts > 0)
         first_size = size + compute_slack(size, *self._losses, _SPLIT_ABORT_PROBABILITY)
@@ -106,7 +121,8 @@ class ClosingRule:
             safe_margin=self._safe_size - size,
             deadlines=remaining[is_due],
             is_urgent=is_urgent[is_due],
+            is_tight=is_tight[is_due],
             is_last_attempt=is_last_attempt[is_due],
-            is_expiring=remaining[is_due] <= timing.hard_timeout + 1,
+            is_expiring=remaining[is_due] <= round_seconds + 0.5,
             has_slow_links=ready[is_due][:, self._is_slow].any(axis=1),
         )

@@ -27,6 +27,7 @@ class SchedulerConfig:
             for which a round waits.
         window_safety: The releases must be this many times as fast as the open deadlines need.
         initial_rate: The evaluations that a new leader opens per second.
+        waits_for_first_round: It opens none before a round's preparation has measured the sites.
         rate_growth: That rate's relative growth per second while it limits admission.
         scan_seconds: The least interval of the work that grows with the open evaluations.
         interval_per_site: A round costs each site's link this much per site of the roster.
@@ -45,10 +46,11 @@ class SchedulerConfig:
     failover_seconds: float = _declare_parameter(2.0, 0)
     tolerated_delay: float = _declare_parameter(0.65, 0.01)
     window_safety: float = _declare_parameter(2.5, 0.01)
-    initial_rate: float = _declare_parameter(1000.0, 1)
+    initial_rate: float = _declare_parameter(2000.0, 1)
+    waits_for_first_round: bool = _declare_parameter(False, 0, 1)
     rate_growth: float = _declare_parameter(0.2, 0, 10)
     scan_seconds: float = _declare_parameter(0.1, 0.001, 0.25)
-    interval_per_site: float = _declare_parameter(0.002, 0)
+    interval_per_site: float = _declare_parameter(0.003, 0)
     interval_per_pair: float = _declare_parameter(3.2e-6, 0)
     max_split_noise: float = _declare_parameter(0.1, 0)
     max_split_noise_ratio: float = _declare_parameter(4.0, 1)
@@ -61,5 +63,6 @@ class SchedulerConfig:
 
 
 def create_config(core_count: int) -> SchedulerConfig:
-    """Return the defaults. Below 8 cores, a new leader starts more slowly in proportion."""
-    return SchedulerConfig(initial_rate=SchedulerConfig.initial_rate * min(core_count / 8, 1))
+    """Return the defaults. Below 16 cores, a new leader starts more slowly in proportion."""
+    rate = SchedulerConfig.initial_rate * min(core_count / 16, 1)
+    return SchedulerConfig(initial_rate=rate, waits_for_first_round=core_count < 4)

@@ -17,6 +17,8 @@ from blindtune.privacy.exposure import ExposureBalances
 from blindtune.protocol.bitmaps import unpack_rows
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 
+_MAX_EXCESS_CONGESTION = 3.0
+
 
 @dataclass(frozen=True)
 class SchedulerContext:
@@ -73,7 +75,9 @@ class SchedulerContext:
     @property
     def admission_interval(self) -> float:
         """The least time between assignments, each of which costs a site a write to its ledger."""
-        return max(self.config.scan_seconds, self.round_interval / 2) * max(self.congestion, 1)
+        delay = min(max(self.congestion - 1, 0), _MAX_EXCESS_CONGESTION)
+        round_trip = self.sites.timing.round_trip
+        return max(self.config.scan_seconds, self.round_interval / 2, round_trip / 3) + delay
 
     def compute_reserve(self, deadline_seconds: FloatArray | float) -> FloatArray:
         """Return the time for an election, a reconnection and two rounds, or half the deadline."""

@@ -20,8 +20,9 @@ class DueEvaluations:
         slack: A round loses more sites only with `SchedulerConfig.abort_probability`.
         safe_margin: The same bound for the smallest cohort that it makes safe.
         is_urgent: The evaluation is in its deadline's reserve, or a round with it was aborted.
+        is_tight: A retry may come too late, so the round's survivor floor is K.
         is_last_attempt: Every group is planned as split, so that any K survivors suffice.
-        is_expiring: Its deadline may pass before the commit, which aborts the round.
+        is_expiring: Its deadline will probably pass during the round, which can abort it.
         has_slow_links: The cohort has sites for which other rounds do not wait.
     """
 
@@ -32,6 +33,7 @@ class DueEvaluations:
     safe_margin: int
     deadlines: FloatArray
     is_urgent: BoolArray
+    is_tight: BoolArray
     is_last_attempt: BoolArray
     is_expiring: BoolArray
     has_slow_links: BoolArray
@@ -46,7 +48,7 @@ def pack_rounds(due: DueEvaluations, extra_round_count: int) -> list[IntArray]:
     """
     risks = (due.margins < due.safe_margin).astype(np.int64) + (2 * due.margins < due.safe_margin)
     kinds = np.where(due.is_last_attempt, 6, risks + 3 * due.has_slow_links) + 7 * due.is_expiring
-    is_isolated = due.is_urgent & ((risks > 0) | due.is_last_attempt)
+    is_isolated = due.is_urgent & (risks > 0)
     rounds = [each for _, each in group_indices_by_value(kinds)]
     if is_isolated.any():
         cohorts = np.unique(pack_rows(due.ready[is_isolated]), axis=0, return_inverse=True)[1]
@@ -61,11 +63,9 @@ def pack_rounds(due: DueEvaluations, extra_round_count: int) -> list[IntArray]:
     # The largest round always runs, and the earliest deadlines get the extra rounds.
     largest = max(rounds, key=len, default=None)
     rounds.sort(key=lambda each: (each is not largest, due.deadlines[each].min()))
-    # Prepared rounds can run out, so urgent evaluations take the first ones.
-    rounds = sorted(
-        rounds[: 1 + extra_round_count],
-        key=lambda each: due.deadlines[each].min(where=due.is_urgent[each], initial=np.inf),
-    )
+    # Prepared rounds can run out, so urgent evaluations that still have time take the first ones.
+    deadlines = np.where(due.is_urgent & ~due.is_expiring, due.deadlines, np.inf)
+    rounds = sorted(rounds[: 1 + extra_round_count], key=lambda each: deadlines[each].min())
     return [
         np.sort(each[np.argsort(due.deadlines[each])[:MAX_PLAN_EVALUATIONS]]) for each in rounds
     ]

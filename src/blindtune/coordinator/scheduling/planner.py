@@ -8,13 +8,18 @@ from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.forecast import Forecast
 from blindtune.coordinator.scheduling.groups import Groups
 from blindtune.coordinator.scheduling.packing import DueEvaluations, pack_rounds
-from blindtune.protocol.plan_builder import add_split_members, create_plan, split_all_groups
+from blindtune.protocol.plan_builder import (
+    add_optional_members,
+    add_split_members,
+    create_plan,
+    split_all_groups,
+)
 from blindtune.schema.arrays import IntArray
 
 # Extra rounds take about this much link time at once, within the following number of rounds.
 _EXTRA_ROUND_SECONDS = 2.0
-_EXTRA_ROUND_RANGE = (2, 16)
-_OVERLAP_COUNT = 4
+_EXTRA_ROUND_RANGE = (1, 16)
+_MAX_PLAN_DELAY_SECONDS = 2.0
 
 
 class RoundPlanner:
@@ -22,7 +27,8 @@ class RoundPlanner:
 
     def __init__(self, context: SchedulerContext) -> None:
         self._context = context
-        self.attempt_time = self.next_plan_time = self._next_extra_time = -np.inf
+        self.attempt_time = self.next_plan_time = self._plan_time = self._next_extra_time = -np.inf
+        self._round_count = 0
 
     def expedite_retry(self) -> None:
         """Let the evaluations of an aborted round be planned again without waiting."""
@@ -32,9 +38,14 @@ class RoundPlanner:
     def plan_rounds(self, forecast: Forecast) -> None:
         """Start the rounds that are due."""
         context, now = self._context, forecast.now
-        trials, durations = context.state.trials, context.engine.get_durations()
+        trials, timing = context.state.trials, context.sites.timing
         self.attempt_time, self.next_plan_time = now, now + context.config.scan_seconds
-        least_seconds = 2 * durations.submission - durations.queueing_delay
+        # Congested links or processors get fewer, fuller rounds.
+        delay = timing.queueing_delay * max(3 * context.congestion - 1, 1) * self._round_count
+        if now < self._plan_time + min(delay, _MAX_PLAN_DELAY_SECONDS):
+            return
+        # Congestion can pass at any time, so only the shortest round trip rules an attempt out.
+        least_seconds = 2 * timing.base_round_trip
         has_time = trials.deadline > now + least_seconds + 3 * context.config.scan_seconds
         has_sites = forecast.progress.ready_count >= context.state.roster.minimum_cohort_size
         rows = np.flatnonzero(has_sites & has_time & (trials.round_id == 0))
@@ -42,14 +53,11 @@ class RoundPlanner:
         for groups, each in sorted(datasets, key=lambda pair: trials.deadline[pair[1]].min()):
             round_count = self._plan_dataset(forecast, groups, each)
             if round_count:
-                # Congested links or processors get fewer, fuller rounds.
-                interval = max(context.round_interval, context.sites.timing.round_trip / 2)
-                overlap = max(context.engine.planned_round_count / _OVERLAP_COUNT, 1)
-                self.next_plan_time = now + min(
-                    interval * overlap, interval + durations.queueing_delay
-                )
+                self._plan_time, self._round_count = now, round_count
+                self.next_plan_time = now + max(context.round_interval, timing.round_trip / 2)
             if round_count > 1:
-                self._next_extra_time = now + max(durations.release, 3 * context.round_interval)
+                seconds = context.engine.get_durations().release
+                self._next_extra_time = now + max(seconds, 3 * context.round_interval)
 
     def _plan_dataset(self, forecast: Forecast, groups: Groups, rows: IntArray) -> int:
         context, engine, now = self._context, self._context.engine, forecast.now
@@ -85,12 +93,13 @@ class RoundPlanner:
         """Return False if the round's participants give no evaluation its cohort."""
         context, dataset = self._context, groups.dataset
         trials, balances = context.state.trials, context.get_balances(dataset.name)
-        ready, slack = due.ready[positions] & prepared.participants, due.slack
+        ready = due.ready[positions] & prepared.participants
         # A site without exposure budget can only be in a whole group.
         may_split = ready & (balances.remaining > 0)
         is_split = due.is_last_attempt[positions] & (may_split.sum(axis=1) >= groups.minimum_size)
+        has_lowest_floor = is_split.any() or due.is_tight[positions].any()
         if is_split.any():
-            is_planned, slack = is_split, len(prepared.participants)
+            is_planned = is_split
             cohorts = split_all_groups(dataset, ready[is_planned], balances)
         else:
             sizes = groups.minimum_size + due.margins[positions]
@@ -98,6 +107,9 @@ class RoundPlanner:
             members = groups.select_whole(ready) | (may_split & (sizes > 0)[:, None])
             is_planned = members.sum(axis=1) >= groups.minimum_size
             cohorts = add_split_members(dataset, ready[is_planned], sizes[is_planned], balances)
+            optional = (ready & trials.is_confirmation[due.rows[positions], None])[is_planned]
+            if optional.any():
+                cohorts = add_optional_members(dataset, cohorts, optional, balances)
         if not len(rows := due.rows[positions[is_planned]]):
             return False
         plan = create_plan(
@@ -107,7 +119,7 @@ class RoundPlanner:
             trials.evaluation_ids[rows],
             trials.study_indices[rows],
             cohorts,
-            slack,
+            len(prepared.participants) if has_lowest_floor else due.slack,
             context.state.catalog,
             balances,
             groups.minimum_size,

@@ -84,7 +84,9 @@ class SiteQueues:
         waits = self._compute_waits(ahead.sum(axis=0), (ahead > 0).sum(axis=0))
         return np.maximum(waits, self._blocking_times)
 
-    def select_endangered(self, deadline: float, seconds: FloatArray, safety: float) -> BoolArray:
+    def select_at_deadline_risk(
+        self, deadline: float, seconds: FloatArray, safety: float
+    ) -> BoolArray:
         """Return the sites where `seconds` of training would overtake one that cannot wait."""
         is_later = self.deadlines > deadline
         times = safety * (self.finish_times[is_later] + seconds)

@@ -136,8 +136,8 @@ class TimingModel:
 
         A site that has reported nothing else of the study meanwhile is slow rather than silent.
         """
-        is_quiet = self._sample_times[studies] < opened_times[:, None]
-        rows, sites = np.nonzero(pending & is_quiet & (ratios > 1))
+        has_no_report = self._sample_times[studies] < opened_times[:, None]
+        rows, sites = np.nonzero(pending & has_no_report & (ratios > 1))
         cells = studies[rows], sites
         bounds = self._epoch_seconds[cells] * ratios[rows, sites] * math.exp(_MIN_DEVIATION)
         np.maximum.at(self._epoch_seconds, cells, bounds)

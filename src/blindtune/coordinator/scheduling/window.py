@@ -8,10 +8,10 @@ from blindtune.coordinator.scheduling.config import SchedulerConfig
 from blindtune.schema.arrays import FloatArray
 
 _AVERAGE_SECONDS = 2.0
-# Without any release, the window assumes this fraction of the opening rate.
+# The window assumes that at least this fraction of the opening rate can be released.
 _ASSUMED_RATE_FRACTION = 0.3
 _MIN_RATE = 50.0
-_MAX_SHRINK_FACTOR = 1
+_MIN_RELEASE_RATE_FRACTION = 0.8
 
 
 class InFlightWindow:
@@ -21,16 +21,17 @@ class InFlightWindow:
         rate: The most evaluations that open per second. A round's messages queue behind a burst.
     """
 
-    def __init__(self, config: SchedulerConfig, release_count: int) -> None:
+    def __init__(self, config: SchedulerConfig, release_count: int, release_rate: float) -> None:
+        """`release_rate` is that of the previous leader."""
         self._config = config
-        self._release_count, self._release_rate = release_count, 0.0
-        self.rate = config.initial_rate
+        self._release_count, self._release_rate = release_count, release_rate
+        self.rate = max(config.initial_rate, release_rate)
 
     def count_free(self, open_deadlines: FloatArray, deadline: float) -> int:
         """Return how many evaluations with `deadline` may open. Deadlines count from openings."""
         config = self._config
         assumed_rate = min(self.rate, config.initial_rate) * _ASSUMED_RATE_FRACTION
-        capacity = (self._release_rate + assumed_rate) / config.window_safety
+        capacity = max(self._release_rate, assumed_rate) / config.window_safety
         free_count = (capacity - float((1 / open_deadlines).sum())) * deadline
         return max(math.ceil(free_count), 0)
 
@@ -43,6 +44,8 @@ class InFlightWindow:
             sample - self._release_rate
         )
         self._release_count = release_count
-        headroom = float(np.clip(1 - congestion, -_MAX_SHRINK_FACTOR, int(is_full)))
+        headroom = float(np.clip(1 - congestion, -1, int(is_full)))
         exponent = self._config.rate_growth * headroom * min(seconds, _AVERAGE_SECONDS)
-        self.rate = max(self.rate * math.exp(exponent), min(_MIN_RATE, self.rate))
+        # Most of a round's cost is fixed, so a rate far below the releases relieves nothing.
+        floor = max(_MIN_RATE, _MIN_RELEASE_RATE_FRACTION * self._release_rate)
+        self.rate = max(self.rate * math.exp(exponent), min(floor, self.rate))
