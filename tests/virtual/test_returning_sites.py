@@ -14,7 +14,7 @@ from tests.deterministic.scenario import (
     VirtualScenario,
     build_study_spec,
 )
-from tests.virtual.support import build_cluster, list_events, run_without_failures
+from tests.virtual.support import build_cluster, list_events, run_without_failures, silence_sites
 
 DROPOUTS = (8, 9, 10, 11)
 STUDY_FIELDS = {"trial_count": 1, "rung_epochs": (1,)}
@@ -92,3 +92,15 @@ def test_a_new_leader_prepares_its_first_rounds_during_the_handshakes():
     kinds = kinds[kinds.index("Lead", 1) :]
     assert kinds.index("Open") < kinds.index("Sync") < kinds.index("Plan")
     assert kinds[: kinds.index("Plan")].count("Open") == kinds[: kinds.index("Sync")].count("Open")
+
+
+def test_the_kth_site_gets_new_rounds_as_soon_as_it_returns():
+    """Site 3 is silent, so a preparation without site 2 is always under way, and times out."""
+    outage = Fault(FaultKind.DISCONNECT_SITES, 0.15, 6.0, (2,))
+    cluster = build_cluster(STUDY_FIELDS, faults=(outage,))
+    silence_sites(cluster, {3}, messages.Escrow)
+    cluster.sites[3].outages.append((START_TIME, START_TIME + 60))
+    run_without_failures(cluster)
+    trace = [event for event in cluster.traces.events[2] if isinstance(event, Received)]
+    sync_time = [event.time for event in trace if event.kind == "Sync"][-1]
+    assert sum(event.kind == "Open" and 0 <= event.time - sync_time < 0.2 for event in trace) == 2
