@@ -1,0 +1,128 @@
+"""The messages between a site and the leader. One WebSocket frame carries one message.
+
+A connection starts with `Lead`, `Hello` and `Sync`, and then follows the log through `Update`.
+A round is `Open`, `Escrow`, `Shares`, `Acknowledge`, `Plan`, `Submit` or `Abstain`, `Commit`,
+and `SealedShares`. If those do not unmask it, or the leader has changed, it goes on with `Commit`,
+`Confirm`, `RevealRequest` and `Reveal`. Sets of sites are bitmaps over roster positions.
+A committed round that lacks a quorum also sends `LatePlan` and `Commit` to the other sites.
+`RejectMacs`, `SeedRequest` and `Seeds` occur only after a site has sent something invalid.
+"""
+
+from typing import TypeAlias
+
+from blindtune.protocol.codec import RemoteProtocolError, StructDecoder, encode_struct
+from blindtune.protocol.messages.base import (
+    HASH_PREFIX_SIZE,
+    MAX_COORDINATOR_MESSAGE_BYTES,
+    MAX_OPEN_EVALUATIONS,
+    MAX_PLAN_EVALUATIONS,
+    MAX_SITE_MESSAGE_BYTES,
+    NO_BYTES,
+    NO_FLOATS,
+    NO_IDS,
+    PLAN_VERSION,
+    Exposure,
+    Message,
+    Weight,
+)
+from blindtune.protocol.messages.handshake import DatasetProfile, Hello, Lead, Session, SiteProfile
+from blindtune.protocol.messages.round_requests import (
+    Commit,
+    LatePlan,
+    Open,
+    Plan,
+    RevealRequest,
+    SeedRequest,
+    Shares,
+)
+from blindtune.protocol.messages.round_responses import (
+    Abstain,
+    Acknowledge,
+    Confirm,
+    Escrow,
+    RejectMacs,
+    Reveal,
+    SealedShares,
+    Seeds,
+    Submit,
+)
+from blindtune.protocol.messages.updates import (
+    Assignment,
+    Decline,
+    DeclineReason,
+    ExposureStatement,
+    LogPosition,
+    Ready,
+    StudyEnd,
+    StudyTerms,
+    Sync,
+    Update,
+)
+
+__all__ = [
+    "HASH_PREFIX_SIZE",
+    "MAX_COORDINATOR_MESSAGE_BYTES",
+    "MAX_OPEN_EVALUATIONS",
+    "MAX_PLAN_EVALUATIONS",
+    "MAX_SITE_MESSAGE_BYTES",
+    "NO_BYTES",
+    "NO_FLOATS",
+    "NO_IDS",
+    "PLAN_VERSION",
+    "Abstain",
+    "Acknowledge",
+    "Assignment",
+    "Commit",
+    "Confirm",
+    "CoordinatorMessage",
+    "DatasetProfile",
+    "Decline",
+    "DeclineReason",
+    "Escrow",
+    "Exposure",
+    "ExposureStatement",
+    "Hello",
+    "LatePlan",
+    "Lead",
+    "LogPosition",
+    "Message",
+    "Open",
+    "Plan",
+    "Ready",
+    "RejectMacs",
+    "Reveal",
+    "RevealRequest",
+    "RoundRequest",
+    "RoundResponse",
+    "SealedShares",
+    "SeedRequest",
+    "Seeds",
+    "Session",
+    "Shares",
+    "SiteMessage",
+    "SiteProfile",
+    "StudyEnd",
+    "StudyTerms",
+    "Submit",
+    "Sync",
+    "Update",
+    "Weight",
+    "decode_coordinator_message",
+    "decode_site_message",
+    "encode_message",
+]
+
+RoundRequest: TypeAlias = Shares | Plan | LatePlan | Commit | RevealRequest | SeedRequest
+RoundResponse: TypeAlias = (
+    Escrow | Acknowledge | Submit | Abstain | SealedShares | Confirm | RejectMacs | Reveal | Seeds
+)
+CoordinatorMessage: TypeAlias = Lead | Sync | Update | Open | RoundRequest
+SiteMessage: TypeAlias = Hello | Ready | Decline | RoundResponse
+
+encode_message = encode_struct
+decode_coordinator_message = StructDecoder[CoordinatorMessage](
+    CoordinatorMessage, RemoteProtocolError, "coordinator message"
+).decode
+decode_site_message = StructDecoder[SiteMessage](
+    SiteMessage, RemoteProtocolError, "site message", MAX_OPEN_EVALUATIONS
+).decode

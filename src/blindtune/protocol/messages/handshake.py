@@ -1,0 +1,107 @@
+"""The messages that start a connection, and what a site declares in them."""
+
+from collections.abc import Mapping
+from typing import TypeVar
+
+import msgspec
+
+from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
+from blindtune.privacy.planner import SiteBudget
+from blindtune.protocol.messages.base import Digest, Exposure, Index, Message, Signature
+from blindtune.protocol.messages.updates import StudyTerms
+from blindtune.protocol.roster_datasets import DEFAULT_DATASET
+from blindtune.schema.study import Name
+
+Amount = TypeVar("Amount", int, float)
+
+
+class Session(msgspec.Struct, frozen=True, array_like=True):
+    """A site process's X25519 public key, signed with its identity key."""
+
+    public_key: Digest
+    signature: Signature
+
+
+class DatasetProfile(msgspec.Struct, frozen=True):
+    """What a site declares about one of its datasets.
+
+    Attributes:
+        budget_name: Datasets with the same name spend the same rho and exposure budgets.
+        trainers: The metric kinds of each trainer: none if it returns its own score. None if the
+            site does not declare its trainers.
+    """
+
+    budget: SiteBudget
+    exposure_budget: Exposure = DEFAULT_EXPOSURE_BUDGET
+    budget_name: Name = DEFAULT_DATASET
+    trainers: dict[str, tuple[str, ...]] | None = None
+
+
+class SiteProfile(msgspec.Struct, frozen=True, array_like=True):
+    """What a site declares for planning.
+
+    A profile without `named_datasets` has only the default dataset, with `budget`. Read either
+    form through `datasets`.
+
+    Attributes:
+        training_slots: 0 without a limit.
+        allowed_studies: The policy's patterns of study names, or None if it allows all.
+        spent_exposure: The ledger's exposure charges by dataset, which a restored log may lack.
+    """
+
+    budget: SiteBudget | None
+    training_slots: Index
+    named_datasets: dict[Name, DatasetProfile] = {}
+    allowed_studies: tuple[str, ...] | None = None
+    spent_exposure: dict[Name, Exposure] = {}
+
+    @property
+    def datasets(self) -> dict[str, DatasetProfile]:
+        if self.named_datasets or self.budget is None:
+            return self.named_datasets
+        return {DEFAULT_DATASET: DatasetProfile(self.budget)}
+
+    def sum_spending(self, spent_by_dataset: Mapping[str, Amount], dataset_name: str) -> Amount:
+        """Return what the budget of `dataset_name` has spent.
+
+        A dataset that the profile lacks counts towards every budget, so renaming it resets nothing.
+        """
+        datasets = self.datasets
+        budget_name = datasets[dataset_name].budget_name
+        return sum(
+            amount
+            for name, amount in spent_by_dataset.items()
+            if name not in datasets or datasets[name].budget_name == budget_name
+        )
+
+
+class Lead(Message, frozen=True):
+    """The sender leads `term`, and its log ends at `log_index`.
+
+    Attributes:
+        studies: The next page of the terms that the last `Hello` lacked, if they are too large for
+            one `Sync`.
+    """
+
+    term: Index
+    log_index: Index
+    roster_version: Index
+    roster_digest: Digest
+    studies: list[StudyTerms] = msgspec.field(default_factory=list)
+
+
+class Hello(Message, frozen=True):
+    """The answer to `Lead`: the site's session and how much of the log its ledger reflects.
+
+    Attributes:
+        held_round_ids: The rounds whose shares the site holds, also from its earlier sessions.
+    """
+
+    term: Index
+    session: Session
+    profile: SiteProfile
+    log_index: Index
+    ledger_roster_version: Index
+    trial_limit: Index
+    study_count: Index
+    held_round_ids: list[Index] = msgspec.field(default_factory=list)

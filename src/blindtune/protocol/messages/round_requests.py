@@ -1,0 +1,126 @@
+"""The leader's requests in a round."""
+
+from typing import Annotated
+
+import numpy as np
+from msgspec import Meta
+
+from blindtune.protocol.messages.base import (
+    NO_BYTES,
+    NO_FLOATS,
+    PLAN_VERSION,
+    Digest,
+    Index,
+    Message,
+)
+from blindtune.protocol.messages.handshake import Session
+from blindtune.protocol.roster_datasets import DEFAULT_DATASET
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
+from blindtune.schema.study import Name
+
+
+class Open(Message, frozen=True):
+    """Requests an escrow. `sessions` is None when the table is that of the previous `Open`."""
+
+    round_id: Index
+    sessions: list[Session | None] | None
+
+
+class Shares(Message, frozen=True):
+    """One encrypted pair of shares from each of `senders`."""
+
+    round_id: Index
+    senders: bytes
+    ciphertexts: memoryview
+
+
+class Plan(Message, frozen=True):
+    """The evaluations of a round.
+
+    Attributes:
+        is_grouped: False only in a fallback plan of version 1, whose `cohorts` are over sites.
+        slack: An evaluation's survivor floor is `max(K, cohort size - slack)`.
+        evaluation_ids: In increasing order.
+        cohorts: Per evaluation, a bitmap of the dataset's groups that the cohort has whole.
+        digest: Covers the session table and every other field.
+        terms_digest: Covers the evaluations' settings and study terms.
+        version: Sites accept only `PLAN_VERSION`. Version 1 has none of the following fields.
+        split_members: Per evaluation, a bitmap of the cohort's sites outside its whole groups.
+            It is empty if no evaluation has any, as are `split_weights` and `noise_factors`.
+        split_weights: Per evaluation, the factor on the weights of its split members.
+        noise_factors: Per evaluation, the factor on its study's noise.
+        extra_value_counts: Per evaluation, the number of its reported metrics; empty without any.
+            A round's vector has one value per evaluation, followed by these values.
+    """
+
+    round_id: Index
+    participants: bytes
+    is_grouped: bool
+    slack: Index
+    evaluation_ids: IntArray
+    cohorts: bytes
+    digest: Digest = bytes(32)
+    terms_digest: Digest = bytes(32)
+    version: Annotated[int, Meta(ge=1, le=PLAN_VERSION)] = 1
+    dataset: Name = DEFAULT_DATASET
+    split_members: bytes = b""
+    split_weights: FloatArray = NO_FLOATS
+    noise_factors: FloatArray = NO_FLOATS
+    extra_value_counts: UInt8Array = NO_BYTES
+
+    @property
+    def value_count(self) -> int:
+        """The length of the round's vector."""
+        return len(self.evaluation_ids) + int(self.extra_value_counts.sum())
+
+    def get_value_positions(self) -> IntArray:
+        """Return, for each value of the vector, the position of its evaluation in the plan."""
+        extra = np.repeat(np.arange(len(self.extra_value_counts)), self.extra_value_counts)
+        return np.concatenate([np.arange(len(self.evaluation_ids)), extra])
+
+    def select_values(self, is_selected: BoolArray) -> BoolArray:
+        """Convert a mask over the evaluations to a mask over the vector."""
+        return is_selected[self.get_value_positions()]
+
+
+class LatePlan(Message, frozen=True):
+    """The plan of a committed round, for a site that only confirms it and reveals its shares.
+
+    Attributes:
+        sessions: The round's session table, if the site may have missed `Open`.
+        shares: The site's shares, if it has not acknowledged them.
+    """
+
+    plan: Plan
+    sessions: list[Session | None] | None
+    shares: Shares | None
+
+    @property
+    def round_id(self) -> int:
+        return self.plan.round_id
+
+
+class Commit(Message, frozen=True):
+    """The logged survivors of a round. It requests `SealedShares` if `is_sealed`, or `Confirm`."""
+
+    round_id: Index
+    plan_digest: Digest
+    survivors: bytes
+    is_sealed: bool = False
+
+
+class RevealRequest(Message, frozen=True):
+    """The MAC of each of `confirmers` for this site, and the signature of each of `signers`."""
+
+    round_id: Index
+    confirmers: bytes
+    macs: bytes
+    signers: bytes
+    signatures: bytes
+
+
+class SeedRequest(Message, frozen=True):
+    """Asks a survivor that has revealed for what the invalid escrows of `owners` should yield."""
+
+    round_id: Index
+    owners: bytes

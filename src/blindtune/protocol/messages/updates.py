@@ -1,0 +1,190 @@
+"""The messages that carry the log to a site, and the site's reports on its assignments."""
+
+import enum
+from typing import Annotated, Any
+
+import msgspec
+from msgspec import Meta
+
+from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET
+from blindtune.protocol.messages.base import (
+    MAX_REPORTED_METRIC_COUNT,
+    NO_FLOATS,
+    NO_IDS,
+    Digest,
+    Exposure,
+    Index,
+    Message,
+    Rho,
+    TotalNoise,
+    Weight,
+)
+from blindtune.protocol.roster_datasets import DEFAULT_DATASET
+from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array
+from blindtune.schema.study import MAX_RUNG_COUNT, Name, PositiveInt, ScoreBound
+
+
+class DeclineReason(enum.IntEnum):
+    """Why a site does not serve an evaluation.
+
+    `BUDGET` is permanent. With `BUDGET_RESERVED`, refunds of open evaluations could still pay it.
+    """
+
+    POLICY = 2
+    BUDGET = 3
+    TRAINER_FAILURE = 4
+    BUDGET_RESERVED = 5
+
+
+class LogPosition(msgspec.Struct, frozen=True, array_like=True):
+    """A log entry, and the version of the roster in force at it."""
+
+    index: Index
+    entry_hash: Digest
+    roster_version: Index
+
+
+class StudyTerms(msgspec.Struct, frozen=True):
+    """The part of a study that sites check, train and are charged by.
+
+    Attributes:
+        total_noise: Per rung, the guaranteed standard deviation of a total, as a fraction of the
+            score range.
+        record_cap: Only in studies of log format 1, whose weights could differ within a group.
+        metric: The built-in metric that sites compute, or None for the trainer's own score.
+        reported_metrics: The further values of a confirmation, with `reported_noise` as their
+            `total_noise`.
+        site_weights: By roster position. A group's members all use the lowest of their weights.
+    """
+
+    index: Index
+    name: Name
+    trainer: Name
+    search_space: dict[str, dict[str, Any]]
+    maximize: bool
+    score_range: tuple[ScoreBound, ScoreBound]
+    rung_epochs: Annotated[tuple[PositiveInt, ...], Meta(min_length=1, max_length=MAX_RUNG_COUNT)]
+    total_noise: tuple[TotalNoise, ...]
+    record_cap: PositiveInt | None
+    dataset: Name = DEFAULT_DATASET
+    metric: Name | None = None
+    reported_metrics: Annotated[tuple[Name, ...], Meta(max_length=MAX_REPORTED_METRIC_COUNT)] = ()
+    reported_noise: tuple[TotalNoise, ...] = ()
+    site_weights: tuple[Weight, ...] = ()
+
+    def __post_init__(self) -> None:
+        if len(self.reported_noise) != len(self.reported_metrics):
+            raise ValueError("reported_noise and reported_metrics must have equal lengths")
+        if len(self.total_noise) != len(self.rung_epochs):
+            raise ValueError("total_noise and rung_epochs must have equal lengths")
+        if not self.score_range[0] < self.score_range[1]:
+            raise ValueError(f"score_range = {self.score_range} must have low < high")
+
+
+class Assignment(msgspec.Struct, frozen=True, array_like=True, eq=False):
+    """The sites that train some evaluations, which replace any earlier set.
+
+    Attributes:
+        deadline: In the leader's Unix time. Sites use it only to order their trainings.
+        trial_numbers: The number of each evaluation's trial within its study.
+    """
+
+    evaluation_ids: IntArray
+    sites: bytes
+    deadline: float
+    trial_numbers: IntArray
+
+
+class StudyEnd(msgspec.Struct, frozen=True, eq=False):
+    """A study has ended. `winner_number` is the trial whose checkpoint the sites keep."""
+
+    study_index: Index
+    winner_number: Index | None = None
+    winner_codes: FloatArray = NO_FLOATS
+
+
+class ExposureStatement(msgspec.Struct, frozen=True, eq=False):
+    """A site's exposure charges in the log: their sums by dataset, and the open evaluations'."""
+
+    spent: dict[Name, Exposure] = {}
+    evaluation_ids: IntArray = NO_IDS
+    charges: FloatArray = NO_FLOATS
+
+    def __post_init__(self) -> None:
+        ids, charges = self.evaluation_ids, self.charges
+        if len(ids) != len(charges) or (ids[1:] <= ids[:-1]).any():
+            raise ValueError("evaluation_ids must increase, and have one of charges each")
+        if not ((charges >= 0) & (charges <= MAX_EXPOSURE_BUDGET)).all():
+            raise ValueError(f"charges must be in [0, {MAX_EXPOSURE_BUDGET:g}]")
+
+
+class Update(Message, frozen=True):
+    """The committed changes up to `position`.
+
+    Attributes:
+        trial_limit: Every started trial has a lower id.
+        closed_ids: Evaluations that closed, with their `Outcome` in `outcomes`.
+        opened_ids: Evaluations that opened, in increasing order: promotions, then new trials.
+        study_indices: The study of each new trial.
+        codes: The settings of the new trials, concatenated.
+        hash_prefixes: The start of the hash of each of the last entries, up to `position`. With
+            them, an audit names the exact entry at which a log was rewritten.
+        waiting_ids: Released evaluations that wait for a decision, which then closes them.
+        assignments: The changed ones. A `Sync` has all of these, and all `waiting_ids`.
+        confirmation_ids: The confirmations among `opened_ids` and `Sync.charged_ids`.
+    """
+
+    position: LogPosition
+    trial_limit: Index
+    studies: list[StudyTerms]
+    closed_ids: IntArray
+    outcomes: UInt8Array
+    opened_ids: IntArray
+    study_indices: IntArray
+    codes: FloatArray
+    ended_round_ids: list[int]
+    hash_prefixes: bytes = b""
+    waiting_ids: IntArray = NO_IDS
+    assignments: list[Assignment] = msgspec.field(default_factory=list)
+    confirmation_ids: IntArray = NO_IDS
+    study_ends: list[StudyEnd] = msgspec.field(default_factory=list)
+
+
+class Sync(Message, frozen=True):
+    """The answer to `Hello`.
+
+    Attributes:
+        update: Its `opened_ids` lists every open evaluation. All others are closed.
+        site_entry_hash: The hash of the entry at `Hello.log_index`, empty if the log is shorter.
+        charged_ids: Evaluations that the log charged to the site after `Hello.log_index`.
+        locked_ids: Open evaluations whose round is committed.
+        failure_rho: The highest `Decline.failure_rho` of the site that the log has.
+    """
+
+    update: Update
+    site_entry_hash: bytes
+    charged_ids: IntArray
+    charged_study_indices: IntArray
+    locked_ids: IntArray
+    active_round_ids: list[int]
+    exposure: ExposureStatement = ExposureStatement()
+    failure_rho: dict[Name, Rho] = msgspec.field(default_factory=dict)
+
+
+class Ready(Message, frozen=True):
+    """The site has a score for each of `evaluation_ids`, and its slots now train `running_ids`."""
+
+    evaluation_ids: IntArray
+    running_ids: IntArray = NO_IDS
+
+
+class Decline(Message, frozen=True):
+    """The site will not serve these evaluations.
+
+    Attributes:
+        failure_rho: By dataset, the charges of all its failed trainings, if the log lacks some.
+    """
+
+    evaluation_ids: IntArray
+    reason: DeclineReason
+    failure_rho: dict[Name, Rho] = msgspec.field(default_factory=dict)
