@@ -4,68 +4,77 @@ import numpy as np
 import pytest
 from scipy.optimize import approx_fprime
 
-from blindtune.search.model.kernel import Points
+from blindtune.search.model.kernel import KernelColumns, Points, expand_terms
 from blindtune.search.model.likelihood import KernelFitter, Sample
-from blindtune.search.model.posterior import Blocks, Posterior
+from blindtune.search.model.offsets import estimate_offsets, extract_evidence
+from blindtune.search.model.posterior import Posterior
 from blindtune.search.model.warp import ScoreWarp
 
-TRIAL_COUNT = 20
+POINT_COUNT = 40
+NUMERIC_COUNT = 2
 
 
 def create_fitter() -> KernelFitter:
-    return KernelFitter(np.array([0, 1, 2, 2]), (1, 3, 9))
+    return KernelFitter(np.array([0, 1, 2, 2]), NUMERIC_COUNT)
 
 
-def sample_trials(rng: np.random.Generator) -> Points:
-    rungs = np.tile(np.arange(3), (TRIAL_COUNT, 1))
-    return Points(rng.random((TRIAL_COUNT, 4)) - 0.5, rungs, rng.normal(0, 0.2, (*rungs.shape, 2)))
-
-
-def flatten_blocks(points: Points) -> Points:
-    features = points.features.repeat(points.rungs.shape[1], axis=0)
-    return Points(features, points.rungs.reshape(-1, 1), points.cohorts.reshape(-1, 1, 2))
+def sample_points(rng: np.random.Generator) -> tuple[Points, np.ndarray]:
+    """Return points and their cohort coordinates."""
+    features = rng.random((POINT_COUNT, 4)) - 0.5
+    points = Points(features, expand_terms(features, NUMERIC_COUNT), np.ones((POINT_COUNT, 1)))
+    return points, rng.normal(0, 0.2, (POINT_COUNT, 2))
 
 
 def test_gradient_matches_finite_differences() -> None:
-    rng, fitter, count = np.random.default_rng(0), create_fitter(), 3 * TRIAL_COUNT
-    targets, noise, means = rng.random((3, count))
-    points, design = flatten_blocks(sample_trials(rng)), rng.normal(0, 5, (count, 4))
-    sample = Sample(points, np.arange(count) // 3, targets, noise / 50, design, means)
+    rng, fitter = np.random.default_rng(0), create_fitter()
+    targets, noise, shortfalls = rng.random((3, POINT_COUNT))
+    regressors, design = rng.normal(0, 3, (2, POINT_COUNT, 4))
+    sample = Sample(*sample_points(rng), targets, noise / 50, shortfalls, regressors, design, 0.7)
     deviations = rng.normal(size=len(fitter.deviations))
     expected = approx_fprime(deviations, lambda point: fitter.compute_loss(point, sample)[0], 1e-6)
     assert fitter.compute_loss(deviations, sample)[1] == pytest.approx(expected, abs=1e-3)
 
 
 def test_incremental_posterior_matches_the_dense_one() -> None:
-    rng, fitter = np.random.default_rng(1), create_fitter()
-    kernel, points = fitter.build_kernel(fitter.deviations), sample_trials(rng)
-    targets, noise = rng.normal(size=(TRIAL_COUNT, 2)), rng.uniform(0.01, 0.1, (TRIAL_COUNT, 3))
-    released = Points(points.features, points.rungs[:, :2], points.cohorts[:, :2])
-    posterior = Posterior(kernel, flatten_blocks(released), rng.uniform(0.5, 1, targets.size), 99)
-    for count in (1, 2):
-        prefix = Points(points.features, points.rungs[:, :count], points.cohorts[:, :count])
-        blocks = Blocks(prefix, targets[:, :count], noise[:, :count])
-        posterior.add_releases(blocks, prefix.rungs == count - 1)
-    posterior.solve_weights([])
-    flat = flatten_blocks(points)
-    reference = Points(np.zeros((1, 4)), np.array([[2]]), np.zeros((1, 1, 2)))
-    posterior.set_reference(reference)
-    prediction = posterior.predict_blocks(Blocks(points, targets, noise))
-
-    prior = kernel.compute_covariance(flat, flat)[:, 0]
-    for trial, block in enumerate(kernel.compute_block_covariances(points)):
-        prior[3 * trial : 3 * trial + 3, 3 * trial : 3 * trial + 3] = block
-    is_last = flat.rungs[:, 0] == 2
-    observed = prior[~is_last][:, ~is_last] + np.diag(
-        noise[:, :2].ravel() + kernel.release_variance
+    rng = np.random.default_rng(1)
+    fitter, (points, cohorts) = create_fitter(), sample_points(rng)
+    kernel = fitter.build_kernel(fitter.deviations, 0.7)
+    targets, noise = rng.normal(size=POINT_COUNT), np.full(POINT_COUNT, 0.05)
+    regressors = rng.normal(size=(POINT_COUNT, 2))
+    released, pending, known, new = slice(20), slice(20, 30), slice(30), slice(30, None)
+    candidates = KernelColumns(kernel, points.select_rows(known), cohorts[known])
+    posterior = Posterior(candidates, rng.uniform(0.5, 1, 30), 99)
+    for rows in (slice(5), slice(5, 20)):
+        posterior.add_observations(points.select_rows(rows), cohorts[rows], noise[rows])
+    posterior.solve_weights(targets[released], regressors[released])
+    posterior.expect_observations(
+        points.select_rows(pending), cohorts[pending], regressors[pending], 0.05
     )
-    gains = prior[is_last][:, ~is_last] @ np.linalg.inv(observed)
-    covariance = prior[is_last][:, is_last] - gains @ prior[~is_last][:, is_last]
-    references = kernel.compute_covariance(flat, reference).ravel()
-    assert prediction.means.ravel() == pytest.approx(gains @ targets.ravel())
-    assert prediction.covariances.ravel() == pytest.approx(covariance.diagonal())
-    expected = references[is_last] - gains @ references[~is_last]
-    assert prediction.reference_covariances.ravel() == pytest.approx(expected)
+    arguments = points.select_rows(new), cohorts[new], regressors[new]
+    prediction = posterior.predict_points(*arguments)
+
+    prior = KernelColumns(kernel, points, cohorts).compute_covariance(points, cohorts)
+    prior += regressors @ regressors.T
+    observed = prior + np.diag(noise)
+    means = prior[:, released] @ np.linalg.solve(observed[released, released], targets[released])
+    explained = prior[new, known] @ np.linalg.solve(observed[known, known], prior[known, new])
+    assert prediction.means == pytest.approx(means[new])
+    assert posterior.predict_means(*arguments) == pytest.approx(means[new])
+    assert posterior.compute_fitted_values(regressors[5:20]) == pytest.approx(means[5:20])
+    assert prediction.compute_variances() == pytest.approx((prior[new, new] - explained).diagonal())
+
+
+def test_offset_evidence_of_two_rungs_gives_the_joint_posterior() -> None:
+    rng = np.random.default_rng(2)
+    designs, targets = rng.normal(size=(2, 10, 3)), rng.normal(size=(2, 10))
+    priors, shares = [0.5 * np.eye(3), 2.0 * np.eye(3)], np.array([0.5, 0.3, 0.2])
+    evidence = [
+        extract_evidence(prior, design, row, np.linalg.inv(design @ prior @ design.T + np.eye(10)))
+        for prior, design, row in zip(priors, designs, targets, strict=True)
+    ]
+    design = np.vstack(designs)
+    expected = np.linalg.solve(design.T @ design + 2 * np.eye(3), design.T @ targets.ravel())
+    assert estimate_offsets(evidence, shares)[0] == pytest.approx(expected - shares @ expected)
 
 
 def test_warp_is_invertible_and_has_the_stated_slopes() -> None:

@@ -45,7 +45,7 @@ def search_region(
     exploration *= EXPLORATION
     size = BASE_CANDIDATE_COUNT + CANDIDATES_PER_PROPOSAL * count
     parents = region.get_parents(int(np.clip(region.trial_count // 10, *PARENT_COUNT_BOUNDS)))
-    forecast = surrogate.screen_codes(parents)
+    forecast = surrogate.forecast_codes(parents)
     best = forecast.compute_values().argmax()
     incumbent = forecast.means[best]
     surrogate.set_reference(parents[best])
@@ -54,7 +54,7 @@ def search_region(
         points = sample_neighbors(region.space, rng.choice(parents, size), rng)
         rng.random(out=points[: size // SELECTION_RATIO])
         if len(children := region.project_points(points)):
-            gains = surrogate.screen_codes(children).compute_improvements(incumbent, exploration)
+            gains = surrogate.forecast_codes(children).compute_improvements(incumbent, exploration)
             codes, improvements = np.vstack([codes, children]), np.r_[improvements, gains]
         rows = np.argsort(-improvements)[: size // 2]
         codes, improvements = codes[rows], improvements[rows]

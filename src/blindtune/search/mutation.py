@@ -15,21 +15,31 @@ REDRAW_RATE = 0.4
 BOUND_MARGIN = 0.25
 
 
+def sample_radii(bounds: tuple[float, float], count: int, rng: np.random.Generator) -> FloatArray:
+    """Return log-uniform radii."""
+    return np.exp(rng.uniform(np.log(bounds[0]), np.log(bounds[1]), count))
+
+
 def sample_neighbors(
     space: SearchSpace, parents: FloatArray, rng: np.random.Generator
 ) -> FloatArray:
-    """Return the unit coordinates of one neighbor per code in `parents`.
+    """Return the unit coordinates of one neighbor per code in `parents`."""
+    points = space.convert_to_unit(parents)
+    midpoints = (points + rng.permutation(points)) / 2
+    is_averaged = (rng.random((len(points), 1)) < AVERAGING_RATE) & (space.choice_counts == 0)
+    points = np.where(is_averaged & ~np.isnan(midpoints), midpoints, points)
+    return mutate_points(space, points, sample_radii(RADIUS_BOUNDS, len(points), rng), rng)
+
+
+def mutate_points(
+    space: SearchSpace, points: FloatArray, radii: FloatArray, rng: np.random.Generator
+) -> FloatArray:
+    """Return one neighbor per row of the unit coordinates `points`, which it overwrites.
 
     A random subset of the numeric settings takes a Gaussian step, whose root mean square over all
-    of them is a log-uniform radius in unit coordinates. Larger radii also redraw more settings.
+    of them is the row's radius. Larger radii also redraw more settings.
     """
-    points = space.convert_to_unit(parents)
-    smallest, largest = RADIUS_BOUNDS
-    radii = smallest * (largest / smallest) ** rng.random((len(points), 1))
-    is_categorical = space.choice_counts > 0
-    midpoints = (points + rng.permutation(points)) / 2
-    is_averaged = (rng.random(radii.shape) < AVERAGING_RATE) & ~is_categorical
-    points = np.where(is_averaged & ~np.isnan(midpoints), midpoints, points)
+    radii, is_categorical = radii[:, None], space.choice_counts > 0
     step_rates = rng.uniform(0.2, 1.0, radii.shape)
     is_stepped = (rng.random(points.shape) < step_rates) & ~is_categorical
     points += is_stepped * rng.standard_normal(points.shape) * (radii / np.sqrt(step_rates))

@@ -13,6 +13,7 @@ from blindtune.search.history import History
 from blindtune.search.initial_design import sample_initial_codes
 from blindtune.search.model.features import Predictor
 from blindtune.search.model.surrogate import Surrogate
+from blindtune.search.niches import MIN_TRIAL_COUNT, Niches
 from blindtune.search.ranking import Ranking
 from blindtune.search.regions import Region
 
@@ -41,6 +42,7 @@ class Proposer:
         concurrent_trials: int,
     ) -> None:
         self._space, self._surrogate, self._predictors = space, surrogate, predictors
+        self._niches = None if surrogate is None else Niches(space, surrogate)
         self._latest_trials: dict[bytes, int] = {}
         self._trial_count, self._concurrent_trials = 0, concurrent_trials
 
@@ -85,6 +87,13 @@ class Proposer:
         rng: np.random.Generator,
     ) -> FloatArray:
         ranked_codes = history.codes[np.argsort(-ranking.scores)]
+        trial_count = len(ranked_codes) + limits.trial_count
+        if self._niches is not None and trial_count >= MIN_TRIAL_COUNT:
+            release_count, progress = (
+                int(history.release_counts.sum()),
+                len(ranked_codes) / trial_count,
+            )
+            return self._niches.propose_codes(ranked_codes, release_count, progress, count, rng)
         share = limits.trial_count / (limits.trial_count + REGIONAL_TRIAL_COUNT)
         share *= len(ranked_codes) / (
             len(ranked_codes) + REGIONAL_WAVE_COUNT * self._concurrent_trials

@@ -9,11 +9,14 @@ from blindtune.schema.study import Outcome
 from blindtune.search.acquisition import compute_gains
 from blindtune.search.history import History
 from blindtune.search.model.forecast import Forecast, TrialModel
+from blindtune.search.niches import MIN_TRIAL_COUNT
 
 # The forecasts of this many of the best trials are kept up to date.
 CONTENDER_COUNT = 32
 # Leaders are ordered by their mean less this many standard deviations.
 CAUTION_SDS = 0.5
+# What a failure loses for a leader, which unlike a proposal teaches nothing by failing.
+LEADER_FAILURE_LOSS = 15.0
 # A waiting trial is pruned if its mean plus this many standard deviations is below the best mean.
 PRUNING_SDS = 6.0
 # The waiting trials of a rung are limited to the larger of this and a third of `concurrent_trials`.
@@ -68,11 +71,16 @@ class Ranker:
         self._release_counts = history.release_counts
         is_selected[history.find_trials(Outcome.WAITING)] = True
         is_selected[np.argsort(-self._scores)[:CONTENDER_COUNT]] = True
-        trials = np.flatnonzero(is_selected & (history.release_counts > 0))
+        is_eligible = history.release_counts > 0
+        if len(history.codes) >= MIN_TRIAL_COUNT:
+            # The model's optimum starts as a trial, and is better known than most releases.
+            is_selected[len(is_selected) - added_count :] = True
+            is_eligible[history.open_trials] = True
+        trials = np.flatnonzero(is_selected & is_eligible)
         self._model.set_reference(history.codes[self._leader])
         forecast = self._model.forecast_trials(trials)
         forecast.risks[(history.has_failed[trials] | history.has_diverged[trials]).any(axis=1)] = 1
-        values = forecast.compute_values() - CAUTION_SDS * forecast.sds
+        values = forecast.means - LEADER_FAILURE_LOSS * forecast.risks - CAUTION_SDS * forecast.sds
         values[forecast.risks == 1] = -np.inf
         self._scores[trials] = self._model.convert_to_scores(values)
         order = np.argsort(-values, kind="stable")

@@ -38,7 +38,7 @@ def _fit_predictor(spec: StudySpec, history: History, space: SearchSpace) -> Pre
     surrogate.update_model(history)
 
     def predict_values(codes: FloatArray) -> FloatArray:
-        return surrogate.screen_codes(codes).compute_values()
+        return surrogate.predict_values(codes)
 
     reference = predict_values(space.sample_codes(np.random.default_rng(0), _REFERENCE_SAMPLE_SIZE))
     center, scale = reference.mean(), reference.std() + 1e-9

@@ -33,10 +33,12 @@ class Extrapolation:
         history = self._history
         rungs = history.release_counts[trials] - 1
         sds = np.sqrt(history.noise_sds[trials, rungs] ** 2 + self._variances[rungs])
-        # A trial without a release can have any score of the range.
+        # A trial without a release can have any score of the range, and is expected to be average.
+        average = float(np.nanmean(history.scores[:, 0]))
+        scores = np.nan_to_num(history.scores[trials, rungs], nan=average)
         sds = np.maximum(np.nan_to_num(sds, nan=0.5), 1e-12)
         return Forecast(
-            np.nan_to_num(history.scores[trials, rungs], nan=0.5) + self._gains[rungs],
+            scores + self._gains[np.maximum(rungs, 0)],
             sds,
             sds,
             1 / np.maximum(history.rung_count - 1 - rungs, 1),

@@ -52,13 +52,14 @@ class FailureModel:
                 design, has_failed, other_log_survival, precision, self._weights[unit], step_limit
             )
 
-    def predict_risks(self, features: FloatArray, next_rung: int) -> FloatArray:
-        """Return the probability of a failure at the riskiest rung from `next_rung` on."""
-        if self._weights is None or next_rung == self._rung_count:
+    def predict_risks(self, features: FloatArray, next_rungs: IntArray | int) -> FloatArray:
+        """Return the probability of a failure at the riskiest rung from `next_rungs` on."""
+        if self._weights is None:
             return np.zeros(len(features))
         slopes, increments = np.hsplit(self._weights, [-self._rung_count])
-        intercepts = increments.cumsum(axis=1)[:, next_rung:].max(axis=1)
-        logits = self._expand_features(features) @ slopes.T + intercepts
+        intercepts = np.vstack([increments.cumsum(axis=1).T, np.full(len(slopes), -np.inf)])
+        highest_intercepts = np.maximum.accumulate(intercepts[::-1])[::-1]
+        logits = self._expand_features(features) @ slopes.T + highest_intercepts[next_rungs]
         return np.asarray(1 - expit(-logits).prod(axis=1))
 
     def _expand_features(self, features: FloatArray) -> FloatArray:

@@ -1,4 +1,4 @@
-"""The prior covariance of warped scores: rung factor x cohort factor x settings factor."""
+"""The prior covariance of one rung's Gaussian process: cohort factor x settings factor."""
 
 from dataclasses import dataclass
 from functools import cached_property
@@ -6,114 +6,112 @@ from typing import NamedTuple
 
 import numpy as np
 
-from blindtune.schema.arrays import AnyArray, FloatArray, IntArray
+from blindtune.schema.arrays import FloatArray, IntArray
 
-# The prior variance of the first rung's mean, and of the mean's change from rung to rung.
-LEVEL_VARIANCE = 1.0
+# Each numeric setting has the additive terms cos(pi * order * coordinate), scaled by 2 / order.
+COSINE_ORDERS = np.arange(2, 8)
 
 
 class Points(NamedTuple):
-    """Evaluations, in blocks of equal size that each belong to one trial.
+    """Evaluations of one rung.
 
     Attributes:
-        features: Shape (trials, features).
-        rungs: Shape (trials, block size).
-        cohorts: Shape (trials, block size, coordinates): see `CohortEmbedding`.
+        features: Shape (points, features): see `FeatureEncoder`.
+        terms: Shape (points, terms): see `expand_terms`.
+        shares: Each group's share of the cohort's weight: one row per point, or one for all.
     """
 
     features: FloatArray
-    rungs: IntArray
-    cohorts: FloatArray
+    terms: FloatArray
+    shares: FloatArray
 
-    def select_trials(self, rows: AnyArray) -> "Points":
-        return Points(self.features[rows], self.rungs[rows], self.cohorts[rows])
+    def select_rows(self, rows: IntArray | slice) -> "Points":
+        return Points(self.features[rows], self.terms[rows], self.shares[rows])
+
+
+def expand_terms(features: FloatArray, numeric_count: int) -> FloatArray:
+    """Return the additive basis: the features, the numeric ones' squares, then their cosines."""
+    numeric = features[:, :numeric_count]
+    angles = (np.pi * COSINE_ORDERS[:, None] * (numeric[:, None] + 0.5)).astype(np.float32)
+    cosines = np.cos(angles) * (2 / COSINE_ORDERS[:, None])
+    return np.hstack([features, 3 * numeric**2, *cosines.swapaxes(0, 1)])
+
+
+def list_term_features(feature_count: int, numeric_count: int) -> IntArray:
+    """Return the feature of each column of `expand_terms`."""
+    repeated = np.tile(np.arange(numeric_count), 1 + len(COSINE_ORDERS))
+    return np.concatenate([np.arange(feature_count), repeated])
 
 
 @dataclass(frozen=True)
 class Kernel:
-    """An intrinsic coregionalization model (Bonilla et al., 2008).
-
-    The settings factor is a Matern 5/2 term plus an additive quadratic trend.
+    """The settings factor is a Matern 5/2 term, pairwise interactions and additive terms.
 
     Attributes:
-        relevances: The inverse length scale of each feature. It scales the feature's trend too.
-        rung_scales: The standard deviation of the Matern term at each rung.
-        rung_positions: Rungs correlate by a Matern 3/2 function of these positions.
-        trend_variance: The variance of the trend's coefficients.
-        cohort_variance: The variance of the difference per unit of a cohort coordinate.
-        trial_variance: The variance of a term that the evaluations of only one trial share.
-        release_variance: The variance of a release that the privacy noise does not explain.
+        relevances: The inverse length scale of each feature.
+        term_variances: The variance of each additive term's coefficient, relative to `variance`.
+        variance: Of the Matern term, in squared warped scores.
+        nugget: The variance of a release that neither the settings nor the privacy noise explain.
+        interaction_variance: Of the products of two scaled features, relative to `variance`.
+        cohort_variance: Per squared cohort coordinate, relative to that of the settings factor.
+        shortfall_variance: The further variance per squared distance below the good scores.
         offset_variance: The variance of a group's constant offset, before the warp.
-        mean_weight: The factor of `FeatureEncoder.compute_prior_means`.
     """
 
     relevances: FloatArray
-    rung_scales: FloatArray
-    rung_positions: FloatArray
-    trend_variance: float
+    term_variances: FloatArray
+    variance: float
+    nugget: float
+    interaction_variance: float
     cohort_variance: float
-    trial_variance: float
-    release_variance: float
+    shortfall_variance: float
     offset_variance: float
-    mean_weight: float
+
+    def compute_variances(self, points: Points, cohorts: FloatArray) -> FloatArray:
+        """Return the diagonal of the covariance of `points` with these cohort coordinates."""
+        norms = points.features**2 @ self.relevances**2
+        settings = 1 + self.interaction_variance * norms**2 + points.terms**2 @ self.term_variances
+        factors = 1 + self.cohort_variance * np.vecdot(cohorts, cohorts)
+        return np.asarray(self.variance * settings * factors)
+
+
+@dataclass(frozen=True)
+class KernelColumns:
+    """The covariances with fixed `points`, whose cohort coordinates are `cohorts`."""
+
+    kernel: Kernel
+    points: Points
+    cohorts: FloatArray
 
     @cached_property
-    def rung_covariance(self) -> FloatArray:
-        distances = np.abs(self.rung_positions[:, None] - self.rung_positions)
-        scales = np.outer(self.rung_scales, self.rung_scales)
-        return np.asarray(scales * (1 + distances) * np.exp(-distances))
+    def _scaled(self) -> FloatArray:
+        return self.points.features * self.kernel.relevances
 
     @cached_property
-    def level_covariance(self) -> FloatArray:
-        variances = LEVEL_VARIANCE * np.arange(1, len(self.rung_scales) + 1)
-        return np.asarray(np.minimum.outer(variances, variances))
+    def _weighted_terms(self) -> FloatArray:
+        return self.points.terms * self.kernel.term_variances
 
-    def compute_covariance(self, points: Points, others: Points) -> FloatArray:
-        """Return shape (trials, block size, `others`), for `others` with a block size of 1."""
-        settings = self.compute_settings_factor(points.features, others.features)
-        left, right = self._encode_tasks(points), self._encode_tasks(others)
-        covariance = (left @ right.T).reshape(*points.rungs.shape, len(right))
-        covariance *= settings[:, None]
-        covariance += self.level_covariance[:, others.rungs[:, 0]][points.rungs]
-        return covariance
-
-    def compute_block_covariances(self, points: Points) -> FloatArray:
-        """Return each trial's own covariance, with shape (trials, block size, block size)."""
-        trends = self.compute_trends(points.features)
-        variances = 1 + self.trial_variance + np.vecdot(trends, trends)
-        tasks = self._encode_tasks(points).reshape(*points.rungs.shape, -1)
-        levels = self.level_covariance[points.rungs[:, :, None], points.rungs[:, None]]
-        return np.asarray(variances[:, None, None] * (tasks @ tasks.mT) + levels)
-
-    def compute_settings_factor(self, left: FloatArray, right: FloatArray) -> FloatArray:
-        distances = compute_distances(left * self.relevances, right * self.relevances)
-        # In place, because these matrices account for much of the search's CPU time.
+    def compute_settings_factor(self, points: Points) -> FloatArray:
+        """Return shape (`points`, fixed points). It accounts for much of the search's CPU time."""
+        scaled = points.features * self.kernel.relevances
+        distances = compute_distances(scaled, self._scaled)
         factor: FloatArray = distances / 3
         factor += 1
         factor *= distances
         factor += 1
         factor *= np.exp(np.negative(distances, out=distances), out=distances)
-        factor += np.matmul(self.compute_trends(left), self.compute_trends(right).T, out=distances)
+        factor += np.matmul(points.terms, self._weighted_terms.T, out=distances)
+        scaled *= np.sqrt(self.kernel.interaction_variance)
+        factor += np.square(np.matmul(scaled, self._scaled.T, out=distances), out=distances)
         return factor
 
-    def compute_trends(self, features: FloatArray) -> FloatArray:
-        """Return the linear and the quadratic terms, scaled by their prior standard deviations."""
-        linear = features * (self.relevances * np.sqrt(self.trend_variance))
-        return np.hstack([linear, 3 * linear * features])
-
-    @cached_property
-    def _rung_factor(self) -> FloatArray:
-        values, vectors = np.linalg.eigh(self.rung_covariance)
-        return np.asarray(vectors * np.sqrt(np.maximum(values, 0.0)))
-
-    def _encode_tasks(self, points: Points) -> FloatArray:
-        """Return one row per evaluation. Inner products give rung factor x cohort factor."""
-        rungs = self._rung_factor[points.rungs.ravel()]
-        cohorts = np.ones((len(rungs), 1 + points.cohorts.shape[2]))
-        cohorts[:, 1:] = np.sqrt(self.cohort_variance) * points.cohorts.reshape(
-            cohorts[:, 1:].shape
-        )
-        return (rungs[:, :, None] * cohorts[:, None]).reshape(len(rungs), -1)
+    def compute_covariance(self, points: Points, cohorts: FloatArray) -> FloatArray:
+        """`cohorts` has one row per point, or one for all."""
+        covariance = self.compute_settings_factor(points)
+        factor = (self.kernel.variance * self.kernel.cohort_variance * cohorts) @ self.cohorts.T
+        factor += self.kernel.variance
+        covariance *= factor
+        return covariance
 
 
 def compute_distances(left: FloatArray, right: FloatArray) -> FloatArray:

@@ -1,54 +1,55 @@
-"""Fits the kernel by maximum a posteriori estimation (Rasmussen and Williams, 2006, 5.4.1)."""
+"""Fits a kernel by maximum a posteriori estimation (Rasmussen and Williams, 2006, 5.4.1)."""
 
-from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from scipy.linalg import cholesky
 from scipy.linalg.lapack import dpotri
-from scipy.optimize import minimize
+from scipy.optimize import Bounds, minimize
 
 from blindtune.schema.arrays import FloatArray, IntArray
-from blindtune.search.model.kernel import Kernel, Points, compute_distances
+from blindtune.search.model.kernel import Kernel, Points, compute_distances, list_term_features
 
 # Log-normal priors, as (median, standard deviation of the logarithm).
-RELEVANCE_PRIOR = (2.8, 0.7)  # The median is divided by the square root of the setting count.
-SCALE_PRIOR = (0.5, 0.7)
-SCALE_RATIO_PRIOR = (1.5, 0.3)  # Of consecutive rungs.
-RUNG_DISTANCE_PRIOR = (0.38, 0.4)  # Per unit of log(epochs).
+RELEVANCE_PRIOR = (3.5, 0.7)  # The median is divided by the square root of the setting count.
+VARIANCE_PRIOR = (0.5, 1.4)  # In squared spreads of the rung's warped scores.
 TREND_VARIANCE_PRIOR = (0.3, 1.0)
+COSINE_VARIANCE_PRIOR = (0.02, 1.5)
+INTERACTION_VARIANCE_PRIOR = (0.03, 1.5)
 COHORT_VARIANCE_PRIOR = (1.0, 2.0)
-TRIAL_VARIANCE_PRIOR = (0.025, 1.6)
-RELEASE_VARIANCE_PRIOR = (0.005, 1.2)
+NUGGET_PRIOR = (0.005, 1.5)  # In squared spreads.
+SHORTFALL_VARIANCE_PRIOR = (0.005, 1.5)
 OFFSET_VARIANCE_PRIOR = (0.002, 1.5)  # Of a group's offset, in squared score ranges.
-MEAN_WEIGHT_PRIOR = (1.0, 1.0)
-EVALUATION_LIMIT = 15
+# The median of the variance that a rung adds, relative to the previous rung's.
+RUNG_VARIANCE_RATIO = 0.3
+# A higher rung's log medians move this fraction of the way to the previous rung's fit.
+INHERITANCE = 0.5
+EVALUATION_LIMIT = 12
 # In prior standard deviations. It keeps the covariance matrix well conditioned.
 _MAX_DEVIATION = 5.0
+_RELATIVE_JITTER = 1e-10
 
 
 class Sample(NamedTuple):
-    """Releases, in blocks of 1.
+    """Releases of one rung.
 
     Attributes:
+        cohorts: The cohort coordinates of `points`.
         noise: The variance of each target's known noise.
+        shortfalls: Each target's distance below the good ones.
+        regressors: Their coefficients have standard normal priors.
         offset_design: Each target's derivative by the independent terms of the groups' offsets.
+        spread: See `ScoreWarp`.
     """
 
     points: Points
-    trials: IntArray
+    cohorts: FloatArray
     targets: FloatArray
     noise: FloatArray
+    shortfalls: FloatArray
+    regressors: FloatArray
     offset_design: FloatArray
-    prior_means: FloatArray
-
-
-class Fit(NamedTuple):
-    """A kernel, and the posterior of the terms of `Sample.offset_design` under it."""
-
-    kernel: Kernel
-    offset_means: FloatArray
-    offset_covariance: FloatArray
+    spread: float
 
 
 class KernelFitter:
@@ -58,103 +59,119 @@ class KernelFitter:
         feature_settings: For each feature, the index of the setting whose relevance it has.
     """
 
-    def __init__(self, feature_settings: IntArray, rung_epochs: Sequence[int]) -> None:
+    def __init__(self, feature_settings: IntArray, numeric_count: int) -> None:
         self._feature_settings = feature_settings
-        setting_count = int(feature_settings.max()) + 1
-        log_ratios = np.diff(np.log(rung_epochs))
+        self._term_features = list_term_features(len(feature_settings), numeric_count)
+        self._trend_count = len(feature_settings) + numeric_count
+        self._setting_count = count = int(feature_settings.max()) + 1
         priors = [
-            *[(RELEVANCE_PRIOR[0] / np.sqrt(setting_count), RELEVANCE_PRIOR[1])] * setting_count,
-            SCALE_PRIOR,
-            *[SCALE_RATIO_PRIOR] * len(log_ratios),
-            *[(RUNG_DISTANCE_PRIOR[0] * ratio, RUNG_DISTANCE_PRIOR[1]) for ratio in log_ratios],
+            *[(RELEVANCE_PRIOR[0] / np.sqrt(count), RELEVANCE_PRIOR[1])] * count,
             TREND_VARIANCE_PRIOR,
+            COSINE_VARIANCE_PRIOR,
+            VARIANCE_PRIOR,
+            NUGGET_PRIOR,
+            INTERACTION_VARIANCE_PRIOR,
             COHORT_VARIANCE_PRIOR,
-            TRIAL_VARIANCE_PRIOR,
-            RELEASE_VARIANCE_PRIOR,
+            SHORTFALL_VARIANCE_PRIOR,
             OFFSET_VARIANCE_PRIOR,
-            MEAN_WEIGHT_PRIOR,
         ]
         self._medians, self._log_sds = np.array(priors).T
-        self._sections = np.cumsum([setting_count, len(rung_epochs), len(log_ratios)])
+        self._centers: FloatArray = np.zeros(len(priors))
         self.deviations: FloatArray = np.zeros(len(priors))
+        self._has_fitted = False
 
-    def fit_kernel(self, sample: Sample) -> Fit:
-        self.deviations = minimize(
-            self.compute_loss,
-            self.deviations,
-            args=(sample,),
-            jac=True,
-            method="L-BFGS-B",
-            bounds=[(-_MAX_DEVIATION, _MAX_DEVIATION)] * len(self.deviations),
-            options={"maxfun": EVALUATION_LIMIT, "gtol": 0.2},
-        ).x
-        kernel = self.build_kernel(self.deviations)
-        self.compute_loss(self.deviations, sample)
-        covariances = kernel.offset_variance * sample.offset_design
-        gains = covariances.T @ self._inverse
-        prior = kernel.offset_variance * np.eye(len(gains))
-        return Fit(
-            kernel,
-            gains @ (sample.targets - kernel.mean_weight * sample.prior_means),
-            prior - gains @ covariances,
-        )
+    def inherit_prior(self, lower: "KernelFitter") -> None:
+        """Move the priors towards the fit of the previous rung, with a smaller variance."""
+        self._centers = INHERITANCE * lower.deviations
+        index = self._setting_count + 2
+        self._centers[index] += (1 - INHERITANCE) * lower._centers[index]
+        self._centers[index] += np.log(RUNG_VARIANCE_RATIO) / self._log_sds[index]
+        if not self._has_fitted:
+            self.deviations = self._centers
 
-    def build_kernel(self, deviations: FloatArray) -> Kernel:
-        """Return the kernel whose parameters have these standard scores under their priors."""
+    def fit_kernel(self, sample: Sample) -> tuple[Kernel, FloatArray]:
+        """Return the kernel, and the inverse covariance of the sample's targets under it."""
+        self._inverse: FloatArray = np.zeros((0, 0))
+        if len(sample.targets):
+            self._has_fitted = True
+            # The first step has the length of the gradient, which grows with the sample.
+            scale = 1 / (1 + len(sample.targets) / 10)
+
+            def compute_scaled_loss(deviations: FloatArray) -> tuple[float, FloatArray]:
+                loss, gradient = self.compute_loss(deviations, sample)
+                return scale * loss, scale * gradient
+
+            bounds = self._centers - _MAX_DEVIATION, self._centers + _MAX_DEVIATION
+            self.deviations = minimize(
+                compute_scaled_loss,
+                self.deviations.clip(*bounds),
+                jac=True,
+                method="L-BFGS-B",
+                bounds=Bounds(*bounds),
+                options={"maxfun": EVALUATION_LIMIT, "gtol": 0.2 * scale},
+            ).x
+            self.compute_loss(self.deviations, sample)
+        return self.build_kernel(self.deviations, sample.spread), self._inverse
+
+    def build_kernel(self, deviations: FloatArray, spread: float) -> Kernel:
+        """Return the kernel whose parameters have these standard scores under the base priors."""
         values = self._medians * np.exp(self._log_sds * deviations)
-        relevances, scale_ratios, distances, variances = np.split(values, self._sections)
-        return Kernel(
-            relevances[self._feature_settings],
-            np.cumprod(scale_ratios),
-            np.cumulative_sum(distances, include_initial=True),
-            *variances.tolist(),
-        )
+        relevances = values[self._feature_settings]
+        trend, cosine, variance, nugget, *others = values[self._setting_count :].tolist()
+        term_variances = relevances[self._term_features] ** 2
+        term_variances[: self._trend_count] *= trend
+        term_variances[self._trend_count :] *= cosine
+        return Kernel(relevances, term_variances, variance * spread**2, nugget * spread**2, *others)
 
     def compute_loss(self, deviations: FloatArray, sample: Sample) -> tuple[float, FloatArray]:
         """Return the negative log posterior density of `deviations`, and its gradient."""
-        points, trials, targets, noise, design, prior_means = sample
-        kernel = self.build_kernel(deviations)
-        targets = targets - kernel.mean_weight * prior_means
-        scaled, trends = points.features * kernel.relevances, kernel.compute_trends(points.features)
+        points, cohorts, targets, noise, shortfalls, regressors, design, spread = sample
+        kernel = self.build_kernel(deviations, spread)
+        scaled = points.features * kernel.relevances
+        terms = points.terms * np.sqrt(kernel.term_variances)
         distances = compute_distances(scaled, scaled)
         decay = np.exp(-distances)
         slopes = (1 + distances) * decay
-        is_same_trial = trials[:, None] == trials
-        settings = slopes + distances * distances * decay / 3 + trends @ trends.T
-        settings[is_same_trial] += kernel.trial_variance
-        indicators = np.eye(len(kernel.rung_scales))[points.rungs[:, 0]]
-        rungs = indicators @ kernel.rung_covariance @ indicators.T
-        coordinates = np.sqrt(kernel.cohort_variance) * points.cohorts[:, 0]
-        cohorts = 1 + coordinates @ coordinates.T
-        tasks = rungs * cohorts
-        covariance = tasks * settings + indicators @ kernel.level_covariance @ indicators.T
-        covariance += kernel.offset_variance * design @ design.T
-        covariance.flat[:: len(targets) + 1] += noise + kernel.release_variance
+        products = scaled @ scaled.T
+        settings = slopes + distances * distances * decay / 3 + terms @ terms.T
+        settings += kernel.interaction_variance * products * products
+        coordinates = np.sqrt(kernel.cohort_variance) * cohorts
+        scales = kernel.variance * (1 + coordinates @ coordinates.T)
+        design = np.sqrt(kernel.offset_variance) * design
+        linear = np.hstack([regressors, design])
+        covariance = scales * settings + linear @ linear.T
+        shortfall_noise = kernel.shortfall_variance * shortfalls**2
+        diagonal = noise + kernel.nugget + shortfall_noise
+        covariance.flat[:: len(targets) + 1] += diagonal + _RELATIVE_JITTER * covariance.diagonal()
         self._inverse, log_determinant = _invert_covariance(covariance)
         solution = self._inverse @ targets
-        loss = 0.5 * float(targets @ solution + log_determinant + deviations @ deviations)
+        scores = deviations - self._centers
+        loss = 0.5 * float(targets @ solution + log_determinant + scores @ scores)
 
         # Twice the derivative of the loss by `covariance`.
         weights = self._inverse - np.outer(solution, solution)
-        task_weights, settings_weights = weights * settings, weights * tasks
+        settings_weights = weights * scales
         slopes *= settings_weights
-        matern_terms = slopes.sum(axis=1) @ scaled**2 - (scaled * (slopes @ scaled)).sum(axis=0)
-        trend_terms = (trends * (settings_weights @ trends)).reshape(-1, scaled.shape[1]).sum(0)
-        rung_terms = indicators.T @ (task_weights * cohorts) @ indicators * kernel.rung_covariance
-        offsets = kernel.rung_positions[:, None] - kernel.rung_positions
-        position_terms = -(rung_terms * offsets / (1 + np.abs(offsets))).sum(axis=1)
-        gradient = np.r_[
-            np.bincount(self._feature_settings, trend_terms - matern_terms * 5 / 3),
-            _sum_suffixes(rung_terms.sum(axis=1)),
-            _sum_suffixes(position_terms)[1:] * np.diff(kernel.rung_positions),
-            0.5 * trend_terms.sum(),
-            0.5 * np.vdot(coordinates, (task_weights * rungs) @ coordinates),
-            0.5 * kernel.trial_variance * settings_weights[is_same_trial].sum(),
-            0.5 * kernel.release_variance * np.trace(weights),
-            0.5 * kernel.offset_variance * np.vdot(design, weights @ design),
-            -kernel.mean_weight * solution @ prior_means,
+        products *= settings_weights
+        matern_parts = slopes.sum(axis=1) @ scaled**2 - (scaled * (slopes @ scaled)).sum(axis=0)
+        interaction_parts = kernel.interaction_variance * (scaled * (products @ scaled)).sum(axis=0)
+        term_parts = (terms * (settings_weights @ terms)).sum(axis=0)
+        feature_parts = np.bincount(self._term_features, term_parts)
+        feature_parts += 2 * interaction_parts - matern_parts * 5 / 3
+        variance_parts = [
+            term_parts[: self._trend_count].sum(),
+            term_parts[self._trend_count :].sum(),
+            np.vdot(settings_weights, settings),
+            kernel.nugget * np.trace(weights),
+            interaction_parts.sum(),
+            kernel.variance * np.vdot(coordinates, (weights * settings) @ coordinates),
+            shortfall_noise @ weights.diagonal(),
+            np.vdot(design, weights @ design),
         ]
-        return loss, gradient * self._log_sds + deviations
+        gradient = np.r_[
+            np.bincount(self._feature_settings, feature_parts), 0.5 * np.array(variance_parts)
+        ]
+        return loss, gradient * self._log_sds + scores
 
 
 def _invert_covariance(covariance: FloatArray) -> tuple[FloatArray, float]:
@@ -165,7 +182,3 @@ def _invert_covariance(covariance: FloatArray) -> tuple[FloatArray, float]:
     inverse = lower_inverse + lower_inverse.T
     inverse.flat[:: len(inverse) + 1] *= 0.5
     return inverse, log_determinant
-
-
-def _sum_suffixes(values: FloatArray) -> FloatArray:
-    return np.cumsum(values[::-1])[::-1]

@@ -1,0 +1,73 @@
+"""Chains the rungs' models by recursive co-kriging (Le Gratiet and Garnier, 2014).
+
+A rung's inputs are the previous rung's mean, the trial's own deviation from it, and the gain
+between the two previous rungs. The fitted coefficients measure how well the rungs agree.
+"""
+
+import numpy as np
+
+from blindtune.schema.arrays import FloatArray
+from blindtune.search.model.features import FeatureEncoder
+from blindtune.search.model.kernel import Points
+from blindtune.search.model.posterior import Prediction
+from blindtune.search.model.rung_model import RungModel
+
+# The mean and the standard deviation of the inputs' coefficients. The second rung's slope has a
+# wider prior, because first-rung scores often predict little.
+SECOND_SLOPE_PRIOR = (0.9, 0.5)
+SLOPE_PRIOR = (1.0, 0.25)
+DEVIATION_PRIOR = (1.0, 0.5)
+GAIN_PRIOR = (0.3, 0.3)
+
+
+class RungChain:
+    """`deviations` have shape (points, rungs): see `RungModel.estimate_deviations`."""
+
+    def __init__(self, encoder: FeatureEncoder, rung_count: int) -> None:
+        self.models = [RungModel(encoder, np.zeros((0, 2)), None)]
+        for rung in range(1, rung_count):
+            priors = [SLOPE_PRIOR, DEVIATION_PRIOR, GAIN_PRIOR]
+            if rung == 1:
+                priors = [SECOND_SLOPE_PRIOR, DEVIATION_PRIOR]
+            self.models.append(RungModel(encoder, np.array(priors), self.models[-1]))
+
+    def predict_inputs(self, points: Points, deviations: FloatArray, rung: int) -> FloatArray:
+        return _build_inputs(self.predict_rungs(points, deviations, 0, rung)[0], deviations)
+
+    def predict_rungs(
+        self, points: Points, deviations: FloatArray, full_count: int, rung_count: int | None = None
+    ) -> tuple[list[FloatArray], list[Prediction]]:
+        """Return the means of `rung_count` rungs, and the distributions of the first `full_count`.
+
+        A distribution covers only what its rung adds, and costs twice as much as a mean.
+        """
+        means: list[FloatArray] = []
+        predictions = []
+        for rung, model in enumerate(self.models[:rung_count]):
+            inputs = _build_inputs(means, deviations)
+            if rung < full_count:
+                predictions.append(model.predict_points(points, inputs))
+                means.append(predictions[-1].means)
+            else:
+                means.append(model.predict_means(points, inputs))
+        return means, predictions
+
+    def compute_loadings(self) -> FloatArray:
+        """Return shape (rungs, rungs): each rung's derivative by what each rung adds."""
+        loadings = np.eye(len(self.models))
+        for rung, model in enumerate(self.models[1:], 1):
+            slope, _, *gain = model.input_coefficients
+            loadings[rung] += slope * loadings[rung - 1]
+            if gain:
+                loadings[rung] += gain[0] * (loadings[rung - 1] - loadings[rung - 2])
+        return loadings
+
+
+def _build_inputs(lower_means: list[FloatArray], deviations: FloatArray) -> FloatArray:
+    rung = len(lower_means)
+    if rung == 0:
+        return deviations[:, :0]
+    columns = [lower_means[-1], deviations[:, rung - 1]]
+    if rung > 1:
+        columns.append(lower_means[-1] - lower_means[-2])
+    return np.column_stack(columns)
