@@ -135,7 +135,7 @@ def test_scenario_with_fixed_noise_reports_shortfalls(run_plan, total_noise, exi
         ([], {"sites": SITES + "bad,3,2.5\n"}, "line 30: validation_records is '2.5'"),
         ([], {"sites": SITES + "Total,84,56000\n"}, "line 30.*[Tt]otal"),
         ([], {"study": None}, "at least one study file"),
-        (["--minimum-cohort-size=31"], {}, "K = 31"),
+        (["--minimum-cohort-size=31"], {}, "minimum_cohort_size is 31"),
         (["--target-noise=0"], {}, "--target-noise 0"),
     ],
 )
@@ -166,3 +166,22 @@ def test_metric_is_planned_for_the_class_counts_of_its_dataset(run_plan):
     assert result.stdout.startswith("9 sites, K = 8")
     assert result.exit_code == 1 and "needs allow_high_noise" in result.stdout
     assert run_plan(sites=sites, study='dataset = "mri"').exit_code == 0
+
+
+def test_sites_of_similar_speed_share_a_group(run_plan):
+    def plan_with_column(heading, values):
+        rows = [f"h{i},3,{[200, 5000][i % 2]},{values[i % 2]}" for i in range(12)]
+        sites = "\n".join([f"name,epsilon,validation_records,{heading}", *rows])
+        return json.loads(
+            run_plan("--json", "--group-size=6", sites=sites, study="record_cap = 2000").stdout
+        )
+
+    by_speed = plan_with_column("relative_speed", [0.5, 2])
+    assert by_speed == plan_with_column("region", ["north", "south"])
+    assert by_speed != plan_with_column("relative_speed", [1, 1])
+
+
+def test_forecast_leaves_out_the_sites_on_standby(run_plan):
+    sites = "name,epsilon,validation_records,datasets,group\n"
+    sites += "".join(f"h{i},3,2000,{'ct;mri' if i < 11 else 'ct'},{i // 4}\n" for i in range(12))
+    assert run_plan(sites=sites, study='dataset = "mri"').stdout.startswith("8 sites, K = 8")

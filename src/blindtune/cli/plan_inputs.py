@@ -1,5 +1,6 @@
 """Reads the budgets and studies for `blindtune plan`."""
 
+import itertools
 from collections import Counter
 from collections.abc import Sequence
 from pathlib import Path
@@ -7,18 +8,21 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from blindtune.deployment.site_list import COUNT_COLUMNS, NUMBER_COLUMNS, SiteList, load_site_list
+from blindtune.deployment.site_list import COUNT_COLUMNS, NUMBER_COLUMNS, load_site_list
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.privacy.forecast import Campaign
 from blindtune.protocol.roster import (
+    Roster,
     assign_groups,
-    compute_default_cohort_size,
-    compute_default_colluder_count,
+    build_roster,
 )
+from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import convert_mapping, load_toml_file, read_toml_file
 from blindtune.schema.study import StudySpec
 from blindtune.site.policy import SitePolicy
+
+POLICY_COLUMNS = [key for key in NUMBER_COLUMNS + COUNT_COLUMNS if key != "relative_speed"]
 
 
 def load_campaign(
@@ -36,11 +40,11 @@ def load_campaign(
             if is_scenario
             else f"{path} is not a scenario; give a list of sites and then at least one study file"
         )
-    campaign = (
-        _load_scenario(path, group_size)
-        if is_scenario
-        else _load_sites_and_studies(path, study_paths, group_size)
-    )
+    if not is_scenario:
+        return _load_sites_and_studies(
+            path, study_paths, minimum_cohort_size, colluder_count, group_size
+        )
+    campaign = _load_scenario(path, group_size)
     if minimum_cohort_size is None:
         minimum_cohort_size = campaign.minimum_cohort_size
     if colluder_count is None:
@@ -71,7 +75,11 @@ def _load_scenario(path: Path, group_size: int | None) -> Campaign:
 
 
 def _load_sites_and_studies(
-    path: Path, study_paths: Sequence[Path], group_size: int | None
+    path: Path,
+    study_paths: Sequence[Path],
+    minimum_cohort_size: int | None,
+    colluder_count: int | None,
+    group_size: int | None,
 ) -> Campaign:
     listing = load_site_list(path)
     specs = [load_toml_file(study_path, StudySpec) for study_path in study_paths]
@@ -79,36 +87,44 @@ def _load_sites_and_studies(
     if count > 1:
         raise InputError(f"{count} study files have name = {name!r}; names must be unique")
     ignored = f" (ignored columns: {list(listing.ignored_columns)})" * bool(listing.ignored_columns)
-    members, profiles = _select_members(listing, specs), {}
-    for site in members.sites:
+    # The roster that `consortium init` would build decides who takes part, and in which groups.
+    roster = build_roster(
+        "plan",
+        [site.name for site in listing.sites],
+        [index.to_bytes(32) for index in range(len(listing.sites))],
+        minimum_cohort_size=minimum_cohort_size,
+        colluder_count=colluder_count,
+        group_size=group_size,
+        relative_speeds=listing.get_relative_speeds(),
+        groups=listing.get_groups() if group_size is None else None,
+        regions=listing.get_regions(),
+        dataset_members=listing.get_dataset_members(),
+    )
+    dataset, profiles = _select_dataset(roster, specs), {}
+    for site in itertools.compress(listing.sites, dataset.active_mask):
         values = msgspec.structs.asdict(site)
-        fields = {
-            key: values[key] for key in NUMBER_COLUMNS + COUNT_COLUMNS if values[key] is not None
-        }
+        fields = {key: values[key] for key in POLICY_COLUMNS if values[key] is not None}
         source = f"{path}{ignored}, site {site.name!r}"
         policy = convert_mapping(fields | {"trainers": {}}, SitePolicy, source)
         (profiles[site.name],) = policy.describe_datasets().values()
-    speeds = members.get_relative_speeds() or [1.0] * len(profiles)
-    listed_groups = members.get_groups() if group_size is None else None
     return Campaign(
         {name: profile.budget for name, profile in profiles.items()},
         min(profile.exposure_budget for profile in profiles.values()),
-        np.array(listed_groups or assign_groups(speeds, group_size, members.get_regions())),
-        compute_default_cohort_size(len(listing.sites)),
-        compute_default_colluder_count(len(listing.sites)),
+        np.unique(dataset.group_indices[dataset.active_mask], return_inverse=True)[1],
+        roster.minimum_cohort_size,
+        roster.colluder_count,
         specs,
     )
 
 
-def _select_members(listing: SiteList, specs: Sequence[StudySpec]) -> SiteList:
-    """Return the sites that hold the studies' dataset."""
-    datasets = listing.get_dataset_members()
-    if len(datasets) <= 1:
-        return listing
+def _select_dataset(roster: Roster, specs: Sequence[StudySpec]) -> Dataset:
+    if len(roster.datasets) == 1:
+        return roster.datasets[0]
     name = specs[0].dataset
-    if name is None or name not in datasets or any(spec.dataset != name for spec in specs):
+    if name is None or any(spec.dataset != name for spec in specs):
+        names = ", ".join(repr(dataset.name) for dataset in roster.datasets)
         raise InputError(
             "each dataset has its own budgets and plan, so all study files must set dataset to "
-            f"the same one of {', '.join(map(repr, datasets))}"
+            f"the same one of {names}"
         )
-    return SiteList(tuple(listing.sites[index] for index in datasets[name]))
+    return roster.get_dataset(name)
