@@ -15,7 +15,7 @@ depended on those quotas. The API chose its notice by the first words of a study
 | The privacy bound | Counts per rung; one sum | The planner fixes the noise per rung from nominal halving counts, and one budget for the sum of 1 / noise^2. The search spends it freely, and the driver drops steps beyond it. |
 | Confirmations | Promote a candidate through all rungs again; a new trial at the last rung | At the last rung: one release instead of four. They come on top of `trial_count`, or a study of 6 trials would lose a third of them. |
 | What a request carries | All results; changed rows | Changed rows. With cohorts, 5,000 trials at 240 sites are 1.7 MB by calculation, which 40 studies would have the leader copy several times a second. A worker that lacks the base asks for everything, and gets the warm-start sources with it. That also fixed their loss at a worker's restart. |
-| Many studies | Drive all; a bounded set | 64 per dataset, by priority and age. The set changes only when a study changes state. |
+| Many studies | Drive all; a bounded set | 64 per dataset or one per 4 sites, by priority and age. A fixed 64 held `thousand_sites` to a third of its studies. The set changes only when a study changes state. |
 | Concurrency | Exempt evaluations that wait for slow groups; strict | Strict. `concurrent_trials` is documented as an upper limit. |
 
 ## Ending on failures

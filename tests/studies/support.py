@@ -20,19 +20,19 @@ SPACE = {name: {"type": "float", "low": 0, "high": 1} for name in "xy"}
 
 
 class ScriptedCampaign:
-    def __init__(self, profile=PROFILE):
+    def __init__(self, profile=PROFILE, site_count=SITE_COUNT):
         self.state = CampaignState()
         self.outbox = Outbox(self.state)
         self.drivers = StudyDrivers(self.state, self.outbox)
         self.answer_request = ProposalWorker().answer_request
         self.requests = []
         self.now = 1e9
-        indices = list(range(SITE_COUNT))
-        keys = [bytes([index]) * 32 for index in indices]
+        indices = list(range(site_count))
+        keys = [index.to_bytes(2) * 16 for index in indices]
         roster = build_roster("test", [f"site-{index}" for index in indices], keys)
         sessions = [messages.Session(key, bytes(64)) for key in keys]
         self.log_event(records.RosterAdopted(roster))
-        self.log_event(records.SitesJoined(indices, sessions, [profile] * SITE_COUNT))
+        self.log_event(records.SitesJoined(indices, sessions, [profile] * site_count))
 
     def log_event(self, event):
         self.outbox.log_event(event, self.now)

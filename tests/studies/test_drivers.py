@@ -2,7 +2,6 @@ import numpy as np
 
 from blindtune.coordinator.effects import ProposalResult
 from blindtune.coordinator.leader.commands import EnqueueTrials, SetStudyState
-from blindtune.coordinator.leader.drivers import MAX_ACTIVE_STUDY_COUNT
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
 from blindtune.schema.study import StudyState
 from tests.studies.support import SPACE, ScriptedCampaign
@@ -34,13 +33,23 @@ def test_a_failing_search_is_reported_and_retried_with_a_delay():
     assert (study.search_error, study.progress.finished_count) == (None, 5)
 
 
+def create_small_studies(campaign, study_count):
+    fields = {"trial_count": 1, "rung_epochs": (1,), "total_noise": 1.0, "sampler": "random"}
+    for index in range(study_count):
+        campaign.create_study(f"study-{index}", **fields)
+
+
 def test_only_the_active_studies_are_driven_and_the_others_follow():
     campaign = ScriptedCampaign()
-    fields = {"trial_count": 1, "rung_epochs": (1,), "total_noise": 1.0, "sampler": "random"}
-    for index in range(MAX_ACTIVE_STUDY_COUNT + 10):
-        campaign.create_study(f"study-{index}", **fields)
-    assert len(campaign.drivers.list_drivers(campaign.now)) == MAX_ACTIVE_STUDY_COUNT
+    create_small_studies(campaign, 74)
+    assert len(campaign.drivers.list_drivers(campaign.now)) == 64
     campaign.run_to_end()
+
+
+def test_a_larger_roster_runs_more_studies_at_once():
+    campaign = ScriptedCampaign(site_count=280)
+    create_small_studies(campaign, 74)
+    assert len(campaign.drivers.list_drivers(campaign.now)) == 70
 
 
 def test_a_paused_study_opens_nothing_and_resumes_its_waiting_trials():

@@ -14,8 +14,16 @@ from blindtune.schema.arrays import IntArray, UInt8Array
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, StudyState
 from blindtune.search.advice import NEW_TRIAL, Steps
 
-# Per dataset. Further studies start, by priority and then by age, as these end.
-MAX_ACTIVE_STUDY_COUNT = 64
+_BASE_ACTIVE_STUDY_COUNT = 64
+_SITES_PER_ACTIVE_STUDY = 4
+
+
+def compute_active_study_limit(site_count: int) -> int:
+    """Return how many studies run per dataset. Others start by priority and age as these end.
+
+    Each costs the leader time at every admission, whose interval grows with the roster.
+    """
+    return max(_BASE_ACTIVE_STUDY_COUNT, site_count // _SITES_PER_ACTIVE_STUDY)
 
 
 def _get_kinds(steps: Steps) -> UInt8Array:
@@ -67,7 +75,7 @@ class StudyDrivers:
         for study in sorted(self._state.studies, key=lambda study: -study.spec.priority):
             progress, dataset = study.progress, study.terms.dataset
             may_run = progress.state == StudyState.RUNNING
-            may_run &= counts[dataset] < MAX_ACTIVE_STUDY_COUNT
+            may_run &= counts[dataset] < compute_active_study_limit(self._state.roster.active_count)
             must_prune = progress.waiting_count and progress.state.is_terminal
             if study.index not in drivers and (may_run or progress.open_count or must_prune):
                 drivers[study.index] = StudyDriver(self._state, study, self._outbox)

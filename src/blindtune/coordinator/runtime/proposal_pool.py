@@ -16,8 +16,9 @@ _WORKER_NICENESS = 5
 
 
 def count_default_workers() -> int:
-    """Leave two cores to the event loop and the log store."""
-    return max(1, min(len(os.sched_getaffinity(0)) - 2, 6))
+    """Leave two cores to the event loop and the log store, and two thirds of a large machine."""
+    core_count = len(os.sched_getaffinity(0))
+    return max(1, min(core_count - 2, 6), min(core_count // 3, 16))
 
 
 @functools.cache

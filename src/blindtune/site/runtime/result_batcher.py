@@ -8,8 +8,8 @@ import numpy as np
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.site.core.state_machine import SiteCore
 
-# Together, a roster's sites send the leader at most this many reports a second.
-_ROSTER_REPORT_RATE = 2000
+# Together, a roster's sites send the leader at most this many reports a second, at 0.1 ms each.
+_ROSTER_REPORT_RATE = 1000
 _MIN_INTERVAL_SECONDS = 0.1
 
 
