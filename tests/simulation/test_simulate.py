@@ -149,10 +149,10 @@ def test_studies_end_without_budget_or_sites(tmp_path):
     assert get_states(report) == {"costly": "budget_exhausted", "unenrolled": "insufficient_sites"}
     assert [study["best_params"] is None for study in report["studies"]] == [False, True]
     assert report["sites"][0]["budget_fraction_spent"] == 0
-    # Two more sites must have declined. They free at most the charges of the 20 open evaluations.
+    # Cohorts need not have every site, so the study ends once any two more budgets are spent.
     evaluation_fraction = 0.5 / (0.2 * 100) ** 2 / compute_rho_budget(3.0, 1e-6)
     spent_fractions = sorted(site["budget_fraction_spent"] for site in report["sites"])
-    assert spent_fractions[-2] > 1 - 20 * evaluation_fraction
+    assert spent_fractions[-2] > 1 - evaluation_fraction
     assert not any(int(row["cohort"] or "0", 16) & 1 for row in rows)
 
 
