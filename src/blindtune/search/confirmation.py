@@ -53,7 +53,7 @@ def recommend_confirmed(
     observed_weights = weights * _select_observed_sites(results)
     unobserved_share = 1 - observed_weights.sum() / weights.sum()
     scores, variances = _estimate_scores(spec, results, candidates, observed_weights, prior)
-    sign = 1.0 if spec.direction == "maximize" else -1.0
+    sign = _get_sign(spec)
     is_baseline = _match_baseline(spec, codes)
     utilities = sign * _compute_posterior_means(prior, scores, variances)
     winner = int(np.where(is_baseline, -np.inf, utilities).argmax())
@@ -82,6 +82,10 @@ def recommend_confirmed(
         is_baseline=bool(is_baseline[winner]),
         gain=gain,
     )
+
+
+def _get_sign(spec: StudySpec) -> float:
+    return 1.0 if spec.direction == "maximize" else -1.0
 
 
 def _list_candidates(results: StudyResults) -> list[IntArray]:
@@ -124,11 +128,9 @@ def _estimate_scores(
         return np.transpose([_pool_releases(results, target_weights, *row) for row in rows])
 
     group_variances = prior.group_sds**2 + prior.group_effects**2
-    scores, variances = pool_candidates(group_variances)
-    worst_score = spec.score_range[spec.direction == "minimize"]
-    residuals = scores - prior.means
-    squares = np.maximum(residuals**2 - prior.covariance.diagonal() - variances, 0.0)
-    shortfalls = np.sqrt(squares) * ((residuals < 0) == (spec.direction == "maximize"))
+    scores = pool_candidates(group_variances)[0]
+    sign, worst_score = _get_sign(spec), spec.score_range[spec.direction == "minimize"]
+    shortfalls = np.maximum(sign * (prior.means - scores), 0.0)
     group_count = len(np.unique(results.population.group_indices[target_weights > 0]))
     depths = np.minimum(group_count * shortfalls, np.abs(scores - worst_score))
     return pool_candidates(group_variances + (shortfalls * depths)[:, None])
