@@ -51,3 +51,10 @@ def test_an_unanswered_request_shows_a_queue_until_a_later_one_is_answered():
     assert timing.queueing_delay > 2
     run_step(timing, "answered", 63.0, dict.fromkeys(range(10), 0.6))
     assert timing.queueing_delay < 0.1
+
+
+def test_a_site_has_a_backlog_until_it_answers_that_request_or_a_later_one():
+    timing = create_timing_with_a_slow_site()
+    run_step(timing, "missed", 60.0, dict.fromkeys(range(2, 10), 0.6))
+    run_step(timing, "later", 62.0, dict.fromkeys(range(1, 10), 0.6))
+    assert timing.backlogs.round(3).tolist() == [2.0] + [0.0] * 9

@@ -71,7 +71,7 @@ def simulate_window(release_rate, congestion=0.0, deadline=18.0):
     """Return the largest backlog and the last burst of a server that releases at a fixed rate."""
     window = InFlightWindow(SchedulerConfig(), 0, 0.0)
     open_count = release_count = peak_count = 0
-    for _ in range(300):
+    for _ in range(600):
         count = min(
             window.count_free(np.full(open_count, deadline), deadline), int(window.rate / 10) + 1
         )
@@ -90,7 +90,7 @@ def test_the_window_follows_the_release_rate(release_rate):
 
 
 def test_congestion_slows_admission():
-    assert simulate_window(4000, congestion=2.0)[1] <= 10
+    assert simulate_window(4000, congestion=2.0)[1] < 10
 
 
 def test_the_config_names_an_invalid_parameter():
@@ -101,7 +101,7 @@ def test_the_config_names_an_invalid_parameter():
 def test_a_leader_without_releases_opens_only_its_initial_window():
     studies = [{"concurrent_trials": 5000}]
     campaign = build_campaign(
-        [1] * 4, 4, 6, studies=studies, config={"initial_rate": 9, "window_safety": 9}
+        [1] * 4, 4, 6, studies=studies, config={"initial_rate": 27, "window_safety": 27}
     )
     assert len(campaign.run_campaign().state.trials) == pytest.approx(135 * 0.3, abs=1)
 

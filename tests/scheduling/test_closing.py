@@ -121,3 +121,19 @@ def test_an_evaluation_is_planned_although_recent_rounds_took_longer_than_it_has
     durations = RoundDurations(preparation=0.2, submission=40.0, unmasking=0.1, queueing_delay=0.0)
     monkeypatch.setattr(IdealRoundEngine, "get_durations", lambda engine: durations)
     run_campaign([7] * 4, 4, 140, studies=[{"concurrent_trials": 1}])
+
+
+def test_a_small_study_beside_a_large_one_does_not_await_silent_sites_until_the_reserve():
+    studies = [{"concurrent_trials": count, "seconds_per_epoch": 1.0} for count in (1500, 2)]
+    result = run_campaign(
+        [1] * 12,
+        4,
+        25,
+        studies=studies,
+        kinds=COMPLETE,
+        dropout_probability=0.1,
+        training_time_log_sigma=0.01,
+    )
+    history = result.state.history
+    is_counted = (history.study_index == 1) & (history.opened_time > result.start_time + 3)
+    assert is_counted.sum() > 12 and get_durations(result)[is_counted].max() < 4

@@ -234,3 +234,21 @@ def test_an_aborted_round_is_planned_again_at_once(monkeypatch):
     cluster.network.intercept_message = drop_first_submission
     run_without_failures(cluster)
     assert np.diff(list_times(cluster, records.RoundPlanned))[0] < 3
+
+
+def test_a_confirmation_is_repeated_rather_than_released_without_a_late_site():
+    cluster = build_cluster(ONE_TRIAL, site_count=8, minimum_cohort_size=4)
+    lost_ids = []
+
+    def drop_one_submission(site_index, message):
+        is_first = isinstance(message, messages.Submit) and site_index == 0 and not lost_ids
+        plans = list_events(cluster, records.RoundPlanned) if is_first else []
+        if len(plans) == 2:
+            lost_ids.append(message.round_id)
+            return None
+        return message
+
+    cluster.network.intercept_message = drop_one_submission
+    state = run_without_failures(cluster).state
+    assert lost_ids and state.history.is_confirmation[1]
+    assert list_cohorts(state)[1] == set(range(8))

@@ -18,6 +18,7 @@ _INTERVALS = (
 _LATE_SUBMISSION_SECONDS = 0.5
 _INITIAL_DROPOUT_PROBABILITY = 0.01
 _DROPOUT_PROBABILITY_RANGE = (0.003, 0.2)
+_OUTLIER_MARGIN = 0.02
 # The dropout rate is an average over this many requests, and over at least this many rounds.
 _DROPOUT_WINDOW_REQUESTS = 5000
 _DROPOUT_WINDOW_ROUNDS = 10
@@ -75,6 +76,8 @@ class RoundEstimates:
             _, timer, awaited = self._ended_submissions.popleft()
             if awaited_count := int(awaited.sum()):
                 missing_count = int((awaited & ~timer.has_responded).sum())
-                sample = min(missing_count / awaited_count, _DROPOUT_PROBABILITY_RANGE[1])
+                # Links that fail together say little about independent dropouts.
+                limit = _OUTLIER_MARGIN + 2 * self._dropout_rate + 1 / awaited_count
+                sample = min(missing_count / awaited_count, limit, _DROPOUT_PROBABILITY_RANGE[1])
                 weight = min(awaited_count / _DROPOUT_WINDOW_REQUESTS, 1 / _DROPOUT_WINDOW_ROUNDS)
                 self._dropout_rate += weight * (sample - self._dropout_rate)

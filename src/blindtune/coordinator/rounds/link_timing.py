@@ -55,6 +55,7 @@ class LinkTiming:
     Attributes:
         round_trip: From a request to the reference response, queueing and computing included.
         queueing_delay: How much longer it is than the shortest one, or an unanswered request is.
+        backlogs: How long ago the median site answered a request that a site has yet to reach.
     """
 
     def __init__(self, site_count: int, minimum_cohort_size: int) -> None:
@@ -62,6 +63,7 @@ class LinkTiming:
         self.round_trip = 0.0
         self.queueing_delay = 0.0
         self.lags: FloatArray = np.zeros(site_count)
+        self.backlogs: FloatArray = np.zeros(site_count)
         self._deviations: FloatArray = np.zeros(site_count)
         self._handshake_seconds: FloatArray = np.full(site_count, np.nan)
         self._base_round_trip = math.inf
@@ -125,12 +127,16 @@ class LinkTiming:
         self._record_unanswered_requests(now)
 
     def _record_unanswered_requests(self, now: float) -> None:
-        """A request that is overdue at most sites shows a queue before any response does."""
-        sent_time = now
+        """Sites answer in order, so an overdue request shows a queue before any response does."""
+        sent_time, has_reference = now, False
+        self.backlogs[:], has_responded = 0, np.zeros(len(self.lags), np.bool_)
         for timer in reversed(self._timers.values()):
+            has_responded |= timer.has_responded
             if timer.reference_time is not None:
-                break
-            sent_time = timer.sent_time
+                has_reference = True
+                self.backlogs[timer.asked & ~has_responded] = now - timer.reference_time
+            elif not has_reference:
+                sent_time = timer.sent_time
         if self.round_trip:
             self.queueing_delay = max(self.round_trip, now - sent_time) - self.base_round_trip
 

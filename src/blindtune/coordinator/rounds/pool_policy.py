@@ -92,8 +92,10 @@ class PoolPolicy:
         if len(stale) < len(prepared):
             self._shortage_start_time = math.inf
         timeout = 2 * self._context.sites.timing.round_trip + _SHORTAGE_MARGIN_SECONDS
-        timeout *= bool(prepared)
-        self._context.estimates.has_overdue_plans = now >= self._shortage_start_time + timeout
+        is_overdue = now >= self._shortage_start_time + timeout * bool(prepared)
+        # While plans flow, an empty pool would delay the next one.
+        is_overdue |= not prepared and len(self._plan_times) > self._spare_count
+        self._context.estimates.has_overdue_plans = is_overdue
         return stale[: -self._spare_count]
 
     def find_first_restart_time(self, unplanned: Round) -> float:

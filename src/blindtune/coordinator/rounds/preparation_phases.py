@@ -35,6 +35,7 @@ class UnplannedPhase(PhaseHandler):
             awaited = can_answer & sites.select_reachable() & ~sites.is_suspected
             max_lag = 0.0 if self._context.estimates.has_overdue_plans else _MAX_LAG_SECONDS
             margin = _TIMEOUT_MARGIN_SECONDS + sites.timing.queueing_delay
+            awaited &= sites.timing.lags < max_lag + margin
             if not sites.timing.has_timed_out(timer, awaited, now, max_lag, margin):
                 return None
             sites.suspect_silent_sites(timer)

@@ -30,12 +30,13 @@ class ClosingRule:
             min(size + self._slack, largest), *self._losses, bound
         )
         self._ready, timing = self._reported & available, context.sites.timing
-        self._is_slow = timing.lags > context.config.tolerated_delay + timing.queueing_delay
+        lags = np.maximum(timing.lags, timing.backlogs * (context.engine.planned_round_count > 0))
+        self._is_slow = lags > context.config.tolerated_delay + timing.queueing_delay
         if self._is_slow.any():
             is_optional = groups.count_whole(self._ready & ~self._is_slow) >= self._safe_size
             self._ready[is_optional & ~context.state.trials.is_complete[rows]] &= ~self._is_slow
             # A round that waits for a slow link in vain must leave the reserve for another one.
-            timely = self._ready & ~(self._is_slow & (2 * timing.lags > spare_seconds[:, None]))
+            timely = self._ready & ~(self._is_slow & (2 * lags > spare_seconds[:, None]))
             np.copyto(self._ready, timely, where=timely.sum(axis=1)[:, None] >= self._safe_size)
 
     def _select_finished(self) -> BoolArray:

@@ -20,6 +20,7 @@ from blindtune.schema.arrays import IntArray
 _EXTRA_ROUND_SECONDS = 2.0
 _EXTRA_ROUND_RANGE = (1, 16)
 _MAX_PLAN_DELAY_SECONDS = 2.0
+_MAX_REPEATED_LOSS_COUNT = 0.3
 
 
 class RoundPlanner:
@@ -41,7 +42,7 @@ class RoundPlanner:
         trials, timing = context.state.trials, context.sites.timing
         self.attempt_time, self.next_plan_time = now, now + context.config.scan_seconds
         # Congested links or processors get fewer, fuller rounds.
-        delay = timing.queueing_delay * max(3 * context.congestion - 1, 1) * self._round_count
+        delay = timing.queueing_delay * context.congestion**2 * self._round_count
         if now < self._plan_time + min(delay, _MAX_PLAN_DELAY_SECONDS):
             return
         # Congestion can pass at any time, so only the shortest round trip rules an attempt out.
@@ -112,6 +113,10 @@ class RoundPlanner:
                 cohorts = add_optional_members(dataset, cohorts, optional, balances)
         if not len(rows := due.rows[positions[is_planned]]):
             return False
+        # A confirmation is repeated rather than released without a late site, if that can succeed.
+        is_first = trials.is_confirmation[rows] & ~due.is_urgent[positions[is_planned]]
+        loss_count = context.engine.dropout_probability * dataset.active_count
+        slack = 0 if is_first.any() and loss_count < _MAX_REPEATED_LOSS_COUNT else due.slack
         plan = create_plan(
             prepared.round_id,
             prepared.participants,
@@ -119,7 +124,7 @@ class RoundPlanner:
             trials.evaluation_ids[rows],
             trials.study_indices[rows],
             cohorts,
-            len(prepared.participants) if has_lowest_floor else due.slack,
+            len(prepared.participants) if has_lowest_floor else slack,
             context.state.catalog,
             balances,
             groups.minimum_size,

@@ -12,7 +12,7 @@ from blindtune.schema.columns import Column, list_columns
 # The values of `Progress.site_status`, besides those of `DeclineReason`.
 PENDING, READY, SILENT = 0, 1, 255
 
-# The timing model learns from at most about this many results of a site at a time.
+# The timing model learns from about this many results of a site at a time, equally by study.
 _SAMPLE_COUNT = 32
 
 _Reports = list[tuple[int, IntArray]]
@@ -113,7 +113,10 @@ class Progress:
                 self.start_age[rows, sites] = ages
             elif status == READY:
                 self.ready_count[:] += np.bincount(rows, minlength=len(self._trials))
-                is_sampled = (rows + sites) % (1 + np.bincount(sites) // _SAMPLE_COUNT)[sites] == 0
+                studies = self._trials.study_indices[rows]
+                counts = np.bincount(studies) * np.count_nonzero(np.bincount(studies))
+                strides = 1 + counts // (_SAMPLE_COUNT * self._site_count)
+                is_sampled = (rows + sites) % strides[studies] == 0
                 self._measure_trainings(rows[is_sampled], sites[is_sampled], now)
             elif status != SILENT:
                 self._record_declines(rows, sites, status, now)

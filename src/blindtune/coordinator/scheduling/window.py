@@ -7,11 +7,11 @@ import numpy as np
 from blindtune.coordinator.scheduling.config import SchedulerConfig
 from blindtune.schema.arrays import FloatArray
 
-_AVERAGE_SECONDS = 2.0
+_AVERAGE_SECONDS = 3.0
 # The window assumes that at least this fraction of the opening rate can be released.
 _ASSUMED_RATE_FRACTION = 0.3
 _MIN_RATE = 50.0
-_MIN_RELEASE_RATE_FRACTION = 0.8
+_RELEASE_RATE_RANGE = (0.8, 1.5)
 
 
 class InFlightWindow:
@@ -31,7 +31,7 @@ class InFlightWindow:
         """Return how many evaluations with `deadline` may open. Deadlines count from openings."""
         config = self._config
         assumed_rate = min(self.rate, config.initial_rate) * _ASSUMED_RATE_FRACTION
-        capacity = max(self._release_rate, assumed_rate) / config.window_safety
+        capacity = max(self._release_rate + assumed_rate / 3, assumed_rate) / config.window_safety
         free_count = (capacity - float((1 / open_deadlines).sum())) * deadline
         return max(math.ceil(free_count), 0)
 
@@ -47,5 +47,8 @@ class InFlightWindow:
         headroom = float(np.clip(1 - congestion, -1, int(is_full)))
         exponent = self._config.rate_growth * headroom * min(seconds, _AVERAGE_SECONDS)
         # Most of a round's cost is fixed, so a rate far below the releases relieves nothing.
-        floor = max(_MIN_RATE, _MIN_RELEASE_RATE_FRACTION * self._release_rate)
+        floor = max(_MIN_RATE, _RELEASE_RATE_RANGE[0] * self._release_rate)
         self.rate = max(self.rate * math.exp(exponent), min(floor, self.rate))
+        # Evaluations that open together close together, and a large round is slow.
+        ceiling = max(self._config.initial_rate, _RELEASE_RATE_RANGE[1] * self._release_rate)
+        self.rate = min(self.rate, ceiling)
