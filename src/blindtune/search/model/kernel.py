@@ -1,7 +1,7 @@
 """The prior covariance of one rung's Gaussian process: cohort factor x settings factor."""
 
+from collections.abc import Iterator
 from dataclasses import dataclass
-from functools import cached_property
 from typing import NamedTuple
 
 import numpy as np
@@ -10,6 +10,8 @@ from blindtune.schema.arrays import FloatArray, IntArray
 
 # Each numeric setting has the additive terms cos(pi * order * coordinate), scaled by 2 / order.
 COSINE_ORDERS = np.arange(2, 8)
+# Blocks of this size stay in the processor's cache.
+_BLOCK_ELEMENT_COUNT = 16_000
 
 
 class Points(NamedTuple):
@@ -75,49 +77,70 @@ class Kernel:
         return np.asarray(self.variance * settings * factors)
 
 
-@dataclass(frozen=True)
 class KernelColumns:
-    """The covariances with fixed `points`, whose cohort coordinates are `cohorts`."""
+    """The covariances with fixed `points`, whose cohort coordinates are `cohorts`.
 
-    kernel: Kernel
-    points: Points
-    cohorts: FloatArray
+    They account for much of the search's CPU time, so they are computed in place.
+    """
 
-    @cached_property
-    def _scaled(self) -> FloatArray:
-        return self.points.features * self.kernel.relevances
-
-    @cached_property
-    def _weighted_terms(self) -> FloatArray:
-        return self.points.terms * self.kernel.term_variances
-
-    def compute_settings_factor(self, points: Points) -> FloatArray:
-        """Return shape (`points`, fixed points). It accounts for much of the search's CPU time."""
-        scaled = points.features * self.kernel.relevances
-        distances = compute_distances(scaled, self._scaled)
-        factor: FloatArray = distances / 3
-        factor += 1
-        factor *= distances
-        factor += 1
-        factor *= np.exp(np.negative(distances, out=distances), out=distances)
-        factor += np.matmul(points.terms, self._weighted_terms.T, out=distances)
-        scaled *= np.sqrt(self.kernel.interaction_variance)
-        factor += np.square(np.matmul(scaled, self._scaled.T, out=distances), out=distances)
-        return factor
+    def __init__(self, kernel: Kernel, points: Points, cohorts: FloatArray) -> None:
+        self.kernel, self.points, self.cohorts = kernel, points, cohorts
+        scaled = points.features * kernel.relevances
+        self._distance_factor = _expand_right_factor(scaled)
+        self._interaction_factor = np.sqrt(kernel.interaction_variance) * scaled.T
+        self._term_factor = (points.terms * kernel.term_variances).T
+        self._cohort_factor = kernel.variance * np.vstack(
+            [np.ones(len(cohorts)), kernel.cohort_variance * cohorts.T]
+        )
 
     def compute_covariance(self, points: Points, cohorts: FloatArray) -> FloatArray:
-        """`cohorts` has one row per point, or one for all."""
-        covariance = self.compute_settings_factor(points)
-        factor = (self.kernel.variance * self.kernel.cohort_variance * cohorts) @ self.cohorts.T
-        factor += self.kernel.variance
-        covariance *= factor
+        """Return shape (`points`, fixed points). `cohorts` has a row per point, or one for all."""
+        covariance: FloatArray = points.terms @ self._term_factor
+        for rows, block in self._iterate_blocks(points):
+            covariance[rows] += block
+        covariance *= self._cohort_factor[0] + cohorts @ self._cohort_factor[1:]
         return covariance
 
+    def apply_weights(self, points: Points, cohorts: FloatArray, weights: FloatArray) -> FloatArray:
+        """Return `compute_covariance` times `weights`, at half of its cost."""
+        columns = (self._cohort_factor * weights).T
+        parts = points.terms @ (self._term_factor @ columns)
+        for rows, block in self._iterate_blocks(points):
+            parts[rows] += block @ columns
+        return np.asarray(parts[:, 0] + np.vecdot(parts[:, 1:], cohorts))
 
-def compute_distances(left: FloatArray, right: FloatArray) -> FloatArray:
-    """Return Euclidean distances, multiplied by the square root of 5, with one matrix product."""
-    left = np.column_stack([left, np.vecdot(left, left), np.ones(len(left))])
-    right = np.column_stack([-2 * right, np.ones(len(right)), np.vecdot(right, right)])
-    squares: FloatArray = left @ (5 * right.T)
+    def _iterate_blocks(self, points: Points) -> Iterator[tuple[slice, FloatArray]]:
+        """Yield rows, and their Matern and interaction terms."""
+        scaled = points.features * self.kernel.relevances
+        left_factor = _expand_left_factor(scaled)
+        size = max(_BLOCK_ELEMENT_COUNT // len(self._term_factor.T), 1)
+        for start in range(0, len(scaled), size):
+            rows = slice(start, start + size)
+            distances = _take_roots(left_factor[rows] @ self._distance_factor)
+            block = distances * (1 / 3)
+            block += 1
+            block *= distances
+            block += 1
+            block *= np.exp(np.negative(distances, out=distances), out=distances)
+            products = np.matmul(scaled[rows], self._interaction_factor, out=distances)
+            block += np.square(products, out=products)
+            yield rows, block
+
+
+def compute_distances(rows: FloatArray) -> FloatArray:
+    """Return all Euclidean distances, multiplied by the square root of 5."""
+    return _take_roots(_expand_left_factor(rows) @ _expand_right_factor(rows))
+
+
+def _expand_left_factor(rows: FloatArray) -> FloatArray:
+    return np.column_stack([rows, np.vecdot(rows, rows), np.ones(len(rows))])
+
+
+def _expand_right_factor(rows: FloatArray) -> FloatArray:
+    """Its product with a left factor is 5 times the squared distances."""
+    return 5 * np.vstack([-2 * rows.T, np.ones(len(rows)), np.vecdot(rows, rows)])
+
+
+def _take_roots(squares: FloatArray) -> FloatArray:
     np.sqrt(np.abs(squares, out=squares), out=squares)
     return squares

@@ -129,7 +129,7 @@ class KernelFitter:
         kernel = self.build_kernel(deviations, spread)
         scaled = points.features * kernel.relevances
         terms = points.terms * np.sqrt(kernel.term_variances)
-        distances = compute_distances(scaled, scaled)
+        distances = compute_distances(scaled)
         decay = np.exp(-distances)
         slopes = (1 + distances) * decay
         products = scaled @ scaled.T

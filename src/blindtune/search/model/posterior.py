@@ -118,11 +118,7 @@ class Posterior:
     def predict_means(
         self, points: Points, cohorts: FloatArray, regressors: FloatArray
     ) -> FloatArray:
-        inducing, kernel = self._inducing, self._kernel
-        weights = np.column_stack([np.ones(len(inducing.cohorts)), inducing.cohorts])
-        weights *= kernel.variance * self._covariance_weights[:, None]
-        parts = inducing.compute_settings_factor(points) @ weights
-        means = parts[:, 0] + kernel.cohort_variance * np.vecdot(parts[:, 1:], cohorts)
+        means = self._inducing.apply_weights(points, cohorts, self._covariance_weights)
         return np.asarray(means + regressors @ self.coefficients)
 
     def predict_points(

@@ -43,6 +43,8 @@ class Surrogate:
         self._terms = expand_terms(self._features, encoder.numeric_count)
         self._deviations: FloatArray = np.zeros((0, self._rung_count))
         self._own_fractions: FloatArray = np.zeros((0, self._rung_count))
+        self._forecasts: FloatArray = np.zeros((len(Forecast._fields), 0))
+        self._forecast_counts: IntArray = np.zeros(0, dtype=np.int64)
         self._failure_counts: IntArray = np.zeros(1, dtype=np.int64)
         self.version = self._solved_count = 0
         self.group_offsets: FloatArray = np.zeros(1)
@@ -68,6 +70,7 @@ class Surrogate:
         if not is_due:
             return
         self.version, self._solved_count = self.version + 1, release_count
+        self._forecast_counts[:] = -1
         self._unit = models[-1].warp.spread
         self._loadings = self._chain.compute_loadings() / self._unit
         if any(model.is_refitted for model in models):
@@ -87,12 +90,18 @@ class Surrogate:
         self._reference_variances = np.hstack([p.compute_variances() for p in self._reference])
 
     def forecast_trials(self, trials: IntArray) -> Forecast:
-        return self._forecast_points(
-            self._get_points(trials),
-            self._deviations[trials],
-            self._own_fractions[trials],
-            self._history.release_counts[trials],
-        )
+        """A trial keeps its forecast, and the reference of it, until a release or `version`."""
+        counts = self._history.release_counts
+        stale = trials[self._forecast_counts[trials] != counts[trials]]
+        if len(stale):
+            self._forecast_counts[stale] = counts[stale]
+            self._forecasts[:, stale] = self._forecast_points(
+                self._get_points(stale),
+                self._deviations[stale],
+                self._own_fractions[stale],
+                counts[stale],
+            )
+        return Forecast(*self._forecasts[:, trials])
 
     def forecast_codes(self, codes: FloatArray) -> Forecast:
         points, zeros = self._build_points(codes)
@@ -144,6 +153,8 @@ class Surrogate:
             self._terms = np.vstack([self._terms, points.terms])
             self._deviations = np.vstack([self._deviations, zeros])
             self._own_fractions = np.vstack([self._own_fractions, zeros])
+            self._forecasts = np.pad(self._forecasts, [(0, 0), (0, len(codes))])
+            self._forecast_counts = np.append(self._forecast_counts, np.full(len(codes), -1))
 
     def _update_rung(self, rung: int, new_trials: IntArray, is_due: bool) -> None:
         history, model = self._history, self._chain.models[rung]
@@ -181,7 +192,7 @@ class Surrogate:
             has_failed[model.find_collapsed_trials(), rung] = True
         counts = np.r_[np.count_nonzero(is_released), np.ones(len(has_failed)) @ has_failed]
         if (counts > FAILURE_GROWTH_FACTOR * self._failure_counts).any():
-            self._failure_counts = counts
+            self._failure_counts, self._forecast_counts[:] = counts, -1
             trials, rungs = np.nonzero(is_released | has_failed)
             self._failures.fit_labels(self._features[trials], rungs, has_failed[trials, rungs])
 
