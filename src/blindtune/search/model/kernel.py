@@ -138,7 +138,7 @@ def _expand_left_factor(rows: FloatArray) -> FloatArray:
 
 def _expand_right_factor(rows: FloatArray) -> FloatArray:
     """Its product with a left factor is 5 times the squared distances."""
-    return 5 * np.vstack([-2 * rows.T, np.ones(len(rows)), np.vecdot(rows, rows)])
+    return np.asarray(5 * np.vstack([-2 * rows.T, np.ones(len(rows)), np.vecdot(rows, rows)]))
 
 
 def _take_roots(squares: FloatArray) -> FloatArray:

@@ -11,17 +11,17 @@ from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.search.model.kernel import Kernel, Points, compute_distances, list_term_features
 
 # Log-normal priors, as (median, standard deviation of the logarithm).
-RELEVANCE_PRIOR = (3.5, 0.7)  # The median is divided by the square root of the setting count.
+RELEVANCE_PRIOR = (5.0, 0.6)  # The median is divided by the square root of the setting count.
 VARIANCE_PRIOR = (0.5, 1.4)  # In squared spreads of the rung's warped scores.
 TREND_VARIANCE_PRIOR = (0.3, 1.0)
-COSINE_VARIANCE_PRIOR = (0.02, 1.5)
+COSINE_VARIANCE_PRIOR = (0.06, 1.0)
 INTERACTION_VARIANCE_PRIOR = (0.03, 1.5)
 COHORT_VARIANCE_PRIOR = (1.0, 2.0)
 NUGGET_PRIOR = (0.005, 1.5)  # In squared spreads.
 SHORTFALL_VARIANCE_PRIOR = (0.005, 1.5)
 OFFSET_VARIANCE_PRIOR = (0.002, 1.5)  # Of a group's offset, in squared score ranges.
 # The median of the variance that a rung adds, relative to the previous rung's.
-RUNG_VARIANCE_RATIO = 0.3
+RUNG_VARIANCE_RATIO = 0.5
 # A higher rung's log medians move this fraction of the way to the previous rung's fit.
 INHERITANCE = 0.5
 EVALUATION_LIMIT = 12

@@ -15,7 +15,7 @@ from blindtune.search.model.warp import ScoreWarp
 
 # By rung. Higher rungs use the last value.
 INDUCING_COUNTS = (256, 200, 128)
-FITTED_RELEASE_COUNT = 300
+FITTED_RELEASE_COUNT = 220
 # The growth of the releases after which a sparse posterior gets new inducing points.
 REBUILD_GROWTH_FACTOR = 1.2
 # The same for the kernel's fit, while the posterior is exact and afterwards.

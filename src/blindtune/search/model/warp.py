@@ -10,7 +10,7 @@ from blindtune.schema.arrays import FloatArray
 
 # The ceiling's distance from the best score: this fraction of the best score's lead over the
 # median, plus this many standard deviations of the noise.
-MARGIN_FRACTION = 2.0
+MARGIN_FRACTION = 4.0
 MARGIN_NOISE_SDS = 6.0
 # A higher rung has only promoted trials, so it keeps this part of `lower`'s margin and spread.
 MIN_RUNG_RATIO = 0.7
