@@ -70,10 +70,12 @@ class Ranker:
         is_selected = history.release_counts > np.r_[self._release_counts, np.zeros(added_count)]
         self._release_counts = history.release_counts
         is_selected[history.find_trials(Outcome.WAITING)] = True
-        is_selected[np.argsort(-self._scores)[:CONTENDER_COUNT]] = True
         is_eligible = history.release_counts > 0
+        order = np.argsort(-self._scores)
+        is_selected[order[is_eligible[order]][:CONTENDER_COUNT]] = True
         if len(history.codes) >= MIN_TRIAL_COUNT:
             # The model's optimum starts as a trial, and is better known than most releases.
+            is_selected[order[:CONTENDER_COUNT]] = True
             is_selected[len(is_selected) - added_count :] = True
             is_eligible[history.open_trials] = True
         trials = np.flatnonzero(is_selected & is_eligible)
