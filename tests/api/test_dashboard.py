@@ -1,21 +1,33 @@
 import json
 import re
+import shutil
 
 import pytest
-from playwright.sync_api import Error, expect
+from playwright.sync_api import Error, expect, sync_playwright
 
-from tests.api.browser import open_page
 from tests.api.campaign import build_spec
 from tests.api.names import MARKUP_NAME, SITE_NAMES
 
 expect.set_options(timeout=60_000)
 
 
+@pytest.fixture(scope="module")
+def browser():
+    executable = shutil.which("chromium")
+    if executable is None:
+        raise RuntimeError("chromium is not on PATH; scripts/test installs it")
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=executable)
+
+
 @pytest.fixture
-def page(cluster):
+def page(browser, cluster):
     """A page that fails the test on a script error or a request to anything but a replica."""
     errors, urls = [], []
-    with open_page() as page:
+    viewport = {"width": 1440, "height": 900}
+    # The browser does not have the test consortium's CA certificate.
+    with browser.new_context(ignore_https_errors=True, viewport=viewport) as context:
+        page = context.new_page()
         page.on("pageerror", lambda error: errors.append(error.message))
         page.on("console", lambda entry: "Policy" in entry.text and errors.append(entry.text))
         page.on("request", lambda request: urls.append(request.url))

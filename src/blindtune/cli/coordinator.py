@@ -58,7 +58,11 @@ def run_coordinator(
         str | None, typer.Option(help="The IP address to listen on. Default: every interface.")
     ] = None,
     proposal_workers: Annotated[
-        int | None, typer.Option(min=1, help="Default: the number of cores less 2, at most 6.")
+        int | None,
+        typer.Option(
+            min=1,
+            help="Default: the cores less 2, at most 6; from 21 cores a third, at most 16.",
+        ),
     ] = None,
     etcd_endpoint: Annotated[
         list[str] | None,
