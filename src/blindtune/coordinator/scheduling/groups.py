@@ -38,13 +38,17 @@ class Groups:
         self.minimum_size = minimum_size
         self._indices = dataset.group_indices
         self._is_grouped = dataset.active_mask & dataset.has_groups
-        self._membership = np.eye(self._indices.max() + 1, dtype=np.float32)[self._indices]
-        self._membership *= self._is_grouped[:, None]
-        self._sizes = self._membership.sum(axis=0)
+        groups = [
+            np.flatnonzero(self._is_grouped & (self._indices == index))
+            for index in range(self._indices.max() + 1)
+        ]
+        self._sizes = np.array([len(members) for members in groups], np.float32)
         self.largest_size = max(int(self._sizes.max()), 1)
+        # Row i has each group's member i. Smaller groups repeat their members.
+        self._members = np.array([np.resize(each, self.largest_size) for each in groups]).T
 
     def _select_groups(self, sites: BoolArray) -> BoolArray:
-        return np.asarray((~sites).astype(np.float32) @ self._membership == 0)
+        return np.asarray(sites.take(self._members, axis=-1).all(axis=-2))
 
     def select_whole(self, sites: BoolArray) -> BoolArray:
         """Return those of `sites` whose group has all its members in `sites`."""

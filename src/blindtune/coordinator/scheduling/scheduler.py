@@ -42,7 +42,8 @@ class Scheduler:
         """Apply the sites' reports, and close the evaluations that can get no release."""
         context, progress, trials = self._context, self.progress, self._context.state.trials
         progress.responding_times[context.sites.select_responding()] = now
-        if now < min(self._scan_time + context.config.scan_seconds, self.planner.next_plan_time):
+        interval = max(context.config.scan_seconds, context.round_interval / 4)
+        if now < min(self._scan_time + interval, self.planner.next_plan_time):
             return
         self._scan_time = now
         progress.apply_reports(now)
