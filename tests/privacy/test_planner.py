@@ -122,6 +122,16 @@ def test_class_weights_lower_the_noise_and_no_reported_metric_costs_more_than_a_
         assert reported <= last_rung * (1 + 1e-4)
 
 
+def test_reported_metrics_use_the_budget_that_the_noise_floor_leaves():
+    budget = SiteBudget(compute_rho_budget(8, 1e-6), 2000, 0.2, 400, 1600)
+    spec = create_spec(
+        metric="accuracy", reported_metrics=("sensitivity",), trial_count=30, budget_fraction=0.1
+    )
+    plan = plan_study(spec, [budget] * 8, GROUP_INDICES[:8], 6)
+    assert (plan.total_noise[-1], *plan.reported_noise) == (0.2, 0.2)
+    assert compute_spent_fraction(budget, plan.reported_noise, [1], 1, "sensitivity") < 0.01
+
+
 @pytest.mark.parametrize(
     "outlier",
     [

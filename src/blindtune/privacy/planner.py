@@ -34,6 +34,9 @@ COVERED_OUTAGE_COUNT = 2
 # have is not held against a site, up to `MAX_RECORD_RATIO` times fewer.
 OUTLIER_NOISE_RATIO = 4.0
 MAX_RECORD_RATIO = 8.0
+# At the sites' noise floor a study cannot spend its share. Its reported metrics get this much of
+# the rest.
+REPORTED_SURPLUS_FRACTION = 0.1
 # A last-rung mean with more noise, as a fraction of the score range, cannot rank good trials.
 MAX_USEFUL_NOISE = 0.1
 
@@ -137,10 +140,19 @@ def plan_study(
             max_gain = plan.total_noise[-1] / floor
             plan = plan_with_weights(plan_site_weights(record_counts, group_indices, max_gain))
 
+    value_precision = plan.total_noise[-1] ** -2
+    if spec.reported_metrics and spec.total_noise is None:
+        surplus = plan.precision_budget - count_planned_values(spec) @ np.power(
+            plan.total_noise, -2
+        )
+        value_count = count_confirmations(spec) * len(spec.reported_metrics)
+        value_precision = max(value_precision, REPORTED_SURPLUS_FRACTION * surplus / value_count)
+
     def plan_reported_noise(metric: str) -> float:
-        """With this noise, the value costs no site more than a last rung does."""
+        """With this noise, the value costs no site more than a last rung or `value_precision`."""
         ratios = record_counts / np.maximum(_count_records(metric, budgets), 1)
-        return min(plan.total_noise[-1] * float(ratios.max(initial=1)), MAX_TOTAL_NOISE)
+        noise = float(ratios.max(initial=1)) / math.sqrt(value_precision)
+        return min(max(noise, plan.total_noise[-1]), MAX_TOTAL_NOISE)
 
     return plan._replace(reported_noise=tuple(map(plan_reported_noise, spec.reported_metrics)))
 
