@@ -9,7 +9,9 @@ import numpy as np
 import typer
 
 from blindtune.privacy.exposure import (
+    BASE_SPLIT_WEIGHT,
     DEFAULT_EXPOSURE_BUDGET,
+    REFERENCE_NOISE,
     ExposureBalances,
     compute_min_split_weights,
     compute_noise_factors,
@@ -55,8 +57,10 @@ def measure_case(case, split_weight, dropout_probability, is_paced, seed):
         if split_weight != "lowest":
             split_weights[:] = split_weight
         pending_count = is_paced * release_count * (1 - round_index / ROUND_COUNT)
+        # No release is planned with a higher charge than the base weight has at the noise floor.
+        least_noise = REFERENCE_NOISE * split_weights.max(initial=0) / BASE_SPLIT_WEIGHT
         balances = balances._replace(
-            pending_precision=pending_count / total_noise**2,
+            pending_precision=pending_count / max(total_noise, least_noise) ** 2,
             split_rates=update_split_rates(balances.split_rates, members, split_weights),
         )
         charges = (split_weights / total_noise) ** 2
