@@ -47,7 +47,7 @@ def measure_case(case, split_weight, dropout_probability, is_paced, seed):
     is_online = rng.permutation(site_count) >= offline_count
     balances = ExposureBalances(*np.full((2, site_count), DEFAULT_EXPOSURE_BUDGET))
     columns = []
-    for round_index in range(ROUND_COUNT):
+    for _ in range(ROUND_COUNT):
         shape = release_count // ROUND_COUNT, site_count
         ready = is_online & (rng.random(shape) >= dropout_probability)
         ready = ready[ready.sum(axis=1) >= cohort_size]
@@ -56,11 +56,10 @@ def measure_case(case, split_weight, dropout_probability, is_paced, seed):
         split_weights = compute_min_split_weights(is_whole.sum(axis=1), cohort_size)
         if split_weight != "lowest":
             split_weights[:] = split_weight
-        pending_count = is_paced * release_count * (1 - round_index / ROUND_COUNT)
         # No release is planned with a higher charge than the base weight has at the noise floor.
         least_noise = REFERENCE_NOISE * split_weights.max(initial=0) / BASE_SPLIT_WEIGHT
         balances = balances._replace(
-            pending_precision=pending_count / max(total_noise, least_noise) ** 2,
+            study_precision=is_paced * release_count / max(total_noise, least_noise) ** 2,
             split_rates=update_split_rates(balances.split_rates, members, split_weights),
         )
         charges = (split_weights / total_noise) ** 2

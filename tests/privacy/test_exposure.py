@@ -35,11 +35,11 @@ class Leader:
         self.catalog, self.trials, self.mirror = StudyCatalog(), TrialTable(), ExposureMirror()
         self.catalog.add_study(create_terms(0))
         self.mirror.adopt_roster(self.roster)
-        self.pending_count = 0
+        self.release_count = 0
 
     def get_balances(self):
         balances = self.mirror.get_balances("default", [PROFILE] * self.roster.site_count)
-        return balances._replace(pending_precision=self.pending_count / 0.2**2)
+        return balances._replace(study_precision=self.release_count / 0.2**2)
 
     def replace_trials(self, count):
         trials = self.trials
@@ -60,9 +60,10 @@ class Leader:
         return self._plan_cohorts(ids, sites, cohorts, margin, changes)
 
     def _plan_cohorts(self, ids, sites, cohorts, slack, changes):
+        is_confirmation = np.full(len(ids), changes.pop("is_confirmation", False))
         plan = plan_builder.create_plan(
             1, sites, self.dataset, ids, np.zeros_like(ids), cohorts, slack, self.catalog,
-            self.get_balances(), self.roster.minimum_cohort_size,
+            self.get_balances(), self.roster.minimum_cohort_size, is_confirmation,
         )  # fmt: skip
         plan = replace(plan, **changes)
         self.mirror.charge_plan(plan, self.roster, self.catalog, self.trials)
@@ -94,7 +95,7 @@ def test_exactly_k_sites_afford_16000_evaluations_in_each_of_three_outages(cohor
 def test_each_of_three_short_outages_under_full_load_spends_under_5_percent(cohort_size):
     leader = Leader(240, cohort_size)
     survivors = np.random.default_rng(0).permutation(240) < cohort_size
-    leader.pending_count = 296_000
+    leader.release_count = 296_000
     for _ in range(3):
         remaining = leader.get_balances().remaining
         for _ in range(50):
@@ -105,7 +106,7 @@ def test_each_of_three_short_outages_under_full_load_spends_under_5_percent(coho
 
 
 def test_noise_follows_the_split_rate_of_the_evaluations_own_members():
-    balances = ExposureBalances(*np.full((2, 2), 50.0), 1250.0, np.array([0.0, 1.0]))
+    balances = ExposureBalances(*np.full((2, 2), 50.0), 2500.0, np.array([0.0, 1.0]))
     factors = compute_noise_factors(np.full(2, 0.25), np.eye(2, dtype=np.bool_), balances)
     assert factors == pytest.approx([1, 10], rel=1e-3)
 
@@ -129,6 +130,18 @@ def test_split_weight_is_the_lowest_that_is_safe_after_the_permitted_dropouts(ma
     PlanCohorts(plan, leader.roster)
     with pytest.raises(RemoteProtocolError, match=rf"split_weights must be in \[{expected}, 1\]"):
         PlanCohorts(replace(plan, split_weights=0.99 * plan.split_weights), leader.roster)
+
+
+def test_confirmations_spend_only_a_tenth_of_a_budget_on_a_higher_weight():
+    leader, sites = Leader(12, 8), ~np.isin(np.arange(12), [0, 4])
+    weights = [
+        leader.plan_first_attempt(
+            leader.replace_trials(1), sites, is_confirmation=True
+        ).split_weights
+        for _ in range(100)
+    ]
+    assert (weights[0], weights[-1]) == (0.1, 0.01)
+    assert leader.get_balances().remaining.min() > 44.5
 
 
 def test_optional_members_are_outside_whole_groups_and_have_budget_to_spare():

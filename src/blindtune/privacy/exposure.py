@@ -27,8 +27,8 @@ REFERENCE_NOISE = 0.2
 
 _MAX_CHARGE_FRACTION = 1.001 * (BASE_SPLIT_WEIGHT / REFERENCE_NOISE) ** 2 / DEFAULT_EXPOSURE_BUDGET
 _MIN_THRESHOLD = 0.5
-# The budget is lifelong, so it is paced for this multiple of the running studies' demand.
-_DEMAND_FACTOR = 4.0
+# The budget is lifelong, so it is paced for this multiple of the running studies' whole demand.
+_DEMAND_FACTOR = 2.0
 # `ExposureBalances.split_rates` follows about this many planned evaluations.
 _RATE_WINDOW = 1000
 
@@ -37,14 +37,14 @@ class ExposureBalances(NamedTuple):
     """Each site's exposure budget for one dataset, and what is left of it.
 
     Attributes:
-        pending_precision: The sum of `1 / total_noise**2` over the running studies' next releases.
+        study_precision: The sum of `1 / total_noise**2` over all releases of the running studies.
         split_rates: Each site's recent mean of the squared split weight, which is 0 in an
             evaluation that does not have it as a split member.
     """
 
     budgets: FloatArray
     remaining: FloatArray
-    pending_precision: float = 0.0
+    study_precision: float = 0.0
     split_rates: FloatArray | float = 0.0
 
 
@@ -87,8 +87,8 @@ def compute_noise_factors(
 
     A site that has the fraction r of its budget left needs the factor `max(1, t / r)`, where
     `t = sqrt(demand / budget)`, at least 1/2, and the demand follows from the site's own split
-    rate. At a constant t, `1 / r` and so the noise grow linearly with the number of releases. Over
-    a campaign, t falls as r does, which keeps the noise nearly level.
+    rate. At a constant t, `1 / r` and so the noise grow linearly with the number of releases. An
+    outage during the fraction x of the studies' releases spends at most `x / (2 + x)` of a budget.
 
     Args:
         charges: Each evaluation's charge at a factor of 1.
@@ -97,7 +97,7 @@ def compute_noise_factors(
     is_used = split_members.any(axis=0)
     members, budgets = split_members[:, is_used], balances.budgets[is_used]
     rates = np.broadcast_to(balances.split_rates, is_used.shape)[is_used]
-    demands = _DEMAND_FACTOR * balances.pending_precision * rates
+    demands = _DEMAND_FACTOR * balances.study_precision * rates
     thresholds = np.maximum(np.sqrt(demands / budgets), _MIN_THRESHOLD)
     ratios = thresholds * budgets / balances.remaining[is_used]
     fractions = members * charges[:, None] / budgets

@@ -28,6 +28,8 @@ _UNINFORMATIVE_MEAN_NOISE = 0.5
 _UNINFORMATIVE_NOISE_FACTOR = 30.0
 # A site joins a cohort that does not need it only with more than this part of its budget left.
 _OPTIONAL_MEMBER_BALANCE = 0.75
+# A confirmation's split members get the base weight only if all have more than this part left.
+_BASE_WEIGHT_BALANCE = 0.9
 
 
 class Cohorts(NamedTuple):
@@ -100,7 +102,7 @@ def create_plan(
 ) -> Plan:
     """Return a plan, without digests, that every split member can afford.
 
-    Split members get the lowest weight that sites accept, except in a confirmation.
+    Split members get the lowest weight that sites accept, except in an affordable confirmation.
     """
     plan = Plan(
         round_id=round_id,
@@ -125,7 +127,8 @@ def create_plan(
         whole_counts, whole_counts + split_counts, slack, minimum_cohort_size
     )
     if is_confirmation is not None:
-        split_weights[is_confirmation] = BASE_SPLIT_WEIGHT
+        is_low = balances.remaining <= _BASE_WEIGHT_BALANCE * balances.budgets
+        split_weights[is_confirmation & ~(cohorts.split_members @ is_low)] = BASE_SPLIT_WEIGHT
     plan = replace(
         plan, split_members=encode_bitmap(cohorts.split_members), split_weights=split_weights
     )

@@ -121,7 +121,7 @@ class ExposureMirror(msgspec.Struct, eq=False):
                 budgets[index] = dataset.exposure_budget
                 spent[index] = profile.sum_spending(self.get_site_spending(index), dataset_name)
         precision = sum(
-            _estimate_pending_precision(study)
+            _estimate_precision(study)
             for study in studies
             if study.progress.state == StudyState.RUNNING and study.terms.dataset == dataset_name
         )
@@ -143,9 +143,8 @@ class ExposureMirror(msgspec.Struct, eq=False):
         return ExposureStatement(spent, trials.evaluation_ids[rows], charges[rows])
 
 
-def _estimate_pending_precision(study: Study) -> float:
-    """Return the sum of 1 / noise**2 over the releases that a study is expected to add."""
+def _estimate_precision(study: Study) -> float:
+    """Return the sum of 1 / noise**2 over a study's planned releases, past ones included."""
     counts = compute_evaluation_counts(study.spec)
     pairs = zip(counts, study.terms.total_noise, strict=True)
-    precision = sum(count / max(noise, REFERENCE_NOISE) ** 2 for count, noise in pairs)
-    return precision * max(1 - study.progress.release_count / sum(counts), 0)
+    return sum(count / max(noise, REFERENCE_NOISE) ** 2 for count, noise in pairs)
