@@ -146,7 +146,9 @@ def plan_study(
             plan.total_noise, -2
         )
         value_count = count_confirmations(spec) * len(spec.reported_metrics)
-        value_precision = max(value_precision, REPORTED_SURPLUS_FRACTION * surplus / value_count)
+        value_precision = max(
+            value_precision, float(REPORTED_SURPLUS_FRACTION * surplus / value_count)
+        )
 
     def plan_reported_noise(metric: str) -> float:
         """With this noise, the value costs no site more than a last rung or `value_precision`."""
