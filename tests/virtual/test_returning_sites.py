@@ -103,4 +103,4 @@ def test_the_kth_site_gets_new_rounds_as_soon_as_it_returns():
     run_without_failures(cluster)
     trace = [event for event in cluster.traces.events[2] if isinstance(event, Received)]
     sync_time = [event.time for event in trace if event.kind == "Sync"][-1]
-    assert sum(event.kind == "Open" and 0 <= event.time - sync_time < 0.2 for event in trace) == 2
+    assert sum(event.kind == "Open" and 0 <= event.time - sync_time < 0.2 for event in trace) == 4

@@ -143,8 +143,10 @@ class PoolPolicy:
         prepared_count = sum(each.phase is Phase.PREPARED for each in pool)
         target_size = self._compute_target_size(pool, now)
         if self._context.estimates.is_stalled:
-            if self._context.sites.reachable_times.max() > self.last_open_time:
-                return _MIN_SPARE_ROUNDS  # The pool's rounds lack the site that may end the stall.
+            sites = self._context.sites
+            has_quorum = sites.select_responding().sum() >= self._context.threshold
+            if has_quorum and sites.reachable_times.max() > self.last_open_time:
+                return self._spare_count  # The pool's rounds lack the sites that end the stall.
             # Sites that are overloaded would never catch up with a full pool after each timeout.
             target_size = prepared_count + 1
         missing_count = target_size - len(pool)
