@@ -63,4 +63,25 @@ The planner gives the same study these last-rung noises over 500 other assignmen
 | Unrelated to size | 0.029 | 0.036 | 0.047 | 60% |
 | By size | 0.027 | 0.029 | 0.029 | 100% |
 
+### A stronger baseline, and K = 9
+
+The baseline's learning rate of 0.001 hardly trained, so beating it showed nothing. Held-out AUC after 9 epochs, by learning rate:
+
+| 0.001 | 0.003 | 0.01 | 0.03 | 0.1 | 0.4 | 1 |
+|---|---|---|---|---|---|---|
+| 0.519 | 0.675 | 0.853 | 0.935 | 0.973 | 0.980 | 0.950 |
+
+The baseline is now 0.01. In 28 runs with different study seeds on a busy machine, the winner had 0.908 to 0.979 in 27. In the other, the one
+confirmed candidate lost, and the baseline was the winner. The test therefore requires 0.833, where it required 0.619.
+
+In 6 of those runs a last-rung release had a noise of 0.032, above the target. Its cohort was the group with the low weight and one other
+group. Four were confirmations that lost a group, and two were promotions.
+
+| Option | Worst last-rung noise | Verdict |
+|---|---|---|
+| Fewer planned evaluations: 9 trials, 2 at a time, or no reported metric | 0.031 to 0.032, computed | The smallest hospital's weight grows only with the square root |
+| Groups by size | The same plan | That hospital's group still has the low weight |
+| `minimum_total_noise = 0.15` | About 0.027, estimated | It weakens a privacy default to meet a target |
+| K = 9 | 0.023 in 10 of 10 runs | Chosen. Every release waits for the slow hospitals. The winner had 0.928 to 0.980 |
+
 Sensitivity at a specificity stays too noisy to tune for at this size, unless the groups are formed by size.
