@@ -41,9 +41,19 @@ class History:
 
     @cached_property
     def has_diverged(self) -> BoolArray:
-        """Marks the releases at the worst score, once a clearly better release exists."""
+        """Marks the releases at the worst score, where their rung's others are clearly better.
+
+        A first rung at chance level can be within the noise of the worst score, and still end well.
+        """
         cutoffs = DIVERGENCE_SDS * self.noise_sds
-        return np.asarray((self.scores <= cutoffs) & (3 * cutoffs < np.nanmax(self.scores)))
+        is_worst = self.scores <= cutoffs
+        if not is_worst.any():
+            return is_worst
+        others = [
+            scores[scores > low] for scores, low in zip(self.scores.T, cutoffs.T, strict=True)
+        ]
+        medians = np.maximum.accumulate([np.median(each) if len(each) else 0.0 for each in others])
+        return np.asarray(is_worst & (3 * cutoffs < medians))
 
     @cached_property
     def population_shares(self) -> FloatArray:
