@@ -1,16 +1,16 @@
-"""Finds the new configurations in a region that are most worth starting."""
+"""Finds the new configurations that are most worth starting."""
 
 import numpy as np
 
 from blindtune.schema.arrays import FloatArray
+from blindtune.schema.space import SearchSpace
 from blindtune.search.model.forecast import Forecast
 from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.mutation import sample_neighbors
-from blindtune.search.regions import Region
 
-# The first parents are the best tenth of the trials, within these bounds.
-PARENT_COUNT_BOUNDS = (16, 48)
-GENERATION_COUNT = 3
+# The first parents are this many of the best trials.
+PARENT_COUNT = 16
+GENERATION_COUNT = 2
 # Each generation has this many candidates, plus this many per requested proposal.
 BASE_CANDIDATE_COUNT = 100
 CANDIDATES_PER_PROPOSAL = 4
@@ -19,7 +19,7 @@ SELECTION_RATIO = 8
 # The expected improvement is multiplied by `Forecast.information` to this power.
 INFORMATION_POWER = 0.4
 # The factor of the standard deviations in the expected improvement.
-EXPLORATION = 0.8
+EXPLORATION = 1.6
 
 
 def compute_gains(forecast: Forecast, incumbent: float, exploration: float = 1.0) -> FloatArray:
@@ -31,31 +31,32 @@ def compute_gains(forecast: Forecast, incumbent: float, exploration: float = 1.0
     return np.asarray(improvements * forecast.information**INFORMATION_POWER)
 
 
-def search_region(
-    region: Region,
+def search_candidates(
+    space: SearchSpace,
     surrogate: Surrogate,
+    ranked_codes: FloatArray,
     count: int,
     rng: np.random.Generator,
-    exploration: float = 1.0,
+    exploration: float | None = None,
 ) -> FloatArray:
-    """Return candidates in `region`, of which the first `count` form a diverse batch.
+    """Return candidates, of which the first `count` form a diverse batch.
 
-    An evolution raises the candidates' expected improvement over the region's best parent.
+    An evolution raises their expected improvement over the best of the first `ranked_codes`.
     """
-    exploration *= EXPLORATION
+    exploration = exploration or EXPLORATION
     size = BASE_CANDIDATE_COUNT + CANDIDATES_PER_PROPOSAL * count
-    parents = region.get_parents(int(np.clip(region.trial_count // 10, *PARENT_COUNT_BOUNDS)))
+    parents = ranked_codes[:PARENT_COUNT]
     forecast = surrogate.forecast_codes(parents)
     best = forecast.compute_values().argmax()
     incumbent = forecast.means[best]
     surrogate.set_reference(parents[best])
     codes, improvements = parents[[best]], np.zeros(1)
     for _ in range(GENERATION_COUNT):
-        points = sample_neighbors(region.space, rng.choice(parents, size), rng)
+        points = sample_neighbors(space, rng.choice(parents, size), rng)
         rng.random(out=points[: size // SELECTION_RATIO])
-        if len(children := region.project_points(points)):
-            gains = surrogate.forecast_codes(children).compute_improvements(incumbent, exploration)
-            codes, improvements = np.vstack([codes, children]), np.r_[improvements, gains]
+        children = space.convert_from_unit(points)
+        gains = surrogate.forecast_codes(children).compute_improvements(incumbent, exploration)
+        codes, improvements = np.vstack([codes, children]), np.r_[improvements, gains]
         rows = np.argsort(-improvements)[: size // 2]
         codes, improvements = codes[rows], improvements[rows]
         parents = codes[: size // SELECTION_RATIO]

@@ -9,7 +9,7 @@ from blindtune.schema.space import SearchSpace
 from blindtune.search.model.features import Predictor
 
 # Each row's offsets from the center of the space are multiplied by a scale from 0 to this value.
-MAX_SCALE = 1.3
+MAX_SCALE = 1.2
 # With earlier studies, half of the rows are their choice among this many.
 WARM_START_CANDIDATE_COUNT = 100
 

@@ -7,7 +7,7 @@ import numpy as np
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Outcome
-from blindtune.search.acquisition import search_region
+from blindtune.search.acquisition import search_candidates
 from blindtune.search.advice import SearchLimits
 from blindtune.search.history import History
 from blindtune.search.initial_design import sample_initial_codes
@@ -15,18 +15,10 @@ from blindtune.search.model.features import Predictor
 from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.niches import MIN_TRIAL_COUNT, Niches
 from blindtune.search.ranking import Ranking
-from blindtune.search.regions import Region
 
-MIN_MODELED_TRIAL_COUNT = 10
-# The share of proposals from restricted regions tends to this as the remaining trials grow, and
-# is half of it with this many remaining.
-MAX_REGIONAL_SHARE = 0.7
-# It starts at 0, and is half as large after this many times `concurrent_trials` have started.
-REGIONAL_WAVE_COUNT = 8
-REGIONAL_TRIAL_COUNT = 200
-REGION_BATCH_SIZE = 16
+MIN_MODELED_TRIAL_COUNT = 20
 # The `exploration` of the search for a configuration that is confirmed without a trial.
-FINAL_EXPLORATION = 0.4
+FINAL_EXPLORATION = 0.3
 MAX_ENUMERATED_COUNT = 200_000
 _RANDOM_BATCH_LIMIT = 20
 
@@ -39,12 +31,11 @@ class Proposer:
         space: SearchSpace,
         surrogate: Surrogate | None,
         predictors: Sequence[Predictor],
-        concurrent_trials: int,
     ) -> None:
         self._space, self._surrogate, self._predictors = space, surrogate, predictors
         self._niches = None if surrogate is None else Niches(space, surrogate)
         self._latest_trials: dict[bytes, int] = {}
-        self._trial_count, self._concurrent_trials = 0, concurrent_trials
+        self._trial_count = 0
 
     def propose_codes(
         self,
@@ -61,7 +52,7 @@ class Proposer:
             return enqueued
         is_modeled = np.count_nonzero(history.release_counts) >= MIN_MODELED_TRIAL_COUNT
         if self._surrogate is not None and ranking is not None and is_modeled:
-            preferred = self._search_regions(self._surrogate, history, ranking, limits, count, rng)
+            preferred = self._search_model(self._surrogate, history, ranking, limits, count, rng)
         elif self._surrogate is None or history.has_failed.sum() > history.release_counts.sum():
             preferred = self._space.sample_codes(rng, count)
         else:
@@ -73,11 +64,10 @@ class Proposer:
         """Return one row with the surrogate's best configuration, or none without a surrogate."""
         if self._surrogate is None or len(history.codes) < MIN_MODELED_TRIAL_COUNT:
             return history.codes[:0]
-        region = Region(self._space, history.codes[ranking.trials])
-        rng = np.random.default_rng(0)
-        return search_region(region, self._surrogate, 1, rng, FINAL_EXPLORATION)[:1]
+        codes, rng = history.codes[ranking.trials], np.random.default_rng(0)
+        return search_candidates(self._space, self._surrogate, codes, 1, rng, FINAL_EXPLORATION)[:1]
 
-    def _search_regions(
+    def _search_model(
         self,
         surrogate: Surrogate,
         history: History,
@@ -94,22 +84,7 @@ class Proposer:
                 len(ranked_codes) / trial_count,
             )
             return self._niches.propose_codes(ranked_codes, release_count, progress, count, rng)
-        share = limits.trial_count / (limits.trial_count + REGIONAL_TRIAL_COUNT)
-        share *= len(ranked_codes) / (
-            len(ranked_codes) + REGIONAL_WAVE_COUNT * self._concurrent_trials
-        )
-        regional_count = rng.binomial(count, MAX_REGIONAL_SHARE * share)
-        batches = []
-        for start in range(0, regional_count, REGION_BATCH_SIZE):
-            size = min(REGION_BATCH_SIZE, regional_count - start)
-            region = Region(self._space, ranked_codes)
-            region.restrict_randomly(rng)
-            batches.append(search_region(region, surrogate, size, rng)[:size])
-        if size := count - regional_count:
-            batches.append(search_region(Region(self._space, ranked_codes), surrogate, size, rng))
-        codes = np.vstack(batches)
-        rng.shuffle(codes[:count])
-        return codes
+        return search_candidates(self._space, surrogate, ranked_codes, count, rng)
 
     def _select_untried(
         self,

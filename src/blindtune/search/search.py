@@ -145,9 +145,7 @@ class Search:
             surrogate = Surrogate(encoder, self._spec.rung_epochs)
         self._model = surrogate or Extrapolation()
         self._ranker = Ranker(self._model)
-        self._proposer = Proposer(
-            self._space, surrogate, self._predictors, self._spec.concurrent_trials
-        )
+        self._proposer = Proposer(self._space, surrogate, self._predictors)
         self._has_plateaued = False
         self._seen_means = np.zeros((0, len(self._spec.rung_epochs)))
         self._last_key = b""
