@@ -7,6 +7,7 @@ import pytest
 
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.study import EndReason, Outcome
+from blindtune.search.history import DIVERGENCE_SDS, History
 from blindtune.search.search import Search
 from blindtune.simulation.objectives import ConditionalOptimizers, Params, SmoothBowl
 from tests.search.driver import DrivenStudy, build_spec
@@ -189,3 +190,18 @@ def test_search_discards_results_that_a_new_leader_lacks() -> None:
     study = DrivenStudy(Hill(), finished.spec)
     study.search = finished.search
     assert np.array_equal(study.run_study().get_results().codes, finished.get_results().codes)
+
+
+def test_first_rung_at_chance_level_is_not_a_divergence() -> None:
+    objective = Hill()
+    compute_scores = objective.compute_scores
+    objective.compute_scores = lambda site, params, epochs: np.where(
+        params["x"] > 0.9, 0.0, np.where(epochs > 1, compute_scores(site, params, epochs), 0.08)
+    )
+    spec = build_spec(objective, trial_count=60, sampler="random")
+    history = History(spec, DrivenStudy(objective, spec, 0.027).run_study().get_results())
+    assert (history.scores[:, 0] < DIVERGENCE_SDS * 0.027).mean() > 0.4
+    assert not history.has_diverged[:, 0].any()
+    history = History(spec, DrivenStudy(objective, spec, 0.002).run_study().get_results())
+    is_zero = (history.codes[:, 0] > 0.9) & (history.release_counts > 0)
+    assert is_zero.any() and np.array_equal(history.has_diverged[:, 0], is_zero)
