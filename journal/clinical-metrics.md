@@ -71,7 +71,7 @@ The baseline's learning rate of 0.001 hardly trained, so beating it showed nothi
 |---|---|---|---|---|---|---|
 | 0.519 | 0.675 | 0.853 | 0.935 | 0.973 | 0.980 | 0.950 |
 
-The baseline is now 0.01. In 28 runs with different study seeds on a busy machine, the winner had 0.908 to 0.979 in 27. In the other, the one
+The baseline is now 0.01. In 30 runs with different study seeds on a busy machine, the winner had 0.908 to 0.979 in 29. In the other, the one
 confirmed candidate lost, and the baseline was the winner. The test therefore requires 0.833, where it required 0.619.
 
 In 6 of those runs a last-rung release had a noise of 0.032, above the target. Its cohort was the group with the low weight and one other
