@@ -60,3 +60,22 @@ its budget, yet an outage could end a study as `budget_exhausted`. Now the plan 
 trials or two outages of all open trials, and all capacity left over pays for more. That adds 3% to the
 first rung's noise in the consortium scenario (0.547 to 0.563). Evaluations abandoned at higher rungs are
 not counted against the share; only the sites' own ledgers bound those.
+
+## A decline that refunds can undo
+
+A site charges an evaluation when it accepts it, and frees the charge if no plan uses it. The leader took every decline for lack
+of budget as final for the study. So a study ended as `budget_exhausted` while a cancelled one's charges were still held.
+
+| Option | Outcome |
+|---|---|
+| The site announces refunds | The study ends before the message arrives |
+| The decline covers only that evaluation | The leader would open and abandon trials every round trip, promoted ones included |
+| A second reason, if refunds could pay for the evaluation | Chosen. It stops admission but ends no study, and expires once the evaluations that were open have closed. |
+
+The first two were rejected on paper. Waiting trials hold charges for as long as no decision comes, which could have kept that
+reason alive for ever. A site never contributes to a waiting evaluation, so it now frees the charge then.
+
+## Reported metrics at the noise floor
+
+Their noise was the last rung's times the ratio of sensitivities, even where the floor and not the budget had set it. A study of
+30 trials used 3% of its share and reported a sensitivity with a standard deviation of 0.24. They now get a tenth of the unspent share.

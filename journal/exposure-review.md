@@ -74,5 +74,6 @@ them, it needs a lower K, or `--allow-isolation` and each site's consent.
   A training that fails after its evaluation has closed shows in `Ready.running_ids`, and is not charged.
   It still counts towards the alarm.
 - No digest covers `trial_number`, or the rungs from which a site resumes. The threat model says so.
-- Restored rho uses the policy's current record counts, and the log lacks the charges of failed trainings.
+- Restored rho uses the policy's current record counts, and the log lacked the charges of failed trainings, which it
+  now has (`trainer-failures.md`).
 - A site that trains the winner only after the study lacks its trial id, and so uses another seed.

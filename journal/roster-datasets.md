@@ -19,8 +19,23 @@ of every signed roster, since the digest covered whatever msgspec encoded.
 One run with 12 real agents had a dataset of all 12 sites and one of 9, with K = 8: 363 releases, none
 with a split group, and no exposure spent.
 
-## Left open
+## Datasets share their groups
 
-Each dataset's groups are formed independently, and the exposure bound is per dataset. If sites serve the
-*same* records and trainer under two dataset names, sums over the two sets of groups can be subtracted: the
-groups {0, 1, 2, 3} and {0, 1, 2, 3, 4} of that run would isolate site 4. Nothing detects this.
+Each dataset first had its own groups. With the *same* records under two names, the groups {0, 1, 2, 3} and {0, 1, 2, 3, 4} of
+that run isolate site 4, so groups are now common (`exposure-review.md`). Small rosters pay for that. Of 200 random rosters of 8
+sites, with one dataset of all and two of 6 to 8, 62 are refused at K = 6. An exhaustive search over all disjoint groups that
+meet the size limits found a solution for none of the 62, so the heuristic loses nothing.
+
+| Way out | Why not |
+|---|---|
+| Own groups for datasets with separate budgets | The site that is isolated may hold only one of them, and cannot check that the others' records differ |
+| Standby sites join as split members | The bound holds, but at a weight of 0.01 the dataset would silently describe one group |
+
+So the roster is still refused. The error names the standby sites, the reason, and a K that works.
+
+## Format version 2
+
+A roster with regions or datasets had format version 1, and `cf0e848` reported an unknown field. Raising the number was not
+enough, because that release rejects unknown fields before it checks the version. So the file's `roster` is now a placeholder
+with only the old fields, and the roster follows under `content`. `cf0e848` then says "format_version is 2; this release reads
+only 1". Other rosters keep format 1 and their digests, and this release reads the version before anything else.

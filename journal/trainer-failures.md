@@ -29,13 +29,64 @@ makes each probe cheaper. Otherwise the region of a confirmation starts above th
 A failure that the site cannot reproduce, or that its health check shares, is not counted. Otherwise a flaky GPU would use up the six regions.
 A study might make the check fail, by exhausting memory from another slot, so suspensions only grow while the agent runs.
 
+## One failure, a fixed grid, and probes before the first query
+
+The rule above still let bisection end 0.0011 from the value, and two failures raised no alarm at all. A simulation of the
+diagnosis also showed that it harmed honest studies: where two settings cause the failures together, no single probe worked, the
+region had no condition, and the site blocked the whole trainer. It had 12 settings, 300 random trials and 30 seeds a row.
+
+| Failing settings | Trainer blocked: before; now | Working settings lost otherwise | Failures that the coordinator saw | Probes |
+|---|---|---|---|---|
+| x > 0.73 | 0; 0 | 16%; 6% | 3; 0 | 12; 24 |
+| x y > 0.4 | 60%; 0 | 25%; 7% | 8.4; 2.3 | 45; 131 |
+| x y z > 0.2 | 90%; 0 | 28%; 4% | 7.6; 8.4 | 45; 396 |
+| x > 0.8 or y < 0.2 | 10%; 0 | 28%; 12% | 5.0; 0 | 23; 48 |
+| x > y + 0.3 | 47%; 0 | 26%; 8% | 9.8; 5.8 | 58; 200 |
+| 0.2 < x < 0.3 | 0; 0 | 9%; 2% | 3; 1 | 12; 34 |
+
+| Change | What it gains by itself |
+|---|---|
+| The first reproducible failure is diagnosed | Bisection gets one failure instead of three, and none is silent |
+| The site bisects the boundary itself, on a grid of 1/16 of the policy's range | Without it, a first failure would block everything up to the only success, the center. The region reveals one cell. |
+| Numeric probes also try both ends, and a setting that is no cause takes the nearest success's value | A region always has a cause |
+| A new trainer is probed at its bounds | A threshold in one setting is blocked before any query, so a scan with N successes gains nothing |
+| 12 regions instead of 6 | With 6, the third and fifth rows still blocked the trainer in 80% and 37% of the runs |
+
+The probes of the bounds cost two trainings of one epoch if nothing fails. They stay 1/1024 inside the range, because a bound
+such as 0 is often invalid by itself. The price is that a failing end of a range takes up to one working cell with it, even
+if no study would have failed.
+
+Rejected on paper: reporting a failure as the worst score, because one record then moves a score across its range; and a probe
+ahead of every success that extends the served range, which would double the time of about 40 trainings.
+
+## Diverged runs were early
+
+The delay was the longest time of the three nearest successes. With 12 settings they are rarely near in the two that cost
+time. Cells have the share of diverged runs that were reported too early, and the 95th percentile of the delay over the true time.
+
+| Successes so far | Three neighbors | Five neighbors scaled up by a regression, or all while there are few | Bayesian regression, 2.5 deviations (chosen) |
+|---|---|---|---|
+| 5 | 21%; 17 | 0; 58 | 0.5%; 56 |
+| 20 | 22%; 14 | 0; 55 | 1.5%; 4.6 |
+| 100 | 16%; 11 | 4.5%; 14 | 1.5%; 2.1 |
+
+The last two columns include the probes of the bounds. One NaN prediction also counted as a diverged run, so the delay told the
+coordinator about one record, and infinite predictions did not count. Now more than half of the predictions must be invalid.
+
+`Scores.problem` is one of four fixed texts with values from the policy. It reaches the log and `site status`, and no message.
+
+## The charges in the log
+
+A wiped site forgot what its failures had cost. Logging each (evaluation, site) does not work, because most sites fail after
+the first declines have closed the evaluation. So a site reports its sum with the `Decline`, the log keeps the highest, and a `Sync`
+restores the difference. A rolled-back site that repeats a failed training pays twice, which is right: it answered twice.
+
 ## What remains
 
-- Successes answer queries too. With N charged queries and three failures, scanning upwards in three passes locates a value to
-  about (3 / N)^3. The rule bounds the number of such values, at 7 regions per trainer, and makes each one raise an alarm.
-  An attacker who stops after two failures raises none, and gets about (2 / N)^2, once.
+- A failure in a band, or one that needs other settings, can be approached by N successes, to about 1 / N. Each region gives one
+  such value, with an alarm.
+- A failure that depends on the seed is charged, but the site cannot reproduce it, and so never blocks it.
 - A region's shape reveals the outcomes of the probes.
-- A diverged run holds its slot for as long as the slowest of the three most similar successes took. It is no longer early, but it
-  can be late, and a trainer whose duration depends on a record in other ways still leaks.
+- A diverged run is usually late, which is visible too. A trainer whose duration depends on a record in other ways still leaks.
 
 The remedy for all of these is a trainer whose failures and duration do not depend on validation records.
