@@ -47,3 +47,82 @@ of one configuration are pooled by generalized least squares: two that lack the 
 A site that is in no release of the study has no model. The interval allows for any score of its, and the estimate
 describes the other sites. Applying that to every site that the winner's confirmation lacks was rejected: 5% dropouts
 remove about a seventh of the groups of four, which would add 0.14 to every width.
+
+## The variance of the missing groups
+
+The interval covered 86% of held-out studies, but 71 to 79% where slow sites diverge. A 5% dropout rate removes a seventh
+of the groups from a confirmation. On the tuning objectives the model's standard deviation of a group matched its error
+wherever no site diverged (0.010 to 0.04), and was 2 to 5 times too small elsewhere (0.016 against 0.084). A constant factor
+cannot serve both, so the evidence has to come from the candidate.
+
+Method: each finished study's model was refitted, and its confirmations' dropouts and noise were drawn again 150 times. Cells
+are coverage in percent. Study set A has 165 studies of 30 to 5,000 trials at 12 to 240 sites. Set B has 94 of 30 and 300
+trials at 71 and 240 sites, under the later model with one process per rung.
+
+| Variance of a group | A, all | A, `SlowCliffBowl` | B, all | B, `SlowCliffBowl` | B, median width x 1000 |
+|---|---|---|---|---|---|
+| The model's | 87 | 79 | 83 | 63 | 12.9 |
+| Plus the square of its offset | 89 | 83 | 86 | 68 | 13.5 |
+| Plus only the shortfall | 91 | 89 | | | |
+| Plus the offset, and the shortfall beyond the forecast's variance | | | 88 | 78 | 14.1 |
+| **Plus the offset and the whole shortfall** | 93 | 91 | 90 | 84 | 14.6 |
+| The same, with the model's deviation times 1.5 | | | 93 | 87 | 15.2 |
+
+The shortfall d is the forecast minus the confirmation. If it comes from groups at depth h below the others, their variance
+is d h. The depth is at most the distance to the worst score, and at most d times the number of groups. The chosen row has no
+constant. On the first 145 studies of set A, doubling the model's deviation instead gave 93 and 87, at 1.3 times the width of the offset's row.
+
+Not built:
+
+- **Asking a silent site again.** The simulated site never reports that evaluation, so this needs a kinder fault model.
+  Round dropouts would still remove 1.6 groups at 240 sites.
+- **Repeats with other missing groups.** Two halve the variance and give one degree of freedom to estimate it. They cost a
+  quarter of a 30-trial study's epochs, and with scarce slots another whole training at the slowest site.
+
+**A flaw in the earlier measurement.** One seed gave every objective the same dropouts and noise, so a cell of 60 studies had
+about 10 independent draws. That explains part of the scatter between cells. The seed now depends on the problem.
+
+## An unconfirmed result
+
+310 snapshots of tuning studies, at a third of the search and at its end:
+
+| Interval | Coverage | Worst objective | At 5,000 trials | Median width |
+|---|---|---|---|---|
+| The model's | 87 | 75 | 60 | 0.09 |
+| At least as wide as one release's noise | 88 | 79 | 65 | 0.09 |
+| **The model's, and any score at the sites that never ran the trial** | 97 | 94 | 100 | 0.17 |
+
+The last is conservative on purpose: those sites are the slow ones, and nothing has measured them at these settings. In
+`scenarios/faults/budget_exhaustion.toml`, on real processes, 38 of 40 intervals now hold the true score, against 30. It does not
+cover a run that diverges at all sites only after the rungs that it has reached: one of the two misses was 0.51 against 0.20.
+
+## A contradicted result
+
+A held-out study recommended 0.71 although a release at 9 epochs was 0.96. A trial whose own release beats the result's interval
+is now confirmed too. The model has no say in that choice, since it has just been wrong.
+
+The benchmark's studies have spent `max_epochs` by then, so the trial can only be recommended unconfirmed. With no required lead,
+that happened in 5 of 40 LCBench studies and gained 0.003 on average, because scores there fall after 3 epochs. With a lead of
+0.05 it happened in 2 of 96 synthetic studies, whose only confirmation had diverged: their errors fell from 0.68 to 0.23 and from 0.60 to 0.25.
+
+Replacing one of two finalists by the trial with the best complete release did not help: on `SlowCliffBowl`, regret x 1000 was 24.6
+or 28.0, against 23.9.
+
+## When confirmations start
+
+Regret x 1000 of the finalists that the search would choose once it has opened a share of its epochs, and that time in seconds.
+The standard errors of the differences are 7 to 14%.
+
+| Studies | 60% | 75% | 90% | The last step | Only last rungs open | End |
+|---|---|---|---|---|---|---|
+| 300 trials, slow sites (32) | 14.8 at 587 | 11.6 at 772 | 10.0 at 953 | 9.3 at 1,044 | 9.5 at 1,522 | 4,202 |
+| 300 trials, synthetic (16) | 22.5 at 451 | 16.6 at 590 | 15.1 at 725 | 16.0 at 785 | 12.9 at 932 | 1,821 |
+| 5,000 trials, slow sites (8) | 5.5 at 78 | 4.3 at 100 | 4.5 at 121 | 3.9 at 132 | 4.0 at 191 | 422 |
+| 5,000 trials, synthetic (12) | 9.1 at 67 | 8.4 at 85 | 7.8 at 103 | 6.8 at 112 | 6.7 at 130 | 220 |
+
+Waiting for the last steps' releases buys nothing, so confirmations start once no step is available and at most 15% of the epochs are
+unreleased. With 25%, 48 paired studies of 300 trials took 0.90 +- 0.01 of the time at 1.03 +- 0.05 of the regret. Any earlier start is the same
+as a smaller study: later trials can no longer win, and running them beside the confirmations would only make the slots look useful.
+
+The rest of the tail is one whole training at the slowest site, after the choice. In the consortium that is 27 epochs x 3.4 x a
+configuration's cost of up to 1.5, or up to 140 s. Only a result without that site could be sooner.

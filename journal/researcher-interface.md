@@ -59,6 +59,20 @@ It errs late. Two real studies:
 
 Their trainer took equally long at every rung, which probably inflates the allowance for the confirmation.
 
+In virtual time that estimate was too late where a round's overhead dominates, which it multiplied by 27, and too early where sites
+are slow. It now fits an overhead and a time per epoch, and takes the confirmation's rate from the complete evaluations. Median
+predicted over actual duration, at a quarter and at half of the study:
+
+| Studies | Before | Now |
+|---|---|---|
+| 60 trials at once, epochs of 0.05 s | 4.9, 2.9 | 0.6, 1.1 |
+| 30 trials, epochs of 0.05 s | 2.1, 1.3 | 1.4, 1.1 |
+| 300 trials, epochs of 10 s | 0.55, 0.63 | 0.8, 0.9 |
+| The same with sites 8 times slower | 0.36, 0.5 | 0.7, 0.8 |
+| 5,000 trials, epochs of 1 s | 0.67, 0.69 | 0.85, 0.86 |
+
+A high quantile of the time per epoch was better on long epochs, and up to 8 times too late on short ones.
+
 ## Dashboard
 
 - It held all updates, warnings too, while anything had the focus. Now the focus moves to the new element.
