@@ -300,3 +300,50 @@ time, the best trial that the search had started had a regret of 0.010, and its 
 (10 to 15 runs each, so differences of 0.005 are noise): 512 inducing points 0.019, less exploration 0.019, more caution
 0.025, more promotions 0.037, an earlier last start 0.025. Inducing points among the good trials, less exploration and fewer
 complete evaluations together gave 0.016 to 0.023. `search-waiting-trials.md` has what was adopted.
+
+## Where an evaluation's time goes
+
+Single runs of 45 to 75 s on an idle 32-core machine, with timers added to the leader. They are diagnoses, not comparisons:
+the same configuration varies by about 5% in rate and 0.2 s in median latency.
+
+The consortium is a closed loop. Once about 15,000 evaluations are open, the rate is that number over their lifetime.
+The median first-rung evaluation, in seconds:
+
+| Part | Virtual time | Real, before these changes |
+|---|---|---|
+| From the opening until the cohort has trained | 2.7 | 3.5 |
+| Until the plan: reports, silent sites, the plan interval | 0.5 | 1.4 |
+| Until the commit | 0.6 | 1.5 |
+| Until the release | 0.6 | 1.1 |
+| Releases per second | 2,750 | 1,750 |
+
+After a plan, the first submission arrives at 0.84 s, the 160th at 1.09 s and the last at 1.31 s; the commit leaves at
+1.46 s. After a commit, the first sealed shares arrive at 0.72 s and the 160th at 0.98 s. The links are 30% full upwards
+and 40% downwards. The leader's core takes 35 to 45% of its event loop, in steps of up to 0.15 s. All 240 sites compute
+at the same moment on about 24 free cores. No single cause has more than 0.3 s.
+
+| Change, by itself | Releases/s | Latency p50, s | Other effects | Kept |
+|---|---|---|---|---|
+| None | 1,730 | 3.93 | Advice takes 0.45 s; 1,417 CPU s | |
+| All disks in memory | 1,870 | 3.62 | An upper bound for fewer syncs | |
+| The random sampler | 1,850 | 3.66 | An upper bound for a cheaper search | |
+| 12 proposal workers instead of 6 | 1,650 | 3.93 | Advice takes 0.3 s | 10 at 32 cores |
+| A plan every 0.77 s instead of 0.48 s | 1,940 | 3.48 | 1,182 CPU s | 0.72 s |
+
+With that interval and 1,000 reports a second instead of 2,000, decoding fell from 18% to 8% of the leader's samples. Then:
+
+| Change | Latency p50, s | Kept |
+|---|---|---|
+| A step that commits or releases does no scheduling | 3.60, with no control free of a failover | No. It would delay plans by a whole tick in virtual time, for a gain within the noise |
+| That, a plan every 1.0 s and 600 reports a second | 3.74 | No |
+| That, and scans every 0.2 s instead of 0.1 s | 3.47 | No: within the noise |
+
+**Wrong guess: the proposal pool limits the rate.** An advice cost 46 ms plus 0.86 ms per step, which is 5.6 cores at 2,700
+releases a second. But a slower worker only gets larger requests, and the slots stayed full.
+
+**Wrong guess: less load reaches the target sooner.** Admission from 600 a second, growing slowly, cut the median latency
+from 3.8 to 3.0 s. The time to target was 39 s against 32 s on seed 702, and 60 s against 61 s on seed 703. The seed,
+which draws the objectives, matters far more than either.
+
+**A shared machine misleads.** With the kernel's autogroups, idle priority orders tasks only within one session, and all
+processes of a simulation share one session's weight. Such a run made 550 releases a second on 12 cores.

@@ -32,8 +32,7 @@ kill at 100 s and about 15,000 open, seeds 701 to 703, alternating.
 | The first decision about a later release, s | The same | 3.45, 3.49, 3.67 |
 | Decisions per second in the next 10 s | 1,073, 1,501, 1,395 | 960, 258, 134 |
 
-So the goal is met as worded, because a new leader can decide trials that already wait. Throughput recovers more slowly than before, and
-the cause of that was not found.
+So the goal is met as worded, because a new leader can decide trials that already wait. Throughput recovered more slowly than before; see the last section.
 
 A second gap remains. New plans need a handshake, an escrow and a whole round, which is 4.1 s at the floor and 6.4 to 8.7 s in the
 runs at 60 sites. Not built: treating a refused connection as a dead leader, which gains 0.4 s only if etcd's own leader is elsewhere.
@@ -55,3 +54,17 @@ The rest of a round costs the leader 350 ms at 1,000 sites (`benchmarks.aggregat
 submissions and verify their signatures, 90 ms for escrows and routing, and 90 ms for sealed shares. Workers remove the masks. With
 the channel that is about 0.5 s per round, so rounds alone no longer fill the event loop at one plan every 3.2 s. The link is
 unchanged, at about 0.3 Gbit/s each way. No campaign of 1,000 sites was run with these changes.
+
+## Why the rate recovered slowly
+
+Timers in the new leader showed two causes. Its window assumed that nothing could be released, so the open evaluations fell from
+15,000 to 7,000 and took 20 s to return. And it took the time of the repeated reports for the duration of the inherited
+trainings, so it waited half as long again for stragglers: its first plan had 17 of about 12,000 finished evaluations.
+scheduler.md has both fixes. One run each on an idle machine, seed 701, with the kill at 50 s, in seconds after the kill:
+
+| | `Sync` | First new plan | Decision on a new release | Releases/s in 10 s |
+|---|---|---|---|---|
+| Before | 1.9 | 4.8 | 3.31 | 622 |
+| With both fixes, 10 proposal workers, and a plan every 0.72 s | 1.7 | 3.7 | 2.84 | 1,314 |
+
+A `Sync` still has about 47 kB, which is 0.2 s of a link. Omitting the assignments that a site already has was not built.
