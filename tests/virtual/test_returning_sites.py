@@ -104,3 +104,18 @@ def test_the_kth_site_gets_new_rounds_as_soon_as_it_returns():
     trace = [event for event in cluster.traces.events[2] if isinstance(event, Received)]
     sync_time = [event.time for event in trace if event.kind == "Sync"][-1]
     assert sum(event.kind == "Open" and 0 <= event.time - sync_time < 0.2 for event in trace) == 4
+
+
+def test_an_old_round_that_lacks_few_sites_is_used_until_its_replacement_is_prepared():
+    """Site 0 misses the first rounds. It returns just before the others have trained."""
+    cluster = build_cluster(
+        STUDY_FIELDS | {"deadline_base_seconds": 30.0},
+        site_count=12,
+        latency=0.3,
+        training_seconds=(6.0,) * 12,
+        budgets=(SiteBudget(0.0, 2000, 0.0),),
+        faults=(Fault(FaultKind.DISCONNECT_SITES, 0.85, 5.8, (0,)),),
+    )
+    run_without_failures(cluster)
+    first_opening = list_events(cluster, records.RoundOpened)[0]
+    assert list_events(cluster, records.RoundPlanned)[0].plan.round_id < first_opening.round_id + 4

@@ -31,8 +31,8 @@ _BACKLOGGED_REQUEST_INTERVAL_SECONDS = 10.0
 class PoolPolicy:
     """The pool is the list of the rounds without a plan, in the order of their ids.
 
-    A prepared round is *stale* if a new one would have more sites. It is replaced, but kept for
-    the case that the replacements are late or no better (P4).
+    A prepared round is *stale* if a new one would have more sites. It is replaced, but serves
+    meanwhile if it lacks few sites, or if the replacements are late (P4).
     """
 
     def __init__(self, context: RoundContext) -> None:
@@ -76,8 +76,11 @@ class PoolPolicy:
         counts = {
             each: int((each.data.preparation.has_acknowledged & responding).sum())
             for each in prepared
-            if is_overdue or each not in self._stale_rounds
         }
+        if not is_overdue:
+            fresh = {each: counts[each] for each in prepared if each not in self._stale_rounds}
+            least_count = (1 - _STALE_SITE_FRACTION) * responding.sum()
+            counts = fresh or {each: counts[each] for each in counts if counts[each] >= least_count}
         # A plan aborts the earlier rounds, so usually only many more sites justify a later one.
         limit = max(counts.values(), default=0) * (1 - _STALE_SITE_FRACTION * (not is_overdue))
         return max(
