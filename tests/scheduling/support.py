@@ -102,15 +102,19 @@ def get_durations(result):
     return result.state.history.closed_time - result.state.history.opened_time
 
 
-def list_assignments(result):
-    """Return each evaluation's successive sets of sites."""
+def get_assignments(result):
+    """Return the successive sets of sites, by evaluation id."""
     assignments = {}
     for event in (records.decode_record(payload).event for payload in result.payloads):
         if isinstance(event, records.EvaluationsAssigned):
             sites = decode_bitmap(event.sites, result.state.roster.site_count)
             for evaluation_id in event.evaluation_ids.tolist():
                 assignments.setdefault(evaluation_id, []).append(sites)
-    return list(assignments.values())
+    return assignments
+
+
+def list_assignments(result):
+    return list(get_assignments(result).values())
 
 
 def build_fault(kind, at_seconds, duration_seconds=1e6, **fields):

@@ -39,9 +39,8 @@ def test_a_stream_of_short_deadlines_does_not_make_a_queued_training_miss_its_ow
 def test_studies_share_slot_time_by_priority():
     studies = [{"seconds_per_epoch": 20.0, "priority": 2}, {"arrival_seconds": 150}]
     result = run_campaign([1] * 6, 4, 450, studies=studies, training_slots=2)
-    tables, start_time = (result.state.history, result.state.trials), result.start_time + 150
-    is_counted = np.concatenate([table.opened_time for table in tables]) > start_time
-    counts = np.bincount(np.r_[tables[0].study_index, tables[1].study_indices][is_counted])
+    history = result.state.history
+    counts = np.bincount(history.study_index[history.closed_time > result.start_time + 150])
     assert counts[0] == pytest.approx(counts[1], rel=0.25)
 
 

@@ -5,7 +5,9 @@ import pytest
 
 from blindtune.protocol.records import EvaluationKind
 from tests.scheduling.support import (
+    build_campaign,
     build_fault,
+    get_assignments,
     get_cohorts,
     get_durations,
     list_assignments,
@@ -16,10 +18,11 @@ SILENT_SITES = {"dropout_probability": 0.08, "mid_round_dropout_fraction": 0.0}
 
 
 def test_slow_groups_get_fewer_evaluations_and_all_groups_stay_busy():
-    result = run_campaign([1] * 6 + [2] * 6, 4, 300, training_slots=1)
-    counts = get_cohorts(result).sum(axis=0)
-    assert counts[:6].min() > 1.5 * counts[6:].max() > 0
-    assert result.useful_slot_share > 0.6
+    result = run_campaign([1] * 6 + [2] * 6, 4, 500, training_slots=1)
+    counts = np.sum([sites[-1] for sites in list_assignments(result)], axis=0)
+    assert counts[:6].mean() / counts[6:].mean() == pytest.approx(2, abs=0.5)
+    # The limit is 0.8, because an assignment has 5 sites and a cohort 4.
+    assert result.useful_slot_share > 0.7
 
 
 @pytest.mark.parametrize("slot_count", [0, 8])
@@ -116,3 +119,13 @@ def test_nothing_opens_without_a_margin_until_the_work_of_lost_sites_is_reassign
     )
     seconds = result.state.history.opened_time - result.start_time
     assert not ((seconds > 10) & (seconds < 13)).any()
+
+
+@pytest.mark.parametrize("slot_count", [1, 2])
+def test_no_evaluation_is_reassigned_to_sites_that_then_miss_a_deadline(slot_count):
+    outage = build_fault("disconnect_sites", 80, sites=[0, 4])
+    campaign = build_campaign([2] * 4 + [4] * 4, 4, 220, training_slots=slot_count, faults=[outage])
+    result = campaign.run_campaign()
+    history, assignments = result.state.history, get_assignments(result)
+    abandoned_ids = history.evaluation_id[~get_cohorts(result).any(axis=1)].tolist()
+    assert abandoned_ids and not any(assignments[each][-1][4:].all() for each in abandoned_ids)

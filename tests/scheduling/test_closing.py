@@ -26,8 +26,10 @@ def test_a_partial_evaluation_waits_only_for_the_groups_that_keep_up():
 
 @pytest.mark.parametrize("cost_base", [1.0, 1.6])
 def test_a_complete_evaluation_waits_for_slow_groups(cost_base):
-    result = run_campaign(ONE_SLOW_GROUP, 4, 200, kinds=COMPLETE, cost_base=cost_base)
-    assert get_cohorts(result).all(axis=1).mean() > 0.9
+    """Each of the two slow sites seems silent with probability 0.6%, at `overdue_deviations`."""
+    fields = {"studies": [{"concurrent_trials": 100}], "kinds": COMPLETE, "cost_base": cost_base}
+    result = run_campaign(ONE_SLOW_GROUP, 4, 200, **fields)
+    assert get_cohorts(result).all(axis=1).mean() > 0.95
 
 
 def test_a_complete_evaluation_stops_waiting_for_a_group_that_cannot_meet_the_deadline():
@@ -72,7 +74,7 @@ def test_the_timing_model_learns_site_speeds_and_configuration_costs():
     timing, codes = campaign.leader.scheduler.progress.timing, np.array([[-0.8], [0.8]])
     log_costs = timing.costs[0].predict_costs(np.array([-1, -1]), codes)
     predicted = timing.predict_seconds(0, log_costs, np.ones((2, 8)))
-    assert predicted == pytest.approx(10 * site_costs * 3.0**codes, rel=0.3)
+    assert predicted == pytest.approx(10 * site_costs * 3.0**codes, rel=0.25)
 
 
 def test_with_few_slots_a_partial_evaluation_waits_for_its_margin_groups_too():

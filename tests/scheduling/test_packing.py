@@ -3,8 +3,12 @@
 import numpy as np
 import pytest
 
+from blindtune.coordinator.rounds.interface import RoundDurations
 from blindtune.coordinator.scheduling.packing import DueEvaluations, pack_rounds
+from blindtune.protocol import records
 from blindtune.protocol.messages import MAX_PLAN_EVALUATIONS
+from blindtune.simulation.model.rounds import IdealRoundEngine
+from tests.scheduling.support import run_campaign
 
 FLAGS = ("is_urgent", "is_last_attempt", "is_expiring", "has_slow_links")
 
@@ -55,3 +59,16 @@ def test_urgent_evaluations_get_the_first_round():
 def test_a_full_round_leaves_out_the_latest_deadlines():
     count = MAX_PLAN_EVALUATIONS + 1
     assert list_rounds([4] * count, deadlines=-np.arange(count)) == [list(range(1, count))]
+
+
+@pytest.mark.parametrize(("delay", "round_count", "seconds"), [(0.0, 3, 0.1), (2.0, 2, 2.0)])
+def test_congestion_makes_rounds_fewer(monkeypatch, delay, round_count, seconds):
+    durations = RoundDurations(0.2, 0.1, 0.1, queueing_delay=delay)
+    monkeypatch.setattr(IdealRoundEngine, "get_durations", lambda engine: durations)
+    studies = [{"concurrent_trials": 300}]
+    result = run_campaign([1] * 30, 20, 25, studies=studies, dropout_probability=0.15)
+    logged = map(records.decode_record, result.payloads)
+    plan_times = [each.time for each in logged if isinstance(each.event, records.RoundPlanned)]
+    times, counts = np.unique(plan_times, return_counts=True)
+    assert counts.max() == round_count
+    assert np.diff(times).min() == pytest.approx(seconds, abs=0.5)

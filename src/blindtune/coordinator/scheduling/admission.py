@@ -22,8 +22,6 @@ _BATCH_SLOT_FRACTION = 0.25
 _PREFETCH_SECONDS = 2.0
 # A new leader takes the release rate from this much of the log's end.
 _INHERITED_SECONDS = 10.0
-# Each batch has a fixed cost, so steps below this fraction of a study's open ones wait briefly.
-_SMALL_OFFER_FRACTION, _SMALL_OFFER_SECONDS = 0.1, 0.7
 
 
 @dataclass
@@ -56,7 +54,6 @@ class Admission:
         self.awaited_sites: dict[int, IntArray] = {}
         self._virtual_times: dict[int, float] = {}
         self._virtual_time = 0.0
-        self._opened_times: dict[int, float] = {}
         self._has_started = not context.config.waits_for_first_round
 
     def open_evaluations(self, assigner: Assigner, seconds: float, now: float) -> None:
@@ -79,7 +76,6 @@ class Admission:
             for each in offers
         ]
         for offer, rest in zip(offers, self._drivers.open_steps(selections, now), strict=True):
-            self._opened_times[offer.study.index] = now
             for batch, sites in offer.admitted:
                 ids, rest = np.split(rest, [len(batch.indices)])
                 self._progress.log_cost[trials.find_rows(ids)] = batch.log_costs
@@ -96,9 +92,7 @@ class Admission:
             study, steps, times = driver.study, driver.get_steps(now), self._virtual_times
             # An idle study saves up no slot time.
             times[study.index] = max(times.get(study.index, 0), self._virtual_time)
-            is_recent = now < self._opened_times.get(study.index, 0) + _SMALL_OFFER_SECONDS
-            typical_count = min(study.progress.open_count, assigner.median_slot_count)
-            if len(steps) <= is_recent * _SMALL_OFFER_FRACTION * typical_count:
+            if not len(steps):
                 continue
             deadline = float(study.compute_deadline_seconds(study.added_epochs)[0])
             if context.congestion > 1 and retry_seconds > deadline / 2:

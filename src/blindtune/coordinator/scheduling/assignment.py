@@ -126,15 +126,14 @@ class Assigner:
         study = context.state.studies[trials.study_indices[row[0]]]
         assigned = context.unpack_sites(trials.assigned[row[0]])
         deadline, seconds = trials.deadline[row[0]] - now, progress.predict_seconds(row)[0]
-        times = self._queues.predict_waits(deadline) + seconds
-        # A queued training that cannot finish would only make the ones behind it late.
-        candidates = (
-            self.select_eligible(study) & ~assigned & (times <= np.maximum(deadline, seconds))
-        )
-        if viable.sum() >= groups.minimum_size:
-            candidates &= times <= context.compute_cutoffs(row) - now
-        candidates &= ~self._queues.select_at_deadline_risk(deadline, seconds, 1.0)
-        times = np.where(viable, 0, np.where(candidates, times, np.inf))
+        waits = self._queues.predict_waits(deadline)
+        deviation_count = context.config.overdue_deviations
+        safety = float(progress.timing.get_error_factors(study.index, deviation_count))
+        # A queued training that may not finish would only make the ones behind it late.
+        candidates = np.where(waits > 0, safety, 1) * (waits + seconds) <= deadline
+        candidates &= self.select_eligible(study) & ~assigned
+        candidates &= ~self._queues.select_at_deadline_risk(deadline, seconds, safety)
+        times = np.where(viable, 0, np.where(candidates, waits + seconds, np.inf))
         selected = self._select_earliest(groups, times)
         if trials.is_confirmation[row[0]]:
             selected |= viable | candidates

@@ -18,7 +18,7 @@ from blindtune.schema.arrays import IntArray
 
 # Extra rounds take about this much link time at once, within the following number of rounds.
 _EXTRA_ROUND_SECONDS = 2.0
-_EXTRA_ROUND_RANGE = (1, 16)
+_EXTRA_ROUND_RANGE = (2, 16)
 _MAX_PLAN_DELAY_SECONDS = 2.0
 _MAX_REPEATED_LOSS_COUNT = 0.3
 
@@ -42,8 +42,8 @@ class RoundPlanner:
         trials, timing = context.state.trials, context.sites.timing
         self.attempt_time, self.next_plan_time = now, now + context.config.scan_seconds
         # Congested links or processors get fewer, fuller rounds.
-        delay = timing.queueing_delay * context.congestion**2 * self._round_count
-        if now < self._plan_time + min(delay, _MAX_PLAN_DELAY_SECONDS):
+        delay = context.engine.get_durations().queueing_delay * context.congestion**2
+        if now < self._plan_time + min(delay * self._round_count, _MAX_PLAN_DELAY_SECONDS):
             return
         # Congestion can pass at any time, so only the shortest round trip rules an attempt out.
         least_seconds = 2 * timing.base_round_trip
@@ -69,13 +69,11 @@ class RoundPlanner:
             return 0
         available = prepared.participants & context.sites.select_responding()
         due = ClosingRule(forecast, groups, rows, available).select_due()
-        extra_count = _EXTRA_ROUND_SECONDS / max(
-            context.round_interval, context.sites.timing.queueing_delay
-        )
         pool_size = sum(each.plan is None for each in context.state.rounds.values())
-        extra_count = min(extra_count, pool_size - 1)
+        extra_count = min(_EXTRA_ROUND_SECONDS / context.round_interval, pool_size - 1)
+        extra_count = 1 if context.congestion > 1 else np.clip(extra_count, *_EXTRA_ROUND_RANGE)
         has_extra = now >= self._next_extra_time or due.is_urgent.any()
-        rounds = pack_rounds(due, int(np.clip(extra_count, *_EXTRA_ROUND_RANGE) * has_extra))
+        rounds = pack_rounds(due, int(extra_count * has_extra))
         for count, positions in enumerate(rounds):
             prepared = engine.get_next_round()
             if not prepared or not self._start_round(forecast, groups, prepared, due, positions):

@@ -13,6 +13,7 @@ from blindtune.search.model.features import FeatureEncoder
 _MEMORY = 20
 # Standard deviations of log times.
 _PRIOR_DEVIATION, _MIN_DEVIATION = 0.3, 0.1
+_COST_PRIOR_COUNT = (_MIN_DEVIATION / _PRIOR_DEVIATION) ** 2
 # The varying delays of messages dominate the measurements of shorter trainings.
 _RESOLUTION_SECONDS = 3.0
 
@@ -108,7 +109,8 @@ class TimingModel:
         weights = 1 / (1 + (_RESOLUTION_SECONDS / np.minimum(seconds, predicted)) ** 2)
         is_known = self.sample_counts[studies, sites] > 0
         cost_counts += np.bincount(rows[is_known], minlength=len(log_costs))
-        changes = np.bincount(rows, errors * is_known, len(log_costs)) / (cost_counts + 0.5)
+        changes = np.bincount(rows, errors * is_known, len(log_costs))
+        changes = changes / (cost_counts + _COST_PRIOR_COUNT)
         log_costs += changes
         errors -= changes[rows]
 
