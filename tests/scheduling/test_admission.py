@@ -71,9 +71,8 @@ def simulate_window(release_rate, congestion=0.0, deadline=18.0):
     window = InFlightWindow(SchedulerConfig(), 0, 0.0)
     open_count = release_count = peak_count = 0
     for _ in range(600):
-        count = min(
-            window.count_free(np.full(open_count, deadline), deadline), int(window.rate / 10) + 1
-        )
+        free_count = window.count_free(np.full(open_count, deadline), deadline, open_count > 0)
+        count = min(free_count, int(window.rate / 10) + 1)
         released = min(open_count, release_rate // 10)
         open_count, release_count = open_count + count - released, release_count + released
         window.record_interval(release_count, congestion, count >= window.rate * 0.1, 0.1)

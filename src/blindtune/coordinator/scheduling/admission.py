@@ -19,7 +19,9 @@ from blindtune.search.advice import Steps
 
 # A batch takes at most this fraction of a typical site's slots.
 _BATCH_SLOT_FRACTION = 0.25
-_PREFETCH_SECONDS = 2.0
+_PREFETCH_SECONDS = 1.2
+# Rounds have a backlog if this fraction of the open evaluations has missed two of them.
+_BACKLOG_FRACTION = 0.05
 # A new leader takes the release rate from this much of the log's end.
 _INHERITED_SECONDS = 10.0
 
@@ -64,7 +66,11 @@ class Admission:
             self.window.rate * min(seconds, 2 * interval) / max(context.congestion, 1)
         )
         deadline = min((each.deadline for each in offers), default=0)
-        free_count = self.window.count_free(trials.deadline - trials.opened_time, deadline)
+        is_delayed = self._progress.due_time < now - 2 * context.round_interval
+        delayed_count = int((is_delayed & (trials.round_id == 0)).sum())
+        has_backlog = context.congestion > 1 or delayed_count > _BACKLOG_FRACTION * len(trials)
+        deadlines = trials.deadline - trials.opened_time
+        free_count = self.window.count_free(deadlines, deadline, has_backlog)
         count = min(
             burst_count, free_count, MAX_OPEN_EVALUATIONS - len(trials) - len(state.waiting)
         )

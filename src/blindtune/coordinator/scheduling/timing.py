@@ -22,8 +22,6 @@ class _CostModel:
     """A study's log costs: measured for trials that have run, and by ridge regression otherwise."""
 
     def __init__(self, study: Study) -> None:
-        self.workload = study.terms.dataset, study.terms.trainer
-        self.prior_seconds = study.spec.seconds_per_epoch
         self.variance = _PRIOR_DEVIATION**2
         self._encoder = FeatureEncoder(study.space)
         self._gram = _PRIOR_DEVIATION**2 * np.eye(len(self._encoder.feature_settings) + 1)
@@ -63,21 +61,13 @@ class TimingModel:
         self._variances = np.full(MAX_STUDY_COUNT, _PRIOR_DEVIATION**2)
 
     def retain_studies(self, studies: list[Study]) -> None:
-        """Keep only `studies`. A new one takes its relative site speeds from the same workload."""
+        """Keep only `studies`."""
         for study in studies:
             if study.index not in self.costs:
-                model, speeds = _CostModel(study), np.ones(1)
-                for index, other in self.costs.items():
-                    if other.workload == model.workload and self._has_samples(index):
-                        speeds = self._epoch_seconds[index]
-                if not self._has_samples(study.index):
-                    relative = speeds / np.median(speeds)
-                    self._epoch_seconds[study.index] = model.prior_seconds * relative
-                self.costs[study.index] = model
+                self.costs[study.index] = _CostModel(study)
+                if not self.sample_counts[study.index].any():
+                    self._epoch_seconds[study.index] = study.spec.seconds_per_epoch
         self.costs = {study.index: self.costs[study.index] for study in studies}
-
-    def _has_samples(self, study_index: int) -> bool:
-        return bool((self.sample_counts[study_index] > 0).any())
 
     def get_error_factors(self, studies: IntArray | int, deviation_count: float) -> FloatArray:
         """Return by how much a training whose cost is known can differ from its prediction."""

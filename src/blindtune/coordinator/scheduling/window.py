@@ -8,8 +8,9 @@ from blindtune.coordinator.scheduling.config import SchedulerConfig
 from blindtune.schema.arrays import FloatArray
 
 _AVERAGE_SECONDS = 3.0
-# The window assumes that at least this fraction of the opening rate can be released.
-_ASSUMED_RATE_FRACTION = 0.3
+# The window assumes that the releases can grow by this fraction of the opening rate: while
+# evaluations get their rounds promptly, and while they do not.
+_ADDED_RATE_FRACTIONS = (0.3, 0.1)
 _MIN_RATE = 50.0
 _RELEASE_RATE_RANGE = (0.8, 1.5)
 
@@ -27,11 +28,10 @@ class InFlightWindow:
         self._release_count, self._release_rate = release_count, release_rate
         self.rate = max(config.initial_rate, release_rate)
 
-    def count_free(self, open_deadlines: FloatArray, deadline: float) -> int:
+    def count_free(self, open_deadlines: FloatArray, deadline: float, has_backlog: bool) -> int:
         """Return how many evaluations with `deadline` may open. Deadlines count from openings."""
-        config = self._config
-        assumed_rate = min(self.rate, config.initial_rate) * _ASSUMED_RATE_FRACTION
-        capacity = max(self._release_rate + assumed_rate / 3, assumed_rate) / config.window_safety
+        added_rate = min(self.rate, self._config.initial_rate) * _ADDED_RATE_FRACTIONS[has_backlog]
+        capacity = (self._release_rate + added_rate) / self._config.window_safety
         free_count = (capacity - float((1 / open_deadlines).sum())) * deadline
         return max(math.ceil(free_count), 0)
 
