@@ -46,7 +46,7 @@ Against real processes, on `scenarios/scarce_slots.toml`, one run each:
 The model does not see starved processors. At `cf0e848` the whole runs gave 34% and 1,405 per hour, and
 35% and 1,564. With only 60 trials a study, half to two thirds of the campaign is the confirmations, which
 wait for the slowest sites. The test of the 60% goal was first written over the whole scenario, and failed
-at 53%. It now covers only the search phase, and so says nothing about that tail.
+at 53%. It now covers whole studies of 150 trials, and only the search phase with the slow tail, which misses the goal.
 
 After the scheduler's and the search's last changes, real runs on seeds 701 to 703 gave the following
 (`python -m benchmarks.campaign scenarios/scarce_slots.toml --seed N`, at load averages of 60 to 280):

@@ -91,12 +91,16 @@ def test_no_evaluation_expires_behind_the_epochs_of_another_study():
     run_model(load_scenario(SCENARIO_DIRECTORY / "faults/mixed_epochs.toml"))
 
 
-@pytest.mark.parametrize("name", ["scarce_slots", "scarce_slots_slow_tail"])
-def test_most_slot_time_goes_into_released_scores_while_the_studies_search(name):
+@pytest.mark.parametrize(
+    ("name", "is_whole"), [("scarce_slots", True), ("scarce_slots_slow_tail", False)]
+)
+def test_most_slot_time_goes_into_released_scores(name, is_whole):
+    """With the slow tail, only the search meets the goal: see journal/scheduler.md."""
     scenario = load_scenario(SCENARIO_DIRECTORY / f"{name}.toml")
-    studies = tuple(replace(each, sampler="random", trial_count=500) for each in scenario.studies)
-    scenario = replace(scenario, studies=studies, time_limit_seconds=100.0)
+    fields = {"sampler": "random", "trial_count": 150 if is_whole else 500}
+    studies = tuple(replace(each, **fields) for each in scenario.studies)
+    scenario = replace(scenario, studies=studies, time_limit_seconds=1800.0 if is_whole else 100.0)
     result = ModelCampaign(scenario, tick_seconds=0.25).run_campaign()
-    assert result.abandoned_count == 0
+    assert (result.abandoned_count, result.is_finished) == (0, is_whole)
     busy_share = result.busy_seconds.mean() / (2 * result.duration_seconds)
     assert 0.6 <= result.useful_slot_share <= busy_share
