@@ -16,7 +16,7 @@ FLAGS = ("is_urgent", "is_last_attempt", "is_expiring", "has_slow_links")
 def list_rounds(margins, extra_round_count=8, cohort_labels=None, **fields):
     """Pack evaluations with a safe margin of 4. Only equal labels give equal cohorts."""
     count = len(margins)
-    values = dict.fromkeys(FLAGS, False) | {"deadlines": np.arange(count)} | fields
+    values = dict.fromkeys(FLAGS, False) | {"deadlines": 10 + np.arange(count)} | fields
     values["deadlines"] = np.array(values["deadlines"], float)
     due = DueEvaluations(
         rows=np.arange(count),
@@ -54,6 +54,11 @@ def test_the_earliest_deadline_gets_the_extra_round():
 
 def test_urgent_evaluations_get_the_first_round():
     assert list_rounds([4, 4, 0], is_urgent=[False, False, True]) == [[2], [0, 1]]
+
+
+def test_expiring_evaluations_share_no_round_with_those_that_may_expire_before_its_commit():
+    fields = {"is_expiring": True, "deadlines": [1.6, 2.5, 3.0]}
+    assert list_rounds([4] * 3, **fields) == [[1, 2], [0]]
 
 
 def test_a_full_round_leaves_out_the_latest_deadlines():

@@ -48,6 +48,11 @@ def pack_rounds(due: DueEvaluations, extra_round_count: int) -> list[IntArray]:
     """
     risks = (due.margins < due.safe_margin).astype(np.int64) + (2 * due.margins < due.safe_margin)
     kinds = np.where(due.is_last_attempt, 6, risks + 3 * due.has_slow_links) + 7 * due.is_expiring
+    # A deadline before the commit aborts the round, and the commit takes up to 2/3 of a round.
+    commit_seconds = 2 / 3 * due.deadlines[due.is_expiring].max(initial=0)
+    may_miss_commit = due.is_expiring & (due.deadlines < commit_seconds)
+    kinds += 7 * may_miss_commit
+    priorities = np.where(may_miss_commit, np.inf, due.deadlines)
     is_isolated = due.is_urgent & (risks > 0)
     rounds = [each for _, each in group_indices_by_value(kinds)]
     if is_isolated.any():
@@ -62,7 +67,7 @@ def pack_rounds(due: DueEvaluations, extra_round_count: int) -> list[IntArray]:
                 break
     # The largest round always runs, and the earliest deadlines get the extra rounds.
     largest = max(rounds, key=len, default=None)
-    rounds.sort(key=lambda each: (each is not largest, due.deadlines[each].min()))
+    rounds.sort(key=lambda each: (each is not largest, priorities[each].min()))
     # Prepared rounds can run out, so urgent evaluations that still have time take the first ones.
     deadlines = np.where(due.is_urgent & ~due.is_expiring, due.deadlines, np.inf)
     rounds = sorted(rounds[: 1 + extra_round_count], key=lambda each: deadlines[each].min())

@@ -30,6 +30,7 @@ class RoundPlanner:
         self._context = context
         self.attempt_time = self.next_plan_time = self._plan_time = self._next_extra_time = -np.inf
         self._round_count = 0
+        self._has_tight_remainder = False
 
     def expedite_retry(self) -> None:
         """Let the evaluations of an aborted round be planned again without waiting."""
@@ -56,6 +57,9 @@ class RoundPlanner:
             if round_count:
                 self._plan_time, self._round_count = now, round_count
                 self.next_plan_time = now + max(context.round_interval, timing.round_trip / 2)
+            if self._has_tight_remainder:
+                self.next_plan_time = now + context.config.scan_seconds
+                self._has_tight_remainder = False
             if round_count > 1:
                 seconds = context.engine.get_durations().release
                 self._next_extra_time = now + max(seconds, 3 * context.round_interval)
@@ -78,6 +82,8 @@ class RoundPlanner:
             prepared = engine.get_next_round()
             if not prepared or not self._start_round(forecast, groups, prepared, due, positions):
                 engine.request_rounds(len(rounds) - count, now)
+                # They have no time for another interval, so they take the next prepared round.
+                self._has_tight_remainder = any(due.is_tight[np.concatenate(rounds[count:])])
                 return count
         return len(rounds)
 
