@@ -22,6 +22,7 @@ from blindtune.protocol.trial_table import TrialTable
 from blindtune.schema.study import MAX_RUNG_COUNT
 from tests.lying_coordinator.coordinator import create_terms
 from tests.lying_coordinator.sites import create_roster
+from tests.studies.support import ScriptedCampaign
 
 PROFILE = SiteProfile(SiteBudget(1.0, 1000, 0.2), 0)
 
@@ -201,3 +202,11 @@ def test_mirror_adopts_a_ledgers_charges_and_keeps_them_for_a_new_key():
     sites = (replace(first, revoked=True), *others, replace(first, identity_key=bytes(32)))
     leader.mirror.adopt_roster(replace(leader.roster, version=2, sites=sites))
     assert leader.mirror.get_site_spending(8) == {"default": 7.0}
+
+
+def test_the_last_releases_of_a_study_are_paced_like_its_first():
+    campaign = ScriptedCampaign()
+    state, study = campaign.state, campaign.create_study(total_noise=0.5)
+    study.progress.release_count = 43
+    balances = state.exposure.get_balances("default", state.profiles, [study])
+    assert balances.study_precision == pytest.approx((30 + 10 + 4) / 0.5**2)

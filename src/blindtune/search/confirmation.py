@@ -12,12 +12,15 @@ import numpy as np
 from scipy.optimize import brentq
 from scipy.special import ndtri
 
+from blindtune.privacy.planner import MAX_USEFUL_NOISE
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Estimate, Recommendation, StudySpec
 from blindtune.search.results import StudyResults
 
 COVERAGE = 0.9
+# A confirmation with this multiple of its study's lowest noise had an outage.
+OUTAGE_NOISE_RATIO = 4.0
 
 
 class CandidatePrior(NamedTuple):
@@ -44,7 +47,7 @@ def recommend_confirmed(
     The baseline wins unless the best other candidate's confirmations are better than its own. The
     intervals allow for any score at a site that is in none of the study's releases.
     """
-    candidates = _list_candidates(results)
+    candidates = _list_candidates(spec, results)
     if not candidates:
         return None
     codes = results.codes[[trials[0] for trials in candidates]]
@@ -88,10 +91,22 @@ def _get_sign(spec: StudySpec) -> float:
     return 1.0 if spec.direction == "maximize" else -1.0
 
 
-def _list_candidates(results: StudyResults) -> list[IntArray]:
-    """Return the released confirmations, as one array of trials per configuration."""
+def select_noisy_confirmations(results: StudyResults, score_span: float) -> BoolArray:
+    """Return, by trial, the confirmations that an outage made too noisy. They are repeated."""
+    lowest_noise = np.fmin.reduce(results.noise_sds, axis=None, initial=np.inf)
+    limit = max(MAX_USEFUL_NOISE * score_span, OUTAGE_NOISE_RATIO * lowest_noise)
+    return np.asarray(results.is_confirmation & (results.noise_sds[:, -1] > limit))
+
+
+def _list_candidates(spec: StudySpec, results: StudyResults) -> list[IntArray]:
+    """Return the released confirmations, as one array of trials per configuration.
+
+    Noisy ones count only if there are no others.
+    """
+    is_released = results.is_confirmation & ~np.isnan(results.means[:, -1])
+    is_precise = is_released & ~select_noisy_confirmations(results, np.ptp(spec.score_range))
     trials_by_code: dict[bytes, list[int]] = {}
-    for trial in np.flatnonzero(results.is_confirmation & ~np.isnan(results.means[:, -1])).tolist():
+    for trial in np.flatnonzero(is_precise if is_precise.any() else is_released).tolist():
         trials_by_code.setdefault(results.codes[trial].tobytes(), []).append(trial)
     return [np.array(trials) for trials in trials_by_code.values()]
 

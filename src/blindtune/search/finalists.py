@@ -6,7 +6,7 @@ from scipy.special import ndtri
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.study import Outcome, Recommendation
 from blindtune.search.advice import Steps
-from blindtune.search.confirmation import COVERAGE
+from blindtune.search.confirmation import COVERAGE, select_noisy_confirmations
 from blindtune.search.history import History
 from blindtune.search.ranking import Ranking
 
@@ -36,7 +36,8 @@ class Finalists:
         trials = np.arange(first_trial, len(history.codes))
         outcomes = history.results.outcomes[trials, -1]
         queued_codes = queued.codes[queued.is_confirmation]
-        valid_codes = history.codes[trials[outcomes != Outcome.ABANDONED]]
+        is_noisy = select_noisy_confirmations(history.results, abs(history.score_span))[trials]
+        valid_codes = history.codes[trials[(outcomes != Outcome.ABANDONED) & ~is_noisy]]
         failed_codes = history.codes[trials[history.has_failed[trials, -1]]]
         self._used_keys = {row.tobytes() for row in (*valid_codes, *failed_codes, *queued_codes)}
         attempt_count = ATTEMPTS_PER_CONFIRMATION * planned_count - len(trials)
