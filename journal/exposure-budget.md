@@ -102,3 +102,72 @@ by 900. The outage figures above predate this rule.
 
 It helped less than I expected. On real sites, the highest spending fell from 76% to 55% at K = 60, and stayed at 71% at
 K = 160. The likely cause is the first releases of an outage, before the forecast of the demand has risen.
+
+## A lower weight, where the cohort can afford it
+
+Everything above used a weight of 0.1. With it, 24 offline sites gave the consortium a regret of 0.033, against 0.009 at
+`cf0e848`, and 35 s at exactly K cost 78% of a budget. No pacing can fix the first: about 75 sites must fill about 37 positions in
+each of 321,000 releases, which leaves a noise of 0.04 at best. Only the weight is free, and the bound of P0 does not depend on it.
+
+The floor of 0.1 exists so that "K sites" means something. What it guarantees is an effective size of 0.33 K (Kantorovich's
+inequality, with its worst case at K / 11 sites of full weight). So sites now check that size itself, for the worst survivors that
+the plan's slack permits, and accept a weight down to 0.01. The cost is that the split members then barely count: with 24 offline
+the effective size falls from 136 to 129. At 0.1 they had 3% of the weight, and now 0.3%.
+
+| Rejected on paper | Why |
+|---|---|
+| The mates of an offline site count as a whole group | Their sum and the group's earlier one isolate the offline site |
+| Whole groups take turns at being split | It adds charges and no members |
+| A weight of 0.1 until pacing starts | One study of 100 trials at 8 sites then spends most of a budget for 0.3 of an effective site |
+
+`uv run python -m benchmarks.exposure`, on the final code. Cells have the median noise, the effective size and the lowest balance of 50.
+
+| Sites, K, offline | Releases | Weight 1 | Weight 0.1 | The lowest accepted |
+|---|---|---|---|---|
+| 8, 6, 1 | 300 | 0.37; 6.0; 15 | 0.066; 4.7; 15 | 0.050; 4.4; 38 |
+| 8, 6, 1 | 3,000 | 2.5; 6.0; 24 | 0.38; 4.6; 24 | 0.17; 4.3; 26 |
+| 24, 16, 3 | 300 | 0.125; 16; 18 | 0.023; 11; 18 | 0.017; 10; 48 |
+| 24, 16, 3 | 3,000 | 0.78; 16; 24 | 0.11; 11; 24 | 0.022; 10; 32 |
+| 240, 160, 24 | 30,000 | 0.14; 160; 35 | 0.018; 131; 35 | 0.0040; 125; 47 |
+| 240, 160, 24 | 296,000 | 0.59; 160; 42 | 0.074; 131; 42 | 0.0076; 125; 42 |
+
+In the second row, the 18% of releases without a whole group cause nearly all the demand, and raise the noise of the others too. A
+factor that grows with the square root of each release's weight would help there. It was not built.
+
+## Pacing that outlasts a campaign
+
+The forecast was an average over all sites and the last 50 plans, so it missed the first 30,000 releases of an outage. It is now
+each site's own rate over 1,000 evaluations, and includes the plan at hand. The runs are in the virtual-time model, with the studies of
+`scenarios/faults/exactly_k*.toml`, the random sampler and seed 1. Outages last 35 s. Nothing was abandoned in any of them.
+
+| Demand that the budget is paced for | K | Highest spending of 50, after each outage | Median noise of the split releases |
+|---|---|---|---|
+| Before: the remaining releases, at the common rate | 160 | 39 | 0.12 |
+| | 60 | 39 | 33 |
+| 4 times the remaining releases, per site | 160 | 1.8, 5.5, **46** | 0.20 |
+| | 60 | 0.1, 0.3, **44** | 49 |
+| **Twice all releases of the running studies, per site** | 160 | 2.5, 4.9, 6.0 | 0.17 |
+| | 60 | 0.1, 0.3, 0.7 | 43 |
+
+The first rows are from a campaign of two thirds the size, in which the final rule spends 4.5 at a noise of 0.13. My first version looked
+right until the third outage met the end of the campaign. Little remained, so nothing was paced, and 160 confirmations paid for a
+weight of 0.1. Now confirmations have that weight only while all their split members have 90% left.
+
+This seed leaves 7 whole groups at K = 160, which needs a weight of 0.09. At K = 60 no group is whole. There the bound itself forbids
+useful releases: a whole budget would give 13,000 of them a noise of 0.27. They are released for P4, and cost next to nothing.
+A study could end on such a confirmation, so the search now repeats it.
+
+## Small rosters against `cf0e848`
+
+`python -m benchmarks.search offline`, with `experiments/previous_search/offline.py`, which has that commit's offsets and doubled noise.
+100 trials, four objectives, 10 seeds, 5% dropouts. Cells have the regret, and its ratio to that of `cf0e848` with one standard error.
+
+| Sites | 0 offline | 1 offline | 2 offline |
+|---|---|---|---|
+| 8 | 0.105; 1.00 +- 0.06 | 0.129; 0.93 +- 0.06 | 0.127; 0.89 +- 0.07, in the 20 of 40 with a result |
+| 12 | 0.093; 0.92 +- 0.07 | 0.088; 0.87 +- 0.06 | 0.120; 1.09 +- 0.08 |
+| 24 | 0.063; 0.96 +- 0.07 | 0.066; 0.84 +- 0.06 | 0.078; 1.01 +- 0.07 |
+
+The two searches differ too, so the first column is the control. At 8 sites, the studies without a result are those in which the two
+offline sites are in different groups. No group is whole, so the study waits and names them. A whole budget would buy 18 releases with a
+noise of 0.1, so running would spend it on a random result. `cf0e848` ran there only because it did not keep P0.
