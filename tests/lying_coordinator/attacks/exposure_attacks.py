@@ -41,8 +41,8 @@ def split_a_group_beyond_the_budget(coordinator):
     (
         Mutation(
             LedgerState._apply_update,
-            "self.rho_units -= self._sum_charges(self.trials.cost, closed_rows[is_free])",
-            "self.exposure_units -= self._sum_charges(self.trials.exposure, closed_rows)",
+            "self.rho_units -= self.sum_refundable_units(rows)",
+            "self.exposure_units -= self._sum_charges(self.trials.exposure, rows)",
         ),
         "exposed",
     ),
