@@ -4,12 +4,15 @@ from dataclasses import replace
 
 import numpy as np
 
+from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Outcome
 from blindtune.search.history import History
 from blindtune.search.model.extrapolation import Extrapolation
+from blindtune.search.model.features import FeatureEncoder
 from blindtune.search.model.forecast import Forecast
+from blindtune.search.niches import Niches
 from blindtune.search.ranking import Ranker
-from blindtune.simulation.objectives import SmoothBowl
+from blindtune.simulation.objectives import RidgeAndCliff, SmoothBowl
 from tests.search.driver import DrivenStudy, build_spec
 
 SITE_COUNT = 12
@@ -38,3 +41,49 @@ def test_ranking_keeps_released_trials_behind_better_open_ones() -> None:
     release_counts = history.release_counts[ranker.rank_trials(history).trials]
     assert release_counts[0] == 0
     assert release_counts.any()
+
+
+class TwoPeaks:
+    """An exact surrogate. Its peaks are closer than a young niche may be to another one."""
+
+    space = SearchSpace({name: {"type": "float", "low": 0.0, "high": 1.0} for name in "abcdef"})
+    encoder = FeatureEncoder(space)
+    peaks = np.array([[0.3], [0.55]])
+
+    def predict_values(self, codes: np.ndarray) -> np.ndarray:
+        squares = ((codes[:, None] - self.peaks) ** 2).sum(axis=2)
+        return -np.minimum(0.1 + 0.3 * squares[:, 0], 4 * squares[:, 1])
+
+    def compute_sensitivities(self) -> np.ndarray:
+        return np.ones(len(self.space.names))
+
+
+def test_young_niche_reaches_a_narrow_peak_near_the_leader() -> None:
+    surrogate, rng = TwoPeaks(), np.random.default_rng(0)
+    codes = surrogate.space.sample_codes(rng, 200)
+    ranked_codes = codes[np.argsort(-surrogate.predict_values(codes))]
+    niches = Niches(surrogate.space, surrogate)
+    niches.update_centers(ranked_codes, 1, rng)
+    assert surrogate.predict_values(niches.centers).max() < -0.1
+    for _ in range(60):
+        niches.count_trials(np.arange(len(niches.ages)).repeat(10))
+        niches.update_centers(ranked_codes, 2, rng)
+    assert np.abs(niches.centers[:2] - surrogate.peaks[::-1]).max() < 0.02
+
+
+def test_recommendation_is_good_before_the_last_rung_has_a_release() -> None:
+    objective = SmoothBowl(SITE_COUNT, 0)
+    study = DrivenStudy(objective, build_spec(objective, trial_count=5000, concurrent_trials=400))
+    while study.now < 25:
+        study.run_step()
+    assert np.isnan(study.get_results().means[:, -1]).all()
+    assert study.compute_final_score() > objective.best_accuracy - 0.02
+
+
+def test_recommendation_avoids_a_cliff_at_which_some_sites_diverge() -> None:
+    objective = RidgeAndCliff(4 * SITE_COUNT, 0)
+    study = DrivenStudy(objective, build_spec(objective, trial_count=5000, concurrent_trials=400))
+    while study.now < 45:
+        study.run_step()
+    trials = [trial for time, trial in study.recommended_trials if time > 25]
+    assert -study.compute_true_scores(trials).min() < 1 - objective.best_accuracy + 0.1

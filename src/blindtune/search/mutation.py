@@ -46,7 +46,21 @@ def mutate_points(
     redraw_rates = np.where(
         is_categorical, 0.1 + 1.5 * radii, 0.03 * space.is_discrete + REDRAW_RATE * radii
     )
-    is_redrawn = np.isnan(points) | (rng.random(points.shape) < redraw_rates)
-    margins = BOUND_MARGIN * ~is_categorical
+    return redraw_points(space, points, redraw_rates, BOUND_MARGIN, rng)
+
+
+def redraw_points(
+    space: SearchSpace,
+    points: FloatArray,
+    rates: FloatArray,
+    margins: FloatArray | float,
+    rng: np.random.Generator,
+) -> FloatArray:
+    """Draw the inactive coordinates anew, and the others with the probabilities `rates`.
+
+    `margins` are like `BOUND_MARGIN`. Both must broadcast to `points`.
+    """
+    is_redrawn = np.isnan(points) | (rng.random(points.shape) < rates)
+    margins = np.where(space.choice_counts > 0, 0.0, margins)
     redrawn = rng.random(points.shape) * (1 + 2 * margins) - margins
     return np.where(is_redrawn, redrawn, points)

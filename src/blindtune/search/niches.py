@@ -1,156 +1,180 @@
-"""Proposes a large study's trials around the best configurations of several parts of the space.
+"""Tracks the surrogate's optima in several parts of the space, for a large study's proposals.
 
-A niche's center maximizes the surrogate's mean, away from the better centers or with another
-choice than the best one. Each proposal wins its own tournament, by upper confidence bound, among
-random neighbors of one center. Independent tournaments keep hundreds of open trials diverse at a
-constant cost each, and their range of radii keeps informing the surrogate about the curvature.
+A niche's center climbs the surrogate's mean. A young niche starts far from the others, and must
+keep a distance from them that shrinks as it gets trials. So it reaches its own optimum if there is
+one, and otherwise merges with a better niche and is replaced.
 """
 
 import numpy as np
+from scipy.spatial.distance import cdist
 
-from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.mutation import mutate_points, sample_radii
 
-# Studies of fewer trials gain more from one batch by expected improvement.
-MIN_TRIAL_COUNT = 400
-# The least distance between the separated centers. Two random configurations are about 1 apart.
-SEPARATION = 0.7
-SEPARATED_COUNT = 6
-CATEGORY_DISTANCE_WEIGHT = 0.3
-# A choice often needs its own numeric settings, and looks bad with those of another choice.
-MAX_CHOICE_NICHE_COUNT = 4
-CENTER_RADIUS_BOUNDS = (0.01, 0.2)
-PROPOSAL_RADIUS_BOUNDS = (0.05, 0.4)
-# The best niche's share of the proposals, up to a fifth of the trials and from half of them on.
-BEST_FRACTIONS = (0.7, 0.3)
-GLOBAL_FRACTION = 0.1
-# The best center itself gets at most this share of the proposals.
-CENTER_FRACTION = 0.1
-UPPER_BOUND_SDS = 2.0
-TOURNAMENT_SIZE = 12
-# A generation of the centers' search has this many children per center, and more for the best.
-CHILD_COUNTS = (16, 80)
-# Its generations, and those after the releases have grown by a tenth.
-GENERATION_COUNTS = (2, 6)
+# The least distances of a new and of a mature niche. Two random configurations are about 1 apart.
+SEPARATIONS = (0.75, 0.25)
+CATEGORY_DISTANCE_WEIGHT = 0.1
+# The trials after which a niche is mature.
+MATURE_AGE = 150
+# Up to this age, a niche also keeps this distance from where earlier niches were at that age.
+SETTLED_AGE = 50
+VISITED_SEPARATION = 0.6
+_MAX_VISITED_COUNT = 64
+# The limit on each of the young, the other mature, and the choice niches.
+NICHE_COUNT = 3
+CLIMBING_RADIUS_BOUNDS = (0.01, 0.2)
+CHILD_COUNT = 24
+_COMBINED_CHILD_COUNT = 5
+# Per unit of distance. It only has to exceed the surrogate's slopes.
+_VIOLATION_LOSS = 30.0
 
 
 class Niches:
-    """The centers are a cache, which `propose_codes` updates when the surrogate has changed."""
+    """A cache: a new instance finds the good optima again from the study's trials.
+
+    Attributes:
+        ages: The trials that each separated niche has had, best niche first.
+    """
 
     def __init__(self, space: SearchSpace, surrogate: Surrogate) -> None:
         self._space, self._surrogate = space, surrogate
-        self._centers: FloatArray = np.zeros((0, len(space.names)))
-        self._version = self._release_count = 0
+        self._separated: FloatArray = np.zeros((0, len(space.names)))
+        self._visited = self._choice_centers = self._separated
+        self._fixed_settings: IntArray = np.zeros(0, dtype=np.int64)
+        self.ages: IntArray = np.zeros(0, dtype=np.int64)
 
-    def propose_codes(
-        self,
-        ranked_codes: FloatArray,
-        release_count: int,
-        progress: float,
-        count: int,
-        rng: np.random.Generator,
-    ) -> FloatArray:
-        """Return `count` codes, often after a new best center: only a trial can be recommended.
+    @property
+    def centers(self) -> FloatArray:
+        """Those of the separated niches, then those that fix another choice than the best one.
 
-        Args:
-            ranked_codes: Those of the study's trials, best first.
-            progress: The fraction of the study's trials that have started.
+        A choice often needs its own numeric settings, and looks bad with those of another choice.
         """
-        is_stale = self._surrogate.version != self._version
-        if is_stale:
-            generation_count = GENERATION_COUNTS[release_count > 1.1 * self._release_count]
-            self._version, self._release_count = self._surrogate.version, release_count
-            self._update_centers(ranked_codes, generation_count, rng)
-        is_best = rng.random(count) < np.interp(progress, (0.2, 0.5), BEST_FRACTIONS)
-        niches = ~is_best * rng.integers(min(1, len(self._centers) - 1), len(self._centers), count)
-        radii = sample_radii(PROPOSAL_RADIUS_BOUNDS, count, rng).repeat(TOURNAMENT_SIZE)
-        is_global = (rng.random(count) < GLOBAL_FRACTION).repeat(TOURNAMENT_SIZE)
-        niches = niches.repeat(TOURNAMENT_SIZE)
-        candidates = self._mutate_codes(self._centers[niches], radii, rng)
-        candidates[is_global] = self._sample_globally(int(is_global.sum()), rng)
-        bounds = self._surrogate.predict_values(candidates, UPPER_BOUND_SDS)
-        bounds -= (np.ptp(bounds) + 1) * self._find_outside_rows(candidates, niches)
-        winners = bounds.reshape(count, TOURNAMENT_SIZE).argmax(axis=1)
-        winners += TOURNAMENT_SIZE * np.arange(count)
-        has_center = is_stale and rng.random() < CENTER_FRACTION * count
-        return np.vstack([self._centers[: int(has_center)], candidates[winners]])
+        return np.vstack([self._separated, self._choice_centers])
 
-    def _update_centers(
+    def update_centers(
         self, ranked_codes: FloatArray, generation_count: int, rng: np.random.Generator
     ) -> None:
-        """Climb from the previous centers, random points, and the best and other good trials."""
+        """Follow a change of the surrogate. `ranked_codes` are those of the trials, best first."""
         self._metric = self._compute_metric()
-        size = CHILD_COUNTS[0]
-        good_codes = rng.choice(ranked_codes[: len(ranked_codes) // 2 + 1], 3 * size)
-        codes = np.vstack(
-            [self._centers, self._sample_globally(2 * size, rng), ranked_codes[:size], good_codes]
-        )
+        count, codes = len(self.ages), np.vstack([self._separated, ranked_codes[:CHILD_COUNT]])
         values = self._surrogate.predict_values(codes)
-        self._select_centers(codes, values)
+        if (row := int(values.argmax())) >= count:
+            self._add_niche(codes[row], MATURE_AGE)
+            values[count] = values[row]
+        self._merge_niches(values[: len(self.ages)])
+        for _ in range(NICHE_COUNT - np.count_nonzero(self.ages < MATURE_AGE)):
+            self._seed_niche(ranked_codes)
         for _ in range(generation_count):
-            counts = np.full(len(self._centers), size)
-            counts[0] = best_count = CHILD_COUNTS[1]
-            parents = self._centers.repeat(counts, axis=0)
-            radii = sample_radii(CENTER_RADIUS_BOUNDS, len(parents), rng)
-            children = self._mutate_codes(parents, radii, rng)
-            child_values = self._surrogate.predict_values(children)
-            best_children = children[np.argsort(-child_values[:best_count])[: size // 2]]
-            combined = self._combine_steps(parents[:1], best_children)
-            codes = np.vstack([codes, children, combined])
-            values = np.r_[values, child_values, self._surrogate.predict_values(combined)]
-            self._select_centers(codes, values)
+            self._climb_centers(rng)
 
-    def _combine_steps(self, parent: FloatArray, children: FloatArray) -> FloatArray:
-        """Return `parent` plus parts of the cumulative sums of its `children`'s numeric steps."""
-        origin = self._space.convert_to_unit(parent)
-        steps = np.nan_to_num(self._space.convert_to_unit(children) - origin)
-        sums = np.cumsum(steps * (self._space.choice_counts == 0), axis=0)[1:]
-        points = np.nan_to_num(origin, nan=0.5) + np.vstack([sums, sums / 2, sums / 4])
-        return self._space.convert_from_unit(points)
+    def count_trials(self, niches: IntArray) -> None:
+        """Age each of `niches` by one trial."""
+        ages = self.ages + np.bincount(niches, minlength=len(self.ages))[: len(self.ages)]
+        has_settled = (self.ages < SETTLED_AGE) & (ages >= SETTLED_AGE)
+        self._visited = np.vstack([self._visited, self._separated[has_settled]])[
+            -_MAX_VISITED_COUNT:
+        ]
+        self.ages = ages
 
-    def _select_centers(self, codes: FloatArray, values: FloatArray) -> None:
-        codes = codes[np.argsort(-values)]
-        points = self._locate_codes(codes)
-        separated: list[int] = []
-        eligible = np.arange(len(codes))
-        while len(eligible) and len(separated) < SEPARATED_COUNT:
-            separated.append(int(eligible[0]))
-            offsets = points[eligible] - points[eligible[0]]
-            eligible = eligible[np.vecdot(offsets, offsets) >= SEPARATION**2]
+    def compute_separations(self) -> FloatArray:
+        """Return the distance that each niche keeps from the older ones."""
+        separations = np.interp(self.ages, (0, MATURE_AGE - 1), SEPARATIONS, right=0.0)
+        return np.append(separations, np.zeros(len(self._fixed_settings)))
+
+    def compute_penalties(self, codes: FloatArray, niches: IntArray) -> FloatArray:
+        """Return what each code's value loses for lying outside its niche."""
+        count, ages = len(self.ages), self.ages[:, None]
+        is_older = (self.ages > ages) | ((self.ages == ages) & np.tri(count, k=-1, dtype=np.bool_))
+        limits = np.zeros((count + len(self._fixed_settings), count + len(self._visited)))
+        limits[:count, :count] = self.compute_separations()[:count, None] * is_older
+        limits[:count, count:] = VISITED_SEPARATION * (ages < SETTLED_AGE)
+        distances = self._measure_distances(codes, np.vstack([self._separated, self._visited]))
+        violations = (limits[niches] - distances).max(axis=1)
+        for niche, setting in enumerate(self._fixed_settings):
+            has_moved = codes[:, setting] != self._choice_centers[niche, setting]
+            violations[(niches == count + niche) & has_moved] = 1.0
+        return np.asarray(_VIOLATION_LOSS * np.maximum(violations, 0.0))
+
+    def _add_niche(self, code: FloatArray, age: int) -> None:
+        self._separated, self.ages = np.vstack([self._separated, code]), np.append(self.ages, age)
+
+    def _seed_niche(self, ranked_codes: FloatArray) -> None:
+        """Start at the best trial that is far from the centers and from the visited points."""
+        limits = np.repeat(
+            [SEPARATIONS[0], VISITED_SEPARATION], [len(self.ages), len(self._visited)]
+        )
+        distances = self._measure_distances(
+            ranked_codes, np.vstack([self._separated, self._visited])
+        )
+        code = ranked_codes[np.minimum(distances - limits, 0.0).min(axis=1).argmax()]
+        self._add_niche(code, 0)
+
+    def _merge_niches(self, values: FloatArray) -> None:
+        """Sort by `values`. Remove the niches near a better one, and the worst mature ones."""
+        order = np.argsort(-values)
+        centers, ages = self._separated[order], self.ages[order]
+        ages[0] = max(ages.max(), MATURE_AGE)
+        is_near = self._measure_distances(centers, centers) < SEPARATIONS[1]
+        is_kept = ~np.tril(is_near, -1).any(axis=1)
+        is_mature = is_kept & (ages >= MATURE_AGE)
+        is_kept &= ~is_mature | (np.cumsum(is_mature) <= 1 + NICHE_COUNT)
+        self._separated, self.ages = centers[is_kept], ages[is_kept]
+
+    def _climb_centers(self, rng: np.random.Generator) -> None:
+        """Run one generation of an evolution strategy per niche, and two for the best."""
+        space, centers = self._space, self.centers
+        niches = np.r_[0, 0 : len(centers)]
+        parents = space.convert_to_unit(centers[niches])
+        radii = sample_radii(CLIMBING_RADIUS_BOUNDS, len(parents) * CHILD_COUNT, rng)
+        radii[::CHILD_COUNT] = 0.0
+        points = mutate_points(space, parents.repeat(CHILD_COUNT, axis=0), radii, rng)
+        children = space.convert_from_unit(points).reshape(len(parents), CHILD_COUNT, -1)
+        children[:, 0] = centers[niches]
+        values = self._evaluate_children(children, niches)
+        rows = np.argsort(-values)[:, :_COMBINED_CHILD_COUNT, None]
+        combined = self._combine_steps(parents, np.take_along_axis(children, rows, axis=1))
+        children = np.hstack([children, combined])
+        values = np.hstack([values, self._evaluate_children(combined, niches)])
+
+        best_values = values.max(axis=1)
+        families = np.r_[best_values[:2].argmax(), 2 : len(self.ages) + 1]
+        self._separated = children[families, values[families].argmax(axis=1)]
+        self._merge_niches(best_values[families])
+        self._select_choice_centers(children.reshape(values.size, -1)[np.argsort(-values.ravel())])
+
+    def _evaluate_children(self, children: FloatArray, niches: IntArray) -> FloatArray:
+        """`children` have shape (niches, children, settings)."""
+        codes = children.reshape(-1, children.shape[2])
+        values = self._surrogate.predict_values(codes)
+        values -= self.compute_penalties(codes, niches.repeat(children.shape[1]))
+        return values.reshape(children.shape[:2])
+
+    def _combine_steps(self, parents: FloatArray, children: FloatArray) -> FloatArray:
+        """Add all or half of the cumulative sums of the `children`'s numeric steps to `parents`.
+
+        `parents` are unit coordinates. `children` and the result are codes, grouped by parent.
+        """
+        steps = np.nan_to_num(self._space.convert_to_unit(children) - parents[:, None])
+        sums = np.cumsum(steps * (self._space.choice_counts == 0), axis=1)[:, 1:]
+        points = np.nan_to_num(parents, nan=0.5)[:, None] + np.hstack([sums, sums / 2])
+        return self._space.convert_from_unit(np.vstack(points)).reshape(points.shape)
+
+    def _select_choice_centers(self, ranked_codes: FloatArray) -> None:
         settings_by_row = {
             int(row): setting
             for setting in np.flatnonzero(self._space.choice_counts).tolist()
-            for row in np.unique(codes[:, setting], return_index=True)[1]
-            if row > 0 and not np.isnan(codes[row, setting])
+            for row in np.unique(ranked_codes[:, setting], return_index=True)[1]
+            if row > 0 and not np.isnan(ranked_codes[row, setting])
         }
-        choice_rows = sorted(settings_by_row)[:MAX_CHOICE_NICHE_COUNT]
-        self._centers, self._separated_points = codes[separated + choice_rows], points[separated]
-        self._fixed_settings = [settings_by_row[row] for row in choice_rows]
+        rows = sorted(settings_by_row)[:NICHE_COUNT]
+        self._choice_centers = ranked_codes[rows]
+        self._fixed_settings = np.array([settings_by_row[row] for row in rows], dtype=np.int64)
 
-    def _find_outside_rows(self, codes: FloatArray, niches: IntArray) -> BoolArray:
-        offsets = self._locate_codes(codes)[:, None] - self._separated_points
-        count = len(self._separated_points)
-        is_better = (np.arange(count) < niches[:, None]) & (niches[:, None] < count)
-        is_outside = ((np.vecdot(offsets, offsets) < SEPARATION**2) & is_better).any(axis=1)
-        for niche, setting in enumerate(self._fixed_settings, count):
-            is_outside |= (niches == niche) & (codes[:, setting] != self._centers[niche, setting])
-        return np.asarray(is_outside)
-
-    def _mutate_codes(
-        self, parents: FloatArray, radii: FloatArray, rng: np.random.Generator
-    ) -> FloatArray:
-        points = mutate_points(self._space, self._space.convert_to_unit(parents), radii, rng)
-        return self._space.convert_from_unit(points)
-
-    def _sample_globally(self, count: int, rng: np.random.Generator) -> FloatArray:
-        """Return random configurations, with extra probability on the settings' bounds."""
-        radii = np.full(count, PROPOSAL_RADIUS_BOUNDS[1])
-        return self._mutate_codes(self._space.sample_codes(rng, count), radii, rng)
-
-    def _locate_codes(self, codes: FloatArray) -> FloatArray:
-        return self._surrogate.encoder.encode_codes(codes) * self._metric
+    def _measure_distances(self, left: FloatArray, right: FloatArray) -> FloatArray:
+        points = self._surrogate.encoder.encode_codes(np.vstack([left, right])) * self._metric
+        return np.asarray(cdist(points[: len(left)], points[len(left) :]))
 
     def _compute_metric(self) -> FloatArray:
         """Return a scale per feature that grows with the feature's effect on the score."""

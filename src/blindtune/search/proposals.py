@@ -13,8 +13,8 @@ from blindtune.search.history import History
 from blindtune.search.initial_design import sample_initial_codes
 from blindtune.search.model.features import Predictor
 from blindtune.search.model.surrogate import Surrogate
-from blindtune.search.niches import MIN_TRIAL_COUNT, Niches
 from blindtune.search.ranking import Ranking
+from blindtune.search.tournaments import MIN_TRIAL_COUNT, Tournaments
 
 MIN_MODELED_TRIAL_COUNT = 20
 # The `exploration` of the search for a configuration that is confirmed without a trial.
@@ -33,7 +33,7 @@ class Proposer:
         predictors: Sequence[Predictor],
     ) -> None:
         self._space, self._surrogate, self._predictors = space, surrogate, predictors
-        self._niches = None if surrogate is None else Niches(space, surrogate)
+        self._tournaments = None if surrogate is None else Tournaments(space, surrogate)
         self._latest_trials: dict[bytes, int] = {}
         self._trial_count = 0
 
@@ -78,12 +78,9 @@ class Proposer:
     ) -> FloatArray:
         ranked_codes = history.codes[np.argsort(-ranking.scores)]
         trial_count = len(ranked_codes) + limits.trial_count
-        if self._niches is not None and trial_count >= MIN_TRIAL_COUNT:
-            release_count, progress = (
-                int(history.release_counts.sum()),
-                len(ranked_codes) / trial_count,
-            )
-            return self._niches.propose_codes(ranked_codes, release_count, progress, count, rng)
+        if self._tournaments is not None and trial_count >= MIN_TRIAL_COUNT:
+            progress = len(ranked_codes) / trial_count
+            return self._tournaments.propose_codes(ranked_codes, progress, count, rng)
         return search_candidates(self._space, surrogate, ranked_codes, count, rng)
 
     def _select_untried(

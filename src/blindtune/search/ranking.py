@@ -9,7 +9,7 @@ from blindtune.schema.study import Outcome
 from blindtune.search.acquisition import compute_gains
 from blindtune.search.history import History
 from blindtune.search.model.forecast import Forecast, TrialModel
-from blindtune.search.niches import MIN_TRIAL_COUNT
+from blindtune.search.tournaments import MIN_TRIAL_COUNT
 
 # The forecasts of this many of the best trials are kept up to date.
 CONTENDER_COUNT = 32

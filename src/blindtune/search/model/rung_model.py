@@ -15,6 +15,9 @@ from blindtune.search.model.warp import ScoreWarp
 
 # By rung. Higher rungs use the last value.
 INDUCING_COUNTS = (256, 200, 128)
+# Those counts grow with the releases, to resolve the further optima that a large study finds.
+RELEASES_PER_INDUCING_POINT = 6
+MAX_INDUCING_COUNT = 448
 FITTED_RELEASE_COUNT = 220
 # The growth of the releases after which a sparse posterior gets new inducing points.
 REBUILD_GROWTH_FACTOR = 1.2
@@ -231,10 +234,12 @@ class RungModel:
         if self.is_refitted:
             self._refitted_count = len(deficits)
             self._fit_kernel(regular.select_rows(order[:FITTED_RELEASE_COUNT]), default, offsets)
-        rows = order[: 2 * self._inducing_count]
+        inducing_count = min(len(ranks) // RELEASES_PER_INDUCING_POINT, MAX_INDUCING_COUNT)
+        inducing_count = max(inducing_count, self._inducing_count)
+        rows = order[: 2 * inducing_count]
         candidates = regular.points.select_rows(rows) if len(rows) else default
-        qualities = np.exp(SAMPLE_FOCUS / 2 * ranks[rows]) if len(rows) else np.ones(1)
-        self._posterior = Posterior(self.build_columns(candidates), qualities, self._inducing_count)
+        qualities = np.exp(SAMPLE_FOCUS * ranks[rows]) if len(rows) else np.ones(1)
+        self._posterior = Posterior(self.build_columns(candidates), qualities, inducing_count)
         self.trials, self._noise, self._deficits = self.trials[:0], np.zeros(0), np.zeros(0)
         self._add_observations(releases, deficits)
 

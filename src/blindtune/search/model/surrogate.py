@@ -107,10 +107,10 @@ class Surrogate:
         points, zeros = self._build_points(codes)
         return self._forecast_points(points, zeros, zeros, np.zeros(len(codes), dtype=np.int64))
 
-    def predict_values(self, codes: FloatArray, sd_count: float = 0.0) -> FloatArray:
+    def predict_values(self, codes: FloatArray, sd_count: FloatArray | float = 0.0) -> FloatArray:
         """Return `Forecast.compute_values` of new trials, plus `sd_count` standard deviations."""
         points, deviations = self._build_points(codes)
-        full_count = EXPLORED_RUNG_COUNT if sd_count else 0
+        full_count = EXPLORED_RUNG_COUNT if np.any(sd_count) else 0
         means, predictions = self._chain.predict_rungs(points, deviations, full_count)
         variances = sum(
             loading**2 * prediction.compute_variances()

@@ -1,0 +1,88 @@
+"""Proposes a large study's trials around the centers of its niches.
+
+Each proposal wins its own tournament, by upper confidence bound, among random neighbors of one
+center. Independent tournaments keep hundreds of open trials diverse at a constant cost each, and
+their range of radii keeps informing the surrogate about the curvature.
+"""
+
+import numpy as np
+
+from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.space import SearchSpace
+from blindtune.search.model.surrogate import Surrogate
+from blindtune.search.mutation import mutate_points, redraw_points, sample_radii
+from blindtune.search.niches import Niches
+
+# Studies of fewer trials gain more from one batch by expected improvement.
+MIN_TRIAL_COUNT = 400
+TOURNAMENT_SIZE = 8
+RADIUS_BOUNDS = (0.03, 0.25)
+# A young niche's radii grow by this factor per unit of its separation.
+YOUNG_RADIUS_GROWTH = 2.0
+# The best niche's share of the proposals, up to a fifth of the trials and from half of them on.
+BEST_FRACTIONS = (0.4, 0.15)
+# A choice niche's share, relative to that of another separated one.
+CHOICE_WEIGHT = 0.3
+# This share of the tournaments redraws settings of a center instead, at a rate in these bounds.
+JUMP_FRACTION = 0.15
+JUMP_RATE_BOUNDS = (0.3, 1.0)
+# Its `mutation.BOUND_MARGIN` is uniform up to this, so that corners of the space are candidates.
+MAX_JUMP_MARGIN = 1.4
+# The standard deviations in the upper bound of a neighbor. A jump counts twice as many.
+UPPER_BOUND_SDS = 2.0
+# The best center itself gets at most this share of the proposals.
+CENTER_FRACTION = 0.1
+# The generations that the centers climb per update, and after the trials have grown by a tenth.
+GENERATION_COUNTS = (2, 5)
+
+
+class Tournaments:
+    """Moves the niches' centers whenever the `surrogate` has changed."""
+
+    def __init__(self, space: SearchSpace, surrogate: Surrogate) -> None:
+        self._space, self._surrogate = space, surrogate
+        self._niches = Niches(space, surrogate)
+        self._version = self._trial_count = 0
+
+    def propose_codes(
+        self, ranked_codes: FloatArray, progress: float, count: int, rng: np.random.Generator
+    ) -> FloatArray:
+        """Return `count` codes, often after a new best center: only a trial can be recommended.
+
+        Args:
+            ranked_codes: Those of the study's trials, best first.
+            progress: The fraction of the study's trials that have started.
+        """
+        if is_stale := self._surrogate.version != self._version:
+            generation_count = GENERATION_COUNTS[len(ranked_codes) > 1.1 * self._trial_count]
+            self._version, self._trial_count = self._surrogate.version, len(ranked_codes)
+            self._niches.update_centers(ranked_codes, generation_count, rng)
+        centers, niches = self._niches.centers, self._sample_niches(progress, count, rng)
+        is_jump = rng.random(count) < JUMP_FRACTION
+        scales = 1 + YOUNG_RADIUS_GROWTH * self._niches.compute_separations()[niches]
+        self._niches.count_trials(niches[~is_jump])
+
+        radii = (scales * sample_radii(RADIUS_BOUNDS, count, rng)).repeat(TOURNAMENT_SIZE)
+        rates = sample_radii(JUMP_RATE_BOUNDS, count, rng).repeat(TOURNAMENT_SIZE)
+        niches, is_jump = niches.repeat(TOURNAMENT_SIZE), is_jump.repeat(TOURNAMENT_SIZE)
+        parents = self._space.convert_to_unit(centers)[niches]
+        margins = rng.uniform(0, MAX_JUMP_MARGIN, (len(parents), 1))
+        jumps = redraw_points(self._space, parents, rates[:, None], margins, rng)
+        points = mutate_points(self._space, parents, radii, rng)
+        # A tournament shares its choices. Otherwise it would reject those of another niche untried.
+        is_choice = self._space.choice_counts > 0
+        points[:, is_choice] = points[::TOURNAMENT_SIZE, is_choice].repeat(TOURNAMENT_SIZE, axis=0)
+        points[is_jump] = jumps[is_jump]
+        codes = self._space.convert_from_unit(points)
+        bounds = self._surrogate.predict_values(codes, UPPER_BOUND_SDS * (1.0 + is_jump))
+        bounds -= ~is_jump * self._niches.compute_penalties(codes, niches)
+        winners = bounds.reshape(count, -1).argmax(axis=1) + TOURNAMENT_SIZE * np.arange(count)
+        has_center = is_stale and rng.random() < CENTER_FRACTION * count
+        return np.vstack([centers[: int(has_center)], codes[winners]])
+
+    def _sample_niches(self, progress: float, count: int, rng: np.random.Generator) -> IntArray:
+        weights = np.full(len(self._niches.centers), CHOICE_WEIGHT)
+        weights[: len(self._niches.ages)] = 1.0
+        best_fraction = np.interp(progress, (0.2, 0.5), BEST_FRACTIONS)
+        weights[0] = weights[1:].sum() * best_fraction / (1 - best_fraction) or 1.0
+        return np.asarray(rng.choice(len(weights), count, p=weights / weights.sum()))
