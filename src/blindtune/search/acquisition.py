@@ -19,7 +19,13 @@ SELECTION_RATIO = 8
 # The expected improvement is multiplied by `Forecast.information` to this power.
 INFORMATION_POWER = 0.4
 # The factor of the standard deviations in the expected improvement.
-EXPLORATION = 1.6
+EXPLORATION = 1.3
+# A setting at a bound lowers the logarithm of a gain by this much, over the number of trials.
+BOUND_PENALTY = 60.0
+# The penalty is this power of the distance from the center, so it spares the inner two thirds.
+BOUND_POWER = 6
+# A setting has no penalty if half of this many best trials have it at a bound.
+BOUND_EVIDENCE_COUNT = 5
 
 
 def compute_gains(forecast: Forecast, incumbent: float, exploration: float = 1.0) -> FloatArray:
@@ -56,15 +62,36 @@ def search_candidates(
         rng.random(out=points[: size // SELECTION_RATIO])
         children = space.convert_from_unit(points)
         gains = surrogate.forecast_codes(children).compute_improvements(incumbent, exploration)
+        gains *= weigh_bounds(space, children, ranked_codes)
         codes, improvements = np.vstack([codes, children]), np.r_[improvements, gains]
         rows = np.argsort(-improvements)[: size // 2]
         codes, improvements = codes[rows], improvements[rows]
         parents = codes[: size // SELECTION_RATIO]
-    return np.vstack([_select_batch(surrogate, codes, incumbent, count, exploration), codes])
+    weights = weigh_bounds(space, codes, ranked_codes)
+    batch = _select_batch(surrogate, codes, weights, incumbent, count, exploration)
+    return np.vstack([batch, codes])
+
+
+def weigh_bounds(space: SearchSpace, codes: FloatArray, ranked_codes: FloatArray) -> FloatArray:
+    """Return a prior weight of each of `codes`, which is lower near the numeric settings' bounds.
+
+    A Gaussian process is least certain at the bounds, and would spend most trials there. The prior
+    fades with the trials (Hvarfner et al., 2022), and for settings whose best values are bounds.
+    """
+    rows = np.vstack([codes, ranked_codes[:BOUND_EVIDENCE_COUNT]])
+    offsets = np.nan_to_num(2 * space.convert_to_unit(rows)[:, space.choice_counts == 0] - 1)
+    closeness, best_closeness = np.vsplit(offsets**BOUND_POWER, [len(codes)])
+    penalties = np.maximum(1 - 2 * best_closeness.mean(axis=0), 0.0)
+    return np.asarray(np.exp(-BOUND_PENALTY / len(ranked_codes) * closeness @ penalties))
 
 
 def _select_batch(
-    surrogate: Surrogate, codes: FloatArray, incumbent: float, count: int, exploration: float
+    surrogate: Surrogate,
+    codes: FloatArray,
+    weights: FloatArray,
+    incumbent: float,
+    count: int,
+    exploration: float,
 ) -> FloatArray:
     """Pick greedily, as if each pick scored as predicted (Ginsbourger et al., 2010).
 
@@ -74,7 +101,7 @@ def _select_batch(
     covariance = surrogate.predict_joint_covariance(codes)
     variances = forecast.relative_sds**2
     floors = 1e-6 * variances + 1e-9 * variances.max()
-    weights = forecast.information**INFORMATION_POWER
+    weights = weights * forecast.information**INFORMATION_POWER
     factor = np.zeros((count, len(codes)))
     rows = []
     for index in range(count):

@@ -28,11 +28,16 @@ def sample_neighbors(
     midpoints = (points + rng.permutation(points)) / 2
     is_averaged = (rng.random((len(points), 1)) < AVERAGING_RATE) & (space.choice_counts == 0)
     points = np.where(is_averaged & ~np.isnan(midpoints), midpoints, points)
-    return mutate_points(space, points, sample_radii(RADIUS_BOUNDS, len(points), rng), rng)
+    radii = sample_radii(RADIUS_BOUNDS, len(points), rng)
+    return mutate_points(space, points, radii, rng, bound_margin=0.0)
 
 
 def mutate_points(
-    space: SearchSpace, points: FloatArray, radii: FloatArray, rng: np.random.Generator
+    space: SearchSpace,
+    points: FloatArray,
+    radii: FloatArray,
+    rng: np.random.Generator,
+    bound_margin: float = BOUND_MARGIN,
 ) -> FloatArray:
     """Return one neighbor per row of the unit coordinates `points`, which it overwrites.
 
@@ -46,7 +51,7 @@ def mutate_points(
     redraw_rates = np.where(
         is_categorical, 0.1 + 1.5 * radii, 0.03 * space.is_discrete + REDRAW_RATE * radii
     )
-    return redraw_points(space, points, redraw_rates, BOUND_MARGIN, rng)
+    return redraw_points(space, points, redraw_rates, bound_margin, rng)
 
 
 def redraw_points(

@@ -61,8 +61,11 @@ class Proposer:
         return np.vstack([enqueued, *self._select_untried(history, planned, preferred, count, rng)])
 
     def predict_optimum(self, history: History, ranking: Ranking) -> FloatArray:
-        """Return one row with the surrogate's best configuration, or none without a surrogate."""
-        if self._surrogate is None or len(history.codes) < MIN_MODELED_TRIAL_COUNT:
+        """Return one row with the surrogate's best configuration, or none in a small study.
+
+        There it is worse than the second-best trial.
+        """
+        if self._surrogate is None or len(history.codes) < MIN_TRIAL_COUNT:
             return history.codes[:0]
         codes, rng = history.codes[ranking.trials], np.random.default_rng(0)
         return search_candidates(self._space, self._surrogate, codes, 1, rng, FINAL_EXPLORATION)[:1]
