@@ -41,3 +41,37 @@ round that was opened at 0 s and committed at 3.4 s, and had 5 sites left with i
 The test now has K = 5, for which P4 promises the result. A second review found that
 this alone was weaker, since the five other sites could then finish the last study. That study now needs all four restarted
 sites. The ledger of the first restarted site must be nonempty whenever its trace shows that a write had ended.
+
+## 1,900 tests
+
+Each run used `taskset` with two cores of a machine whose other 30 cores were saturated. CPU seconds are no stable unit there:
+a fixed Python loop took 0.019 s at best, and its median was 0.026 s around the first two runs and 0.039 s just after the third. The
+same tutorial took 135 and 203 CPU-seconds at those times.
+
+| Run, with installation | Tests | Wall time | CPU-seconds | Scaled to a loop of 0.019 s |
+|---|---|---|---|---|
+| Before | 1,835 | 24 min 47 s, while other jobs took 40% of the two cores | 1,809 | About 1,350 |
+| One quickstart, filtered seeds, a second session, SciPy only in workers | 1,875 | 15 min 29 s | 1,545 | About 1,150 |
+| Also 18 digits trials, lazy bytecode, one browser, mypy beside the tests | 1,924 | 20 min 8 s | 2,051 | About 1,000 |
+
+The last column rests on two calibrations, so it is an estimate. In the second run neither core was ever idle, so the wall time is
+half the CPU time plus what other jobs took.
+
+| Change | Gain, in CPU-seconds at the loop's 0.026 s |
+|---|---|
+| The quickstart ran three times: from the checkout, the wheel and git. It now runs from the wheel with all checks, and the git install must have the same bytes. | 90 |
+| The digits tutorial has 18 trials instead of 36. Four runs reached 0.825 to 0.833, against 0.822. | 85 |
+| Bytecode is compiled on first import. Compiling every installed package took 50. | Not measured alone |
+| A replica's own process no longer imports SciPy | 0.5 of 1.3 per replica start |
+| The search for an injected bug skips seeds without a fault that can expose it | About 15 |
+| The dashboard's tests share a browser | Not measured alone |
+| Tests without a real clock, and mypy, run in a second session at niceness 19 | None, but they fill the others' waits without starving them, as a third worker would |
+
+Tried and rejected:
+
+- **Tuning the garbage collector.** It takes 1% of a seed's time. The seeds' profile is flat, and their 400 schedules stay.
+- **A cheaper exit of a training.** With scikit-learn loaded, a training takes 0.18 s with Python's normal exit, 0.12 s if the
+  libraries' modules are leaked, and 0.05 s with C's `exit`. Only the first runs every finalizer, on which checkpoints can depend.
+- **An empty `SSL_CERT_FILE`.** It saves 0.1 s per import of aiohttp, but the installation tests need the real one.
+
+Hypothesis's deadline and its `too_slow` check are off, because they would fail at niceness 19.

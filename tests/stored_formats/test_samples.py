@@ -4,6 +4,7 @@ import json
 import shutil
 from pathlib import Path
 
+import msgspec
 import numpy as np
 import pytest
 
@@ -11,9 +12,13 @@ from blindtune.audit.verification import audit_log
 from blindtune.coordinator.runtime.snapshot import read_snapshot
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.deployment.kit_files import load_roster
+from blindtune.protocol.codec import encode_struct
+from blindtune.protocol.records import decode_record
+from blindtune.site.ledger.entries import decode_entry
 from blindtune.site.ledger.state import LedgerState
 from blindtune.site.ledger.store import create_ledger_owner, open_ledger
 from blindtune.store.archive import iterate_log_entries, restore_log
+from tests.stored_formats.create_record_samples import TYPE_NAMES
 from tests.stored_formats.summaries import summarize_ledger, summarize_state
 from tests.support.ledgers import read_ledger_entries
 
@@ -77,3 +82,24 @@ async def test_ledger_opens_from_its_checkpoint_and_from_its_entries(samples, ex
 def test_log_and_ledger_pass_the_audit(samples, expected):
     report = audit_log(samples / "log.sqlite", samples / "ledger.sqlite", allow_older_log=False)
     assert (report.findings, report.release_count) == ([], expected["state"]["release_count"])
+
+
+def assert_fields_are_kept(stored, current):
+    """`current` may have further fields."""
+    if isinstance(stored, dict):
+        for key, value in stored.items():
+            assert_fields_are_kept(value, current[key])
+    elif isinstance(stored, list):
+        for stored_item, current_item in zip(stored, current, strict=True):
+            assert_fields_are_kept(stored_item, current_item)
+    else:
+        np.testing.assert_equal(current, stored)
+
+
+@pytest.mark.parametrize(("kind", "decode"), [("log", decode_record), ("ledger", decode_entry)])
+def test_every_record_type_has_a_sample_that_decodes_whole(kind, decode):
+    samples = json.loads(Path(__file__).with_name("version_2").joinpath("records.json").read_text())
+    assert samples[kind].keys() == TYPE_NAMES[kind]
+    for payload in map(bytes.fromhex, samples[kind].values()):
+        stored, current = map(msgspec.msgpack.decode, (payload, encode_struct(decode(payload))))
+        assert_fields_are_kept(stored, current)

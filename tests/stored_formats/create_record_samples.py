@@ -1,0 +1,53 @@
+"""Writes one encoded sample of every log event and ledger entry, also of those that faults cause.
+
+Run `python -m tests.stored_formats.create_record_samples DIRECTORY` when a type is added.
+"""
+
+import itertools
+import json
+import sys
+from pathlib import Path
+from typing import get_args
+
+import numpy as np
+
+from blindtune.protocol import records
+from blindtune.site.ledger import entries
+from tests.deterministic.cluster import VirtualCluster
+from tests.deterministic.scenario import generate_scenario
+
+SEED_LIMIT = 400
+TYPE_NAMES = {
+    "log": {each.__name__ for each in get_args(records.LogEvent)},
+    "ledger": {each.__name__ for each in get_args(entries.LedgerEntry)},
+}
+# The seeded schedules do not produce these.
+OTHER_EVENTS = [
+    records.ClockCorrected(-86400.0),
+    records.StudyExtended(0, 400, 0.2, 1500.0, 3600.0, 5000, 50),
+    records.TrialsEnqueued(0, np.array([0.25, 0.5])),
+]
+
+
+def create_record_samples():
+    samples = {"log": {}, "ledger": {}}
+    for seed in range(SEED_LIMIT):
+        cluster = VirtualCluster(generate_scenario(seed))
+        cluster.run_campaign()
+        logged = (records.decode_record(payload).event for payload in cluster.log.payloads)
+        for event in itertools.chain(logged, OTHER_EVENTS):
+            samples["log"][type(event).__name__] = records.encode_record(1e9, event).hex()
+        for site in cluster.sites:
+            checkpoint = site.disk.restore_state().create_checkpoint()
+            secrets = entries.RoundSecretsStored(1, bytes(range(64)))
+            for entry in (*site.disk.read_entries(), checkpoint, secrets):
+                samples["ledger"][type(entry).__name__] = entries.encode_entry(entry).hex()
+        if all(samples[kind].keys() == names for kind, names in TYPE_NAMES.items()):
+            return samples
+    missing_names = {kind: names - samples[kind].keys() for kind, names in TYPE_NAMES.items()}
+    raise LookupError(f"no seed below {SEED_LIMIT} produces {missing_names}")
+
+
+if __name__ == "__main__":
+    text = json.dumps(create_record_samples(), indent=2, sort_keys=True)
+    Path(sys.argv[1], "records.json").write_text(text + "\n")
