@@ -1,15 +1,19 @@
 """Decides which evaluations stop waiting for sites, and how large their cohorts are."""
 
+import math
+
 import numpy as np
 
 from blindtune.coordinator.scheduling.forecast import Forecast
 from blindtune.coordinator.scheduling.groups import Groups, compute_slack
 from blindtune.coordinator.scheduling.packing import DueEvaluations
 from blindtune.coordinator.scheduling.progress import READY
-from blindtune.schema.arrays import BoolArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
 # Split members cost exposure, so their first attempt has a smaller margin.
 _SPLIT_ABORT_PROBABILITY = 0.1
+# The temporary arrays of a prediction for this many (evaluation, site) pairs stay in the cache.
+_BATCH_CELL_COUNT = 100_000
 
 
 class ClosingRule:
@@ -55,17 +59,27 @@ class ClosingRule:
         # Reports that were repeated after a failover do not show how long the trainings took.
         is_inherited = trials.opened_time[rows] < np.median(context.sites.joined_times)
         horizons[is_inherited & (whole_counts >= self._safe_size)] = 0
-        times = forecast.predict_reports(rows)
-        keeps_up = (times < horizons.astype(np.float32)[:, None]) & (horizons > 0)[:, None]
-        viable_counts = groups.count_whole(reported | np.isfinite(times))
+        keeps_up, is_expected = self._predict_reporters(horizons)
+        viable_counts = groups.count_whole(reported | is_expected)
         # Where slots are short, only groups that keep up are assigned, and all of them are awaited.
         awaits_all = trials.is_complete[rows] | (assigned_counts < self._members.sum())
         awaits_all |= (whole_counts < size) & (viable_counts >= size)
         counts = np.where(awaits_all, viable_counts, groups.count_whole(reported | keeps_up))
         has_members = (whole_counts >= size) | ~keeps_up.any(axis=1)
         # A confirmation also awaits the sites whose groups have an absent member.
-        has_members &= ~(trials.is_confirmation[rows] & np.isfinite(times).any(axis=1))
+        has_members &= ~(trials.is_confirmation[rows] & is_expected.any(axis=1))
         return np.asarray((counts == whole_counts) & has_members)
+
+    def _predict_reporters(self, horizons: FloatArray) -> tuple[BoolArray, BoolArray]:
+        """Return the pending sites that will report within `horizons`, and at all."""
+        keeps_up, is_expected = np.empty_like(self._reported), np.empty_like(self._reported)
+        limits = np.where(horizons > 0, horizons, -np.inf).astype(np.float32)[:, None]
+        batch_size = math.ceil(_BATCH_CELL_COUNT / len(self._members))
+        for start in range(0, len(self._rows), batch_size):
+            batch = slice(start, start + batch_size)
+            times = self._forecast.predict_reports(self._rows[batch])
+            keeps_up[batch], is_expected[batch] = times < limits[batch], np.isfinite(times)
+        return keeps_up, is_expected
 
     def _select_held(self, whole_counts: IntArray) -> BoolArray:
         """Before it splits a group or leaves one out of a result, an evaluation waits a while.

@@ -3,6 +3,7 @@
 import numpy as np
 
 from blindtune.coordinator.scheduling.context import SchedulerContext
+from blindtune.coordinator.scheduling.site_matrix import SiteMatrix
 from blindtune.coordinator.scheduling.timing import TimingModel
 from blindtune.protocol.messages import DeclineReason, Ready
 from blindtune.protocol.trial_table import get_rungs, group_indices_by_value
@@ -14,6 +15,9 @@ PENDING, READY, SILENT = 0, 1, 255
 
 # The timing model learns from about this many results of a site at a time, equally by study.
 _SAMPLE_COUNT = 32
+# About 0.1 s of work. After a failover, 1,000 sites can repeat 50 times as many results at once,
+# and a leader that blocks for seconds loses its term.
+MAX_APPLIED_RESULT_COUNT = 1_000_000
 
 _Reports = list[tuple[int, IntArray]]
 
@@ -28,8 +32,6 @@ class Progress:
         slot_counts: Infinite for a site that has declared no limit.
     """
 
-    site_status = Column(np.uint8, PENDING)
-    start_age = Column(np.float32, np.nan)
     ready_count = Column(np.int64)
     declined_count = Column(np.int64)
     log_cost = Column(np.float64)
@@ -45,8 +47,9 @@ class Progress:
         self._site_count = site_count = context.state.roster.site_count
         self.timing = TimingModel(site_count)
         for column in list_columns(Progress):
-            shape = (site_count,) if column.name in ("site_status", "start_age") else ()
-            self._trials.add_column(column.name, column.dtype, column.default, shape)
+            self._trials.add_column(column.name, column.dtype, column.default)
+        self.site_status = SiteMatrix(self._trials, "site_status", np.uint8(PENDING), site_count)
+        self.start_age = SiteMatrix(self._trials, "start_age", np.float32(np.nan), site_count)
         self._reports: dict[int, _Reports] = {}
         self._study_declines: dict[int, IntArray] = {}
         self._reservation_times: dict[int, float] = {}
@@ -81,9 +84,13 @@ class Progress:
     def reset_sites(self, sites: BoolArray, now: float) -> None:
         """Forget the reports of `sites`, which repeat them after every `Sync`."""
         self.apply_reports(now)
-        rows = np.flatnonzero(self.site_status[:, sites].any(axis=1))
-        self.site_status[:, sites], self.start_age[:, sites] = PENDING, np.nan
-        self._count_reports(rows)
+        self._reports = {
+            status: kept
+            for status, reports in self._reports.items()
+            if (kept := [each for each in reports if not sites[each[0]]])
+        }
+        self.start_age.reset_sites(sites)
+        self._count_reports(self.site_status.reset_sites(sites))
         self.running_counts[sites], self.responding_times[sites] = 0, now
         for index in np.flatnonzero(sites).tolist():
             self._running_ids[index], self.slot_counts[index] = set(), self._get_slot_count(index)
@@ -99,7 +106,7 @@ class Progress:
 
     def apply_reports(self, now: float) -> None:
         """Apply the buffered reports. A decline is final until the site's next `Sync`."""
-        reports, self._reports = self._reports, {}
+        reports = self._take_reports()
         self._expire_reservations()
         for status in sorted(reports):
             rows, sites = self._find_cells(reports[status])
@@ -120,6 +127,14 @@ class Progress:
                 self._measure_trainings(rows[is_sampled], sites[is_sampled], now)
             elif status != SILENT:
                 self._record_declines(rows, sites, status, now)
+
+    def _take_reports(self) -> dict[int, _Reports]:
+        """Empty the buffer, but for the `Ready` messages beyond `MAX_APPLIED_RESULT_COUNT`."""
+        reports, self._reports = self._reports, {}
+        sizes = np.cumsum([len(ids) for _, ids in reports.get(READY, [])])
+        if (count := 1 + int(sizes.searchsorted(MAX_APPLIED_RESULT_COUNT))) < len(sizes):
+            reports[READY], self._reports[READY] = reports[READY][:count], reports[READY][count:]
+        return reports
 
     def _find_cells(self, reports: _Reports) -> tuple[IntArray, IntArray]:
         rows = self._trials.find_rows(np.concatenate([ids for _, ids in reports]))

@@ -1,5 +1,6 @@
 """What evaluations cost each site's privacy budget, for the log's mirror of the charges."""
 
+import functools
 import itertools
 
 import numpy as np
@@ -45,10 +46,14 @@ class SiteCosts:
             self._tables[study.index] = [], np.zeros((len(profiles), SURCHARGE_INDEX + 1))
         cached_profiles, costs = self._tables[study.index]
         if cached_profiles != profiles:
+            # Most sites declare one of a few budgets, and exact costs take 40 microseconds each.
+            compute_costs = functools.cache(
+                functools.partial(compute_evaluation_costs, study.terms)
+            )
             for index, (old, new) in enumerate(itertools.zip_longest(cached_profiles, profiles)):
                 if new and new != old and (dataset := new.datasets.get(study.terms.dataset)):
                     weight = study.population.weights[index] or 1.0
-                    site_costs = compute_evaluation_costs(study.terms, dataset.budget, weight)
-                    costs[index] = np.fmax(site_costs, 0)
+                    costs[index] = compute_costs(dataset.budget, weight)
+            np.fmax(costs, 0, out=costs)
             cached_profiles[:] = profiles
         return costs
