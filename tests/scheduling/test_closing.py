@@ -139,3 +139,17 @@ def test_a_small_study_beside_a_large_one_does_not_await_silent_sites_until_the_
     history = result.state.history
     is_counted = (history.study_index == 1) & (history.opened_time > result.start_time + 3)
     assert is_counted.sum() > 12 and get_durations(result)[is_counted].max() < 4
+
+
+@pytest.mark.parametrize(("site_cost", "has_margin"), [(1, False), (12.7, True)])
+def test_a_cohort_of_k_gets_split_members_only_if_a_retry_would_be_in_the_reserve(
+    monkeypatch, site_cost, has_margin
+):
+    durations = RoundDurations(preparation=0.0, submission=1.0, unmasking=0.5, queueing_delay=0.0)
+    monkeypatch.setattr(IdealRoundEngine, "get_durations", lambda engine: durations)
+    faults = [build_fault("disconnect_sites", 0, sites=[each, each + 1]) for each in (0, 4)]
+    fields = {"group_size": 4, "faults": faults, "training_time_log_sigma": 0}
+    fields |= {"dropout_probability": 0.01, "mid_round_dropout_fraction": 1.0}
+    studies = [{"trial_count": 1}]
+    result = run_campaign([site_cost] * 16, 8, 134, studies=studies, **fields)
+    assert (get_cohorts(result).sum() > 8) == has_margin

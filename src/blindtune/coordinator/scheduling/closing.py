@@ -124,10 +124,12 @@ class ClosingRule:
         is_last_attempt |= plan_counts >= context.config.retry_count
         is_urgent = self._is_in_reserve | (plan_counts > 0)
         first_size = size + compute_slack(size, *self._losses, _SPLIT_ABORT_PROBABILITY)
-        split_sizes = np.minimum(ready_counts, np.where(is_urgent, self._safe_size, first_size))
-        needs_margin = self._is_in_reserve | (plan_counts >= context.config.retry_count - 1)
+        # After an abort, a retry would be in the reserve, where it may have to split every group.
+        needs_margin = context.compute_cutoffs(rows) <= now + round_seconds
+        needs_margin |= plan_counts >= context.config.retry_count - 1
         is_split = (whole_counts < size) | (needs_margin & (ready_counts >= self._safe_size))
-        sizes = np.maximum(whole_counts, is_split * split_sizes)
+        split_sizes = np.where(is_urgent | needs_margin, self._safe_size, first_size)
+        sizes = np.maximum(whole_counts, is_split * np.minimum(ready_counts, split_sizes))
         return DueEvaluations(
             rows=rows[is_due],
             ready=ready[is_due],
