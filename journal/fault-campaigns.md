@@ -115,3 +115,46 @@ The first item under "Not fixed" is now fixed (late-plans.md).
 Failover is probably a round trip slower than at its best before (2.0 to 2.6 s). A new leader used to find rounds whose
 sites had already revealed. Now it always needs both separate steps, because the submission pads were in the old leader's
 memory. Not built: a commit that carries every survivor's signature, so that sites can seal without those pads.
+
+## With the scheduler and the exposure budget
+
+Runs marked *VMs* had the replicas on one 8-core VM and 80 sites on each of three more, which were 70 to 90% busy at peak. The
+others ran on the 32-core machine, ahead of other jobs of a lower priority. One run each, while the code changed.
+
+**The scenarios tested less than they claimed.** `exactly_k*` cut the K-th site when nothing was open any more, since no trial starts
+while no group is whole. They now cut from full load four times. A kill at a fixed time met no committed round in 3 of 11 cases, so
+faults can wait for a message. `rolling_restart` had no whole group online, and started no trial in 370 s.
+
+By a cut site's trace, each first cut met rounds at the escrow, the acknowledgement, the submission and the sealed shares, and the next two met
+the confirm and reveal steps.
+
+| Run | Open at the three cuts to K | Abandoned in them | Released with K - 1 | P4 violations after the return from K - 1 |
+|---|---|---|---|---|
+| K = 60, VMs | 16,200, 16,300, 15,500 | 0 | 0 | **11** (A) |
+| K = 160, VMs | 10,800, 16,100, 6,400 | 0 | 0 | **1** (A) |
+| K = 60, VMs | 16,200, 15,300, 8,500 | 0 | 0 | **3** (A, C) |
+| K = 160 | 15,600, 15,600, 15,100 | 0 | 0 | **155** (B) |
+| K = 60, three cuts to K - 1 only | | | 0 | **99** (C, D) |
+FINAL_ROWS
+Every violation was an evaluation whose deadline fell 6 to 8 s after the sites had returned, where the checker allows 5.6 s.
+
+- **A.** A stalled pool holds one preparation. It lacked the returning sites or served one class of evaluations, and the next rounds came
+  2 s later. A join now opens all spare rounds. Opening two was not enough.
+- **B.** Three rounds from before the cut were prepared, but lacked a few acknowledgements, so they were stale and withheld. A stale round
+  with nine tenths of the sites now serves until its replacement is prepared.
+- **C.** With three urgent classes and one prepared round, the other two waited a whole plan interval, although more rounds were prepared
+  0.1 s later. They now take the next one.
+- **D.** Evaluations with 3.0 s left shared a round with some that had 1.6 s. The first deadline aborted the round before its commit.
+
+After a cut to K, almost nothing is released for about 10 s, because evaluations wait for their groups until their reserve starts.
+
+| Scenario | Result, with no violation and no alarm |
+|---|---|
+| `leader_faults` | 0 abandoned. Decisions after 2.2, **3.3** and 2.3 s. Releases in the next 10 s: 1,245, 766 and 1,294 a second, against 1,225, 922 and 1,286 before the fault. |
+| `replica_loss`, VMs | 0 abandoned. Decisions 9.5 s after the majority was killed for 5 s, and 7.1 s after all replicas were. |
+| `budget_exhaustion`, VMs | All 40 studies ended as `budget_exhausted` with a result, at 99.5% of a budget at most. 883 abandoned for too few sites. |
+| `near_k_with_dropouts`, VMs | 16 abandoned for too few sites. No new trial started while 68 sites of different groups were cut off. |
+| `disconnected_leader`, 12 sites | 0 abandoned. Decisions after 5.9 s. |
+| `rolling_restart`, 8 sites | 0 abandoned. |
+
+Open: on one overloaded core, sites can miss only the leader's pings, because its connections also carry the rounds. It then resigns without need.

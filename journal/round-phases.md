@@ -74,7 +74,9 @@ about 11,000 evaluations open. These are the second of three kills, in one run e
 | Before | 1.2 | 2.7 | 2.4 | 3.9 | 5.0 | 2.40, 2.49, 2.51 |
 | After | 1.2 | 1.3 | 2.5 | 2.7 | 3.9 | 2.39, 2.54, 2.44 |
 
-By itself this did not raise the releases in the 10 s after a kill (590 to 770 a second before, 520 to 870 after). The first plans held under
+By itself this did not raise the releases in the 10 s after a kill (586, 668 and 362 a second before; 515, 475 and 499 after). The first plans held under
 20 evaluations, because the closing rule took the repeated reports for slow trainings and waited another 3 s.
+
+With that rule fixed too, they were 1,166, 1,030 and 965 a second, and the 3,000th release came after 6.3 to 7.1 s instead of 9.2 to 9.8 s.
 
 Taking over the predecessor's prepared rounds would gain nothing more: the plan also needs the reports, which follow `Sync`.
