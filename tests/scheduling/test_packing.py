@@ -61,6 +61,11 @@ def test_expiring_evaluations_share_no_round_with_those_that_may_expire_before_i
     assert list_rounds([4] * 3, **fields) == [[1, 2], [0]]
 
 
+def test_expiring_evaluations_precede_later_deadlines_unless_they_may_miss_the_commit():
+    fields = {"is_urgent": True, "is_expiring": [True, True, False], "deadlines": [1.6, 3.4, 6.0]}
+    assert list_rounds([4] * 3, **fields) == [[1], [2], [0]]
+
+
 def test_a_full_round_leaves_out_the_latest_deadlines():
     count = MAX_PLAN_EVALUATIONS + 1
     assert list_rounds([4] * count, deadlines=-np.arange(count)) == [list(range(1, count))]

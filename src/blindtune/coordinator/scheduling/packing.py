@@ -68,8 +68,8 @@ def pack_rounds(due: DueEvaluations, extra_round_count: int) -> list[IntArray]:
     # The largest round always runs, and the earliest deadlines get the extra rounds.
     largest = max(rounds, key=len, default=None)
     rounds.sort(key=lambda each: (each is not largest, priorities[each].min()))
-    # Prepared rounds can run out, so urgent evaluations that still have time take the first ones.
-    deadlines = np.where(due.is_urgent & ~due.is_expiring, due.deadlines, np.inf)
+    # Prepared rounds can run out, so urgent evaluations take the first ones, by deadline.
+    deadlines = np.where(due.is_urgent, priorities, np.inf)
     rounds = sorted(rounds[: 1 + extra_round_count], key=lambda each: deadlines[each].min())
     return [
         np.sort(each[np.argsort(due.deadlines[each])[:MAX_PLAN_EVALUATIONS]]) for each in rounds
