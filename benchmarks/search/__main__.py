@@ -28,6 +28,7 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--split", choices=["tuning", "held-out"], default="tuning")
     parser.add_argument("--families", nargs="+", choices=FAMILIES, help="replace the suite's")
     parser.add_argument("--seed-count", type=int, default=10)
+    parser.add_argument("--seed-offset", type=int, default=0, help="skips the split's first seeds")
     parser.add_argument("--lcbench-directory", type=Path, help="holds model.onnx and encoding.json")
     parser.add_argument("--process-count", type=int, default=os.cpu_count())
     parser.add_argument("--shard", nargs=2, type=int, default=[0, 1], metavar=("INDEX", "COUNT"))
@@ -40,6 +41,7 @@ def parse_arguments() -> argparse.Namespace:
 def list_runs(arguments: argparse.Namespace) -> list[RunSettings]:
     """Return the distinct runs, the largest studies first."""
     first_seed = FIRST_HELD_OUT_SEED if arguments.split == "held-out" else 0
+    first_seed += arguments.seed_offset
     overrides = dict(assignment.split("=", 1) for assignment in arguments.set)
     runs = (
         condition | {"problem": problem, "method": method, "seed": seed} | overrides
