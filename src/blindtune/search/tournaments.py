@@ -22,7 +22,7 @@ YOUNG_RADIUS_GROWTH = 2.0
 # The best niche's share of the proposals, up to a fifth of the trials and from half of them on.
 BEST_FRACTIONS = (0.4, 0.15)
 # A choice niche's share, relative to that of another separated one.
-CHOICE_WEIGHT = 0.3
+CHOICE_WEIGHT = 0.5
 # This share of the tournaments redraws settings of a center instead, at a rate in these bounds.
 JUMP_FRACTION = 0.15
 JUMP_RATE_BOUNDS = (0.3, 1.0)

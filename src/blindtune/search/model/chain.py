@@ -17,7 +17,11 @@ from blindtune.search.model.rung_model import RungModel
 SECOND_SLOPE_PRIOR = (0.9, 0.5)
 SLOPE_PRIOR = (1.0, 0.25)
 DEVIATION_PRIOR = (1.0, 0.5)
-GAIN_PRIOR = (0.3, 0.3)
+# A gain is expected to continue only as far as the first two rungs agree: the prior mean of its
+# coefficient is the second rung's slope less this offset, from 0 to this limit.
+GAIN_SLOPE_OFFSET = 0.55
+MAX_GAIN_MEAN = 0.7
+GAIN_SD = 0.3
 
 
 class RungChain:
@@ -26,10 +30,16 @@ class RungChain:
     def __init__(self, encoder: FeatureEncoder, rung_count: int) -> None:
         self.models = [RungModel(encoder, np.zeros((0, 2)), None)]
         for rung in range(1, rung_count):
-            priors = [SLOPE_PRIOR, DEVIATION_PRIOR, GAIN_PRIOR]
+            priors = [SLOPE_PRIOR, DEVIATION_PRIOR, (0.0, GAIN_SD)]
             if rung == 1:
                 priors = [SECOND_SLOPE_PRIOR, DEVIATION_PRIOR]
             self.models.append(RungModel(encoder, np.array(priors), self.models[-1]))
+
+    def adapt_gain_prior(self, rung: int) -> None:
+        """Call this after the lower rungs' `fit_releases`, and before that of `rung`."""
+        if rung > 1 and self.models[rung - 1].is_rebuilt:
+            mean = self.models[1].input_coefficients[0] - GAIN_SLOPE_OFFSET
+            self.models[rung].prior_means[-1] = np.clip(mean, 0.0, MAX_GAIN_MEAN)
 
     def predict_inputs(self, points: Points, deviations: FloatArray, rung: int) -> FloatArray:
         return _build_inputs(self.predict_rungs(points, deviations, 0, rung)[0], deviations)

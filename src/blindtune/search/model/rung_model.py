@@ -76,6 +76,7 @@ class RungModel:
 
     Attributes:
         trials: The trial of each release, in the posterior's order.
+        prior_means: Of the coefficients, which end with those of the inputs.
         is_rebuilt: The latest `fit_releases` replaced the warp and the inducing points.
         is_refitted: It replaced the kernel too.
         future_noise: The noise variance of a future release that is as good as the best one.
@@ -92,7 +93,7 @@ class RungModel:
         self._encoder, self._lower = encoder, lower
         self._fitter = KernelFitter(encoder.feature_settings, encoder.numeric_count)
         own_priors = [(0.0, 1.0), (0.0, 0.0)] if lower else [(0.0, 2.0), PRIOR_MEAN_WEIGHT]
-        self._prior_means, self._prior_sds = np.vstack([own_priors, input_priors]).T
+        self.prior_means, self._prior_sds = np.vstack([own_priors, input_priors]).T
         self._rung: int = lower._rung + 1 if lower else 0
         self._inducing_count = INDUCING_COUNTS[: self._rung + 1][-1]
         self.trials: IntArray = np.zeros(0, dtype=np.int64)
@@ -101,7 +102,7 @@ class RungModel:
 
     @property
     def input_coefficients(self) -> FloatArray:
-        return np.asarray(self._prior_means + self._prior_sds * self._posterior.coefficients)[2:]
+        return np.asarray(self.prior_means + self._prior_sds * self._posterior.coefficients)[2:]
 
     def fit_releases(self, releases: Releases, default: Points, offsets: FloatArray) -> None:
         """Condition on `releases`, which start with those of `trials`.
@@ -181,7 +182,7 @@ class RungModel:
         columns[:, 0] = self.warp.spread
         columns[:, 1] = self.warp.spread * self._encoder.compute_prior_means(points.features)
         columns[:, 2:] = inputs
-        return columns @ self._prior_means, columns * self._prior_sds
+        return columns @ self.prior_means, columns * self._prior_sds
 
     def _solve_weights(self, releases: Releases) -> None:
         means, regressors = self._build_regressors(releases.points, releases.inputs)

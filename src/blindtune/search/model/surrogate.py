@@ -163,6 +163,7 @@ class Surrogate:
             self._shares[rung] = np.vstack([self._shares[rung], shares])
         if is_due:
             releases = self._build_releases(np.r_[model.trials, new_trials], rung)
+            self._chain.adapt_gain_prior(rung)
             model.fit_releases(releases, self._get_points(np.zeros(1, int)), self.group_offsets)
             pending = history.open_trials[history.release_counts[history.open_trials] == rung]
             points = self._get_points(pending)
