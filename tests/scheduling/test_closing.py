@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from blindtune.coordinator.rounds.interface import RoundDurations
+from blindtune.coordinator.scheduling import closing
 from blindtune.protocol.records import EvaluationKind
 from blindtune.simulation.model.rounds import IdealRoundEngine
 from tests.scheduling.support import (
@@ -153,3 +154,12 @@ def test_a_cohort_of_k_gets_split_members_only_if_a_retry_would_be_in_the_reserv
     studies = [{"trial_count": 1}]
     result = run_campaign([site_cost] * 16, 8, 134, studies=studies, **fields)
     assert (get_cohorts(result).sum() > 8) == has_margin
+
+
+def test_the_batch_size_does_not_change_when_evaluations_close(monkeypatch):
+    kinds = [EvaluationKind.PARTIAL, EvaluationKind.COMPLETE]
+    expected = get_durations(run_campaign(ONE_SLOW_GROUP, 4, 80, kinds=kinds))
+    monkeypatch.setattr(closing, "_BATCH_CELL_COUNT", 3 * len(ONE_SLOW_GROUP))
+    durations = get_durations(run_campaign(ONE_SLOW_GROUP, 4, 80, kinds=kinds))
+    assert expected.min() < 20 < expected.max()
+    np.testing.assert_array_equal(durations, expected)

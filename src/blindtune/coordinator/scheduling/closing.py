@@ -8,12 +8,12 @@ from blindtune.coordinator.scheduling.forecast import Forecast
 from blindtune.coordinator.scheduling.groups import Groups, compute_slack
 from blindtune.coordinator.scheduling.packing import DueEvaluations
 from blindtune.coordinator.scheduling.progress import READY
-from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, IntArray
 
 # Split members cost exposure, so their first attempt has a smaller margin.
 _SPLIT_ABORT_PROBABILITY = 0.1
-# The temporary arrays of a prediction for this many (evaluation, site) pairs stay in the cache.
-_BATCH_CELL_COUNT = 100_000
+# The temporary arrays for this many (evaluation, site) pairs stay in the cache.
+_BATCH_CELL_COUNT = 250_000
 
 
 class ClosingRule:
@@ -43,12 +43,13 @@ class ClosingRule:
             timely = self._ready & ~(self._is_slow & (2 * lags > spare_seconds[:, None]))
             np.copyto(self._ready, timely, where=timely.sum(axis=1)[:, None] >= self._safe_size)
 
-    def _select_finished(self) -> BoolArray:
+    def _select_finished(self, batch: slice) -> BoolArray:
         """Return which evaluations wait for no more training. None does in its reserve."""
-        forecast, groups, rows, reported = self._forecast, self._groups, self._rows, self._reported
+        forecast, groups = self._forecast, self._groups
+        rows, reported = self._rows[batch], self._reported[batch]
         context, progress, size = forecast.context, forecast.progress, groups.minimum_size
         trials, durations = context.state.trials, context.engine.get_durations()
-        ages, whole_counts = forecast.now - trials.opened_time[rows], self._whole_counts
+        ages, whole_counts = forecast.now - trials.opened_time[rows], self._whole_counts[batch]
         assigned_counts = (context.unpack_sites(trials.assigned[rows]) & self._members).sum(axis=1)
         serving_counts = assigned_counts - progress.declined_count[rows]
         majority_ages = np.where(3 * reported.sum(axis=1) >= 2 * serving_counts, ages, np.inf)
@@ -59,27 +60,17 @@ class ClosingRule:
         # Reports that were repeated after a failover do not show how long the trainings took.
         is_inherited = trials.opened_time[rows] < np.median(context.sites.joined_times)
         horizons[is_inherited & (whole_counts >= self._safe_size)] = 0
-        keeps_up, is_expected = self._predict_reporters(horizons)
-        viable_counts = groups.count_whole(reported | is_expected)
+        times = forecast.predict_reports(rows)
+        keeps_up = (times < horizons.astype(np.float32)[:, None]) & (horizons > 0)[:, None]
+        viable_counts = groups.count_whole(reported | np.isfinite(times))
         # Where slots are short, only groups that keep up are assigned, and all of them are awaited.
         awaits_all = trials.is_complete[rows] | (assigned_counts < self._members.sum())
         awaits_all |= (whole_counts < size) & (viable_counts >= size)
         counts = np.where(awaits_all, viable_counts, groups.count_whole(reported | keeps_up))
         has_members = (whole_counts >= size) | ~keeps_up.any(axis=1)
         # A confirmation also awaits the sites whose groups have an absent member.
-        has_members &= ~(trials.is_confirmation[rows] & is_expected.any(axis=1))
+        has_members &= ~(trials.is_confirmation[rows] & np.isfinite(times).any(axis=1))
         return np.asarray((counts == whole_counts) & has_members)
-
-    def _predict_reporters(self, horizons: FloatArray) -> tuple[BoolArray, BoolArray]:
-        """Return the pending sites that will report within `horizons`, and at all."""
-        keeps_up, is_expected = np.empty_like(self._reported), np.empty_like(self._reported)
-        limits = np.where(horizons > 0, horizons, -np.inf).astype(np.float32)[:, None]
-        batch_size = math.ceil(_BATCH_CELL_COUNT / len(self._members))
-        for start in range(0, len(self._rows), batch_size):
-            batch = slice(start, start + batch_size)
-            times = self._forecast.predict_reports(self._rows[batch])
-            keeps_up[batch], is_expected[batch] = times < limits[batch], np.isfinite(times)
-        return keeps_up, is_expected
 
     def _select_held(self, whole_counts: IntArray) -> BoolArray:
         """Before it splits a group or leaves one out of a result, an evaluation waits a while.
@@ -104,7 +95,9 @@ class ClosingRule:
         forecast, rows, ready = self._forecast, self._rows, self._ready
         context, progress, now = forecast.context, forecast.progress, forecast.now
         trials, timing, size = context.state.trials, context.sites.timing, self._groups.minimum_size
-        is_due = self._select_finished()
+        batch_size = math.ceil(_BATCH_CELL_COUNT / len(self._members))
+        batches = (slice(start, start + batch_size) for start in range(0, len(rows), batch_size))
+        is_due = np.concatenate([self._select_finished(batch) for batch in batches])
         progress.due_time[rows] = np.where(is_due, np.minimum(progress.due_time[rows], now), np.inf)
         ready_counts, whole_counts = ready.sum(axis=1), self._groups.count_whole(ready)
         is_held = self._select_held(whole_counts) | (ready_counts < size)
