@@ -134,3 +134,10 @@ def test_nothing_opens_while_rounds_need_half_of_the_deadline(monkeypatch, delay
     durations = RoundDurations(0.2, 0.1, 0.1, queueing_delay=delay)
     monkeypatch.setattr(IdealRoundEngine, "get_durations", lambda engine: durations)
     assert (len(build_campaign([1] * 4, 4, 9).run_campaign().state.trials) > 0) == is_admitted
+
+
+def test_studies_prepare_enough_steps_for_a_long_admission_interval():
+    config = {"initial_rate": 50, "window_safety": 0.1, "interval_per_site": 2.0}
+    studies = [{"concurrent_trials": 5000, "seconds_per_epoch": 100.0}]
+    campaign = build_campaign([1] * 4, 4, 42, studies=studies, config=config)
+    assert len(campaign.run_campaign().state.trials) > 50 * 30

@@ -178,7 +178,8 @@ class Admission:
             for driver in self._drivers.list_drivers(now)
         }
         total_count = slot_count * roster.active_count / roster.minimum_cohort_size
-        total_count = min(total_count, _PREFETCH_SECONDS * self.window.rate)
+        prefetch_seconds = max(_PREFETCH_SECONDS, 1.5 * self._context.admission_interval)
+        total_count = min(total_count, prefetch_seconds * self.window.rate)
         priority_sum = sum(each.study.spec.priority for each, count in demands.items() if count)
         for driver, demand in demands.items():
             study = driver.study
