@@ -21,11 +21,11 @@ def compute_weights(best_x: float, trial_count: int) -> np.ndarray:
 def test_bounds_are_avoided_early_in_a_study() -> None:
     interior, *at_bounds = compute_weights(best_x=0.5, trial_count=30)
     assert interior > 0.95
-    assert max(at_bounds) < 0.2
+    assert max(at_bounds) < 0.3
     assert compute_weights(best_x=0.5, trial_count=300).min() > 0.8
 
 
 def test_bound_of_the_best_trials_is_not_avoided() -> None:
     _, x_at_bound, y_at_bound = compute_weights(best_x=1.0, trial_count=30)
     assert x_at_bound == 1.0
-    assert y_at_bound < 0.2
+    assert y_at_bound < 0.3

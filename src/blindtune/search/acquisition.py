@@ -21,10 +21,10 @@ INFORMATION_POWER = 0.4
 # The factor of the standard deviations in the expected improvement.
 EXPLORATION = 1.3
 # A setting at a bound lowers the logarithm of a gain by this much, over the number of trials.
-BOUND_PENALTY = 60.0
+BOUND_PENALTY = 40.0
 # The penalty is this power of the distance from the center, so it spares the inner two thirds.
 BOUND_POWER = 6
-# A setting has no penalty if half of this many best trials have it at a bound.
+# A setting has no penalty if one of this many best trials has it at a bound.
 BOUND_EVIDENCE_COUNT = 5
 
 
@@ -81,7 +81,7 @@ def weigh_bounds(space: SearchSpace, codes: FloatArray, ranked_codes: FloatArray
     rows = np.vstack([codes, ranked_codes[:BOUND_EVIDENCE_COUNT]])
     offsets = np.nan_to_num(2 * space.convert_to_unit(rows)[:, space.choice_counts == 0] - 1)
     closeness, best_closeness = np.vsplit(offsets**BOUND_POWER, [len(codes)])
-    penalties = np.maximum(1 - 2 * best_closeness.mean(axis=0), 0.0)
+    penalties = np.maximum(1 - best_closeness.sum(axis=0), 0.0)
     return np.asarray(np.exp(-BOUND_PENALTY / len(ranked_codes) * closeness @ penalties))
 
 
