@@ -3,6 +3,7 @@
 from dataclasses import replace
 
 import numpy as np
+import pytest
 
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Outcome
@@ -10,6 +11,7 @@ from blindtune.search.history import History
 from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.features import FeatureEncoder
 from blindtune.search.model.forecast import Forecast
+from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.niches import Niches
 from blindtune.search.ranking import Ranker
 from blindtune.simulation.objectives import RidgeAndCliff, SmoothBowl
@@ -81,9 +83,24 @@ def test_recommendation_is_good_before_the_last_rung_has_a_release() -> None:
 
 
 def test_recommendation_avoids_a_cliff_at_which_some_sites_diverge() -> None:
-    objective = RidgeAndCliff(4 * SITE_COUNT, 0)
+    objective = RidgeAndCliff(4 * SITE_COUNT, 12)
     study = DrivenStudy(objective, build_spec(objective, trial_count=5000, concurrent_trials=400))
-    while study.now < 45:
+    while study.now < 65:
         study.run_step()
-    trials = [trial for time, trial in study.recommended_trials if time > 25]
-    assert -study.compute_true_scores(trials).min() < 1 - objective.best_accuracy + 0.1
+    trials = [trial for time, trial in study.recommended_trials if time > 40]
+    assert -study.compute_true_scores(trials).min() < 1 - objective.best_accuracy + 0.05
+
+
+def test_collapsed_trial_is_forecast_by_its_own_release() -> None:
+    objective = SmoothBowl(SITE_COUNT, 0)
+    spec = build_spec(objective, trial_count=100, concurrent_trials=50, rung_epochs=(1,))
+    results = DrivenStudy(objective, spec).run_study().get_results()
+    trial = int(np.nanargmax(results.means[:100]))
+    means = results.means.copy()
+    means[trial] = np.nan
+    surrogate = Surrogate(FeatureEncoder(SearchSpace(spec.search_space)), spec.rung_epochs)
+    surrogate.update_model(History(spec, replace(results, means=means)))
+    means[trial] = results.means[trial] - 0.3
+    surrogate.update_model(History(spec, replace(results, means=means)))
+    forecast = surrogate.forecast_trials(np.array([trial]))
+    assert surrogate.convert_to_scores(forecast.means) == pytest.approx(means[trial], abs=0.03)

@@ -14,6 +14,9 @@ LINEAR_PRIOR_SD = 30.0
 RUNG_PRIOR_SD = 3.0
 # One logistic unit each: from nearly a plane to an ellipsoid.
 SQUARE_PRIOR_SDS = (3.0, 10.0, 100.0)
+# Predictions move a cliff by this distance in unit coordinates: a marginally unstable run survives
+# the rungs that most labels come from.
+CLIFF_MARGIN = 0.02
 _FIRST_NEWTON_STEP_LIMIT = 12
 _NEWTON_STEP_LIMIT = 4
 _STEP_SIZES = 0.4 ** np.arange(8)
@@ -57,7 +60,9 @@ class FailureModel:
         if self._weights is None:
             return np.zeros(len(features))
         slopes, increments = np.hsplit(self._weights, [-self._rung_count])
-        intercepts = np.vstack([increments.cumsum(axis=1).T, np.full(len(slopes), -np.inf)])
+        margins = CLIFF_MARGIN * np.linalg.norm(slopes[:, : self._numeric_count], axis=1)
+        intercepts = increments.cumsum(axis=1).T + margins
+        intercepts = np.vstack([intercepts, np.full(len(slopes), -np.inf)])
         highest_intercepts = np.maximum.accumulate(intercepts[::-1])[::-1]
         logits = self._expand_features(features) @ slopes.T + highest_intercepts[next_rungs]
         return np.asarray(1 - expit(-logits).prod(axis=1))

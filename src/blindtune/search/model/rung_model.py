@@ -86,6 +86,7 @@ class RungModel:
     warp: ScoreWarp
     future_noise: float
     _posterior: Posterior
+    _deficits: FloatArray
 
     def __init__(
         self, encoder: FeatureEncoder, input_priors: FloatArray, lower: "RungModel | None"
@@ -122,7 +123,8 @@ class RungModel:
             if is_exact
             else count >= REBUILD_GROWTH_FACTOR * self._rebuilt_count
         )
-        if has_new_inputs and self._rebuilt_count >= 0:
+        is_first = self._rebuilt_count < 0
+        if has_new_inputs and not is_first:
             # With the old coefficients, the shifted inputs would make every release an outlier.
             self._solve_weights(releases.select_rows(slice(len(self.trials))))
             self.expect_releases(default.select_rows(slice(0)), releases.inputs[:0])
@@ -131,6 +133,10 @@ class RungModel:
         else:
             self.add_releases(releases.select_rows(slice(len(self.trials), None)))
         self._solve_weights(releases)
+        if is_first and count > FEW_RELEASE_COUNT:
+            # A new leader has no earlier posterior that would have shown the collapsed trials.
+            self.expect_releases(default.select_rows(slice(0)), releases.inputs[:0])
+            self._deficits = self._measure_outliers(releases, count)
 
     def add_releases(self, releases: Releases) -> None:
         """Add new `releases`, which affect predictions after the next `fit_releases`."""
@@ -215,12 +221,14 @@ class RungModel:
         if not len(deficits):
             return
         noise, shortfalls = self._compute_noise(releases)
-        noise += self.kernel.shortfall_variance * shortfalls**2 + OUTLIER_NOISE * deficits**2
+        noise += self.kernel.shortfall_variance * shortfalls**2
+        # An outlier says little about its neighbors, but counts in full against its own trial.
+        variances = noise + self.kernel.nugget + OUTLIER_NOISE * deficits**2
         cohorts = self._embed_cohorts(releases.points)
-        self._posterior.add_observations(releases.points, cohorts, noise + self.kernel.nugget)
+        self._posterior.add_observations(releases.points, cohorts, variances)
         self.trials = np.concatenate([self.trials, releases.trials])
         self._noise: FloatArray = np.concatenate([self._noise, noise])
-        self._deficits: FloatArray = np.concatenate([self._deficits, deficits])
+        self._deficits = np.concatenate([self._deficits, deficits])
 
     def _rebuild_posterior(self, releases: Releases, default: Points, offsets: FloatArray) -> None:
         deficits = self._measure_outliers(releases, len(self.trials))
