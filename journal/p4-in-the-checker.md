@@ -65,6 +65,9 @@ reports each when its fix is removed.
 | 18781, 18991 | Product: the submission and escrow phases awaited sites that had restarted, and so could not answer |
 | 4982 | Product: one of exactly K sites missed a plan, accepted a later one and restarted, so it could not join the round (late-plans.md) |
 | 41819 | Product: preparations waited 4 s for one delayed site while the one expedited round was stale (round-phases.md) |
+| 5326 | Product: a stalled preparation lacked the returning K-th site, and had to time out before another opened |
+| 44316 | Product: a replayed `Open` restored an old session table, so nobody could decrypt that site's later shares |
+| 4328 | Checker: the run ended before any site saw the new roster |
 | 59, 94, 143, 176, 317 | Harness: the virtual disk lost round secrets at a checkpoint. The new rule reported each as a lost round after a restart, as it should |
 | 172, 566, 1360 | Checker: it ignored exposure charges that a `Sync` had restored |
 | 1780, 8231, 19983 | Checker: it dated a session by its process's start, missed a roster change that no site saw, and counted a site outside the dataset |

@@ -81,3 +81,14 @@ def test_hello_lists_a_round_until_a_sync_omits_it():
     assert [hello.held_round_ids for hello in hellos] == [[], [plan.round_id], []]
     rounds = replay_ledger(site.entries).rounds
     assert rounds.secrets == rounds.planned == {}
+
+
+def test_a_repeated_open_does_not_restore_the_table_from_before_a_restart():
+    coordinator = LyingCoordinator(n=4, k=3, c=0)
+    old_request = messages.Open(coordinator.open_round(), coordinator.get_sessions())
+    coordinator.restart_sites([3])
+    round_id = coordinator.open_round()
+    coordinator.send(old_request, [0])
+    coordinator.send(messages.Open(round_id + 1, None), [0])
+    coordinator.send(messages.Open(round_id + 1, coordinator.get_sessions()), [0])
+    assert coordinator.get_alarms() == []

@@ -114,21 +114,19 @@ class SiteRounds:
         return self.session.session not in request.sessions
 
     def open_round(self, request: messages.Open) -> messages.Escrow:
-        """Escrow once per round id."""
-        if request.sessions is not None:
-            self._table = self.session.load_table(request.sessions)
-        if self._table is None:
+        """Escrow once per round id. A repeated request does not change the current table."""
+        sessions = request.sessions
+        table = self._table if sessions is None else self.session.load_table(sessions)
+        if table is None:
             raise RuleViolationError("a round opened before any session table")
         if site_round := self._rounds.get(request.round_id):
-            if (
-                not isinstance(site_round, SiteRound)
-                or site_round.table_digest != self._table.digest
-            ):
+            if not isinstance(site_round, SiteRound) or site_round.table_digest != table.digest:
                 raise RuleViolationError("a round id was reused with another session table")
             return site_round.escrow
         if request.round_id <= self._history.highest_round_id:
             raise RuleViolationError(f"the round id is not above {self._history.highest_round_id}")
-        return self._create_round(request.round_id, self._table).escrow
+        self._table = table
+        return self._create_round(request.round_id, table).escrow
 
     def _create_round(self, round_id: int, table: SessionTable) -> SiteRound:
         if round_id // IDS_PER_ROSTER_VERSION != self._roster.version:
