@@ -135,7 +135,8 @@ the confirm and reveal steps.
 | K = 60, VMs | 16,200, 15,300, 8,500 | 0 | 0 | **3** (A, C) |
 | K = 160 | 15,600, 15,600, 15,100 | 0 | 0 | **155** (B) |
 | K = 60, three cuts to K - 1 only | | | 0 | **99** (C, D) |
-FINAL_ROWS
+| K = 160, with A to D fixed | 15,200, 13,900, 12,300 | 0 | 0 | **159** (E) |
+
 Every violation was an evaluation whose deadline fell 6 to 8 s after the sites had returned, where the checker allows 5.6 s.
 
 - **A.** A stalled pool holds one preparation. It lacked the returning sites or served one class of evaluations, and the next rounds came
@@ -145,6 +146,9 @@ Every violation was an evaluation whose deadline fell 6 to 8 s after the sites h
 - **C.** With three urgent classes and one prepared round, the other two waited a whole plan interval, although more rounds were prepared
   0.1 s later. They now take the next one.
 - **D.** Evaluations with 3.0 s left shared a round with some that had 1.6 s. The first deadline aborted the round before its commit.
+- **E.** Evaluations with 3.4 s left counted as expiring, and so came last, behind classes of 3 and 8 evaluations with later deadlines.
+  No prepared round was left. Urgent classes now go by deadline. **No real run has confirmed this fix.** The one that followed it was
+  invalid, because the machine's clock jumped by 15 s and by 130 s.
 
 After a cut to K, almost nothing is released for about 10 s, because evaluations wait for their groups until their reserve starts.
 
