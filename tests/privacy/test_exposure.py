@@ -123,7 +123,7 @@ def test_lowest_split_weight_keeps_a_third_of_k_as_the_effective_size(cohort_siz
         assert sizes.min() >= 0.33 * cohort_size
 
 
-@pytest.mark.parametrize(("margin", "expected"), [(0, 0.01), (4, 0.06)])
+@pytest.mark.parametrize(("margin", "expected"), [(0, 0.004), (4, 0.06)])
 def test_split_weight_is_the_lowest_that_is_safe_after_the_permitted_dropouts(margin, expected):
     leader, sites = Leader(24, 16), ~np.isin(np.arange(24), [0, 4, 8, 12])
     plan = leader.plan_first_attempt(leader.replace_trials(1), sites, margin)
@@ -141,7 +141,7 @@ def test_confirmations_spend_only_a_tenth_of_a_budget_on_a_higher_weight():
         ).split_weights
         for _ in range(100)
     ]
-    assert (weights[0], weights[-1]) == (0.1, 0.01)
+    assert (weights[0], weights[-1]) == (0.1, 0.004)
     assert leader.get_balances().remaining.min() > 44.5
 
 

@@ -43,15 +43,18 @@ def find_exposed_scores(is_split):
         for part in site.contributions.values():
             if 0 < part.score < 1:
                 value = compute_plaintext(terms, part.score)
+                split_value = compute_plaintext(terms, part.score, BASE_SPLIT_WEIGHT)
                 patterns.add(f"{part.score:.6f}"[:-1].encode())
                 for order in "<>":
                     patterns.add(struct.pack(f"{order}d", part.score))
                     patterns.add(struct.pack(f"{order}f", part.score))
                     patterns.add(struct.pack(f"{order}q", value))
                     patterns.add(struct.pack(f"{order}q", value + part.noise))
-                    for weight in (MIN_SPLIT_WEIGHT, BASE_SPLIT_WEIGHT):
-                        split_value = compute_plaintext(terms, part.score, weight)
-                        patterns.add(struct.pack(f"{order}q", split_value + part.noise))
+                    patterns.add(struct.pack(f"{order}q", split_value + part.noise))
+                # This value has two bytes. In big-endian order, which no array uses, it can equal
+                # the zeros of a float and the start of the next field's name.
+                low_value = compute_plaintext(terms, part.score, MIN_SPLIT_WEIGHT)
+                patterns.add(struct.pack("<q", low_value + part.noise))
     assert len(patterns) > 100
     submitted = [message for message in received if isinstance(message, messages.Submit)]
     values = np.concatenate([message.masked_values for message in submitted]).astype(np.int64)

@@ -17,7 +17,7 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
 DEFAULT_EXPOSURE_BUDGET = 50.0
 MAX_EXPOSURE_BUDGET = 1e30
-MIN_SPLIT_WEIGHT = 0.01
+MIN_SPLIT_WEIGHT = 0.004
 # With this split weight, every cohort's effective size is at least this fraction of K.
 BASE_SPLIT_WEIGHT, MIN_EFFECTIVE_FRACTION = 0.1, 0.33
 # With this noise on a total, a single site's sigma is within the sampler's range.
@@ -59,7 +59,9 @@ def compute_min_split_weights(whole_counts: IntArray, minimum_cohort_size: int) 
 
 @functools.cache
 def _tabulate_min_split_weights(minimum_cohort_size: int) -> FloatArray:
-    weights = np.linspace(MIN_SPLIT_WEIGHT, BASE_SPLIT_WEIGHT, 10)
+    weights = np.append(
+        MIN_SPLIT_WEIGHT, np.linspace(BASE_SPLIT_WEIGHT / 10, BASE_SPLIT_WEIGHT, 10)
+    )
     whole_counts = np.arange(minimum_cohort_size + 1)[:, None]
     split_counts = minimum_cohort_size - whole_counts
     sizes = (whole_counts + split_counts * weights) ** 2 / (
