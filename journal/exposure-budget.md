@@ -111,8 +111,8 @@ each of 321,000 releases, which leaves a noise of 0.04 at best. Only the weight 
 
 The floor of 0.1 exists so that "K sites" means something. What it guarantees is an effective size of 0.33 K (Kantorovich's
 inequality, with its worst case at K / 11 sites of full weight). So sites now check that size itself, for the worst survivors that
-the plan's slack permits, and accept a weight down to 0.01. The cost is that the split members then barely count: with 24 offline
-the effective size falls from 136 to 129. At 0.1 they had 3% of the weight, and now 0.3%.
+the plan's slack permits, and accept a weight down to 0.004. The cost is that the split members then barely count: with 24 offline
+the effective size falls from 136 to 129. At 0.1 they had 3% of the weight, and now 0.1%.
 
 | Rejected on paper | Why |
 |---|---|
@@ -124,12 +124,12 @@ the effective size falls from 136 to 129. At 0.1 they had 3% of the weight, and 
 
 | Sites, K, offline | Releases | Weight 1 | Weight 0.1 | The lowest accepted |
 |---|---|---|---|---|
-| 8, 6, 1 | 300 | 0.37; 6.0; 15 | 0.066; 4.7; 15 | 0.050; 4.4; 38 |
-| 8, 6, 1 | 3,000 | 2.5; 6.0; 24 | 0.38; 4.6; 24 | 0.17; 4.3; 26 |
+| 8, 6, 1 | 300 | 0.37; 6.0; 15 | 0.066; 4.7; 15 | 0.050; 4.3; 38 |
+| 8, 6, 1 | 3,000 | 2.5; 6.0; 24 | 0.38; 4.6; 24 | 0.16; 4.3; 27 |
 | 24, 16, 3 | 300 | 0.125; 16; 18 | 0.023; 11; 18 | 0.017; 10; 48 |
-| 24, 16, 3 | 3,000 | 0.78; 16; 24 | 0.11; 11; 24 | 0.022; 10; 32 |
-| 240, 160, 24 | 30,000 | 0.14; 160; 35 | 0.018; 131; 35 | 0.0040; 125; 47 |
-| 240, 160, 24 | 296,000 | 0.59; 160; 42 | 0.074; 131; 42 | 0.0076; 125; 42 |
+| 24, 16, 3 | 3,000 | 0.78; 16; 24 | 0.11; 11; 24 | 0.020; 10; 33 |
+| 240, 160, 24 | 30,000 | 0.14; 160; 35 | 0.018; 131; 35 | 0.0040; 124; 50 |
+| 240, 160, 24 | 296,000 | 0.59; 160; 42 | 0.074; 131; 42 | 0.0040; 124; 45 |
 
 In the second row, the 18% of releases without a whole group cause nearly all the demand, and raise the noise of the others too. A
 factor that grows with the square root of each release's weight would help there. It was not built.
@@ -157,6 +157,23 @@ This seed leaves 7 whole groups at K = 160, which needs a weight of 0.09. At K =
 useful releases: a whole budget would give 13,000 of them a noise of 0.27. They are released for P4, and cost next to nothing.
 A study could end on such a confirmation, so the search now repeats it.
 
+## The consortium with 24 sites offline
+
+`scenarios/consortium_offline.toml`, seed 1, one run a row. The search changed between the rows that name different commits. A ratio
+of two runs has a standard error of about 10%. The target is 1.3 times the regret of `cf0e848`, which is 0.0117.
+
+| Version | Run | Median noise | Geometric mean regret | Highest exposure |
+|---|---|---|---|---|
+| `cf0e848` | Real, 241 s | 0.019 | 0.0090 | |
+| `cf0e848`, short of CPU | Real, 351 s | 0.019 | 0.0119 | |
+| Weight 0.1 (`5127dd1`) | Model | 0.062 | 0.033 | 49 |
+| Weight 0.01, the same search | Model | 0.0088 | 0.0119 | 30 |
+| Weight 0.01, final pacing (`834e8ce`) | Model | 0.0106 | 0.0141 | 10 |
+| The same at `8e6de4b` | Real, 400 s on a loaded machine | 0.0103 | 0.0124 | 10 |
+
+The real run missed the target, at 1.37 +- 0.14. Its noise was still 2.5 times the planned one, so the lowest weight then went
+from 0.01 to 0.004, at which this campaign needs no added noise. That version has not run on real processes.
+
 ## Small rosters against `cf0e848`
 
 `python -m benchmarks.search offline`, with `experiments/previous_search/offline.py`, which has that commit's offsets and doubled noise.
@@ -168,6 +185,6 @@ A study could end on such a confirmation, so the search now repeats it.
 | 12 | 0.093; 0.92 +- 0.07 | 0.088; 0.87 +- 0.06 | 0.120; 1.09 +- 0.08 |
 | 24 | 0.063; 0.96 +- 0.07 | 0.066; 0.84 +- 0.06 | 0.078; 1.01 +- 0.07 |
 
-The two searches differ too, so the first column is the control. At 8 sites, the studies without a result are those in which the two
+These runs had a lowest weight of 0.01, and the pacing of the second version. The two searches differ too, so the first column is the control. At 8 sites, the studies without a result are those in which the two
 offline sites are in different groups. No group is whole, so the study waits and names them. A whole budget would buy 18 releases with a
 noise of 0.1, so running would spend it on a random result. `cf0e848` ran there only because it did not keep P0.

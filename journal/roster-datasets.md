@@ -29,7 +29,7 @@ meet the size limits found a solution for none of the 62, so the heuristic loses
 | Way out | Why not |
 |---|---|
 | Own groups for datasets with separate budgets | The site that is isolated may hold only one of them, and cannot check that the others' records differ |
-| Standby sites join as split members | The bound holds, but at a weight of 0.01 the dataset would silently describe one group |
+| Standby sites join as split members | The bound holds, but at their low weight the dataset would silently describe one group |
 
 So the roster is still refused. The error names the standby sites, the reason, and a K that works.
 
