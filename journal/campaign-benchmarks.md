@@ -347,3 +347,49 @@ which draws the objectives, matters far more than either.
 
 **A shared machine misleads.** With the kernel's autogroups, idle priority orders tasks only within one session, and all
 processes of a simulation share one session's weight. Such a run made 550 releases a second on 12 cores.
+
+## 1,000 sites with one scheduler
+
+`scenarios/benchmarks/thousand_sites.toml` on three 8-core replicas and nine 8-core site machines, with shaped links. The
+machines' traffic passes through tunnels that use their cores. One run each; the first two were stopped early.
+
+| Code | Longest step at about 79,000 open | Outcome |
+|---|---|---|
+| Only the limit of 64 active studies raised | 4.5 s, then over 5 s | Every leader lost its term within 25 s, five times in a row |
+| Also the first three changes below | 3.1 s at 80 releases/s | The closing rule took 42% of the leader's samples |
+| Also predictions in batches | 2.2 s at 480 releases/s | One leader for all 340 s |
+
+| Cause | Change |
+|---|---|
+| After a failover, all sites repeat their results at once, and applying them blocked the next leader too: 84% of its samples | At most a million per step |
+| Two columns with a value per site, 400 MB, moved at every release and promotion | The table holds an index into a buffer |
+| Exact privacy costs for each of 200 studies and 1,000 sites: 18% of one replica's samples | Once per distinct budget and weight |
+| Temporary matrices of evaluations by sites | Batches. Predictions fell from 39% to 8% of the samples |
+| Whole groups by a product of sites by groups, before the first run | A gather: 17 ms instead of 88 ms for 8,000 evaluations |
+
+The first three were not timed separately. The last run released 91,625 evaluations, 580 to 650 a second at its busiest, with
+none abandoned, no split group and no violation. **Its release latency, 11.1 s at p50 and 53.7 s at p99, misses the goal of 8 s.**
+Virtual time, with ideal rounds and 64 studies, has 5.7 s and 45 s. An epoch takes a minute, so an evaluation that awaits a slow
+site which never reports waits tens of seconds. The rest is a plan interval of 3.2 s and rounds of 3.5 to 7.7 s. The 10.4 s of
+`cf0e848` had the earlier definition, which left that wait out.
+
+Two later changes were not run at this size: batches for the whole closing rule, and prepared steps for 1.5 admission
+intervals. Without the second, the run admitted only 575 steps per interval once it had been congested. No leader was killed.
+
+## After these changes (`dd0c4cb`)
+
+`consortium_leader_kill.toml` cut off at 130 s as above, and `capacity.toml` at 60 s. One run each. The host was contended.
+
+| Figure | Seed 701 | Seed 702 | `capacity`, seed 701 |
+|---|---|---|---|
+| Time that the virtual cores waited for the host, s | 77 | 447 | 266 |
+| Time to reach and keep a regret of 0.02, s | 56.0 | 34.4 | 34.3 |
+| Studies that kept it | 30 | 40 | 40 |
+| Sustained releases/s | 1,768 | 1,632 | 2,001 |
+| Release latency p50; p99 at full load; p99 with the failover, s | 3.7; 5.3; 8.6 | 3.9; 5.7; 10.6 | 4.1; 6.7 |
+| Failover to any decision; to one on a new release, s | 2.81; 3.57 | 2.59; 3.26 | |
+| Releases/s in the 10 s after the kill | 1,094 | 1,352 | |
+| CPU seconds of the workers | 566 | 437 | 242 |
+
+Nothing was abandoned, and no promise was violated. 3,000 releases a second need a lifetime under 5 s at 15,000 open. In
+`capacity` it is about 6 s, of which 4 s are release latency.
