@@ -1,10 +1,18 @@
 import json
 
+REFERENCE_SCRIPT = """
+import json
 import numpy as np
-
 from benchmarks.search import production
 from benchmarks.search.settings import RunSettings
 from blindtune.simulation.objectives import SlowStepBowl
+
+production._trace_study = lambda result: result.state.studies[0]
+settings = RunSettings(problem="slow", trial_count=9, site_count=24, training_slots=2)
+results = production.run_waiting_for_all(settings, SlowStepBowl(24, 0)).get_results()
+cohorts = results.unpack_cohorts(*np.nonzero(~np.isnan(results.means)))
+print(json.dumps(cohorts.sum(axis=1).tolist()))
+"""
 
 
 def read_report_row(run_python, table, path):
@@ -53,9 +61,8 @@ def test_report_takes_a_peers_better_rule_and_the_time_from_which_a_regret_stays
     assert read_report_row(run_python, "coverage", path)["blindtune"] == "0% of 1, width 90.0"
 
 
-def test_reference_has_every_site_in_every_release_although_slots_are_scarce(monkeypatch):
-    monkeypatch.setattr(production, "_trace_study", lambda result: result.state.studies[0])
-    settings = RunSettings(problem="slow", trial_count=9, site_count=24, training_slots=2)
-    results = production.run_waiting_for_all(settings, SlowStepBowl(24, 0)).get_results()
-    cohorts = results.unpack_cohorts(*np.nonzero(~np.isnan(results.means)))
-    assert len(cohorts) > 9 and cohorts.all()
+def test_reference_has_every_site_in_every_release_although_slots_are_scarce(run_python):
+    process = run_python("-c", REFERENCE_SCRIPT)
+    assert process.returncode == 0, process.stderr
+    cohort_sizes = json.loads(process.stdout)
+    assert len(cohort_sizes) > 9 and set(cohort_sizes) == {24}
