@@ -44,18 +44,20 @@ sites. The ledger of the first restarted site must be nonempty whenever its trac
 
 ## 1,900 tests
 
-Each run used `taskset` with two cores of a machine whose other 30 cores were saturated. CPU seconds are no stable unit there:
-a fixed Python loop took 0.019 s at best, and its median was 0.026 s around the first two runs and 0.039 s just after the third. The
-same tutorial took 135 and 203 CPU-seconds at those times.
+Each run used `taskset` with two cores of a machine whose other 30 cores were busy. CPU seconds are no stable unit there:
+a fixed Python loop took 0.015 to 0.039 s, depending on the load. The same tutorial took 135 CPU-seconds once, and 203 later.
 
-| Run, with installation | Tests | Wall time | CPU-seconds | Scaled to a loop of 0.019 s |
+| Run, with installation | Tests | Wall time | CPU-seconds | The loop's median |
 |---|---|---|---|---|
-| Before | 1,835 | 24 min 47 s, while other jobs took 40% of the two cores | 1,809 | About 1,350 |
-| One quickstart, filtered seeds, a second session, SciPy only in workers | 1,875 | 15 min 29 s | 1,545 | About 1,150 |
-| Also 18 digits trials, lazy bytecode, one browser, mypy beside the tests | 1,924 | 20 min 8 s | 2,051 | About 1,000 |
+| Before | 1,835 | 24 min 47 s, while other jobs took 40% of the two cores | 1,809 | 0.026 s |
+| One quickstart, filtered seeds, a second session, SciPy only in workers | 1,875 | 15 min 29 s | 1,545 | About the same |
+| Also 18 digits trials, lazy bytecode, one browser, mypy beside the tests | 1,924 | 20 min 8 s | 2,051 | 0.039 s |
+| The same, with less load | 1,948 | 10 min 29 s for the longer session | 1,116 | 0.015 s, in 21 samples during the run |
 
-The last column rests on two calibrations, so it is an estimate. In the second run neither core was ever idle, so the wall time is
-half the CPU time plus what other jobs took.
+The cores were hardly ever idle, so the wall time is half the CPU time plus what other jobs took. In the last run the host
+suspended the machine several times, so the wall clock showed 13 min 29 s. One suspension, of 22 s, failed
+`test_unequal_slots_and_offline_sites`: a simulation's report subtracts wall-clock times from log times, which follow a
+monotonic clock, and its duration became negative.
 
 | Change | Gain, in CPU-seconds at the loop's 0.026 s |
 |---|---|
