@@ -169,10 +169,14 @@ of two runs has a standard error of about 10%. The target is 1.3 times the regre
 | Weight 0.1 (`5127dd1`) | Model | 0.062 | 0.033 | 49 |
 | Weight 0.01, the same search | Model | 0.0088 | 0.0119 | 30 |
 | Weight 0.01, final pacing (`834e8ce`) | Model | 0.0106 | 0.0141 | 10 |
-| The same at `8e6de4b` | Real, 400 s on a loaded machine | 0.0103 | 0.0124 | 10 |
+| The same, paced for an eighth of that demand | Model | 0.0053 | 0.0117 | 32 |
+| The same without the outage | Model | Not recorded | 0.0060 | 1.6 |
+| Weight 0.01, final pacing (`8e6de4b`) | Real, 400 s on a loaded machine | 0.0103 | 0.0124 | 10 |
 
 The real run missed the target, at 1.37 +- 0.14. Its noise was still 2.5 times the planned one, so the lowest weight then went
-from 0.01 to 0.004, at which this campaign needs no added noise. That version has not run on real processes.
+from 0.01 to 0.004, at which this campaign needs no added noise. That version has run neither in the model nor on real
+processes. Half the noise gained 17% in the model, so most of the outage's cost has another cause, probably that the whole groups
+are only 130 of the 240 sites. Without an outage, only the confirmations spend exposure, for the mates of their dropouts.
 
 ## Small rosters against `cf0e848`
 
