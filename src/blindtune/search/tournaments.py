@@ -15,7 +15,7 @@ from blindtune.search.niches import Niches
 
 # Studies of fewer trials gain more from one batch by expected improvement.
 MIN_TRIAL_COUNT = 400
-TOURNAMENT_SIZE = 8
+TOURNAMENT_SIZE = 12
 RADIUS_BOUNDS = (0.03, 0.25)
 # A young niche's radii grow by this factor per unit of its separation.
 YOUNG_RADIUS_GROWTH = 2.0
@@ -23,13 +23,13 @@ YOUNG_RADIUS_GROWTH = 2.0
 BEST_FRACTIONS = (0.4, 0.15)
 # A choice niche's share, relative to that of another separated one.
 CHOICE_WEIGHT = 0.5
-# This share of the tournaments redraws settings of a center instead, at a rate in these bounds.
-JUMP_FRACTION = 0.15
+# This share of the other tournaments redraws settings of any center, at a rate in these bounds.
+JUMP_FRACTION = 0.3
 JUMP_RATE_BOUNDS = (0.3, 1.0)
 # Its `mutation.BOUND_MARGIN` is uniform up to this, so that corners of the space are candidates.
 MAX_JUMP_MARGIN = 1.4
 # The standard deviations in the upper bound of a neighbor. A jump counts twice as many.
-UPPER_BOUND_SDS = 2.0
+UPPER_BOUND_SDS = 1.5
 # The best center itself gets at most this share of the proposals.
 CENTER_FRACTION = 0.1
 # The generations that the centers climb per update, and after the trials have grown by a tenth.
@@ -58,7 +58,8 @@ class Tournaments:
             self._version, self._trial_count = self._surrogate.version, len(ranked_codes)
             self._niches.update_centers(ranked_codes, generation_count, rng)
         centers, niches = self._niches.centers, self._sample_niches(progress, count, rng)
-        is_jump = rng.random(count) < JUMP_FRACTION
+        is_jump = (niches > 0) & (rng.random(count) < JUMP_FRACTION)
+        niches[is_jump] = rng.integers(len(centers), size=np.count_nonzero(is_jump))
         scales = 1 + YOUNG_RADIUS_GROWTH * self._niches.compute_separations()[niches]
         self._niches.count_trials(niches[~is_jump])
 

@@ -18,8 +18,6 @@ from blindtune.search.model.rung_model import TRIAL_NUGGET_FRACTION, Releases
 # quarter of the open evaluations.
 UPDATE_FRACTION = 0.04
 FAILURE_GROWTH_FACTOR = 1.15
-# An upper bound counts the variance of this many rungs. Few new trials go further.
-EXPLORED_RUNG_COUNT = 2
 _MIN_VARIANCE = 1e-12
 
 
@@ -110,7 +108,7 @@ class Surrogate:
     def predict_values(self, codes: FloatArray, sd_count: FloatArray | float = 0.0) -> FloatArray:
         """Return `Forecast.compute_values` of new trials, plus `sd_count` standard deviations."""
         points, deviations = self._build_points(codes)
-        full_count = EXPLORED_RUNG_COUNT if np.any(sd_count) else 0
+        full_count = self._rung_count if np.any(sd_count) else 0
         means, predictions = self._chain.predict_rungs(points, deviations, full_count)
         variances = sum(
             loading**2 * prediction.compute_variances()
