@@ -163,3 +163,11 @@ def test_the_batch_size_does_not_change_when_evaluations_close(monkeypatch):
     durations = get_durations(run_campaign(ONE_SLOW_GROUP, 4, 80, kinds=kinds))
     assert expected.min() < 20 < expected.max()
     np.testing.assert_array_equal(durations, expected)
+
+
+def test_no_evaluation_waits_for_a_reconnection_without_time_for_a_failover(monkeypatch):
+    durations = RoundDurations(preparation=50.0, submission=0.1, unmasking=0.1, queueing_delay=0.0)
+    monkeypatch.setattr(IdealRoundEngine, "get_durations", lambda engine: durations)
+    fields = {"group_size": 4, "faults": [build_fault("disconnect_sites", 9, sites=[0, 1])]}
+    result = run_campaign([0.5] + [1] * 7, 6, 20, training_time_log_sigma=0, **fields)
+    assert get_durations(result).max() < 15

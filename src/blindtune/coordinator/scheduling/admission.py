@@ -69,6 +69,8 @@ class Admission:
         is_delayed = self._progress.due_time < now - 2 * context.round_interval
         delayed_count = int((is_delayed & (trials.round_id == 0)).sum())
         has_backlog = context.congestion > 1 or delayed_count > _BACKLOG_FRACTION * len(trials)
+        # A deadline that is shorter than a full reserve survives a failover only at a low load.
+        has_backlog |= bool(deadline < context.compute_reserve(np.inf))
         deadlines = trials.deadline - trials.opened_time
         free_count = self.window.count_free(deadlines, deadline, has_backlog)
         count = min(

@@ -88,7 +88,9 @@ class ClosingRule:
         is_short &= (due_seconds >= 0) & (due_seconds < context.sites.timing.hard_timeout)
         possible = self._reported[is_short] | forecast.progress.select_pending(rows[is_short])
         is_held[is_short] |= groups.count_whole(possible & self._members) >= groups.minimum_size
-        return is_held & ~self._is_in_reserve
+        # The reserve of a short deadline is too short for a failover, so it has no time to spare.
+        remaining = context.state.trials.deadline[rows] - forecast.now
+        return np.asarray(is_held & (remaining > context.compute_reserve(np.inf)))
 
     def select_due(self) -> DueEvaluations:
         """Return the evaluations that should be planned now."""
