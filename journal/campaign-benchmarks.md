@@ -393,3 +393,6 @@ intervals. Without the second, the run admitted only 575 steps per interval once
 
 Nothing was abandoned, and no promise was violated. 3,000 releases a second need a lifetime under 5 s at 15,000 open. In
 `capacity` it is about 6 s, of which 4 s are release latency.
+
+On an uncontended host, `capacity` at `cfc26fe` sustained 2,120 and 2,139 releases a second on seeds 702 and 703, with a p99 of
+6.5 and 5.6 s. That is a quarter below the 2,819 of `213584c`, which waited for no silent site.
