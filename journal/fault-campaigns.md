@@ -136,6 +136,7 @@ the confirm and reveal steps.
 | K = 160 | 15,600, 15,600, 15,100 | 0 | 0 | **155** (B) |
 | K = 60, three cuts to K - 1 only | | | 0 | **99** (C, D) |
 | K = 160, with A to D fixed | 15,200, 13,900, 12,300 | 0 | 0 | **159** (E) |
+| K = 160, with A to E fixed, two cuts to K - 1 only, at 16,300 open | | | 0 | 0 |
 
 Every violation was an evaluation whose deadline fell 6 to 8 s after the sites had returned, where the checker allows 5.6 s.
 
@@ -147,8 +148,8 @@ Every violation was an evaluation whose deadline fell 6 to 8 s after the sites h
   0.1 s later. They now take the next one.
 - **D.** Evaluations with 3.0 s left shared a round with some that had 1.6 s. The first deadline aborted the round before its commit.
 - **E.** Evaluations with 3.4 s left counted as expiring, and so came last, behind classes of 3 and 8 evaluations with later deadlines.
-  No prepared round was left. Urgent classes now go by deadline. **No real run has confirmed this fix.** The one that followed it was
-  invalid, because the machine's clock jumped by 15 s and by 130 s.
+  No prepared round was left. Urgent classes now go by deadline. Only the last row has this fix. A whole run of
+  `exactly_k60` with it was invalid, because the machine's clock jumped by 15 s and by 130 s.
 
 After a cut to K, almost nothing is released for about 10 s, because evaluations wait for their groups until their reserve starts.
 
