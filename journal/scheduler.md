@@ -112,7 +112,7 @@ Each of 26 rules was removed in turn, and a test then failed. Of five more that 
 offers and one limit on reassignment changed no run and were deleted, and the others have tests. A new study took its
 site speeds from an earlier one, which changed no run either (useful share 0.625, 0.645 and 0.652 both ways).
 Cancelling the queued trainings of a silent site's group stays: without it, 0.624, 0.615 and 0.641.
-journal/deadlines-under-stress.md has the rules that were added later. The package grew to 1,700 lines with them.
+journal/deadlines-under-stress.md has the rules that were added later. The package grew to 1,800 lines with them.
 
 ## Tests whose bounds were loosened, and restored
 
