@@ -1,0 +1,36 @@
+"""The production leader and search, with slow sites that score lower than the others."""
+
+import numpy as np
+
+from blindtune.schema.space import SearchSpace
+from blindtune.schema.study import StudySpec
+from blindtune.simulation.campaign import SimulatedStudy
+from blindtune.simulation.model import ModelCampaign
+from blindtune.simulation.scenario import Scenario, SitesTable, StudiesTable
+from tests.studies.support import SPACE
+
+
+class SlowLowSites:
+    """Nine sites score 0.9, and three that take three times as long score 0.6."""
+
+    direction = "maximize"
+
+    def compute_scores(self, site_index, params, epochs):
+        return np.full(len(params["x"]), 0.9 if site_index < 9 else 0.6)
+
+    def compute_epoch_costs(self, site_index, params):
+        return np.full(len(params["x"]), 1.0 if site_index < 9 else 3.0)
+
+
+def test_result_includes_the_slow_sites_that_partial_evaluations_lack():
+    spec = StudySpec(
+        name="study", trainer="net", search_space=SPACE, trial_count=4, seconds_per_epoch=3.0
+    )
+    study = SimulatedStudy(spec, SlowLowSites(), SearchSpace(SPACE), 0.0, range(12))
+    table = StudiesTable(name="study", objective="unused", trial_count=4)
+    scenario = Scenario(time_limit_seconds=2000, sites=SitesTable(count=12), studies=(table,))
+    [study] = ModelCampaign(scenario, [study], tick_seconds=1.0).run_campaign().state.studies
+    result = study.recommendation
+    assert np.nanmean(study.trials.means[:, 0]) > 0.86
+    assert (result.confirmation_count, result.missing_site_indices) == (1, ())
+    assert abs(result.estimate - 0.825) < 0.05
