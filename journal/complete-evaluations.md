@@ -42,3 +42,22 @@ times the regret at 30 trials. At 5,000 trials it started the confirmations 4% s
 - **Regret.** The mean is set by a few studies, 1 to 4 in 40, that never leave the region where all slow sites diverge. Their releases
   look like a constant offset, and 0 to 12% of their trials are outside that region. One such study stayed there with 266 complete first rungs.
   A first epoch also hides a marginal divergence.
+
+## Held-out result
+
+`python -m benchmarks.search waiting --split held-out --seed-offset 20 --methods blindtune wait-for-all`, at 12, 71 and 240 sites.
+The rows of 30 and 300 trials are from "Let the search benchmark skip seeds that earlier runs have used", before the last changes of the
+model, and that of 5,000 from "Record the failover run with short deadlines". Cells are geometric means of the paired ratios to the reference.
+
+| Trials | Slots | Pairs | Regret | Duration |
+|---|---|---|---|---|
+| 30 | Unlimited | 18 | 1.03 +- 0.05 | 0.85 |
+| 300 | Unlimited | 36 | 1.17 +- 0.11 | 0.72 |
+| 5,000 | Unlimited | 21 | 1.22 +- 0.22 | 0.69 |
+| 30 | 2 | 18 | 1.24 +- 0.06 | 0.54 |
+| 300 | 2 | 36 | 1.61 +- 0.18 | 0.20 |
+
+**The goal is missed.** With unlimited slots the regret is 1.15 +- 0.08 times the reference's, in 0.74 of its time. With two it is 1.48 +- 0.12
+times, in 0.28. By objective, the regret is 1.08 to 1.39 times, with standard errors of 10 to 15%. With two slots the reference has only two
+open trials, so its search is also more sequential. How much of its lead comes from that, rather than from the slow sites, was not measured; the
+two objectives without very slow sites lose as much as the others.

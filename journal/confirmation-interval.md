@@ -126,3 +126,21 @@ as a smaller study: later trials can no longer win, and running them beside the 
 
 The rest of the tail is one whole training at the slowest site, after the choice. In the consortium that is 27 epochs x 3.4 x a
 configuration's cost of up to 1.5, or up to 140 s. Only a result without that site could be sooner.
+
+## Held-out coverage
+
+`python -m benchmarks.search coverage --split held-out --seed-offset 30`, at "Record the failover run with short deadlines", with 5%
+dropouts. It had 8 seeds at 30 trials, 2 at 300, and 2 to 4 at 5,000, where the run was stopped at a fixed time. Studies of 5,000 trials ran only
+with unlimited slots: with two, one had not ended after 7 minutes of CPU time. The interval covered **92% of 416** studies.
+
+| Trials | 12 sites | 71 sites | 240 sites | All |
+|---|---|---|---|---|
+| 30 | 91% of 96, width 0.057 | 93% of 96, 0.016 | 93% of 96, 0.008 | 92% |
+| 300 | 79% of 24, 0.057 | 100% of 24, 0.015 | 88% of 24, 0.007 | 89% |
+| 5,000 | 83% of 12, 0.071 | 100% of 20, 0.020 | 96% of 24, 0.007 | 95% |
+
+By objective, of 68 to 70 studies each: `SlowCliffRidge` 84% (median width 0.043), `FastSiteBias` 90%, `RuggedFunnel` 93%,
+`SlowRegionFunnel` and `SlowStepFunnel` 94%, `OutlierBasins` 96%. `SlowCliffRidge` had 40 of 48 at 30 trials, 9 of 12 at 300 and 10 of 10 at 5,000.
+
+Nine sites that score 0.9 and three slow ones that score 0.6 give 0.824 +- 0.003 in 30 studies of 30 trials, each with every site. With 5%
+dropouts they give 0.819 +- 0.004, and 27 of 30 intervals hold the true 0.825.

@@ -175,6 +175,9 @@ needed 0.74 to 1.16 of the deadline. Nine sites that score 0.9 and three slow on
 
 ### Against waiting for every site
 
+This reference did not have every site. `complete-evaluations.md` has the corrected comparison, and
+`confirmation-interval.md` the later coverage.
+
 Version A. The regret is within 15% on each objective over all sizes together, but the duration is not halved. The reference
 also stops waiting for an overdue site, so it is faster than one that waits for the deadline.
 
