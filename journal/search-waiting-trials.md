@@ -1,5 +1,7 @@
 # One search in which trials wait
 
+The joint model and the regions below have been replaced: see [search-large-studies.md](search-large-studies.md).
+
 ## The problem
 
 The search of `cf0e848` had to decide each release at once, under a quota. On real training it was no
