@@ -66,6 +66,27 @@ At 100 trials the new model alone tied with the joint one (49 against 52, standa
 - Sharing a tournament's choices made no difference early. It is kept because a trace showed a niche with the wrong optimizer for
   3,000 trials; its effect on that was not measured by itself.
 
+## Held-out results
+
+    python -m benchmarks.search large --split held-out --lcbench-directory DIR --output-path output/large.jsonl
+
+One run of the suite at `86e964d`, after the defaults were frozen. Regret x 1000 is the benchmark's: the mean over seeds, then the
+geometric mean over problems. The other columns are from [search-benchmark.md](search-benchmark.md), with 10 seeds.
+
+| Family | Now (runs) | Standard error | Worst run | Before | `cf0e848` | Best packaged peer |
+|---|---|---|---|---|---|---|
+| Real training | 37.2 (20) | 4% | 56 | 43.5 | 40.7 | 40.4 |
+| Interior | 15.1 (40) | 7% | 61 | 20.6 | 22.3 | 24.5 |
+| LCBench | 15.1 (40) | 10% | 60 | 18.3 | 12.5 | 8.3 |
+
+**No family has half the best peer's regret, and LCBench is still worse than at `cf0e848`.** Its tasks end at 10, 8, 18 and 37.
+They were not examined. On the tuning tasks, the misses are optima in another corner of the space. Real training had time for 5 seeds.
+
+**The goal of 500 proposals per second was not reached.** One whole study under the production leader in virtual time, on three
+held-out problems, gave 246 to 275 per CPU second, and the previous search 239 to 270 beside it. The machine was shared: minutes
+earlier the same runs gave 350 to 389. More inducing points, more niches and larger tournaments spent what the per-rung model had
+saved: with 256 points and six fixed centers, a tuning study took 8.8 s. No idle machine was measured.
+
 ## What limits it
 
 - **Basins.** The best basin of `FourBasins` holds 2 to 30% of the initial trials. A study has about 12 young niches, most of which
