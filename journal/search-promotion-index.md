@@ -78,3 +78,48 @@ regional proposals".
 - Maximizing the model's mean harder. Its optimum has 1.4 to 1.6 times the leader's regret on real training at both sizes.
 - Wrong guess: a looser prior on the rungs' correlation, to learn that the first rung is useless, cost +18.
 
+## Held-out results
+
+Commit "Freeze the defaults of small studies", through the production scheduler:
+`python -m benchmarks.search small noisy skewed --split held-out`. Regret x 1000, without a floor, with its standard error; 10 seeds
+of 4 problems (2 for `synthetic`). The last four columns are from [search-benchmark.md](search-benchmark.md), on the same problems
+and seeds; *Before* is its version B. The cells of 300 trials with 1 and 4 open at 240 sites were not run, for lack of CPU time.
+
+| Family | Sites | Trials | Open | Regret | Worst run | Before | `cf0e848` | Best peer | Its regret / ours |
+|---|---|---|---|---|---|---|---|---|---|
+| interior | 12 | 100 | 4 | 66.8 +- 5.5 | 230 | 89.9 | 71.9 | 61.1 optuna-tpe-univariate | 0.91 |
+| interior | 12 | 300 | 8 | 53.6 +- 5.7 | 244 | 85.3 | 56.0 | 43.3 dyhpo | 0.81 |
+| interior | 240 | 100 | 1 | 53.4 +- 5.0 | 230 | 119.0 | 68.1 | 49.4 dyhpo | 0.93 |
+| interior | 240 | 100 | 4 | 48.9 +- 4.2 | 200 | 71.9 | 65.3 | 51.5 dyhpo | 1.05 |
+| interior | 240 | 100 | 8 | 57.4 +- 5.3 | 238 | 72.1 | 61.3 | 48.3 dyhpo | 0.84 |
+| interior | 240 | 300 | 8 | 32.6 +- 3.6 | 230 | 48.7 | 37.1 | 32.6 dyhpo | 1.00 |
+| lcbench | 12 | 100 | 4 | 63.7 +- 5.0 | 192 | 65.7 | 70.9 | 60.6 optuna-gp | 0.95 |
+| lcbench | 12 | 300 | 8 | 46.8 +- 4.7 | 219 | 48.8 | 45.2 | 29.7 optuna-gp | 0.63 |
+| lcbench | 240 | 100 | 1 | 50.9 +- 5.6 | 213 | 65.9 | 44.8 | 44.6 dyhpo | 0.88 |
+| lcbench | 240 | 100 | 4 | 49.5 +- 5.0 | 202 | 52.6 | 47.5 | 50.8 dyhpo | 1.03 |
+| lcbench | 240 | 100 | 8 | 48.1 +- 3.0 | 163 | 51.3 | 46.9 | 51.3 optuna-gp | 1.07 |
+| lcbench | 240 | 300 | 8 | 31.2 +- 2.7 | 138 | 34.7 | 26.0 | 23.7 optuna-gp | 0.76 |
+| network | 12 | 100 | 4 | 93.8 +- 4.6 | 218 | 123.7 | 149.2 | 118.2 dyhpo | 1.26 |
+| network | 12 | 300 | 8 | 81.7 +- 3.6 | 147 | 89.9 | 105.0 | 79.4 dyhpo | 0.97 |
+| network | 240 | 100 | 1 | 78.3 +- 4.0 | 126 | 86.9 | 101.5 | 110.7 dyhpo | 1.41 |
+| network | 240 | 100 | 4 | 87.7 +- 4.1 | 167 | 90.0 | 101.3 | 115.7 dyhpo | 1.32 |
+| network | 240 | 100 | 8 | 93.6 +- 4.1 | 143 | 88.4 | 112.2 | 135.7 mobster | 1.45 |
+| network | 240 | 300 | 8 | 62.6 +- 3.8 | 132 | 60.6 | 76.9 | 69.2 dyhpo | 1.11 |
+| slow | 240 | 100 | 4 | 38.6 +- 2.6 | 71 | 44.7 | 56.9 | 104.3 optuna-tpe | 2.70 |
+| slow | 240 | 300 | 8 | 16.5 +- 1.9 | 49 | 19.4 | 25.7 | 80.5 dyhpo | 4.89 |
+| synthetic | 240 | 100 | 4 | 14.7 +- 1.4 | 31 | 27.5 | 33.8 | 94.5 optuna-tpe | 6.42 |
+| synthetic | 240 | 300 | 8 | 4.4 +- 0.5 | 13 | 6.0 | 9.9 | 68.2 dyhpo | 15.45 |
+
+- **Half the best peer's regret is reached in no cell of real training or LCBench**, only on the synthetic families.
+- **On LCBench as it is, the search is still worse than `cf0e848`** in five of six cells, by 3 to 20%. Each difference is within
+  about two standard errors. Every other family is better in every cell.
+- No run failed completely: the worst regret is about 0.25, where it was 0.7. On real training at 240 sites the mean did not change.
+- Two of the 40 LCBench studies with 1 open recommended a trial without a confirmation.
+
+## What limits it
+
+- **LCBench: the proposals.** On the tuning tasks at 300 trials, the best trial that started has 0.85 of the result's regret. The optima
+  are narrow and at bounds, which the bound weights resist at first, and a third of the epochs go to a first rung that predicts little.
+- **Real training: recognition.** At 100 trials about 10 trials reach 9 epochs, and the model's optimum is worse than its leader. The best
+  of four finalists has 17% less regret than the leader, but each costs 9% of the epochs.
+- **Constants.** This work removed nine and added three. `search/` has more than before, because of the new model and the niches.
