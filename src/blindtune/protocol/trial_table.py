@@ -89,8 +89,7 @@ class TrialTable:
         self._codes: FloatArray = np.zeros((0, 0))
         self._columns: dict[str, AnyArray] = {}
         self._defaults: dict[str, Any] = {}
-        for column in list_columns(type(self)):
-            self.add_column(column.name, column.dtype, column.default)
+        self.add_declared_columns(type(self))
 
     def __len__(self) -> int:
         return len(self.evaluation_ids)
@@ -111,6 +110,11 @@ class TrialTable:
         """Add or replace a column. A row gets `default` whenever an evaluation opens in it."""
         self._columns[name] = np.full((len(self), *shape), default, dtype)
         self._defaults[name] = default
+
+    def add_declared_columns(self, owner: type) -> None:
+        """Add the `Column`s that the class `owner` declares."""
+        for column in list_columns(owner):
+            self.add_column(column.name, column.dtype, column.default)
 
     def find_rows(self, evaluation_ids: IntArray) -> IntArray:
         """Return the row of each evaluation, or -1 if it is not open."""

@@ -15,8 +15,9 @@ REDRAW_RATE = 0.4
 BOUND_MARGIN = 0.25
 
 
-def sample_radii(bounds: tuple[float, float], count: int, rng: np.random.Generator) -> FloatArray:
-    """Return log-uniform radii."""
+def sample_log_uniform(
+    bounds: tuple[float, float], count: int, rng: np.random.Generator
+) -> FloatArray:
     return np.exp(rng.uniform(np.log(bounds[0]), np.log(bounds[1]), count))
 
 
@@ -28,7 +29,7 @@ def sample_neighbors(
     midpoints = (points + rng.permutation(points)) / 2
     is_averaged = (rng.random((len(points), 1)) < AVERAGING_RATE) & (space.choice_counts == 0)
     points = np.where(is_averaged & ~np.isnan(midpoints), midpoints, points)
-    radii = sample_radii(RADIUS_BOUNDS, len(points), rng)
+    radii = sample_log_uniform(RADIUS_BOUNDS, len(points), rng)
     return mutate_points(space, points, radii, rng, bound_margin=0.0)
 
 

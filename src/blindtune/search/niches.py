@@ -11,7 +11,7 @@ from scipy.spatial.distance import cdist
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.search.model.surrogate import Surrogate
-from blindtune.search.mutation import mutate_points, sample_radii
+from blindtune.search.mutation import mutate_points, sample_log_uniform
 
 # The least distances of a new and of a mature niche. Two random configurations are about 1 apart.
 SEPARATIONS = (0.75, 0.25)
@@ -127,7 +127,7 @@ class Niches:
         space, centers = self._space, self.centers
         niches = np.r_[0, 0 : len(centers)]
         parents = space.convert_to_unit(centers[niches])
-        radii = sample_radii(CLIMBING_RADIUS_BOUNDS, len(parents) * CHILD_COUNT, rng)
+        radii = sample_log_uniform(CLIMBING_RADIUS_BOUNDS, len(parents) * CHILD_COUNT, rng)
         radii[::CHILD_COUNT] = 0.0
         points = mutate_points(space, parents.repeat(CHILD_COUNT, axis=0), radii, rng)
         children = space.convert_from_unit(points).reshape(len(parents), CHILD_COUNT, -1)

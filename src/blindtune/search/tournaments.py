@@ -10,7 +10,7 @@ import numpy as np
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.search.model.surrogate import Surrogate
-from blindtune.search.mutation import mutate_points, redraw_points, sample_radii
+from blindtune.search.mutation import mutate_points, redraw_points, sample_log_uniform
 from blindtune.search.niches import Niches
 
 # Studies of fewer trials gain more from one batch by expected improvement.
@@ -63,8 +63,8 @@ class Tournaments:
         scales = 1 + YOUNG_RADIUS_GROWTH * self._niches.compute_separations()[niches]
         self._niches.count_trials(niches[~is_jump])
 
-        radii = (scales * sample_radii(RADIUS_BOUNDS, count, rng)).repeat(TOURNAMENT_SIZE)
-        rates = sample_radii(JUMP_RATE_BOUNDS, count, rng).repeat(TOURNAMENT_SIZE)
+        radii = (scales * sample_log_uniform(RADIUS_BOUNDS, count, rng)).repeat(TOURNAMENT_SIZE)
+        rates = sample_log_uniform(JUMP_RATE_BOUNDS, count, rng).repeat(TOURNAMENT_SIZE)
         niches, is_jump = niches.repeat(TOURNAMENT_SIZE), is_jump.repeat(TOURNAMENT_SIZE)
         parents = self._space.convert_to_unit(centers)[niches]
         margins = rng.uniform(0, MAX_JUMP_MARGIN, (len(parents), 1))

@@ -66,7 +66,7 @@ class StudyDrivers:
         return [each for each in self._drivers.values() if each.study.progress.ended_time is None]
 
     def _add_drivers(self) -> None:
-        drivers = self._drivers
+        drivers, limit = self._drivers, compute_active_study_limit(self._state.roster.active_count)
         counts = Counter(
             each.study.terms.dataset
             for each in drivers.values()
@@ -75,7 +75,7 @@ class StudyDrivers:
         for study in sorted(self._state.studies, key=lambda study: -study.spec.priority):
             progress, dataset = study.progress, study.terms.dataset
             may_run = progress.state == StudyState.RUNNING
-            may_run &= counts[dataset] < compute_active_study_limit(self._state.roster.active_count)
+            may_run &= counts[dataset] < limit
             must_prune = progress.waiting_count and progress.state.is_terminal
             if study.index not in drivers and (may_run or progress.open_count or must_prune):
                 drivers[study.index] = StudyDriver(self._state, study, self._outbox)

@@ -8,7 +8,7 @@ from blindtune.coordinator.scheduling.timing import TimingModel
 from blindtune.protocol.messages import DeclineReason, Ready
 from blindtune.protocol.trial_table import get_rungs, group_indices_by_value
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
-from blindtune.schema.columns import Column, list_columns
+from blindtune.schema.columns import Column
 
 # The values of `Progress.site_status`, besides those of `DeclineReason`.
 PENDING, READY, SILENT = 0, 1, 255
@@ -46,8 +46,7 @@ class Progress:
         self._trials = context.state.trials
         self._site_count = site_count = context.state.roster.site_count
         self.timing = TimingModel(site_count)
-        for column in list_columns(Progress):
-            self._trials.add_column(column.name, column.dtype, column.default)
+        self._trials.add_declared_columns(Progress)
         self.site_status = SiteMatrix(self._trials, "site_status", np.uint8(PENDING), site_count)
         self.start_age = SiteMatrix(self._trials, "start_age", np.float32(np.nan), site_count)
         self._reports: dict[int, _Reports] = {}
@@ -121,8 +120,10 @@ class Progress:
             elif status == READY:
                 self.ready_count[:] += np.bincount(rows, minlength=len(self._trials))
                 studies = self._trials.study_indices[rows]
-                counts = np.bincount(studies) * np.count_nonzero(np.bincount(studies))
-                strides = 1 + counts // (_SAMPLE_COUNT * self._site_count)
+                counts = np.bincount(studies)
+                strides = 1 + counts * np.count_nonzero(counts) // (
+                    _SAMPLE_COUNT * self._site_count
+                )
                 is_sampled = (rows + sites) % strides[studies] == 0
                 self._measure_trainings(rows[is_sampled], sites[is_sampled], now)
             elif status != SILENT:

@@ -23,7 +23,7 @@ from blindtune.protocol.trial_table import (
     group_indices_by_value,
 )
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
-from blindtune.schema.columns import Column, list_columns
+from blindtune.schema.columns import Column
 from blindtune.schema.errors import InputError
 from blindtune.schema.space import SearchSpace
 from blindtune.site.core.budgets import SiteBudgets
@@ -59,8 +59,7 @@ class _VolatileColumns:
 
     def __init__(self, trials: LedgerTrials) -> None:
         self._trials = trials
-        for column in list_columns(_VolatileColumns):
-            trials.add_column(column.name, column.dtype, column.default)
+        trials.add_declared_columns(_VolatileColumns)
 
     def __getitem__(self, name: str) -> AnyArray:
         return self._trials[name]
