@@ -32,17 +32,24 @@ class _TracedStudy(SimulatedStudy):
             self.incumbents.append(Incumbent(self.now, int(epochs), results.codes[trial]))
 
 
-def run_cf0e848(settings: RunSettings, objective: Objective) -> StudyTrace:
+def convert_settings(settings: RunSettings, **previous_fields: int) -> PreviousSettings:
     fields = msgspec.structs.asdict(settings)
     del fields["method"], fields["offline_count"]
-    study = _TracedStudy(PreviousSettings(**fields), objective)
-    study.run_to_completion()
+    return PreviousSettings(**fields, **previous_fields)
+
+
+def summarize_study(study: SimulatedStudy) -> StudySummary:
     results, final = study.get_results(), study.recommendations[-1][1]
-    summary = StudySummary(
+    return StudySummary(
         seconds=study.now,
         epochs=study.assigned_epochs,
         budget_share=study.aggregation.compute_budget_share((results.outcomes > 0).sum(axis=0)),
         noise_sd=float(np.nanmedian(results.noise_sds)),
         interval=(float(final.lower_bound), float(final.upper_bound)),
     )
-    return StudyTrace({"own": study.incumbents}, summary)
+
+
+def run_cf0e848(settings: RunSettings, objective: Objective) -> StudyTrace:
+    study = _TracedStudy(convert_settings(settings), objective)
+    study.run_to_completion()
+    return StudyTrace({"own": study.incumbents}, summarize_study(study))

@@ -98,6 +98,11 @@ def get_cohorts(result):
     return unpack_rows(result.state.history.cohort, result.state.roster.site_count)
 
 
+def list_plan_times(result):
+    logged = map(records.decode_record, result.payloads)
+    return [each.time for each in logged if isinstance(each.event, records.RoundPlanned)]
+
+
 def get_durations(result):
     return result.state.history.closed_time - result.state.history.opened_time
 

@@ -5,10 +5,9 @@ import pytest
 
 from blindtune.coordinator.rounds.interface import RoundDurations
 from blindtune.coordinator.scheduling.packing import DueEvaluations, pack_rounds
-from blindtune.protocol import records
 from blindtune.protocol.messages import MAX_PLAN_EVALUATIONS
 from blindtune.simulation.model.rounds import IdealRoundEngine
-from tests.scheduling.support import run_campaign
+from tests.scheduling.support import list_plan_times, run_campaign
 
 FLAGS = ("is_urgent", "is_last_attempt", "is_expiring", "has_slow_links")
 
@@ -77,8 +76,7 @@ def test_congestion_makes_rounds_fewer(monkeypatch, delay, round_count, seconds)
     monkeypatch.setattr(IdealRoundEngine, "get_durations", lambda engine: durations)
     studies = [{"concurrent_trials": 300}]
     result = run_campaign([1] * 30, 20, 25, studies=studies, dropout_probability=0.15)
-    logged = map(records.decode_record, result.payloads)
-    plan_times = [each.time for each in logged if isinstance(each.event, records.RoundPlanned)]
+    plan_times = list_plan_times(result)
     times, counts = np.unique(plan_times, return_counts=True)
     assert counts.max() == round_count
     assert np.diff(times).min() == pytest.approx(seconds, abs=0.5)

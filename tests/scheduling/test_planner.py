@@ -5,7 +5,7 @@ import numpy as np
 from blindtune.coordinator.scheduling import planner
 from blindtune.protocol import records
 from blindtune.simulation.model.rounds import IdealRoundEngine
-from tests.scheduling.support import run_campaign
+from tests.scheduling.support import list_plan_times, run_campaign
 
 
 def test_tight_evaluations_that_found_no_round_take_the_next_prepared_one(monkeypatch):
@@ -27,6 +27,5 @@ def test_tight_evaluations_that_found_no_round_take_the_next_prepared_one(monkey
     result = run_campaign(
         [1] * 6, 4, 20, studies=[{"concurrent_trials": 8}], config={"interval_per_site": 0.1}
     )
-    logged = map(records.decode_record, result.payloads)
-    plan_times = [each.time for each in logged if isinstance(each.event, records.RoundPlanned)]
+    plan_times = list_plan_times(result)
     assert np.diff(plan_times[:4]).max() < 0.3
