@@ -43,6 +43,9 @@ Whole studies of 60 trials, with the production search (model, seed 2, nothing a
 | 71 | 0.62 | 0.58 | 0.47 | 0.44 (seed 1) |
 | 240 | 0.60 | 0.61 | 0.48 | 0.46 |
 
+With the final search, at 71 sites and 2 slots, seeds 1, 901, 902 and 903 give 0.56, 0.66, 0.59 and 0.64, and with the slow
+twentieth 0.45, 0.49, 0.47 and 0.50.
+
 With 2 slots the search takes 200 s. A confirmation trains 27 fresh epochs at the slowest site, which takes 90 s, or
 150 to 215 s with the slow twentieth, while the others have nothing left to do. To reach 0.6 there, it would have to start before
 half of the trials have. With 300 trials and the random sampler, the slow twentieth still gives 0.56.
