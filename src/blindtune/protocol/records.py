@@ -159,6 +159,12 @@ class EvaluationsAssigned(Event, frozen=True):
     sites: bytes
 
 
+class DeadlinesStarted(Event, frozen=True):
+    """These offers get their deadlines. Before format 3, a deadline started at the opening."""
+
+    evaluation_ids: IntArray
+
+
 class RoundOpened(Event, frozen=True):
     """A round id is bound to the current session table."""
 
@@ -239,6 +245,7 @@ LogEvent: TypeAlias = (
     | TrialsStarted
     | TrialsDecided
     | EvaluationsAssigned
+    | DeadlinesStarted
     | RoundOpened
     | RoundPlanned
     | RoundCommitted
@@ -253,14 +260,14 @@ LogEvent: TypeAlias = (
 class LogRecord(msgspec.Struct, frozen=True, eq=False):
     """An event and its Unix time. Times decrease only at a `ClockCorrected`."""
 
-    format_version: Literal[1, 2]
+    format_version: Literal[1, 2, 3]
     time: float
     event: LogEvent
 
 
 def encode_record(time: float, event: LogEvent) -> bytes:
     """Return the log payload of `event`."""
-    return encode_struct(LogRecord(2, time, event))
+    return encode_struct(LogRecord(3, time, event))
 
 
 decode_record = StructDecoder[LogRecord](LogRecord, LogFormatError, "log record").decode

@@ -1,0 +1,17 @@
+"""The fixed durations on which P3 and P4 rest, in seconds. None of them is an estimate."""
+
+# A site starts a queued training only this long after it sent a report that the leader has read.
+LEASE_SECONDS = 10.0
+# Detecting a silently cut leader, an election, and the new leader's first steps.
+_FAILOVER_SECONDS = 8.0
+# A handshake, a preparation and a round.
+_CLOSING_ROUND_TRIPS = 5
+_LINK_SECONDS_PER_SITE = 0.004
+
+
+def compute_closing_seconds(
+    site_count: int, round_trip_seconds: float, deadline_base_seconds: float
+) -> float:
+    """Return the length of the closing window: the end of a deadline, with no optional waiting."""
+    seconds = _FAILOVER_SECONDS + _CLOSING_ROUND_TRIPS * round_trip_seconds
+    return min(seconds + _LINK_SECONDS_PER_SITE * site_count, deadline_base_seconds)
