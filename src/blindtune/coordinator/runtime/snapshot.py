@@ -34,7 +34,7 @@ class SnapshotError(BlindtuneError):
 class _Header(msgspec.Struct, kw_only=True):
     """From `entry_hashes` on, each field is the state's attribute of that name."""
 
-    format_version: Literal[1, 2]
+    format_version: Literal[1, 2, 3]
     study_headers: list[tuple[StudyCreated, StudyProgress]]
     trial_limit: int
     version_1_rho: FloatArray = msgspec.field(default=NO_FLOATS, name="spent_rho")
@@ -74,7 +74,7 @@ _decode_header = StructDecoder[_Header](_Header, SnapshotError, "snapshot header
 def capture_snapshot(state: CampaignState) -> dict[str, AnyArray]:
     """Return arrays that later changes of `state` do not affect. Immutable rows are not copied."""
     header = _Header(
-        format_version=2,
+        format_version=3,
         study_headers=[(study.definition, study.progress) for study in state.studies],
         trial_limit=state.trials.trial_limit,
         **{name: getattr(state, name) for name in _STATE_FIELDS},
