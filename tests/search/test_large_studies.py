@@ -28,7 +28,7 @@ class OptimisticModel(Extrapolation):
         return forecast._replace(means=10.0 * (self._history.release_counts[trials] == 0))
 
 
-def test_ranking_keeps_released_trials_behind_better_open_ones() -> None:
+def test_trial_without_a_release_is_not_ranked() -> None:
     objective = SmoothBowl(SITE_COUNT, 0)
     spec = build_spec(objective, trial_count=900, concurrent_trials=400, sampler="random")
     study = DrivenStudy(objective, spec)
@@ -41,8 +41,7 @@ def test_ranking_keeps_released_trials_behind_better_open_ones() -> None:
     ranker = Ranker(OptimisticModel())
     ranker.rank_trials(history)
     release_counts = history.release_counts[ranker.rank_trials(history).trials]
-    assert release_counts[0] == 0
-    assert release_counts.any()
+    assert release_counts.all()
 
 
 class TwoPeaks:

@@ -8,6 +8,7 @@ import pytest
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.study import EndReason, Outcome
 from blindtune.search.history import DIVERGENCE_SDS, History
+from blindtune.search.proposals import MIN_MODELED_TRIAL_COUNT
 from blindtune.search.search import Search
 from blindtune.simulation.objectives import ConditionalOptimizers, Params, SmoothBowl
 from tests.search.driver import DrivenStudy, build_spec
@@ -98,6 +99,17 @@ def test_limit_ends_the_study_confirmed(fields: dict, precision: float, end_reas
     advice = DrivenStudy(Hill(), spec, precision=precision).run_study().advice
     assert advice.end_reason == end_reason
     assert advice.recommendation.confirmation_count == 1
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("concurrent_trials", [1, 4, 60])
+def test_plateau_does_not_end_a_study_that_improves(concurrent_trials: int, seed: int) -> None:
+    objective = SmoothBowl(SITE_COUNT, seed)
+    study = run_study(
+        objective, trial_count=80, concurrent_trials=concurrent_trials, plateau_trials=12, seed=seed
+    )
+    assert len(study.get_results().codes) > MIN_MODELED_TRIAL_COUNT + 12
+    assert study.compute_final_score() > study.compute_true_scores(range(13)).max()
 
 
 @pytest.mark.parametrize("max_epochs", [1, 20, 27, 28, 60])

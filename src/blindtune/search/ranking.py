@@ -9,7 +9,6 @@ from blindtune.schema.study import Outcome
 from blindtune.search.acquisition import compute_gains
 from blindtune.search.history import History
 from blindtune.search.model.forecast import Forecast, TrialModel
-from blindtune.search.tournaments import MIN_TRIAL_COUNT
 
 # The forecasts of this many of the best trials are kept up to date.
 CONTENDER_COUNT = 32
@@ -73,11 +72,6 @@ class Ranker:
         is_eligible = history.release_counts > 0
         order = np.argsort(-self._scores)
         is_selected[order[is_eligible[order]][:CONTENDER_COUNT]] = True
-        if len(history.codes) >= MIN_TRIAL_COUNT:
-            # The model's optimum starts as a trial, and is better known than most releases.
-            is_selected[order[:CONTENDER_COUNT]] = True
-            is_selected[len(is_selected) - added_count :] = True
-            is_eligible[history.open_trials] = True
         trials = np.flatnonzero(is_selected & is_eligible)
         self._model.set_reference(history.codes[self._leader])
         forecast = self._model.forecast_trials(trials)

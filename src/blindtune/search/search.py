@@ -16,7 +16,7 @@ from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.features import FeatureEncoder
 from blindtune.search.model.forecast import TrialModel
 from blindtune.search.model.surrogate import Surrogate
-from blindtune.search.proposals import Proposer
+from blindtune.search.proposals import MIN_MODELED_TRIAL_COUNT, Proposer
 from blindtune.search.ranking import Promotions, Ranker, Ranking, queue_promotions
 from blindtune.search.recommendation import (
     recommend_challenger,
@@ -130,13 +130,19 @@ class Search:
         return Steps(np.full(len(codes), NEW_TRIAL), rungs, codes, flags, flags)
 
     def _detect_plateau(self, history: History, ranking: Ranking) -> bool:
-        """Return whether `plateau_trials` followed the first trial that is about the best."""
-        if self._spec.plateau_trials is None:
+        """Return whether `plateau_trials` released trials were proposed after the best results.
+
+        The best results are the incumbent and each rung's best release. The initial design and the
+        trials that started concurrently with one of those could not learn from it, so none counts.
+        """
+        spec = self._spec
+        if spec.plateau_trials is None:
             return False
-        forecast = ranking.forecast
-        first_trial = ranking.trials[forecast.means >= ranking.incumbent - forecast.sds[0]].min()
-        later_count = np.count_nonzero(history.release_counts[first_trial + 1 :])
-        return bool(later_count >= self._spec.plateau_trials)
+        best_trials = np.nan_to_num(history.scores, nan=-np.inf).argmax(axis=0)
+        design_count = 0 if spec.sampler == "random" else MIN_MODELED_TRIAL_COUNT
+        last_trial = max(ranking.trials[0], best_trials.max(), design_count - 1)
+        later_counts = history.release_counts[last_trial + spec.concurrent_trials :]
+        return bool(np.count_nonzero(later_counts) >= spec.plateau_trials)
 
     def _reset_models(self) -> None:
         surrogate = None
