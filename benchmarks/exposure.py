@@ -8,12 +8,12 @@ with more noise at equal exposure budgets.
 import numpy as np
 import typer
 
+from blindtune.privacy.effective_size import compute_min_split_weights
 from blindtune.privacy.exposure import (
     BASE_SPLIT_WEIGHT,
     DEFAULT_EXPOSURE_BUDGET,
     REFERENCE_NOISE,
     ExposureBalances,
-    compute_min_split_weights,
     compute_noise_factors,
     update_split_rates,
 )
@@ -53,7 +53,10 @@ def measure_case(case, split_weight, dropout_probability, is_paced, seed):
         ready = ready[ready.sum(axis=1) >= cohort_size]
         whole_groups, members = add_split_members(dataset, ready, cohort_size, balances)
         is_whole = whole_groups[:, dataset.group_indices]
-        split_weights = compute_min_split_weights(is_whole.sum(axis=1), cohort_size)
+        floors = (is_whole | members).sum(axis=1)
+        split_weights = compute_min_split_weights(
+            1.0 * is_whole, 1.0 * members, floors, cohort_size
+        )
         if split_weight != "lowest":
             split_weights[:] = split_weight
         # No release is planned with a higher charge than the base weight has at the noise floor.

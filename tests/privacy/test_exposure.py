@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from blindtune.coordinator.state.exposure import ExposureMirror
 from blindtune.privacy.exposure import (
     ExposureBalances,
-    compute_min_split_weights,
     compute_noise_factors,
 )
 from blindtune.privacy.planner import SiteBudget
@@ -25,22 +24,27 @@ from tests.lying_coordinator.sites import create_roster
 from tests.studies.support import ScriptedCampaign
 
 PROFILE = SiteProfile(SiteBudget(1.0, 1000, 0.2), 0)
+BASE_CHARGE = (26 / 256 / 0.2) ** 2
 
 
 class Leader:
-    """Plans one study with a total noise of 0.2, at which a split member pays 0.25."""
+    """Plans one study with a total noise of 0.2, at which the base weight costs `BASE_CHARGE`."""
 
-    def __init__(self, site_count, cohort_size):
+    def __init__(self, site_count, cohort_size, site_weights=()):
         self.roster, _ = create_roster(site_count, cohort_size, 0, group_size=4)
         self.dataset = self.roster.datasets[0]
         self.catalog, self.trials, self.mirror = StudyCatalog(), TrialTable(), ExposureMirror()
-        self.catalog.add_study(create_terms(0))
+        self.catalog.add_study(create_terms(0, site_weights=tuple(site_weights)))
         self.mirror.adopt_roster(self.roster)
         self.release_count = 0
 
     def get_balances(self):
         balances = self.mirror.get_balances("default", [PROFILE] * self.roster.site_count)
         return balances._replace(study_precision=self.release_count / 0.2**2)
+
+    def check_plan(self, plan):
+        studies = np.zeros_like(plan.evaluation_ids)
+        return PlanValues(plan, PlanCohorts(plan, self.roster), self.catalog, studies)
 
     def replace_trials(self, count):
         trials = self.trials
@@ -112,25 +116,14 @@ def test_noise_follows_the_split_rate_of_the_evaluations_own_members():
     assert factors == pytest.approx([1, 10], rel=1e-3)
 
 
-@pytest.mark.parametrize("cohort_size", [2, 6, 16, 60, 160])
-def test_lowest_split_weight_keeps_a_third_of_k_as_the_effective_size(cohort_size):
-    counts = np.arange(cohort_size + 9)
-    for least_count, weight in enumerate(compute_min_split_weights(counts, cohort_size)):
-        whole, split = np.meshgrid(counts[least_count:], counts)
-        is_released = whole + split >= cohort_size
-        whole, split = whole[is_released], split[is_released]
-        sizes = (whole + weight * split) ** 2 / (whole + weight**2 * split)
-        assert sizes.min() >= 0.33 * cohort_size
-
-
-@pytest.mark.parametrize(("margin", "expected"), [(0, 0.004), (4, 0.06)])
+@pytest.mark.parametrize(("margin", "expected"), [(0, 1 / 256), (4, 14 / 256)])
 def test_split_weight_is_the_lowest_that_is_safe_after_the_permitted_dropouts(margin, expected):
     leader, sites = Leader(24, 16), ~np.isin(np.arange(24), [0, 4, 8, 12])
     plan = leader.plan_first_attempt(leader.replace_trials(1), sites, margin)
     assert plan.split_weights == pytest.approx([expected])
-    PlanCohorts(plan, leader.roster)
-    with pytest.raises(RemoteProtocolError, match=rf"split_weights must be in \[{expected}, 1\]"):
-        PlanCohorts(replace(plan, split_weights=0.99 * plan.split_weights), leader.roster)
+    leader.check_plan(plan)
+    with pytest.raises(RemoteProtocolError, match="split_weights"):
+        leader.check_plan(replace(plan, split_weights=plan.split_weights - 1 / 256))
 
 
 def test_confirmations_spend_only_a_tenth_of_a_budget_on_a_higher_weight():
@@ -141,7 +134,7 @@ def test_confirmations_spend_only_a_tenth_of_a_budget_on_a_higher_weight():
         ).split_weights
         for _ in range(100)
     ]
-    assert (weights[0], weights[-1]) == (0.1, 0.004)
+    assert (weights[0], weights[-1]) == (26 / 256, 1 / 256)
     assert leader.get_balances().remaining.min() > 44.5
 
 
@@ -188,10 +181,12 @@ def test_an_evaluation_costs_the_maximum_over_its_attempts():
     ids = leader.replace_trials(1)
     for first_site, factor in ((0, 2.0), (2, 1.0), (1, 5.0)):
         leader.plan_last_attempt(ids, np.arange(8) >= first_site, noise_factors=np.array([factor]))
-    assert leader.mirror.spent["default"] == pytest.approx([0.0625] * 2 + [0.25] * 6)
+    assert leader.mirror.spent["default"] == pytest.approx(
+        [BASE_CHARGE / 4] * 2 + [BASE_CHARGE] * 6
+    )
     statement = leader.mirror.create_statement(7, leader.roster, leader.trials)
     assert statement.evaluation_ids == ids
-    assert statement.charges == pytest.approx([0.25])
+    assert statement.charges == pytest.approx([BASE_CHARGE])
 
 
 def test_mirror_adopts_a_ledgers_charges_and_keeps_them_for_a_new_key():

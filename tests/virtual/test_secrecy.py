@@ -7,7 +7,8 @@ import pytest
 
 from blindtune.coordinator.runtime.snapshot import capture_snapshot
 from blindtune.crypto.fixed_point import SCALE
-from blindtune.privacy.exposure import BASE_SPLIT_WEIGHT, MIN_SPLIT_WEIGHT
+from blindtune.privacy.effective_size import MIN_SPLIT_WEIGHT
+from blindtune.privacy.exposure import BASE_SPLIT_WEIGHT
 from blindtune.protocol import mask_removal, messages, site_round
 from tests.deterministic.scenario import Fault, FaultKind
 from tests.deterministic.verdict import compute_plaintext

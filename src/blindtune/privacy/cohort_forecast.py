@@ -5,7 +5,7 @@ import math
 import msgspec
 import numpy as np
 
-from blindtune.privacy.exposure import compute_min_split_weights
+from blindtune.privacy.effective_size import compute_min_split_weights
 from blindtune.schema.arrays import BoolArray, IntArray
 
 
@@ -41,7 +41,10 @@ def forecast_cohorts(
 
     def describe_cohort(whole_count: int, floor: int = minimum_cohort_size) -> CohortSize:
         site_count = max(whole_count, floor)
-        weight = float(compute_min_split_weights(np.array([whole_count]), minimum_cohort_size)[0])
+        is_whole, floors = np.arange(site_count)[None] < whole_count, np.array([floor])
+        weight = compute_min_split_weights(
+            is_whole.astype(float), (~is_whole).astype(float), floors, minimum_cohort_size
+        ).item()
         total_weight = whole_count + weight * (site_count - whole_count)
         honest_count = floor - max(colluder_count, 1)
         return CohortSize(site_count, math.sqrt(site_count / honest_count) / total_weight, weight)

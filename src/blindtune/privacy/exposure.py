@@ -7,19 +7,18 @@ most `B * d**2` in zCDP. No unbiased estimate of either score has a standard err
 `1 / sqrt(2 * B)`. journal/exposure-budget.md has the measurements.
 """
 
-import functools
 import math
 from typing import NamedTuple
 
 import numpy as np
 
-from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.privacy.effective_size import SAFE_WEIGHT_RATIO
+from blindtune.schema.arrays import BoolArray, FloatArray
 
 DEFAULT_EXPOSURE_BUDGET = 50.0
 MAX_EXPOSURE_BUDGET = 1e30
-MIN_SPLIT_WEIGHT = 0.004
-# With this split weight, every cohort's effective size is at least this fraction of K.
-BASE_SPLIT_WEIGHT, MIN_EFFECTIVE_FRACTION = 0.1, 0.33
+# The split weight of a cohort without whole groups, and of an affordable confirmation.
+BASE_SPLIT_WEIGHT = SAFE_WEIGHT_RATIO
 # With this noise on a total, a single site's sigma is within the sampler's range.
 MAX_SPLIT_NOISE = 2.0**15
 # The default noise floor. No release takes a larger part of a budget than one with this noise does.
@@ -27,6 +26,8 @@ REFERENCE_NOISE = 0.2
 
 _MAX_CHARGE_FRACTION = 1.001 * (BASE_SPLIT_WEIGHT / REFERENCE_NOISE) ** 2 / DEFAULT_EXPOSURE_BUDGET
 _MIN_THRESHOLD = 0.5
+# This balance pays for 2**17 values at `MAX_SPLIT_NOISE`, which is more than a plan has.
+_MIN_SPLIT_BALANCE = 2**17 / MAX_SPLIT_NOISE**2
 # The budget is lifelong, so it is paced for this multiple of the running studies' whole demand.
 _DEMAND_FACTOR = 2.0
 # `ExposureBalances.split_rates` follows about this many planned evaluations.
@@ -47,30 +48,10 @@ class ExposureBalances(NamedTuple):
     study_precision: float = 0.0
     split_rates: FloatArray | float = 0.0
 
-
-def compute_min_split_weights(whole_counts: IntArray, minimum_cohort_size: int) -> FloatArray:
-    """Return the lowest split weight of cohorts that keep at least `whole_counts` in whole groups.
-
-    With it, the effective size `sum(weights)**2 / sum(weights**2)` of any K survivors or more is at
-    least `MIN_EFFECTIVE_FRACTION * K`.
-    """
-    return _tabulate_min_split_weights(minimum_cohort_size).take(whole_counts, mode="clip")
-
-
-@functools.cache
-def _tabulate_min_split_weights(minimum_cohort_size: int) -> FloatArray:
-    weights = np.append(
-        MIN_SPLIT_WEIGHT, np.linspace(BASE_SPLIT_WEIGHT / 10, BASE_SPLIT_WEIGHT, 10)
-    )
-    whole_counts = np.arange(minimum_cohort_size + 1)[:, None]
-    split_counts = minimum_cohort_size - whole_counts
-    sizes = (whole_counts + split_counts * weights) ** 2 / (
-        whole_counts + split_counts * weights**2
-    )
-    is_sufficient = sizes >= MIN_EFFECTIVE_FRACTION * minimum_cohort_size
-    minimums = np.append(BASE_SPLIT_WEIGHT, weights[is_sufficient.argmax(axis=1)][1:])
-    # More whole members may survive than are guaranteed, and the size is not monotone in them.
-    return np.maximum.accumulate(minimums[::-1])[::-1]
+    @property
+    def can_split(self) -> BoolArray:
+        """Whether each site can afford to be a split member."""
+        return self.remaining > _MIN_SPLIT_BALANCE
 
 
 def update_split_rates(

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.crypto.keys import compute_digest
-from blindtune.privacy.exposure import compute_min_split_weights
+from blindtune.privacy.effective_size import MIN_SPLIT_WEIGHT
 from blindtune.privacy.noise import compute_site_sigmas
 from blindtune.protocol.bitmaps import decode_bitmap, decode_bitmaps
 from blindtune.protocol.codec import RemoteProtocolError
@@ -32,7 +32,7 @@ class StudyCatalog:
         self.score_ranges: FloatArray = np.zeros((0, 2))
         self.record_caps: IntArray = np.zeros(0, np.int64)
         self.maximizes: BoolArray = np.zeros(0, np.bool_)
-        self.has_weights: BoolArray = np.zeros(0, np.bool_)
+        self.min_weights: FloatArray = np.zeros(0)
         self.reported_metric_counts: IntArray = np.zeros(0, np.int64)
         self.dataset_names: AnyArray = np.zeros(0, object)
 
@@ -48,7 +48,7 @@ class StudyCatalog:
         self.score_ranges = np.vstack([self.score_ranges, terms.score_range])
         self.record_caps = np.append(self.record_caps, terms.record_cap or 1)
         self.maximizes = np.append(self.maximizes, terms.maximize)
-        self.has_weights = np.append(self.has_weights, bool(terms.site_weights))
+        self.min_weights = np.append(self.min_weights, min(terms.site_weights, default=1))
         metric_count = len(terms.reported_metrics)
         self.reported_metric_counts = np.append(self.reported_metric_counts, metric_count)
         self.dataset_names = np.append(self.dataset_names, np.array([terms.dataset], object))
@@ -115,14 +115,6 @@ def select_whole_groups(dataset: Dataset, sites: BoolArray) -> BoolArray:
     return whole
 
 
-def compute_split_weight_limits(
-    whole_counts: IntArray, sizes: IntArray, slack: int, minimum_cohort_size: int
-) -> FloatArray:
-    """Return each cohort's lowest split weight. All that its floor lets it lose may be whole."""
-    lost_counts = np.minimum(sizes - minimum_cohort_size, slack)
-    return compute_min_split_weights(whole_counts - lost_counts, minimum_cohort_size)
-
-
 class PlanCohorts:
     """A plan's participants and cohorts. A cohort is some whole groups and some split members.
 
@@ -138,6 +130,7 @@ class PlanCohorts:
     def __init__(self, plan: Plan, roster: Roster) -> None:
         self._plan = plan
         self._roster = roster
+        self.minimum_size = roster.minimum_cohort_size
         try:
             self.dataset = dataset = roster.get_dataset(plan.dataset)
         except InputError as error:
@@ -154,8 +147,6 @@ class PlanCohorts:
         self.participants = decode_bitmap(plan.participants, roster.site_count)
         self.sizes = self.count_members(dataset.active_mask)
         self.floors: IntArray = np.maximum(roster.minimum_cohort_size, self.sizes - plan.slack)
-        if plan.split_members:
-            self._check_split_weights()
 
     def _check_fields(self) -> None:
         plan, count = self._plan, len(self._plan.evaluation_ids)
@@ -166,6 +157,8 @@ class PlanCohorts:
             )
         if len(plan.extra_value_counts) not in (0, count):
             raise RemoteProtocolError(f"extra_value_counts must have 0 or {count} elements")
+        if not ((plan.split_weights >= MIN_SPLIT_WEIGHT) & (plan.split_weights <= 1)).all():
+            raise RemoteProtocolError(f"split_weights must be in [{MIN_SPLIT_WEIGHT:g}, 1]")
         if not (plan.noise_factors >= 1).all():
             raise RemoteProtocolError("noise_factors must be at least 1")
         if not self.dataset.has_groups and self.groups.any():
@@ -174,18 +167,6 @@ class PlanCohorts:
             is_excluded = self.expand_whole_groups() | ~self.dataset.active_mask
             if (self.split_members & is_excluded).any():
                 raise RemoteProtocolError("a split member is in a whole group, or is inactive")
-
-    def _check_split_weights(self) -> None:
-        whole_counts = self.sizes - np.count_nonzero(self.split_members, axis=1)
-        minimums = compute_split_weight_limits(
-            whole_counts, self.sizes, self._plan.slack, self._roster.minimum_cohort_size
-        )
-        weights = self._plan.split_weights
-        if not (is_valid := (weights >= minimums) & (weights <= 1)).all():
-            raise RemoteProtocolError(
-                f"split_weights must be in [{minimums[is_valid.argmin()]:g}, 1] for evaluation "
-                f"{self._plan.evaluation_ids[is_valid.argmin()]}"
-            )
 
     def count_members(self, sites: BoolArray) -> IntArray:
         """Return how many of `sites` each cohort has."""
@@ -221,9 +202,7 @@ class PlanCohorts:
 
     def expand_whole_groups(self, sites: slice = slice(None)) -> BoolArray:
         """Return which of `sites` are in a whole group, with shape (evaluations, sites)."""
-        dataset = self.dataset
-        is_whole: BoolArray = self.groups.take(dataset.group_indices[sites], axis=1)
-        return is_whole & dataset.active_mask[sites]
+        return self.dataset.expand_groups(self.groups, sites)
 
     def expand_to_sites(self) -> BoolArray:
         """Return the cohorts with shape (evaluations, sites)."""

@@ -1,27 +1,38 @@
 """Pure functions with which the leader chooses split members, weights and noise for a plan."""
 
+from collections.abc import Sequence
 from typing import NamedTuple
 
 import numpy as np
 from msgspec.structs import replace
 
+from blindtune.metrics.weights import equalize_weights
+from blindtune.privacy.effective_size import (
+    MIN_EFFECTIVE_FRACTION,
+    SAFE_WEIGHT_RATIO,
+    compute_min_effective_sizes,
+    compute_min_split_weights,
+)
 from blindtune.privacy.exposure import (
     BASE_SPLIT_WEIGHT,
     MAX_SPLIT_NOISE,
     ExposureBalances,
-    compute_min_split_weights,
     compute_noise_factors,
     update_split_rates,
 )
 from blindtune.protocol.bitmaps import encode_bitmap
 from blindtune.protocol.messages import PLAN_VERSION, Plan
-from blindtune.protocol.plan import StudyCatalog, compute_split_weight_limits
-from blindtune.protocol.plan_values import compute_exposures, compute_value_noise
+from blindtune.protocol.plan import StudyCatalog, select_whole_groups
+from blindtune.protocol.plan_values import (
+    compute_exposures,
+    compute_value_noise,
+    find_distinct_cohorts,
+)
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
-# Factors are sent as float32. This margin covers their rounding.
-_ROUNDING_FACTOR = 1 + 2.0**-22
+# Noise factors are rounded up to this many significant bits, so that they compress well.
+_FACTOR_BITS = 6
 # No score in a range has a standard deviation above half of it, so a mean with more noise is of no
 # use. P4 still requires its release. With this further factor, that costs next to no exposure.
 _UNINFORMATIVE_MEAN_NOISE = 0.5
@@ -47,19 +58,16 @@ def add_split_members(
     Sites with more exposure budget left come first. A cohort stays below its target if too few
     sites are ready. `ready` has shape (evaluations, sites).
     """
-    group_indices = dataset.group_indices
-    membership = np.eye(group_indices.max() + 1, dtype=np.float32)[group_indices]
-    membership *= dataset.active_mask[:, None] & dataset.has_groups
+    membership = dataset.membership
     groups = ((~ready).astype(np.float32) @ membership == 0) & membership.any(axis=0)
-    is_whole = groups.take(group_indices, axis=1) & dataset.active_mask
-    deficits = target_sizes - is_whole.sum(axis=1)
+    deficits = target_sizes - dataset.count_members(groups)
     rows = np.flatnonzero(deficits > 0)
     order = np.argsort(-balances.remaining, kind="stable")
-    candidates = _select_candidates(dataset, ready[rows] & ~is_whole[rows], balances)[:, order]
+    is_outside = ready[rows] & ~dataset.expand_groups(groups[rows])
+    candidates = _select_candidates(dataset, is_outside, balances).take(order, axis=1)
+    candidates &= candidates.cumsum(axis=1, dtype=np.int32) <= deficits[rows, None]
     split_members = np.zeros(ready.shape, np.bool_)
-    split_members[np.ix_(rows, order)] = candidates & (
-        candidates.cumsum(axis=1) <= deficits[rows, None]
-    )
+    split_members[rows] = candidates.take(order.argsort(), axis=1)
     return Cohorts(groups, split_members)
 
 
@@ -73,18 +81,14 @@ def add_optional_members(
     dataset: Dataset, cohorts: Cohorts, sites: BoolArray, balances: ExposureBalances
 ) -> Cohorts:
     """Add those of `sites`, of shape (evaluations, sites), that have exposure budget to spare."""
-    is_whole = cohorts.groups.take(dataset.group_indices, axis=1)
+    is_whole = dataset.expand_groups(cohorts.groups)
     has_surplus = balances.remaining > _OPTIONAL_MEMBER_BALANCE * balances.budgets
     added = _select_candidates(dataset, sites & ~is_whole & has_surplus, balances)
     return Cohorts(cohorts.groups, cohorts.split_members | added)
 
 
-def _count_whole_members(dataset: Dataset, groups: BoolArray) -> IntArray:
-    return np.asarray(groups @ np.bincount(dataset.group_indices, dataset.active_mask), np.int64)
-
-
 def _select_candidates(dataset: Dataset, ready: BoolArray, balances: ExposureBalances) -> BoolArray:
-    return ready & dataset.active_mask & (balances.remaining > 0)
+    return ready & dataset.active_mask & balances.can_split
 
 
 def create_plan(
@@ -100,9 +104,10 @@ def create_plan(
     minimum_cohort_size: int,
     is_confirmation: BoolArray | None = None,
 ) -> Plan:
-    """Return a plan, without digests, that every split member can afford.
+    """Return a plan, without digests, that sites accept and every split member can afford.
 
     Split members get the lowest weight that sites accept, except in an affordable confirmation.
+    Each cohort must have K members, and each study an `estimate_release`.
     """
     plan = Plan(
         round_id=round_id,
@@ -121,14 +126,18 @@ def create_plan(
     if not cohorts.split_members.any():
         return plan
     total_noise = compute_value_noise(plan, catalog, study_indices)
-    whole_counts = _count_whole_members(dataset, cohorts.groups)
-    split_counts = cohorts.split_members.sum(axis=1)
-    split_weights = compute_split_weight_limits(
-        whole_counts, whole_counts + split_counts, slack, minimum_cohort_size
+    _, inverse, whole_weights, usual_weights = find_distinct_cohorts(
+        dataset, *cohorts, catalog, study_indices
     )
+    sizes = np.count_nonzero(whole_weights + usual_weights, axis=1)
+    floors = np.maximum(minimum_cohort_size, sizes - slack)
+    split_weights = compute_min_split_weights(
+        whole_weights, usual_weights, floors, minimum_cohort_size
+    )[inverse]
     if is_confirmation is not None:
         is_low = balances.remaining <= _BASE_WEIGHT_BALANCE * balances.budgets
-        split_weights[is_confirmation & ~(cohorts.split_members @ is_low)] = BASE_SPLIT_WEIGHT
+        is_affordable = is_confirmation & ~cohorts.split_members[:, is_low].any(axis=1)
+        split_weights = np.maximum(split_weights, BASE_SPLIT_WEIGHT * is_affordable)
     plan = replace(
         plan, split_members=encode_bitmap(cohorts.split_members), split_weights=split_weights
     )
@@ -137,7 +146,8 @@ def create_plan(
     factors = compute_noise_factors(
         charges, cohorts.split_members, balances._replace(split_rates=rates)
     )
-    weights = whole_counts + split_weights * split_counts
+    weights = whole_weights.sum(axis=1)[inverse]
+    weights += split_weights * usual_weights.sum(axis=1)[inverse]
     is_uninformative = total_noise[: len(factors)] * factors > _UNINFORMATIVE_MEAN_NOISE * weights
     factors[is_uninformative & (factors > 1)] *= _UNINFORMATIVE_NOISE_FACTOR
     limits = np.full(len(factors), np.inf)
@@ -146,8 +156,62 @@ def create_plan(
 
 
 def _round_factors(factors: FloatArray, limits: FloatArray) -> FloatArray:
-    bounded = np.minimum(factors * _ROUNDING_FACTOR, limits / _ROUNDING_FACTOR)
-    return np.where(factors > 1, bounded, 1).astype(np.float32).astype(np.float64)
+    """Round up, to at least 1 and, where `limits` exceed 1, to less than `limits`."""
+    mantissas, exponents = np.frexp(np.minimum(factors, limits * (1 - 4 / 2**_FACTOR_BITS)))
+    rounded = np.ldexp(np.ceil(mantissas * 2**_FACTOR_BITS), exponents - _FACTOR_BITS)
+    return np.asarray(np.maximum(rounded, 1))
+
+
+class ReleaseEstimate(NamedTuple):
+    """The next release of a study, from the whole groups and the fewest split members.
+
+    Attributes:
+        mean_noise: The guaranteed noise of its mean, as a fraction of the score range.
+        noise_ratio: `mean_noise` over that of K sites of average weight in whole groups.
+        exposures: Each site's exposure charge. All are 0 if whole groups reach K.
+    """
+
+    mean_noise: float
+    noise_ratio: float
+    exposures: FloatArray
+
+
+def estimate_release(
+    dataset: Dataset,
+    available: BoolArray,
+    minimum_cohort_size: int,
+    total_noise: float,
+    balances: ExposureBalances,
+    site_weights: Sequence[float] = (),
+) -> ReleaseEstimate | None:
+    """Return None unless the `available` sites have an affordable cohort that sites accept."""
+    weights = equalize_weights(site_weights, dataset.group_indices, dataset.active_mask)
+    weights, floors = weights[None] * dataset.active_mask, np.array([minimum_cohort_size])
+    # Only a study of log format 2 has such weights.
+    if min(site_weights, default=1) < SAFE_WEIGHT_RATIO and (
+        compute_min_effective_sizes(weights, floors) < MIN_EFFECTIVE_FRACTION * minimum_cohort_size
+    ):
+        return None
+    is_whole = select_whole_groups(dataset, available)
+    total_weight, factor, exposures = (weights @ is_whole).item(), 1.0, np.zeros(len(available))
+    if (deficit := minimum_cohort_size - is_whole.sum()) > 0:
+        candidate_count = _select_candidates(dataset, available & ~is_whole, balances).sum()
+        if candidate_count < deficit:
+            return None
+        _, members = add_split_members(dataset, available[None], minimum_cohort_size, balances)
+        split_weight = compute_min_split_weights(
+            weights * is_whole, weights * members, floors, minimum_cohort_size
+        ).item()
+        # The candidates take turns.
+        balances = balances._replace(split_rates=split_weight**2 * deficit / candidate_count)
+        charge = (split_weight / total_noise) ** 2
+        factor = compute_noise_factors(np.array([charge]), members, balances).item()
+        total_weight += split_weight * (weights * members).sum()
+        exposures[members[0]] = charge / factor**2
+    usual_total = minimum_cohort_size * weights.sum() / dataset.active_count
+    return ReleaseEstimate(
+        factor * total_noise / total_weight, factor * usual_total / total_weight, exposures
+    )
 
 
 def estimate_noise_ratio(
@@ -157,16 +221,6 @@ def estimate_noise_ratio(
     total_noise: float,
     balances: ExposureBalances,
 ) -> float:
-    """Return the noise of a mean while only `responding` take part, over that of K whole sites.
-
-    The result is infinite if `responding` has no cohort at all.
-    """
-    groups, members = add_split_members(dataset, responding[None], minimum_cohort_size, balances)
-    whole_counts, split_count = _count_whole_members(dataset, groups), int(members.sum())
-    weights = compute_min_split_weights(whole_counts, minimum_cohort_size)
-    # The responding sites outside whole groups take turns.
-    candidate_count = max(int((responding & dataset.active_mask).sum() - whole_counts[0]), 1)
-    balances = balances._replace(split_rates=weights[0] ** 2 * split_count / candidate_count)
-    factor = float(compute_noise_factors((weights / total_noise) ** 2, members, balances)[0])
-    total_weight = float(whole_counts[0] + weights[0] * split_count)
-    return factor * minimum_cohort_size / total_weight if total_weight else np.inf
+    """Return `ReleaseEstimate.noise_ratio` at equal weights, or infinity without a cohort."""
+    estimate = estimate_release(dataset, responding, minimum_cohort_size, total_noise, balances)
+    return estimate.noise_ratio if estimate else np.inf

@@ -1,22 +1,79 @@
 """The range, noise and weights of each value of a round's vector, and the exposure charges."""
 
+from typing import NamedTuple
+
 import numpy as np
 
 from blindtune.metrics.catalog import parse_metric
 from blindtune.metrics.weights import equalize_weights
+from blindtune.privacy.effective_size import (
+    MIN_EFFECTIVE_FRACTION,
+    SAFE_WEIGHT_RATIO,
+    compute_min_effective_sizes,
+)
 from blindtune.privacy.exposure import MAX_SPLIT_NOISE
+from blindtune.protocol.bitmaps import pack_rows
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.messages import Plan, StudyTerms
 from blindtune.protocol.plan import PlanCohorts, StudyCatalog
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trial_table import group_indices_by_value
-from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError
 
 
 def compute_usual_weights(terms: StudyTerms, dataset: Dataset) -> FloatArray:
     """Return each site's weight in a study, when its group is whole."""
     return equalize_weights(terms.site_weights, dataset.group_indices, dataset.active_mask)
+
+
+class DistinctCohorts(NamedTuple):
+    """Cohorts that differ in their usual weights, other than by a permutation of the sites.
+
+    Attributes:
+        rows: For each distinct cohort, one evaluation that has it.
+        inverse: For each evaluation, the index of its distinct cohort.
+        whole_weights: Shape (distinct cohorts, sites): the usual weights in whole groups.
+        split_weights: The same for split members.
+    """
+
+    rows: IntArray
+    inverse: IntArray
+    whole_weights: FloatArray
+    split_weights: FloatArray
+
+
+def find_distinct_cohorts(
+    dataset: Dataset,
+    groups: BoolArray,
+    split_members: BoolArray,
+    catalog: StudyCatalog,
+    study_indices: IntArray,
+) -> DistinctCohorts:
+    """Deduplicate a plan's cohorts. At equal weights, only their member counts matter."""
+    is_weighted, split_bitmaps = catalog.min_weights[study_indices] < 1, pack_rows(split_members)
+    keys = dataset.count_members(groups) * (split_members.shape[1] + 1)
+    keys += np.bitwise_count(split_bitmaps).sum(axis=1, dtype=np.int64)
+    if is_weighted.any():
+        study_bytes = study_indices.astype(np.int64)[:, None].view(np.uint8)
+        fields = np.hstack([study_bytes, pack_rows(groups), split_bitmaps])[is_weighted]
+        records = np.frombuffer(fields.tobytes(), f"V{fields.shape[1]}")
+        keys[is_weighted] = ~np.unique(records, return_inverse=True)[1]
+    _, rows, inverse = np.unique(keys, return_index=True, return_inverse=True)
+    weights = _tabulate_usual_weights(dataset, catalog, study_indices[rows])
+    whole_weights = weights * dataset.expand_groups(groups[rows])
+    return DistinctCohorts(rows, inverse, whole_weights, weights * split_members[rows])
+
+
+def _tabulate_usual_weights(
+    dataset: Dataset, catalog: StudyCatalog, study_indices: IntArray, sites: slice = slice(None)
+) -> FloatArray:
+    """Return `compute_usual_weights` with shape (`study_indices`, `sites`)."""
+    weights = np.ones((len(study_indices), len(dataset.group_labels[sites])))
+    weighted = np.flatnonzero(catalog.min_weights[study_indices] < 1)
+    for index, rows in group_indices_by_value(study_indices[weighted]):
+        weights[weighted[rows]] = compute_usual_weights(catalog.terms[index], dataset)[sites]
+    return weights
 
 
 def compute_value_noise(plan: Plan, catalog: StudyCatalog, study_indices: IntArray) -> FloatArray:
@@ -44,7 +101,8 @@ class PlanValues:
         sigmas: The noise that each cohort member adds, in fixed-point units.
 
     Raises:
-        RemoteProtocolError: The plan contradicts the terms of its studies.
+        RemoteProtocolError: The plan contradicts the terms of its studies, or permits a release
+            with an effective cohort size below K / 3.
     """
 
     def __init__(
@@ -64,6 +122,30 @@ class PlanValues:
         self.lows, self.highs = catalog.score_ranges[study_indices[self.positions]].T
         self.maximizes = catalog.maximizes[study_indices[self.positions]]
         self._set_reported_ranges()
+        # Logs hold plans of earlier versions, which had other rules for weights.
+        if plan.version >= 3:
+            self._check_effective_sizes()
+
+    def _check_effective_sizes(self) -> None:
+        plan, cohorts, studies = self._plan, self._cohorts, self._study_indices
+        factors = plan.split_weights if plan.split_members else np.ones(len(studies))
+        if (self._catalog.min_weights[studies] * factors >= SAFE_WEIGHT_RATIO).all():
+            return
+        rows, inverse, whole_weights, split_weights = find_distinct_cohorts(
+            cohorts.dataset, cohorts.groups, cohorts.split_members, self._catalog, studies
+        )
+        limit = MIN_EFFECTIVE_FRACTION * cohorts.minimum_size
+        # The size is quasi-concave in the factor, so each cohort's extreme factors decide.
+        for select_extreme in (np.minimum, np.maximum):
+            extremes = factors[rows]
+            select_extreme.at(extremes, inverse, factors)
+            weights = whole_weights + extremes[:, None] * split_weights
+            sizes = compute_min_effective_sizes(weights, cohorts.floors[rows])
+            if not sizes.min() >= limit:
+                raise RemoteProtocolError(
+                    f"site_weights and split_weights permit an effective cohort size of "
+                    f"{sizes.min():.4g}, below K / 3 = {limit:.4g}"
+                )
 
     def _set_reported_ranges(self) -> None:
         studies = self._study_indices[np.flatnonzero(self._plan.extra_value_counts)].tolist()
@@ -77,12 +159,10 @@ class PlanValues:
 
     def compute_weights(self, sites: slice = slice(None)) -> FloatArray:
         """Return the weights of `sites` with shape (values, sites): 0 outside a cohort."""
-        cohorts, catalog = self._cohorts, self._catalog
+        cohorts, studies = self._cohorts, self._study_indices
         weights = cohorts.expand_whole_groups(sites).astype(np.float64)
         if self._plan.split_members:
             weights += cohorts.split_members[:, sites] * self._plan.split_weights[:, None]
-        weighted = np.flatnonzero(catalog.has_weights[self._study_indices])
-        for study_index, indices in group_indices_by_value(self._study_indices[weighted]):
-            usual_weights = compute_usual_weights(catalog.terms[study_index], cohorts.dataset)
-            weights[weighted[indices]] *= usual_weights[sites]
+        if (self._catalog.min_weights[studies] < 1).any():
+            weights *= _tabulate_usual_weights(cohorts.dataset, self._catalog, studies, sites)
         return weights if len(weights) == len(self.positions) else weights[self.positions]

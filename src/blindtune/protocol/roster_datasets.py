@@ -7,7 +7,7 @@ from functools import cached_property
 import msgspec
 import numpy as np
 
-from blindtune.schema.arrays import BoolArray, IntArray
+from blindtune.schema.arrays import AnyArray, BoolArray, IntArray
 from blindtune.schema.errors import InputError
 
 DEFAULT_DATASET = "default"
@@ -67,6 +67,23 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unkno
         indices = np.unique(self.group_labels, return_inverse=True)[1]
         indices.flags.writeable = False
         return indices
+
+    @cached_property
+    def membership(self) -> AnyArray:
+        """Shape (sites, groups): 1 for a group's members. It is float32 for matrix products."""
+        sites = list(self.grouped_sites)
+        matrix = np.zeros((len(self.group_labels), self.group_indices.max() + 1), np.float32)
+        matrix[sites, self.group_indices[sites]] = 1
+        matrix.flags.writeable = False
+        return matrix
+
+    def count_members(self, groups: BoolArray) -> IntArray:
+        """Return the number of sites in each row of `groups`, of shape (cohorts, groups)."""
+        return np.asarray(groups.astype(np.float32) @ self.membership.sum(axis=0), np.int64)
+
+    def expand_groups(self, groups: BoolArray, sites: slice = slice(None)) -> BoolArray:
+        """Convert masks of shape (cohorts, groups) to masks of shape (cohorts, `sites`)."""
+        return groups.take(self.group_indices[sites], axis=1) & self.active_mask[sites]
 
     def list_groups(self) -> list[Group]:
         members: defaultdict[int, list[int]] = defaultdict(list)

@@ -105,18 +105,18 @@ def restore_exposure_charges_beyond_the_budget(coordinator):
 
 
 @register_checked_attack(
-    PlanCohorts._check_split_weights, "split_weights must be in", "too few sites", **PAIRS
+    PlanCohorts._check_fields, "split_weights must be in", "too few sites", **PAIRS
 )
 def fill_the_cohort_with_negligible_weights(coordinator):
     weights = np.array([1e-3])
     coordinator.run_round(
-        coordinator.start_trials(), split_sites=range(2, 8), split_weights=weights
+        coordinator.start_trials(), split_sites=range(2, 8), split_weights=weights, slack=0
     )
 
 
 @register_checked_attack(
-    PlanCohorts._check_split_weights,
-    "split_weights must be in",
+    PlanValues._check_effective_sizes,
+    "permit an effective cohort size",
     "too few sites",
     **PAIRS | {"n": 12, "k": 9},
 )
