@@ -69,7 +69,7 @@ class MockReplica:
         if not self.is_leader:
             raise NotLeaderError("not the leader")
         self.apply_entries()
-        if event := convert_command(self.state, command):
+        if event := convert_command(self.state, command, time.time()):
             self.cluster.append_event(event)
             if self.fails_after_commit:
                 raise NotLeaderError("leadership was lost during the append")

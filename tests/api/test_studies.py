@@ -177,8 +177,8 @@ def test_only_the_owner_or_an_operator_changes_a_study(cluster, client):
 
 def test_extension_runs_a_finished_study_again_and_can_be_repeated(cluster, campaign, client):
     entry_count = len(cluster.entries)
-    with pytest.raises(InputError, match="max_seconds = 7200 must be above"):
-        client.extend_study("chest", trial_count=300, max_seconds=7200)
+    with pytest.raises(InputError, match=r"max_seconds = 0\.001 must be above"):
+        client.extend_study("chest", trial_count=300, max_seconds=0.001)
 
     for _ in range(2):
         study = client.extend_study("chest", trial_count=300)

@@ -38,7 +38,7 @@ class ScriptedCampaign:
         self.outbox.log_event(event, self.now)
 
     def execute_command(self, command):
-        if event := convert_command(self.state, command):
+        if event := convert_command(self.state, command, self.now):
             self.log_event(event)
         return event
 
@@ -48,13 +48,16 @@ class ScriptedCampaign:
         self.execute_command(CreateStudy(StudySpec(name=name, **defaults | fields)))
         return self.state.studies_by_name[name]
 
-    def open_evaluations(self):
+    def request_advice(self):
         self.now += 1
         for driver in self.drivers.list_drivers(self.now):
             driver.drive(driver.count_demand(self.now), np.zeros(SITE_COUNT, int), self.now)
         for request in self.outbox.collect_effects().proposal_requests:
             self.requests.append(request)
             self.drivers.add_result(self.answer_request(request))
+
+    def open_evaluations(self):
+        self.request_advice()
         drivers = self.drivers.list_drivers(self.now)
         selections = [(driver, np.arange(len(driver.get_steps(self.now)))) for driver in drivers]
         self.drivers.open_steps(selections, self.now)

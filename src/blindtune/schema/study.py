@@ -107,7 +107,7 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         priority: The study's weight when studies share training slots.
         plateau_trials: The study ends after this many trials without a better recommendation.
         allow_high_noise: Create the study even if its noise hides differences between trials.
-        max_seconds: No trial starts later than this after the study was created.
+        max_seconds: No trial starts once the study has run this long. Pauses do not count.
         max_epochs: No trial starts once this many epochs have been assigned.
     """
 

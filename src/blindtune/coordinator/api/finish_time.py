@@ -40,7 +40,7 @@ def estimate_end_time(study: Study, history: History, now: float) -> float | Non
         work_seconds = _count_remaining_work(study) @ [overhead, epoch_seconds]
         confirmation_time += busy_seconds * work_seconds / seconds.sum()
         confirmation_time = max(confirmation_time, now)
-    limit = study.progress.created_time + (spec.max_seconds or math.inf)
+    limit = now + (spec.max_seconds or math.inf) - study.progress.get_running_seconds(now)
 
     # Only the complete evaluations have waited for the slowest sites, as a confirmation does.
     numbers = study.trials.trial_id.searchsorted(get_trial_ids(ids))

@@ -92,7 +92,7 @@ async def enqueue_trials(context: ApiContext, name: str, body: EnqueueRequest) -
 
 async def extend_study(context: ApiContext, name: str, body: ExtendRequest) -> Study:
     """Raise a study's limits, and run it again if it has ended."""
-    command = ExtendStudy(name, **msgspec.structs.asdict(body), request_time=time.time())
+    command = ExtendStudy(name, **msgspec.structs.asdict(body))
     return await _change_study(context, command)
 
 

@@ -12,7 +12,7 @@ from blindtune.coordinator.state.study import Study
 from blindtune.protocol import records
 from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
-from blindtune.schema.study import EndReason, StudySpec, StudyState
+from blindtune.schema.study import EndReason, Outcome, StudySpec, StudyState
 
 
 class NotLeaderError(UnavailableError):
@@ -37,7 +37,7 @@ class SetStudyState:
 
 @dataclass(frozen=True)
 class EnqueueTrials:
-    """Runs configurations before further proposals. Skips those that were enqueued before."""
+    """Runs configurations before further proposals. Each runs once, unless it is abandoned."""
 
     name: str
     params: list[dict[str, Any]]
@@ -51,7 +51,6 @@ class ExtendStudy:
     trial_count: int | None = None
     max_seconds: float | None = None
     max_epochs: int | None = None
-    request_time: float = 0.0
 
 
 Command: TypeAlias = ExtendStudy | CreateStudy | SetStudyState | EnqueueTrials
@@ -64,13 +63,13 @@ def find_study(state: CampaignState, name: str) -> Study:
     return state.studies_by_name[name]
 
 
-def convert_command(state: CampaignState, command: Command) -> records.LogEvent | None:
+def convert_command(state: CampaignState, command: Command, now: float) -> records.LogEvent | None:
     """Validate `command`, and return the event to log, if it changes anything."""
     if isinstance(command, CreateStudy):
         return create_study(state, command.spec, command.owner)
     study = find_study(state, command.name)
     if isinstance(command, ExtendStudy):
-        return _extend_study(state, study, command)
+        return _extend_study(state, study, command, now)
     if isinstance(command, SetStudyState) and command.state == study.progress.state:
         return None
     if study.progress.state.is_terminal:
@@ -80,11 +79,11 @@ def convert_command(state: CampaignState, command: Command) -> records.LogEvent 
     if isinstance(command, SetStudyState):
         reason = EndReason.CANCELLED if command.state == StudyState.CANCELLED else None
         return records.StudyStateChanged(study.index, command.state, end_reason=reason)
-    return _enqueue_trials(study, command.params)
+    return _enqueue_trials(study, command.params, now)
 
 
 def _extend_study(
-    state: CampaignState, study: Study, command: ExtendStudy
+    state: CampaignState, study: Study, command: ExtendStudy, now: float
 ) -> records.StudyExtended | None:
     old, progress = study.spec, study.progress
     spec = replace(
@@ -98,10 +97,9 @@ def _extend_study(
         return None
     if progress.state == StudyState.CANCELLED:
         raise StudyConflictError(f"study {old.name!r} was cancelled; use it as a warm_start")
-    elapsed_seconds = max(state.time, command.request_time) - progress.created_time
     for name, limit, used in (
-        ("trial_count", spec.trial_count, max(progress.started_count, len(study.enqueued_codes))),
-        ("max_seconds", spec.max_seconds, elapsed_seconds),
+        ("trial_count", spec.trial_count, _count_used_trials(study)),
+        ("max_seconds", spec.max_seconds, progress.get_running_seconds(now)),
         ("max_epochs", spec.max_epochs, progress.assigned_epochs),
     ):
         if limit is not None and limit <= used:
@@ -111,17 +109,30 @@ def _extend_study(
     return plan_extension(state, study, spec)
 
 
-def _enqueue_trials(study: Study, params: list[dict[str, Any]]) -> records.TrialsEnqueued | None:
-    known = {row.tobytes() for row in study.enqueued_codes}
+def _count_used_trials(study: Study) -> int:
+    return study.progress.started_count + len(study.find_unstarted_enqueued_indices())
+
+
+def _enqueue_trials(
+    study: Study, params: list[dict[str, Any]], now: float
+) -> records.TrialsEnqueued | None:
+    spec, trials = study.spec, study.trials
+    abandoned_indices = trials.enqueued_index[(trials.outcomes == Outcome.ABANDONED).any(axis=1)]
+    known_codes = np.delete(study.enqueued_codes, abandoned_indices[abandoned_indices >= 0], axis=0)
+    known = {row.tobytes() for row in known_codes}
     rows = {row.tobytes(): row for row in study.space.complete_params(params, study.spec.seed)}
     added = [row for key, row in rows.items() if key not in known]
-    progress = study.progress
-    free_count = study.spec.trial_count - progress.started_count
-    free_count -= len(study.find_unstarted_enqueued_indices())
-    if added and len(added) > free_count:
+    if not added:
+        return None
+    if spec.max_seconds and study.progress.get_running_seconds(now) >= spec.max_seconds:
         raise StudyConflictError(
-            f"study {study.spec.name!r} has {free_count} trials left, "
+            f"study {spec.name!r} has reached max_seconds = {spec.max_seconds:g}; "
+            "raise it with `blindtune study extend`"
+        )
+    if len(added) > (free_count := spec.trial_count - _count_used_trials(study)):
+        raise StudyConflictError(
+            f"study {spec.name!r} has {free_count} trials left, "
             f"fewer than the {len(added)} enqueued configurations; "
             "raise trial_count with `blindtune study extend`"
         )
-    return records.TrialsEnqueued(study.index, np.concatenate(added)) if added else None
+    return records.TrialsEnqueued(study.index, np.concatenate(added))

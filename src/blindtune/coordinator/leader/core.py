@@ -128,7 +128,7 @@ class LeaderCore:
 
     def execute_command(self, command: Command, now: float) -> None:
         """Log a command, or raise its error. It is durable with the effects of the next step."""
-        if event := convert_command(self.state, command):
+        if event := convert_command(self.state, command, now):
             self._outbox.log_event(event, now)
             self.scheduler.cancel_evaluations(now)
 

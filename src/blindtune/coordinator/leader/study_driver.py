@@ -138,7 +138,9 @@ class StudyDriver:
         return np.where(steps.is_confirmation, self.study.confirmation_precision, regular)
 
     def _get_time_fraction(self, now: float) -> float:
-        return (now - self.study.progress.created_time) / (self.study.spec.max_seconds or math.inf)
+        return self.study.progress.get_running_seconds(now) / (
+            self.study.spec.max_seconds or math.inf
+        )
 
     def _get_version(self, now: float) -> tuple[object, ...]:
         """Return a value that changes whenever the search may answer differently."""
@@ -197,9 +199,16 @@ class StudyDriver:
         return Ending(EndReason.TRIAL_COUNT)
 
     def log_recommendation(self, now: float, is_final: bool) -> None:
-        """Log another recommended trial at once, and a mere change of its estimate rarely."""
+        """Log another recommended trial at once, and a mere change of its estimate rarely.
+
+        Sites keep the model of the recommendation that a study ends with. So that one is final,
+        and during an extension only a confirmed result replaces a confirmed one.
+        """
         latest, logged = self._recommendation, self.study.recommendation
-        if latest and latest != logged:
+        if latest is None or latest == logged or self.study.progress.state.is_terminal:
+            return
+        has_result = self.study.progress.extension and logged and logged.confirmation_count
+        if latest.confirmation_count or not has_result:
             is_new_trial = logged is None or logged.trial != latest.trial
             if is_new_trial or is_final or now >= self._logged_time + _ESTIMATE_INTERVAL_SECONDS:
                 self._outbox.log_event(records.RecommendationChanged(self.study.index, latest), now)

@@ -25,6 +25,7 @@ from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import AnyArray, FloatArray, IntArray
 from blindtune.schema.columns import GrowingTable, list_columns
 from blindtune.schema.errors import BlindtuneError
+from blindtune.schema.study import StudyState
 
 
 class SnapshotError(BlindtuneError):
@@ -135,6 +136,8 @@ def restore_snapshot(arrays: dict[str, AnyArray]) -> CampaignState:
         setattr(state, name, value.copy() if isinstance(value, np.ndarray) else value)  # Writable.
     state.size_bitmaps()
     for index, (definition, progress) in enumerate(header.study_headers):
+        if progress.state == StudyState.PAUSED:  # Formats 1 and 2 lack the start of the pause.
+            progress.paused_time = progress.paused_time or state.time
         study = Study(index, definition, progress, state.roster)
         study.enqueued_codes = arrays.get(f"enqueued/{index}", study.enqueued_codes)
         _restore_table(study.trials, str(index), arrays)

@@ -208,10 +208,7 @@ class CampaignState:
             self.history.widen_column(name, bitmap_size)
 
     def _change_study_state(self, event: records.StudyStateChanged) -> None:
-        progress = self.studies[event.study_index].progress
-        progress.state = event.state
-        progress.end_reason, progress.end_detail = event.end_reason, event.detail
-        progress.ended_time = self.time if event.state.is_terminal else None
+        self.studies[event.study_index].progress.change_state(event, self.time)
         self.study_change_index = self.log_index
         if event.state.is_terminal:
             self._site_costs.remove_study(event.study_index)
@@ -299,6 +296,7 @@ class CampaignState:
         for progress in (study.progress for study in self.studies):
             progress.created_time = correct_time(progress.created_time)
             progress.ended_time = progress.ended_time and correct_time(progress.ended_time)
+            progress.paused_time = progress.paused_time and correct_time(progress.paused_time)
             history = progress.recommendations
             history[:] = [(correct_time(time), item) for time, item in history]
 

@@ -13,7 +13,12 @@ from blindtune.privacy.planner import compute_evaluation_counts
 from blindtune.protocol.bitmaps import count_bitmap_bytes, pack_rows
 from blindtune.protocol.messages import StudyEnd
 from blindtune.protocol.plan_values import compute_usual_weights
-from blindtune.protocol.records import EvaluationKind, StudyCreated, StudyExtended
+from blindtune.protocol.records import (
+    EvaluationKind,
+    StudyCreated,
+    StudyExtended,
+    StudyStateChanged,
+)
 from blindtune.protocol.roster import Roster
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.schema.space import SearchSpace
@@ -34,6 +39,8 @@ class StudyProgress(msgspec.Struct):
         charged_counts: The evaluations that are open or cost budget: per rung, then confirmations.
         recommendations: Each recommended trial with its first Unix time and its latest estimate.
         reported: By confirmation trial, each reported metric's mean and its noise.
+        paused_time: The start of a pause from which the study has not resumed.
+        stopped_seconds: How long the study was paused or ended, up to its latest resumption.
     """
 
     created_time: float
@@ -53,6 +60,21 @@ class StudyProgress(msgspec.Struct):
     extension: StudyExtended | None = None
     recommendations: list[tuple[float, Recommendation]] = []
     reported: dict[int, list[tuple[float, float]]] = {}
+    paused_time: float | None = None
+    stopped_seconds: float = 0.0
+
+    def get_running_seconds(self, now: float) -> float:
+        """Return the total time in the state `RUNNING`, which `max_seconds` limits."""
+        end_time = self.paused_time or self.ended_time or now
+        return end_time - self.created_time - self.stopped_seconds
+
+    def change_state(self, event: StudyStateChanged, time: float) -> None:
+        if event.state == StudyState.RUNNING:
+            self.stopped_seconds += time - (self.paused_time or self.ended_time or time)
+        if not event.state.is_terminal:
+            self.paused_time = time if event.state == StudyState.PAUSED else None
+        self.ended_time = time if event.state.is_terminal else None
+        self.state, self.end_reason, self.end_detail = event.state, event.end_reason, event.detail
 
 
 class Study:
@@ -137,8 +159,8 @@ class Study:
         return self.trials.trial_id[numbers] * MAX_RUNG_COUNT + rungs
 
     def create_end(self) -> StudyEnd:
-        """Return the message that names the confirmed winner, if there is one."""
-        if (winner := self.recommendation) and winner.confirmation_count:
+        """Return the message that names the recommendation, which an end makes final."""
+        if winner := self.recommendation:
             return StudyEnd(self.index, winner.trial, self.trials.codes[winner.trial])
         return StudyEnd(self.index)
 

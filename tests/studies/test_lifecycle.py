@@ -1,0 +1,113 @@
+"""Pausing, cancelling, extending and enqueueing lose neither results nor time."""
+
+import numpy as np
+import pytest
+
+from blindtune.coordinator.leader.commands import EnqueueTrials, ExtendStudy, SetStudyState
+from blindtune.protocol import records
+from blindtune.schema.api import StudyConflictError
+from blindtune.schema.study import EndReason, Outcome, StudyState
+from tests.studies.support import ScriptedCampaign
+
+CANCEL = SetStudyState("study", StudyState.CANCELLED)
+ENQUEUE = EnqueueTrials("study", [{"x": 0.3125, "y": 0.5}])
+
+
+def close_evaluations(campaign, outcome):
+    if len(ids := campaign.state.trials.evaluation_ids.copy()):
+        campaign.log_event(records.EvaluationsClosed(ids, outcome))
+
+
+def cancel_study(campaign):
+    """Return the `StudyEnd` that connected sites receive."""
+    log_index = campaign.state.log_index
+    campaign.execute_command(CANCEL)
+    close_evaluations(campaign, Outcome.CANCELLED)
+    (end,) = campaign.state.list_study_ends(log_index)
+    campaign.run_to_end()
+    return end
+
+
+@pytest.mark.parametrize("step_count", [1, 3, 6])
+def test_a_cancelled_extension_keeps_the_confirmed_result_and_its_gain(step_count):
+    campaign = ScriptedCampaign()
+    study = campaign.create_study(trial_count=12, baseline={"x": 1.0, "y": 0.5})
+    campaign.run_to_end()
+    result = study.recommendation
+    assert result.confirmation_count and result.gain
+
+    campaign.execute_command(ExtendStudy("study", 60))
+    campaign.run_steps(step_count)
+    assert study.recommendation == result
+    end = cancel_study(campaign)
+
+    assert (study.recommendation, end.winner_number) == (result, result.trial)
+
+
+def test_a_cancellation_at_any_step_names_the_final_recommendation_as_the_winner():
+    winner_count = 0
+    for step_count in range(1, 100):
+        campaign = ScriptedCampaign()
+        study = campaign.create_study(trial_count=12, sampler="random")
+        campaign.run_steps(step_count)
+        campaign.request_advice()
+        if study.progress.state.is_terminal:
+            break
+        end, result = cancel_study(campaign), study.recommendation
+        assert end.winner_number == (result and result.trial)
+        if result:
+            np.testing.assert_equal(end.winner_codes, study.trials.codes[result.trial])
+            winner_count += 1
+    assert winner_count >= 3
+
+
+def test_paused_time_does_not_count_towards_max_seconds():
+    campaign = ScriptedCampaign()
+    study = campaign.create_study(trial_count=500, max_seconds=20, sampler="random", total_noise=1)
+    for _ in range(2):
+        campaign.run_steps(2)
+        campaign.execute_command(SetStudyState("study", StudyState.PAUSED))
+        campaign.run_steps(22)
+        campaign.execute_command(SetStudyState("study", StudyState.RUNNING))
+    campaign.run_steps(12)
+    assert study.progress.state == StudyState.RUNNING
+    assert not study.trials.is_confirmation.any()
+    campaign.run_steps(12)
+    assert study.progress.end_reason == EndReason.MAX_SECONDS
+
+
+def test_the_time_between_an_end_and_an_extension_does_not_count_towards_max_seconds():
+    campaign = ScriptedCampaign()
+    study = campaign.create_study(trial_count=8, max_seconds=100, sampler="random")
+    campaign.run_to_end()
+    campaign.execute_command(ExtendStudy("study", 16))
+    campaign.run_to_end()
+    assert (study.progress.end_reason, study.progress.finished_count) == (EndReason.TRIAL_COUNT, 16)
+
+
+@pytest.mark.parametrize("rung", [0, 1])
+def test_an_abandoned_configuration_runs_once_more_when_it_is_enqueued_again(rung):
+    campaign = ScriptedCampaign()
+    study = campaign.create_study(sampler="random", enqueued=tuple(ENQUEUE.params))
+    campaign.open_evaluations()
+    while study.trials.outcomes[0, rung] != Outcome.OPEN:
+        assert study.progress.state == StudyState.RUNNING
+        campaign.release_evaluations()
+        campaign.open_evaluations()
+    assert not campaign.execute_command(ENQUEUE)
+    close_evaluations(campaign, Outcome.ABANDONED)
+
+    assert campaign.execute_command(ENQUEUE)
+    assert not campaign.execute_command(ENQUEUE)
+    campaign.run_to_end()
+
+    is_enqueued = (study.trials.codes[:, 0] == 0.3125) & ~study.trials.is_confirmation
+    assert np.isnan(study.trials.means[is_enqueued, rung]).tolist() == [True, False]
+
+
+def test_enqueueing_after_max_seconds_is_refused():
+    campaign = ScriptedCampaign()
+    campaign.create_study(max_seconds=20)
+    campaign.now += 21
+    with pytest.raises(StudyConflictError, match="max_seconds = 20"):
+        campaign.execute_command(ENQUEUE)
