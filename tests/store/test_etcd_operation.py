@@ -3,6 +3,7 @@
 import asyncio
 import os
 import shutil
+from contextlib import nullcontext
 
 import grpc
 import pytest
@@ -11,6 +12,7 @@ from blindtune.store.etcd import store as etcd_store
 from blindtune.store.etcd import supervisor
 from blindtune.store.etcd.channels import TlsIdentity
 from blindtune.store.etcd.messages import ALARM, COMPACT, DEFRAGMENT, STATUS
+from blindtune.store.etcd.process import EtcdProgram, check_version_skew
 from blindtune.store.interface import LeadershipLostError, StorageError
 from tests.store.cluster import Cluster, read_payloads, wait_until
 
@@ -39,17 +41,72 @@ async def test_each_disk_can_be_replaced_as_soon_as_all_replicas_are_ready(clust
     assert await read_payloads(cluster.stores[2], 1) == [b"entry"]
 
 
-async def test_a_replica_refuses_an_etcd_two_minor_versions_ahead(cluster, tmp_path, monkeypatch):
+@pytest.fixture
+def install_mock_etcd(tmp_path, monkeypatch):
+    """The mock creates the file `started`, prints `error_message` and fails."""
+    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+
+    def write_program(version, error_message=""):
+        program = tmp_path / "etcd"
+        program.write_text(
+            f'#!/bin/sh\n[ "$1" = --version ] && echo "etcd Version: {version}" && exit\n'
+            f': > "{tmp_path}/started"; echo "{error_message}"; exit 1\n'
+        )
+        program.chmod(0o700)
+
+    return write_program
+
+
+@pytest.mark.parametrize(
+    "error_message",
+    [
+        "fatal: invalid downgrade; server version is lower than determined cluster version",
+        "fatal: open member/wal/0.wal: permission denied",
+        "panic: an unknown failure",
+    ],
+)
+async def test_a_failure_other_than_corruption_keeps_the_member_and_its_data(
+    cluster, tmp_path, install_mock_etcd, monkeypatch, error_message
+):
     await cluster.start()
     await wait_until_ready(cluster)
-    major, minor = supervisor.find_etcd_program().version
-    program = tmp_path / "etcd"
-    program.write_text(
-        f'#!/bin/sh\n[ "$1" = --version ] && echo "etcd Version: {major}.{minor + 2}.0" && exit\n'
-        f': > "{tmp_path}/started"\n'
-    )
-    program.chmod(0o700)
-    monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
+    member_id = await cluster.wait_for_voter(2)
+    await cluster.stop(2)
+    monkeypatch.setattr(supervisor, "_GENERATION_INTERVAL_SECONDS", 0.1)
+    install_mock_etcd("{}.{}.0".format(*supervisor.find_etcd_program().version), error_message)
+    await cluster.start(2)
+    with pytest.raises(StorageError, match=error_message):
+        await cluster.stores[2].read_entries(0)
+    await cluster.stop(2)
+    (tmp_path / "etcd").unlink()
+    await cluster.start(2)
+    assert await cluster.wait_for_voter(2) == member_id
+
+
+@pytest.mark.parametrize(
+    ("version", "member_versions", "expected_error"),
+    [
+        ((3, 4, 23), [(3, 5, 16)] * 3, "cannot be downgraded"),
+        ((3, 4, 23), [(3, 5, 16), (3, 4, 23), (3, 5, 16)], None),
+        ((3, 5, 16), [(3, 5, 30)] * 3, None),
+        ((3, 6, 4), [(3, 5, 30), (3, 5, 16), (3, 5, 30)], "r1 has version 3.5.16.* 3.5.26 or"),
+        ((3, 6, 4), [(3, 5, 26), (3, 6, 4), (3, 5, 30)], None),
+        ((3, 6, 4), [], None),
+    ],
+)
+def test_only_supported_version_changes_are_accepted(version, member_versions, expected_error):
+    versions = {f"r{index}": value for index, value in enumerate(member_versions)}
+    with pytest.raises(StorageError, match=expected_error) if expected_error else nullcontext():
+        check_version_skew(EtcdProgram("etcd", version), versions)
+
+
+async def test_a_replica_refuses_an_etcd_two_minor_versions_ahead(
+    cluster, tmp_path, install_mock_etcd
+):
+    await cluster.start()
+    await wait_until_ready(cluster)
+    major, minor = supervisor.find_etcd_program().version[:2]
+    install_mock_etcd(f"{major}.{minor + 2}.0")
     expected = rf"is etcd {major}\.{minor + 2}, but .* r0 has version {major}\.{minor}"
     for has_data in (True, False):
         await cluster.stop(2)

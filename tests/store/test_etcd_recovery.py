@@ -126,14 +126,15 @@ async def test_two_wiped_replicas_never_start_a_new_log_and_the_survivor_can(clu
     assert await read_payloads(cluster.stores[1], len(PAYLOADS)) == PAYLOADS
 
 
-async def test_member_with_corrupt_data_rejoins(cluster):
+@pytest.mark.parametrize(("pattern", "offset"), [("wal/*.wal", 100), ("snap/db", 0)])
+async def test_member_with_corrupt_data_rejoins(cluster, pattern, offset):
     await append_payloads(cluster, 0)
     member_id = await cluster.wait_for_voter(2)
     await cluster.stop(2)
-    for path in cluster.configs[2].data_directory.glob("etcd/data/member/wal/*.wal"):
+    for path in cluster.configs[2].data_directory.glob(f"etcd/data/member/{pattern}"):
         with path.open("r+b") as file:
-            file.seek(100)
-            file.write(b"\xff" * 2000)
+            file.seek(offset)
+            file.write(b"\xff" * 8192)
     await cluster.start(2)
     assert await cluster.wait_for_voter(2) != member_id
 

@@ -13,6 +13,7 @@ from pathlib import Path
 import msgspec
 
 from blindtune.schema.files import write_file_atomically
+from blindtune.store.etcd.process import EtcdVersion
 from blindtune.store.interface import StorageError
 
 FORMAT_VERSION = 1
@@ -21,13 +22,15 @@ FORMAT_VERSION = 1
 class MemberState(msgspec.Struct, frozen=True):
     """`may_resume` is False when the data is known to be stale, or is of unknown origin.
 
-    `etcd_version` is the major and minor version of the program that last ran on the data.
+    `etcd_version` is the major and minor version of the program that last ran on the data, and
+    `etcd_full_version` includes its patch number. Release 0.2 stored only the former.
     """
 
     generation: int = 0
     may_resume: bool = False
     peer_url: str = ""
-    etcd_version: tuple[int, int] | None = None
+    etcd_version: EtcdVersion | None = None
+    etcd_full_version: EtcdVersion = ()
 
 
 class _StateDocument(msgspec.Struct):
@@ -66,13 +69,15 @@ class MemberStateFile:
             self.known_generations[name] = max(generation, self.known_generations.get(name, 0))
 
     async def advance_generation(
-        self, peer_url: str, etcd_version: tuple[int, int], known_generation: int
+        self, peer_url: str, etcd_version: EtcdVersion, known_generation: int
     ) -> None:
         """Mark the data as current, with a generation above `known_generation`."""
         # The clock keeps generations increasing across a wiped disk that no reachable peer knew.
         clock = time.time_ns() // 1_000_000
         generation = max(self.member.generation + 1, known_generation + 1, clock)
-        await self._save_member(MemberState(generation, True, peer_url, etcd_version))
+        await self._save_member(
+            MemberState(generation, True, peer_url, etcd_version[:2], etcd_version)
+        )
 
     async def mark_stale(self) -> None:
         await self._save_member(msgspec.structs.replace(self.member, may_resume=False))

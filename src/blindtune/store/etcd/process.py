@@ -11,7 +11,7 @@ import threading
 from collections import deque
 from collections.abc import Mapping, Sequence
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, TypeAlias
 
 from blindtune.store.config import StoreConfig, format_address
 from blindtune.store.etcd import launcher
@@ -20,6 +20,9 @@ from blindtune.store.interface import StorageError
 logger = logging.getLogger(__name__)
 
 _MINIMUM_VERSION = (3, 4)
+# Earlier releases of 3.5 leave promoted members on disk as learners, with which 3.6 does not start.
+# This one repairs that: https://etcd.io/docs/v3.6/upgrades/upgrade_3_6/
+_MINIMUM_VERSION_BEFORE_3_6 = (3, 5, 26)
 _TERMINATION_TIMEOUT_SECONDS = 0.4
 _INSTALLATION_ADVICE = (
     "Install it with `sudo apt-get install etcd-server` (Debian, Ubuntu), or put the `etcd` "
@@ -29,35 +32,47 @@ _INSTALLATION_ADVICE = (
 _ENVIRONMENT = {"GOGC": "30"}
 
 
+# Major, minor and, if it is known, patch.
+EtcdVersion: TypeAlias = tuple[int, ...]
+
+
 class EtcdProgram(NamedTuple):
     path: str
-    version: tuple[int, int]
+    version: EtcdVersion
 
 
-def parse_etcd_version(text: str) -> tuple[int, int] | None:
-    """Return the first major and minor version in `text`."""
-    match = re.search(r"(\d+)\.(\d+)", text)
-    return (int(match[1]), int(match[2])) if match else None
+def parse_etcd_version(text: str) -> EtcdVersion:
+    """Return the first version in `text`, or an empty tuple."""
+    match = re.search(r"(\d+)\.(\d+)\.(\d+)", text)
+    return tuple(map(int, match.groups())) if match else ()
 
 
-def check_version_skew(
-    program: EtcdProgram, versions: Mapping[str, tuple[int, int] | None]
-) -> None:
-    """Raise StorageError unless `program` is within one minor version of each of `versions`.
+def _format_version(version: EtcdVersion) -> str:
+    return ".".join(map(str, version))
 
-    etcd supports no larger difference in one cluster, or between a member and its data.
-    """
-    major, minor = program.version
-    conflicts = [
-        f"{name} has version {version[0]}.{version[1]}"
+
+def check_version_skew(program: EtcdProgram, versions: Mapping[str, EtcdVersion]) -> None:
+    """Raise StorageError unless etcd supports `program` with members and data of `versions`."""
+    if not (known_versions := [version for version in versions.values() if version]):
+        return
+    oldest, newest, (major, minor) = min(known_versions), max(known_versions), program.version[:2]
+    if oldest < (major, minor - 1) or newest >= (major, minor + 2):
+        advice = "Change etcd by one minor version at a time, on every replica before the next step"
+    elif oldest >= (major, minor + 1):
+        advice = "An upgraded cluster cannot be downgraded: put the newer etcd on PATH"
+    elif program.version >= (3, 6) and oldest < _MINIMUM_VERSION_BEFORE_3_6:
+        version_text = _format_version(_MINIMUM_VERSION_BEFORE_3_6)
+        advice = f"First run every replica with {version_text} or a later release of 3.5"
+    else:
+        return
+    members = ", ".join(
+        f"{name} has version {_format_version(version)}"
         for name, version in versions.items()
-        if version and (version[0] != major or abs(version[1] - minor) > 1)
-    ]
-    if conflicts:
-        raise StorageError(
-            f"{program.path} is etcd {major}.{minor}, but {', and '.join(conflicts)}. "
-            "Change etcd by one minor version at a time, on every replica before the next step."
-        )
+        if version
+    )
+    raise StorageError(
+        f"{program.path} is etcd {_format_version(program.version[:2])}, but {members}. {advice}."
+    )
 
 
 def find_etcd_program() -> EtcdProgram:
@@ -69,7 +84,7 @@ def find_etcd_program() -> EtcdProgram:
         )
     output = subprocess.run([path, "--version"], capture_output=True, text=True, env={}).stdout
     version = parse_etcd_version(output.partition("etcd Version:")[2])
-    if version is None or version < _MINIMUM_VERSION:
+    if version < _MINIMUM_VERSION:
         raise StorageError(
             f"`{path} --version` printed {output[:40]!r}, expected version 3.4 or later. "
             + _INSTALLATION_ADVICE
@@ -141,7 +156,7 @@ class EtcdProcess:
         )
         self.pid = self._process.pid
         # The output goes to a pipe, not a file, so that it can report a full disk.
-        self._recent_lines: deque[str] = deque(maxlen=60)
+        self._recent_lines: deque[str] = deque(maxlen=400)
         self._reader = threading.Thread(target=self._read_output, name="etcd-output", daemon=True)
         self._reader.start()
 

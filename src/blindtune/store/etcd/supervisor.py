@@ -42,6 +42,22 @@ _FATAL_MESSAGES = (
     "address already in use",
     "cannot assign requested address",
     "flag provided but not defined",
+    "permission denied",
+    "too many open files",
+    "cannot allocate memory",
+    "is lower than determined cluster version",
+)
+# The errors of etcd's write-ahead log, snapshots and database. No other failure discards data.
+_CORRUPTION_MESSAGES = (
+    "wal: ",
+    "walpb: ",
+    "snap: ",
+    "proto: ",
+    "unexpected EOF",
+    "bbolt",
+    "invalid database",
+    "checksum error",
+    "failed to recover v3 backend",
 )
 _STALE_DATA_MESSAGES = ("Was the raft log corrupted, truncated, or lost", "permanently removed")
 
@@ -66,6 +82,7 @@ class MemberSupervisor:
         self._peer_url = format_url(config.local_replica.host, config.local_replica.etcd_peer_port)
         self._membership = Membership(client, format_member_name(self._name), self._peer_url)
         self._failure_count = 0
+        self._is_data_corrupt = False
         self._voter_id: int | None = None
         self.state_file = MemberStateFile(config.data_directory / ETCD_DIRECTORY_NAME)
         self.process: EtcdProcess | None = None
@@ -148,8 +165,8 @@ class MemberSupervisor:
                 logger.warning("The disk of replica %s was rolled back", self._name)
                 # The replica that knew this may be unreachable at the next start.
                 await self.state_file.mark_stale()
-            elif self._failure_count > 1 and self._client.is_available:
-                return StartAction.REJOIN  # etcd cannot run on its data, which may be corrupt.
+            elif self._is_data_corrupt and self._client.is_available:
+                return StartAction.REJOIN
         return action
 
     def _check_versions(self) -> None:
@@ -157,7 +174,7 @@ class MemberSupervisor:
         members = {peer.name: peer.status.member for peer in self._peers if peer.status}
         members[self._name] = self.state_file.get_member_with_data()
         versions = {
-            f"the etcd data of {name}": member.etcd_version
+            f"the etcd data of {name}": member.etcd_full_version or member.etcd_version or ()
             for name, member in members.items()
             if member and member.may_resume
         }
@@ -193,6 +210,7 @@ class MemberSupervisor:
         )
 
     async def _handle_exit(self, exit_status: int, lines: list[str]) -> None:
+        self._is_data_corrupt = False
         if fatal_line := _find_line(lines, _FATAL_MESSAGES):
             raise StorageError(f"The etcd member of {self._name} cannot run: {fatal_line}")
         if exit_status < 0:
@@ -200,7 +218,11 @@ class MemberSupervisor:
             return
         self._failure_count += 1
         stale_line = _find_line(lines, _STALE_DATA_MESSAGES)
-        cause = stale_line or _find_line(lines, ("panic", "fatal")) or " ".join(lines[-1:])
+        last_error = _find_line(lines, ("panic", "fatal"))
+        error_lines = lines[lines.index(last_error) :] if last_error else lines[-1:]
+        if self._failure_count > 1 and _find_line(error_lines, _CORRUPTION_MESSAGES):
+            self._is_data_corrupt = True
+        cause = stale_line or "".join(error_lines[:1])
         message = f"The etcd member of {self._name} exited with status {exit_status}: {cause}"
         if stale_line:
             await self.state_file.mark_stale()
