@@ -41,11 +41,21 @@ async def test_response_of_another_release_is_an_error_that_says_so(cluster, mon
 
 @pytest.mark.parametrize(
     ("host", "is_proxied"),
-    [("a.example", True), ("a.lab.example", False), ("localhost", False), ("[::1]", False)],
+    [
+        ("a.example", True),
+        ("a.lab.example", False),
+        ("localhost", False),
+        ("[::1]", False),
+        ("192.0.2.7", False),
+        ("192.0.2.200", True),
+        ("[2001:db8::7]", False),
+        ("[2001:db8:1::7]", True),
+        ("[2001:db8:2::7]", False),
+    ],
 )
 def test_loopback_and_no_proxy_hosts_bypass_the_proxy(monkeypatch, host, is_proxied):
     monkeypatch.setenv("https_proxy", "proxy.example:3128")
-    monkeypatch.setenv("no_proxy", "lab.example")
+    monkeypatch.setenv("no_proxy", "lab.example, 192.0.2.1/25,2001:db8::/64,[2001:db8:2:0::7],a/b")
 
     assert (proxy.find_proxy(f"https://{host}:7401") is not None) == is_proxied
 

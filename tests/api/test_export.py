@@ -1,5 +1,6 @@
 import csv
 import io
+from datetime import datetime
 
 import msgspec
 import optuna
@@ -60,6 +61,14 @@ def test_optuna_study_has_the_same_trials(campaign, client):
     assert study.best_value == min(row.mean for row in released if row.outcome == "completed")
     assert len(study.get_trials(states=[TrialState.RUNNING])) == 5
     assert study.user_attrs["recommended_trial"] == export.study.recommendation.trial
+
+
+def test_optuna_journal_has_naive_times_because_optuna_4_compares_them_with_its_own(
+    campaign, client
+):
+    lines = client.export_study(MARKUP_NAME).encode_optuna_journal().splitlines()
+
+    assert datetime.fromisoformat(msgspec.json.decode(lines[-1])["datetime_start"]).tzinfo is None
 
 
 def test_optuna_plots_have_data(campaign, client):

@@ -14,6 +14,8 @@ from blindtune.deployment.kits import load_site_kit, load_user_kit
 from blindtune.deployment.provisioning import provision_consortium
 from blindtune.protocol import messages, version
 from blindtune.protocol.handshake import DISPLACED_CLOSE_CODE
+from blindtune.site.runtime import preflight
+from blindtune.site.runtime.connection import ConnectionSettings, get_endpoints
 from tests.coordinator.replicas import SITE_NAMES, RunningReplicas, wait_until_closed
 
 
@@ -112,6 +114,19 @@ async def test_reconnecting_in_a_loop_is_rate_limited(running):
             await running.connect(context)
     assert raised.value.status == 429
     await running.join(1)
+
+
+async def test_preflight_reports_a_version_problem_only_if_there_is_one(
+    running, caplog, monkeypatch
+):
+    kit = running.site_kits[0]
+    arguments = kit, get_endpoints(kit)[0], ConnectionSettings()
+    assert (await preflight.check_replica(*arguments)).level == "ok"
+    assert "must upgrade" not in caplog.text
+
+    monkeypatch.setattr(preflight, "SUBPROTOCOL", "blindtune.999")
+    result = await preflight.check_replica(*arguments)
+    assert result.level == "failure" and "must upgrade" in result.detail
 
 
 async def test_a_site_of_another_release_learns_who_must_upgrade(running, caplog):

@@ -99,7 +99,8 @@ def encode_optuna_journal(study: Study, evaluations: Sequence[Evaluation]) -> by
             },
             user_attrs=trial.user_attrs,
             intermediate_values=trial.intermediate_values,
-            **{key: time.astimezone().isoformat() for key, time in times.items() if time},
+            # Optuna 4 compares these with naive local times, and Optuna 5 accepts both forms.
+            **{key: time.isoformat() for key, time in times.items() if time},
         )
     return b"\n".join([*lines, b""])
 

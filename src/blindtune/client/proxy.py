@@ -1,5 +1,6 @@
 """Chooses the proxy for a replica from the system's settings."""
 
+import contextlib
 import ipaddress
 import urllib.request
 
@@ -13,9 +14,15 @@ def find_proxy(replica_url: str) -> URL | None:
 
     aiohttp's `trust_env` would also apply `.netrc`, whose credentials conflict with the token.
     """
-    url, setting = URL(replica_url), urllib.request.getproxies().get("https")
-    if not setting or _is_loopback(url.host or "") or urllib.request.proxy_bypass(url.authority):
+    url, settings = URL(replica_url), urllib.request.getproxies()
+    host, setting = url.host or "", settings.get("https")
+    if not setting or _is_loopback(host) or urllib.request.proxy_bypass(url.authority):
         return None
+    # urllib compares the entries of NO_PROXY as text, which matches no network.
+    for entry in settings.get("no", "").split(","):
+        with contextlib.suppress(ValueError):
+            if ipaddress.ip_address(host) in ipaddress.ip_network(entry.strip(" []"), strict=False):
+                return None
     try:
         proxy = URL(setting if "://" in setting else f"http://{setting}")
     except ValueError:

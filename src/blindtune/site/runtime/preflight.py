@@ -19,6 +19,7 @@ from blindtune.deployment.kits import SiteKit
 from blindtune.metrics.catalog import count_effective_records
 from blindtune.privacy.accounting import compute_evaluation_rho
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
+from blindtune.protocol.version import SUBPROTOCOL
 from blindtune.schema.errors import BlindtuneError
 from blindtune.site.ledger.file import LEDGER_FILE_NAME, LedgerFile
 from blindtune.site.ledger.store import create_ledger_owner, restore_ledger_state
@@ -144,11 +145,14 @@ async def check_replica(
         async with (
             settings.create_session() as session,
             session.get(
-                endpoint.url, ssl=kit.create_ssl_context(), server_hostname=endpoint.server_name
+                endpoint.url,
+                ssl=kit.create_ssl_context(),
+                server_hostname=endpoint.server_name,
+                headers={aiohttp.hdrs.SEC_WEBSOCKET_PROTOCOL: SUBPROTOCOL},
             ) as response,
         ):
             # A replica that accepts the site rejects only the missing WebSocket upgrade.
-            if response.status not in (400, 426):
+            if response.status != 400:
                 response.raise_for_status()
             replica_date = response.headers.get("Date")
     except (aiohttp.ClientError, OSError) as error:
