@@ -64,7 +64,9 @@ class EventCounter:
     def handle_disconnect(self, site_index: int) -> None:
         pass
 
-    def handle_message(self, site_index: int, message: messages.SiteMessage) -> None:
+    def handle_message(
+        self, site_index: int, message: messages.SiteMessage, arrival_time: float
+    ) -> None:
         self.event_count += 1
 
     async def wait_for_events(self, event_count: int) -> None:
@@ -86,7 +88,7 @@ async def measure_exchanges(
     shares = messages.Shares(1, b"", memoryview(bytes(site_count * SHARE_CIPHERTEXT_SIZE)))
     start_times = read_clocks()
     for _ in range(EXCHANGE_COUNT):
-        gateway.send_messages(gateway.bind_messages([([i], shares) for i in range(site_count)]))
+        gateway.send_frames(gateway.encode_messages([([i], shares) for i in range(site_count)]))
         await counter.wait_for_events(site_count)
     for name, start, end in zip(
         ("elapsed", "leader CPU", "worker CPU"), start_times, read_clocks(), strict=True

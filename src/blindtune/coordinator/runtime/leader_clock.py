@@ -31,6 +31,10 @@ class LeaderClock:
         """Return a Unix time that never decreases within a term."""
         return self._clock.get_time(time.monotonic())
 
+    def convert_time(self, monotonic_time: float) -> float:
+        """Return the term's time at an earlier `time.monotonic()` of any local process."""
+        return self._clock.get_time(monotonic_time)
+
     def adjust_time(self, has_commands: bool) -> None:
         """Step an unconfirmed clock to the agreed time, or for a command to the local time."""
         if self._clock.is_confirmed:

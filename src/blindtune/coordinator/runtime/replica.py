@@ -5,17 +5,18 @@ import contextlib
 import logging
 import os
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Coroutine
 
 import numpy as np
 
 from blindtune.concurrency import run_until_first_exit
-from blindtune.coordinator.effects import LeaderEffects, ProposalRequest
+from blindtune.coordinator.effects import ProposalRequest
 from blindtune.coordinator.leader.commands import Command, NotLeaderError
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.leader.resignation import ResignationPolicy, count_reachable_datasets
 from blindtune.coordinator.runtime.gateway.hub import SiteGateway
 from blindtune.coordinator.runtime.leader_clock import LeaderClock
+from blindtune.coordinator.runtime.log_writer import LogWriter
 from blindtune.coordinator.runtime.proposal_pool import ProposalPool
 from blindtune.coordinator.runtime.state_loader import StateLoader
 from blindtune.coordinator.runtime.unmasking_pool import UnmaskingPool
@@ -24,7 +25,7 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.deployment.kits import ReplicaKit
 from blindtune.protocol import records
 from blindtune.protocol.mask_removal import MaskRemoval
-from blindtune.protocol.messages import Ready, SiteMessage
+from blindtune.protocol.messages import SiteMessage
 from blindtune.protocol.roster_changes import validate_successor
 from blindtune.schema.api import UnavailableError
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
@@ -35,12 +36,11 @@ from blindtune.store.interface import LeadershipLostError, LogStore
 logger = logging.getLogger(__name__)
 
 _MIN_STEP_SECONDS = 0.008
-_STATE_TIMEOUT_SECONDS = 5.0
 _PRIORITY_INTERVAL_SECONDS = 0.1
 
 
 class Replica:
-    """The leader's state runs ahead of the log during an append, so readers take `read_state`."""
+    """The leader's state runs ahead of the log, so readers take `read_state`."""
 
     def __init__(
         self, kit: ReplicaKit, config: StoreConfig, store: LogStore, proposals: ProposalPool
@@ -53,15 +53,17 @@ class Replica:
         self._unmasking = UnmaskingPool(kit.roster.active_count)
         self._loader = StateLoader(config.data_directory, config.log_path)
         self._state_lock = asyncio.Lock()
-        self._is_state_ahead = False
+        self._is_reloading = False
         self._core: LeaderCore | None = None
+        self._writer: LogWriter | None = None
+        self._tasks: list[asyncio.Task[None]] = []
         self._resignation = ResignationPolicy()
         self._clock = LeaderClock(
             lambda: store.list_peer_times() + self.gateway.list_site_times(),
             kit.roster.minimum_cohort_size,
         )
         self._has_events = asyncio.Event()
-        self._commands: list[tuple[Command, asyncio.Future[None]]] = []
+        self._commands: list[tuple[Command, asyncio.Future[BlindtuneError | None]]] = []
 
     @property
     def is_leader(self) -> bool:
@@ -102,27 +104,30 @@ class Replica:
 
     @contextlib.asynccontextmanager
     async def read_state(self) -> AsyncIterator[CampaignState]:
-        """Yield a state that holds only committed entries. The leader waits until the exit."""
+        """Yield a state that is constant until the exit, which waits until it is committed."""
+        writer = None
         try:
-            async with asyncio.timeout(_STATE_TIMEOUT_SECONDS):
-                await self._state_lock.acquire()
-        except TimeoutError as error:
-            raise UnavailableError(f"replica {self.name!r} is waiting for its log") from error
-        try:
-            if self._is_state_ahead:
-                raise UnavailableError(f"replica {self.name!r} is reloading its state")
-            yield self._loader.state
+            async with self._state_lock:
+                if self._is_reloading:
+                    raise UnavailableError(f"replica {self.name!r} is reloading its state")
+                writer = self._writer
+                yield self._loader.state
         finally:
-            self._state_lock.release()
+            if writer and not await writer.wait_for_commit():
+                raise UnavailableError(f"replica {self.name!r} stopped leading")
 
     async def execute_command(self, command: Command) -> None:
         """Return when `command` is durable, or raise its error."""
-        if self._core is None:
+        if (writer := self._writer) is None:
             raise NotLeaderError(f"replica {self.name!r} is not the leader")
-        future: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        future: asyncio.Future[BlindtuneError | None] = asyncio.get_running_loop().create_future()
         self._commands.append((command, future))
         self._has_events.set()
-        await future
+        error = await future
+        if not await writer.wait_for_commit():
+            raise NotLeaderError(f"replica {self.name!r} stopped leading")
+        if error:
+            raise error
 
     def handle_connect(self, site_index: int) -> None:
         if self._core is not None:
@@ -133,11 +138,10 @@ class Replica:
         if self._core is not None:
             self._core.handle_disconnect(site_index)
 
-    def handle_message(self, site_index: int, message: SiteMessage) -> None:
+    def handle_message(self, site_index: int, message: SiteMessage, arrival_time: float) -> None:
         if self._core is not None:
-            self._core.handle_message(site_index, message, self._clock.get_time())
-            if not isinstance(message, Ready):
-                self._has_events.set()
+            self._core.handle_message(site_index, message, self._clock.convert_time(arrival_time))
+            self._has_events.set()
 
     async def run(self) -> None:
         """Follow and lead in turn, until cancelled or until the store fails."""
@@ -150,7 +154,7 @@ class Replica:
     async def _follow_and_lead(self) -> None:
         while True:
             await self._loader.reset_state()
-            self._is_state_ahead = False
+            self._is_reloading = False
             term = await self._follow_until_elected()
             logger.info("leading term %d from log index %d", term, self._loader.state.log_index)
             with contextlib.suppress(LeadershipLostError):
@@ -197,64 +201,70 @@ class Replica:
         return leadership.term
 
     async def _lead_term(self, term: int) -> None:
+        writer = LogWriter(self.store, term, self._loader)
         try:
-            await run_until_first_exit(self._run_steps(term), self.store.wait_leadership_lost(term))
+            await run_until_first_exit(
+                self._run_steps(term, writer),
+                writer.write_batches(),
+                self.store.wait_leadership_lost(term),
+            )
         finally:
-            self._core, self._is_state_ahead = None, True
-            commands, self._commands = self._commands, []
-            for _, future in commands:
-                if not future.done():
+            self._core, self._writer, self._is_reloading = None, None, True
+            writer.close()
+            while self._tasks:
+                self._tasks.pop().cancel()
+            while self._commands:
+                if not (future := self._commands.pop()[1]).done():
                     future.set_exception(NotLeaderError(f"replica {self.name!r} stopped leading"))
 
-    async def _run_steps(self, term: int) -> None:
+    async def _run_steps(self, term: int, writer: LogWriter) -> None:
         async with self._state_lock:
-            self._is_state_ahead = True
-            await self._start_clock(term)
+            self._writer = writer
+            self._start_clock(writer)
             config, now = create_config(len(os.sched_getaffinity(0))), self._clock.get_time()
             core = LeaderCore(self._loader.state, self.kit.roster, term, now, config=config)
             self._core = core
             for site_index in np.flatnonzero(self.gateway.get_connected_mask()).tolist():
                 core.handle_connect(site_index)
-            effects = await self._run_step(core)
+            self._run_step(core, writer)
         self._start_workers()
         self._resignation.start_term()
-        tasks: list[asyncio.Task[None]] = []
-        try:
-            while not (reason := self._find_resignation_reason(core)):
-                calls = [self._remove_masks(core, removal) for removal in effects.mask_removals]
-                calls += [self._propose_trials(core, item) for item in effects.proposal_requests]
-                tasks += map(asyncio.create_task, calls)
-                await asyncio.sleep(_MIN_STEP_SECONDS)
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(core.get_step_interval()):
-                        await self._has_events.wait()
-                self._has_events.clear()
-                for task in [task for task in tasks if task.done()]:
-                    tasks.remove(task)
-                    task.result()
-                async with self._state_lock:
-                    effects = await self._run_step(core)
-        finally:
-            for task in tasks:
-                task.cancel()
+        while not (reason := self._find_resignation_reason(core)):
+            await asyncio.sleep(_MIN_STEP_SECONDS)
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(core.get_step_interval()):
+                    await self._has_events.wait()
+            # Otherwise the leader's own backlog would look like the silence of sites.
+            await self.gateway.deliver_arrived_messages()
+            self._has_events.clear()
+            for task in [task for task in self._tasks if task.done()]:
+                self._tasks.remove(task)
+                task.result()
+            async with self._state_lock:
+                self._run_step(core, writer)
         logger.warning("resigning term %d: %s", term, reason)
+        await writer.wait_for_commit()
         await self.store.resign_leadership()
+
+    def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
+        """Run `coroutine` within the term, and a step after it."""
+        self._tasks.append(asyncio.create_task(coroutine))
+        self._tasks[-1].add_done_callback(lambda _: self._has_events.set())
 
     async def _propose_trials(self, core: LeaderCore, request: ProposalRequest) -> None:
         core.handle_proposals(await self._proposals.answer_request(request))
 
     async def _remove_masks(self, core: LeaderCore, removal: MaskRemoval) -> None:
         core.handle_totals(removal.round_id, await self._unmasking.compute_totals(removal))
-        self._has_events.set()
 
-    async def _start_clock(self, term: int) -> None:
+    def _start_clock(self, writer: LogWriter) -> None:
         state = self._loader.state
         self._clock.start_term(state.time)
         if (now := self._clock.get_time()) < state.time:
             logger.warning("moving the log's time back by %.0f s", state.time - now)
             payload = records.encode_record(now, records.ClockCorrected(now - state.time))
             state.apply_payload(payload)
-            await self.store.append(term, state.log_index, [payload])
+            writer.add_payloads([payload])
 
     def _find_resignation_reason(self, core: LeaderCore) -> str | None:
         if self._clock.is_ahead:
@@ -264,31 +274,29 @@ class Replica:
             return "fewer than K sites reach this replica, and they reach another"
         return None
 
-    async def _run_step(self, core: LeaderCore) -> LeaderEffects:
-        """Run the core, append its records, and only then send its messages and answers."""
-        self._is_state_ahead = True
+    def _run_step(self, core: LeaderCore, writer: LogWriter) -> None:
+        """Run the core. Its messages and requests leave when all records so far are durable."""
         self._clock.adjust_time(has_commands=bool(self._commands))
         now = self._clock.get_time()
         errors = [self._try_command(core, command, now) for command, _ in self._commands]
         effects = core.run_step(now)
-        messages = self.gateway.bind_messages(effects.messages)
-        if effects.payloads:
-            await self.store.append(core.term, effects.first_index, effects.payloads)
-            self._loader.record_commit(effects.payloads)
-        elif errors:
-            # A command that logs nothing may have been judged on a deposed leader's state.
-            await self.store.confirm_leadership(core.term)
-        self._is_state_ahead = False
-        self.gateway.send_messages(messages)
+        # A command that logs nothing may have been judged on a deposed leader's state.
+        if effects.payloads or errors:
+            writer.add_payloads(effects.payloads)
         for error in errors:
-            future = self._commands.pop(0)[1]
-            if future.done():
-                continue
-            if error:
-                future.set_exception(error)
-            else:
-                future.set_result(None)
-        return effects
+            if not (future := self._commands.pop(0)[1]).done():
+                future.set_result(error)
+        frames = self.gateway.encode_messages(effects.messages)
+
+        def send_effects() -> None:
+            self.gateway.send_frames(frames)
+            for request in effects.proposal_requests:
+                self._start_task(self._propose_trials(core, request))
+
+        if frames or effects.proposal_requests:
+            writer.call_after_commit(send_effects)
+        for removal in effects.mask_removals:
+            self._start_task(self._remove_masks(core, removal))
 
     @staticmethod
     def _try_command(core: LeaderCore, command: Command, now: float) -> BlindtuneError | None:

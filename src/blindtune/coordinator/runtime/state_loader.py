@@ -59,16 +59,22 @@ class StateLoader:
         self.state.apply_payload(entry.payload)
         if self.state.get_entry_hash(entry.index) != entry.entry_hash:
             raise StorageError(f"log entry {entry.index} does not continue the hash chain")
-        self.record_commit([entry.payload])
+        self.save_snapshot(self.capture_due_snapshot([entry.payload]))
 
-    def record_commit(self, payloads: list[bytes]) -> None:
-        """Start a snapshot if one is due. The state must hold only committed entries."""
+    def capture_due_snapshot(self, payloads: list[bytes]) -> dict[str, AnyArray] | None:
+        """Count the applied `payloads`, and return a copy of the state if a snapshot is due."""
         self._log_bytes += sum(map(len, payloads))
         due_bytes = max(_MIN_LOG_BYTES, _LOG_TO_SNAPSHOT_RATIO * self._snapshot_bytes)
-        if self._log_bytes >= due_bytes and (self._writer is None or self._writer.done()):
-            arrays = capture_snapshot(self.state)
-            self._log_bytes = 0
-            self._snapshot_bytes = sum(array.nbytes for array in arrays.values())
+        if self._log_bytes < due_bytes or (self._writer and not self._writer.done()):
+            return None
+        arrays = capture_snapshot(self.state)
+        self._log_bytes = 0
+        self._snapshot_bytes = sum(array.nbytes for array in arrays.values())
+        return arrays
+
+    def save_snapshot(self, arrays: dict[str, AnyArray] | None) -> None:
+        """Start to write a result of `capture_due_snapshot`, whose entries must be committed."""
+        if arrays:
             self._writer = asyncio.create_task(self._write_snapshot(arrays))
 
     async def _write_snapshot(self, arrays: dict[str, AnyArray]) -> None:

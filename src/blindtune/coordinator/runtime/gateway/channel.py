@@ -15,6 +15,7 @@ _HEADER_SIZE = 8
 # A round's shares for 1,000 sites are 48 MB. In one batch, page faults would dominate the copies.
 _MAX_BATCH_ITEMS = 64
 _BUFFER_BYTES = 4 * 2**20
+_MAX_QUEUE_BYTES = 128 * 2**20
 
 
 class _Item(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
@@ -37,10 +38,11 @@ class LivenessChanged(_Item, frozen=True):
 
 
 class Received(_Item, frozen=True):
-    """A frame from a site, within the size and rate limits."""
+    """A frame from a site, within the size and rate limits. The time is `time.monotonic()`."""
 
     connection_id: int
     frame: memoryview
+    arrival_time: float
 
 
 class Disconnected(_Item, frozen=True):
@@ -70,8 +72,14 @@ class Close(_Item, frozen=True):
     reason: str
 
 
-WorkerEvent: TypeAlias = Connected | Received | LivenessChanged | Disconnected
-HubRequest: TypeAlias = Send | Abort | Close
+class Barrier(_Item, frozen=True):
+    """A worker returns it to the hub, behind every frame that it has received."""
+
+    sequence_number: int
+
+
+WorkerEvent: TypeAlias = Connected | Received | LivenessChanged | Disconnected | Barrier
+HubRequest: TypeAlias = Send | Abort | Close | Barrier
 
 
 class Channel(Generic[Incoming, Outgoing]):
@@ -88,31 +96,35 @@ class Channel(Generic[Incoming, Outgoing]):
         self._decoder = msgspec.msgpack.Decoder(list[incoming_type])
         self._buffer = memoryview(bytearray(_BUFFER_BYTES))
         self._start = self._end = 0
-        self._queue: deque[Outgoing] = deque()
+        self._queue: deque[tuple[Outgoing, int]] = deque()
+        self._queued_bytes = 0
         self._has_items, self._has_capacity = asyncio.Event(), asyncio.Event()
         self._has_capacity.set()
 
-    def send_item(self, item: Outgoing) -> None:
-        """Queue an item for `write_batches`."""
-        self._queue.append(item)
+    def send_item(self, item: Outgoing, byte_count: int = 0) -> None:
+        """Queue an item for `write_batches`. `byte_count` counts towards the capacity."""
+        self._queue.append((item, byte_count))
+        self._queued_bytes += byte_count
         self._has_items.set()
+        if self._queued_bytes > _MAX_QUEUE_BYTES:
+            self._has_capacity.clear()
 
     async def write_batches(self) -> None:
         """Send the queued items, until cancelled or until the other end has closed."""
         encoder, buffer = msgspec.msgpack.Encoder(), bytearray()
         with contextlib.suppress(ConnectionError):
             while await self._has_items.wait():
-                self._has_capacity.clear()
                 while item_count := min(len(self._queue), _MAX_BATCH_ITEMS):
                     batch = [self._queue.popleft() for _ in range(item_count)]
-                    encoder.encode_into(batch, buffer, _HEADER_SIZE)
+                    self._queued_bytes -= sum(byte_count for _, byte_count in batch)
+                    encoder.encode_into([item for item, _ in batch], buffer, _HEADER_SIZE)
                     buffer[:_HEADER_SIZE] = len(buffer).to_bytes(_HEADER_SIZE)
                     await self._loop.sock_sendall(self._socket, buffer)
                 self._has_items.clear()
                 self._has_capacity.set()
 
     async def wait_for_capacity(self) -> None:
-        """Wait while the other end is behind."""
+        """Wait while the other end is far behind."""
         await self._has_capacity.wait()
 
     async def receive_items(self) -> list[Incoming]:

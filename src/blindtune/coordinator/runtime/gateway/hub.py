@@ -35,6 +35,7 @@ logger = logging.getLogger(__name__)
 REPORTED_ID_LIMIT = (100_000.0, 8.0 * messages.MAX_OPEN_EVALUATIONS)
 _SITES_PER_WORKER = 100
 _MAX_WORKER_COUNT = 4
+_BARRIER_TIMEOUT_SECONDS = 1.0
 
 _Channel: TypeAlias = channel.Channel[channel.WorkerEvent, channel.HubRequest]
 
@@ -44,7 +45,9 @@ class SiteListener(Protocol):
 
     def handle_connect(self, site_index: int) -> None: ...
     def handle_disconnect(self, site_index: int) -> None: ...
-    def handle_message(self, site_index: int, message: messages.SiteMessage) -> None: ...
+    def handle_message(
+        self, site_index: int, message: messages.SiteMessage, arrival_time: float
+    ) -> None: ...
 
 
 class _Connection(NamedTuple):
@@ -52,7 +55,7 @@ class _Connection(NamedTuple):
     connection_id: int
 
 
-BoundMessages: TypeAlias = list[tuple[list[_Connection], messages.CoordinatorMessage]]
+AddressedFrames: TypeAlias = list[tuple[_Channel, channel.Send]]
 
 
 def count_gateway_processes(site_count: int) -> int:
@@ -82,6 +85,9 @@ class SiteGateway:
         self._connections: dict[int, _Connection] = {}
         self._is_responsive = np.zeros(kit.roster.site_count, np.bool_)
         self._clock_offsets: dict[int, float] = {}
+        self._workers: list[_Channel] = []
+        self._barrier_number = 0
+        self._barrier_returns = asyncio.Semaphore(0)
         self._id_buckets = [TokenBucket("reports", *REPORTED_ID_LIMIT) for _ in kit.roster.sites]
 
     def get_connected_mask(self) -> BoolArray:
@@ -98,27 +104,37 @@ class SiteGateway:
         """Return the Unix time on each connected site's clock."""
         return [time.monotonic() + offset for offset in self._clock_offsets.values()]
 
-    def bind_messages(
+    def encode_messages(
         self, addressed: list[tuple[list[int], messages.CoordinatorMessage]]
-    ) -> BoundMessages:
+    ) -> AddressedFrames:
         """Address messages to the current connections. One that opens later must not get them."""
-        connections = self._connections
-        return [
-            ([connections[index] for index in site_indices if index in connections], message)
-            for site_indices, message in addressed
-        ]
-
-    @staticmethod
-    def send_messages(bound: BoundMessages) -> None:
-        """Encode each message once, and pass it once to each worker that needs it."""
         encode_message = _create_message_encoder()
-        for connections, message in bound:
+        frames: AddressedFrames = []
+        for site_indices, message in addressed:
             frame = encode_message(message)
             ids_by_worker: dict[_Channel, list[int]] = {}
-            for worker, connection_id in connections:
+            for worker, connection_id in filter(None, map(self._connections.get, site_indices)):
                 ids_by_worker.setdefault(worker, []).append(connection_id)
             for worker, connection_ids in ids_by_worker.items():
-                worker.send_item(channel.Send(connection_ids, frame))
+                frames.append((worker, channel.Send(connection_ids, frame)))
+        return frames
+
+    @staticmethod
+    def send_frames(frames: AddressedFrames) -> None:
+        """Send a result of `encode_messages`."""
+        for worker, request in frames:
+            worker.send_item(request)
+
+    async def deliver_arrived_messages(self) -> None:
+        """Return when the listener has every message that reached a worker before this call."""
+        self._barrier_number += 1
+        self._barrier_returns, workers = asyncio.Semaphore(0), self._workers.copy()
+        for worker in workers:
+            worker.send_item(channel.Barrier(self._barrier_number))
+        with contextlib.suppress(TimeoutError):  # A stopped worker must not stop the other sites.
+            async with asyncio.timeout(_BARRIER_TIMEOUT_SECONDS):
+                for _ in workers:
+                    await self._barrier_returns.acquire()
 
     async def serve_sites(
         self, listener: socket.socket, process_count: int, configure_logging: Callable[[], None]
@@ -148,6 +164,7 @@ class SiteGateway:
     async def _serve_channel(self, hub_socket: socket.socket) -> None:
         with hub_socket:
             worker = _Channel(hub_socket, channel.WorkerEvent)
+            self._workers.append(worker)
             await run_until_first_exit(self._read_events(worker), worker.write_batches())
         raise BlindtuneError("a worker of the site gateway has ended")
 
@@ -155,6 +172,10 @@ class SiteGateway:
         site_indices: dict[int, int] = {}
         while batch := await worker.receive_items():
             for event in batch:
+                if isinstance(event, channel.Barrier):
+                    if event.sequence_number == self._barrier_number:
+                        self._barrier_returns.release()
+                    continue
                 connection = _Connection(worker, event.connection_id)
                 if isinstance(event, channel.Connected):
                     site_indices[event.connection_id] = event.site_index
@@ -166,7 +187,7 @@ class SiteGateway:
                 if self._connections.get(site_index) != connection:
                     continue
                 if isinstance(event, channel.Received):
-                    self._deliver_frame(site_index, bytes(event.frame))
+                    self._deliver_frame(site_index, bytes(event.frame), event.arrival_time)
                 elif isinstance(event, channel.LivenessChanged):
                     self._is_responsive[site_index] = event.is_responsive
                 else:
@@ -196,12 +217,12 @@ class SiteGateway:
         self._listener.handle_disconnect(site_index)
         return self._connections.pop(site_index)
 
-    def _deliver_frame(self, site_index: int, frame: bytes) -> None:
+    def _deliver_frame(self, site_index: int, frame: bytes, arrival_time: float) -> None:
         try:
             message = messages.decode_site_message(frame)
             if isinstance(message, messages.Ready | messages.Decline | messages.Abstain):
                 self._id_buckets[site_index].take_tokens(len(message.evaluation_ids))
-            self._listener.handle_message(site_index, message)
+            self._listener.handle_message(site_index, message, arrival_time)
         except RemoteProtocolError as error:
             name = self._kit.roster.sites[site_index].name
             logger.warning("closed the connection of site %r: %s", name, error)

@@ -62,6 +62,9 @@ class _Worker:
                         for connection_id in request.connection_ids:
                             if connection := self._connections.get(connection_id):
                                 connection.enqueue_frame(request.frame, now)
+                    elif isinstance(request, channel.Barrier):
+                        # The readers that this iteration of the event loop has woken run first.
+                        asyncio.get_running_loop().call_soon(self._hub.send_item, request)
                     elif connection := self._connections.get(request.connection_id):
                         if isinstance(request, channel.Close):
                             connection.start_close(request.code, request.reason, now)
@@ -157,7 +160,8 @@ class _Worker:
             message_bucket.take_tokens(1)
             byte_bucket.take_tokens(len(frame.data))
             if frame.type == WSMsgType.BINARY:
-                self._hub.send_item(channel.Received(connection_id, memoryview(frame.data)))
+                event = channel.Received(connection_id, memoryview(frame.data), time.monotonic())
+                self._hub.send_item(event, len(frame.data))
                 await self._hub.wait_for_capacity()
             elif frame.type == WSMsgType.PING:
                 await websocket.pong(frame.data)
