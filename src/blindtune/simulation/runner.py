@@ -5,7 +5,7 @@ import contextlib
 import itertools
 import logging
 import signal
-from collections.abc import Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from typing import Any
 
 from rich.console import Console
@@ -74,12 +74,13 @@ async def run_campaign(
     layout: RunLayout,
     console: Console,
     serves_dashboard: bool,
+    create_network: Callable[..., SimulatedNetwork] = SimulatedNetwork,
 ) -> None:
     """Start all processes, run the campaign, and store what the report needs."""
     prepare_workers([table.objective.partition(":")[0] for table in scenario.studies])
     with contextlib.ExitStack() as stack:
         display = stack.enter_context(open_progress_display(console))
-        cluster = _LocalCluster(scenario, site_speeds, layout, stack)
+        cluster = _LocalCluster(scenario, site_speeds, layout, stack, create_network)
         kit = load_user_kit(layout.get_kit_directory("users", USER_NAME))
         if serves_dashboard:
             for replica in kit.replicas:
@@ -106,6 +107,7 @@ class _LocalCluster:
         site_speeds: FloatArray,
         layout: RunLayout,
         stack: contextlib.ExitStack,
+        create_network: Callable[..., SimulatedNetwork],
     ) -> None:
         self._scenario = scenario
         self._layout = layout
@@ -115,7 +117,7 @@ class _LocalCluster:
         monitor.register_process("harness", None)
         addresses = stack.enter_context(reserve_addresses(scenario.replica_count))
         provision_scenario(scenario, site_speeds, addresses, layout)
-        self.network = SimulatedNetwork(scenario, layout, clock, monitor)
+        self.network = create_network(scenario, layout, clock, monitor)
         stack.callback(self.network.close)
         self.network.start_partition_relay(addresses)
         self.replicas = ReplicaProcesses(

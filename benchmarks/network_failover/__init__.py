@@ -1,1 +1,0 @@
-"""Failover times over the kernel's TCP, with packets dropped silently."""

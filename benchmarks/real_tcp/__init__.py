@@ -1,0 +1,1 @@
+"""Scenarios over the kernel's TCP, whose effects the link shaper hides."""
