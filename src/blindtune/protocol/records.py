@@ -39,7 +39,7 @@ class Event(msgspec.Struct, frozen=True, eq=False, tag=True):
 
 
 class RosterAdopted(Event, frozen=True):
-    """A roster comes into force. No evaluation or round is open."""
+    """A roster comes into force. No evaluation or round is open. Waiting trials get new ids."""
 
     roster: Roster
 

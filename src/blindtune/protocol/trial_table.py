@@ -2,11 +2,12 @@
 
 `evaluation_id = trial_id * MAX_RUNG_COUNT + rung`. Trial ids and round ids only increase, and each
 roster version has its own range of both, so that no id is reused after a restore from a backup.
-A trial below `trial_limit` that is not in the table has therefore ended for good.
+A trial below `trial_limit` that is not in the table has therefore ended for good. A trial that
+waits at a roster change continues under a new id, with the same offset in the new version's range.
 """
 
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, TypeVar
 
 import numpy as np
 
@@ -18,6 +19,8 @@ IDS_PER_ROSTER_VERSION = 2**32
 _COMPACTION_BATCH_BYTES = 2**17
 _GROWTH_FACTOR = 1.25
 
+TrialIds = TypeVar("TrialIds", int, IntArray)
+
 
 def get_trial_ids(evaluation_ids: IntArray) -> IntArray:
     """Return the trial of each evaluation."""
@@ -27,6 +30,16 @@ def get_trial_ids(evaluation_ids: IntArray) -> IntArray:
 def get_rungs(evaluation_ids: IntArray) -> IntArray:
     """Return the rung of each evaluation."""
     return evaluation_ids % MAX_RUNG_COUNT
+
+
+def convert_trial_ids(trial_ids: TrialIds, roster_version: int) -> TrialIds:
+    """Return the ids that these trials have under `roster_version`."""
+    return roster_version * IDS_PER_ROSTER_VERSION + trial_ids % IDS_PER_ROSTER_VERSION
+
+
+def get_stable_trial_ids(evaluation_ids: IntArray) -> IntArray:
+    """Return trial ids that a roster change preserves. They identify checkpoints and seeds."""
+    return convert_trial_ids(get_trial_ids(evaluation_ids), 1)
 
 
 def find_sorted(sorted_values: IntArray, values: IntArray) -> IntArray:
@@ -142,6 +155,12 @@ class TrialTable:
         first_removed_row = int(is_kept.argmin())
         for buffer in (self._codes, *self._columns.values()):
             _compact_rows(buffer, rows, first_removed_row)
+
+    def renumber_trials(self, roster_version: int) -> None:
+        """Move the ids and `trial_limit` to the range of `roster_version`."""
+        trial_ids = convert_trial_ids(get_trial_ids(self.evaluation_ids), roster_version)
+        self.evaluation_ids = trial_ids * MAX_RUNG_COUNT + get_rungs(self.evaluation_ids)
+        self.trial_limit = convert_trial_ids(self.trial_limit, roster_version)
 
     def add_trials(
         self,

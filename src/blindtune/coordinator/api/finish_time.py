@@ -7,7 +7,7 @@ import numpy as np
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.state.tables import History
 from blindtune.privacy.planner import compute_evaluation_counts
-from blindtune.protocol.trial_table import get_rungs, get_trial_ids
+from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.search.budget import plan_confirmations
 
@@ -43,8 +43,7 @@ def estimate_end_time(study: Study, history: History, now: float) -> float | Non
     limit = now + (spec.max_seconds or math.inf) - study.progress.get_running_seconds(now)
 
     # Only the complete evaluations have waited for the slowest sites, as a confirmation does.
-    numbers = study.trials.trial_id.searchsorted(get_trial_ids(ids))
-    is_complete = study.trials.is_complete[numbers, get_rungs(ids)]
+    is_complete = study.trials.is_complete[history.trial_number[rows], get_rungs(ids)]
     complete_seconds = float((seconds - overhead) @ is_complete) / max(int(epochs @ is_complete), 1)
     confirmation_seconds = overhead + spec.rung_epochs[-1] * max(epoch_seconds, complete_seconds)
     return max(float(min(confirmation_time, limit) + confirmation_seconds), now)

@@ -16,7 +16,7 @@ from blindtune.coordinator.api.notices import build_notice, describe_result
 from blindtune.coordinator.api.results import capture_recommendations
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
-from blindtune.protocol.trial_table import get_rungs, get_trial_ids
+from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema import api
 from blindtune.schema.arrays import AnyArray
 from blindtune.schema.evaluations import EvaluationColumns
@@ -70,7 +70,7 @@ def build_study(replica: ReplicaInterface, state: CampaignState, study: Study) -
 def capture_evaluations(state: CampaignState, study: Study) -> Callable[[], EvaluationColumns]:
     """Return a function that joins the study's closed and open evaluations as they are now."""
     trials, history = study.trials, state.history.get_columns()
-    codes, trial_ids, is_confirmation = trials.codes, trials.trial_id, trials.is_confirmation
+    codes, is_confirmation = trials.codes, trials.is_confirmation
     outcomes, means, noise_sds = (
         trials.outcomes.copy(),
         trials.means.copy(),
@@ -79,6 +79,7 @@ def capture_evaluations(state: CampaignState, study: Study) -> Callable[[], Eval
     open_rows = np.flatnonzero(state.trials.study_indices == study.index)
     open_columns = {
         "evaluation_id": state.trials.evaluation_ids[open_rows],
+        "trial_number": state.trials.trial_number[open_rows],
         "opened_time": state.trials.opened_time[open_rows],
         "deadline": state.trials.deadline[open_rows],
         "closed_time": np.full(len(open_rows), np.nan),
@@ -93,9 +94,9 @@ def capture_evaluations(state: CampaignState, study: Study) -> Callable[[], Eval
             name: np.concatenate([history[name][closed_rows], values])
             for name, values in open_columns.items()
         }
-        order = np.argsort(columns["evaluation_id"])
+        order = np.lexsort((columns["evaluation_id"], columns["trial_number"]))
         evaluation_ids = columns["evaluation_id"][order]
-        numbers = trial_ids.searchsorted(get_trial_ids(evaluation_ids))
+        numbers = columns["trial_number"][order]
         rungs = get_rungs(evaluation_ids)
         return EvaluationColumns(
             codes=codes,

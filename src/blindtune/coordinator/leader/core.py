@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from blindtune.coordinator.effects import LeaderEffects, Outbox, ProposalResult
 from blindtune.coordinator.leader.announcements import SyncBuilder, build_update
 from blindtune.coordinator.leader.commands import Command, convert_command
-from blindtune.coordinator.leader.decisions import prune_waiting_trials
+from blindtune.coordinator.leader.decisions import prune_after_restore
 from blindtune.coordinator.leader.drivers import StudyDrivers
 from blindtune.coordinator.rounds.engine import SecureRoundEngine
 from blindtune.coordinator.rounds.interface import RoundEngineFactory
@@ -62,8 +62,6 @@ class LeaderCore:
         state, outbox = self.state, self._outbox
         if len(evaluation_ids := state.trials.evaluation_ids):
             outbox.log_event(records.EvaluationsClosed(evaluation_ids, Outcome.ABANDONED), now)
-        for study_index in np.unique(state.waiting.study_indices).tolist():
-            prune_waiting_trials(outbox, state.studies[study_index], now)
         if state.rounds:
             outbox.log_event(records.RoundsAborted(list(state.rounds)), now)
         outbox.log_event(records.RosterAdopted(roster), now)
@@ -135,6 +133,7 @@ class LeaderCore:
     def run_step(self, now: float) -> LeaderEffects:
         """Act on the events since the last step, and on the time."""
         self._start_handshakes(now)
+        prune_after_restore(self.state, self._outbox, self.sites.pending_hellos.values(), now)
         if self._failure_rho:
             self._outbox.log_event(records.FailuresCharged(self._failure_rho), now)
             self._failure_rho = {}

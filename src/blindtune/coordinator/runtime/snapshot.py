@@ -12,7 +12,10 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from blindtune.coordinator.runtime.snapshot_migration import complete_version_1_state
+from blindtune.coordinator.runtime.snapshot_migration import (
+    complete_version_1_state,
+    derive_trial_numbers,
+)
 from blindtune.coordinator.state.campaign import CampaignState, LoggedRound
 from blindtune.coordinator.state.exposure import ExposureMirror
 from blindtune.coordinator.state.study import Study, StudyProgress
@@ -89,7 +92,7 @@ def capture_snapshot(state: CampaignState) -> dict[str, AnyArray]:
         if len(study.enqueued_codes):
             arrays[f"enqueued/{study.index}"] = study.enqueued_codes
         for name, array in study.trials.get_columns().items() if len(study.trials) else ():
-            is_immutable = name in ("trial_id", "codes") or (
+            is_immutable = name == "codes" or (
                 study.progress.state.is_terminal
                 and not study.progress.open_count
                 and not study.progress.waiting_count
@@ -145,6 +148,8 @@ def restore_snapshot(arrays: dict[str, AnyArray]) -> CampaignState:
     _restore_table(state.history, "history", arrays)
     _restore_evaluations(state.trials, "open", arrays)
     state.trials.trial_limit = header.trial_limit
+    if header.format_version < 3:
+        derive_trial_numbers(state)
     if header.format_version == 1:
         state.spent_rho = {DEFAULT_DATASET: header.version_1_rho}
         complete_version_1_state(state, arrays["header"].tobytes())

@@ -1,4 +1,4 @@
-"""Derives what a snapshot of format version 1 lacks."""
+"""Derives what a snapshot of format version 1 or 2 lacks."""
 
 import msgspec
 import numpy as np
@@ -17,6 +17,16 @@ class _Header(msgspec.Struct):
     study_headers: list[tuple[msgspec.Raw, _Progress]]
 
 
+def derive_trial_numbers(state: CampaignState) -> None:
+    """Fill in `History.trial_number`. Before format 3, no trial changed its id."""
+    history = state.history
+    for study_index, rows in group_indices_by_value(history.study_index.astype(np.int64)):
+        trial_ids = state.studies[study_index].trials.trial_id
+        history.trial_number[rows] = trial_ids.searchsorted(
+            get_trial_ids(history.evaluation_id[rows])
+        )
+
+
 def complete_version_1_state(state: CampaignState, header: bytes) -> None:
     """Fill in the columns and counters that were restored with their defaults."""
     old_studies = msgspec.msgpack.decode(header, type=_Header).study_headers
@@ -30,8 +40,7 @@ def complete_version_1_state(state: CampaignState, header: bytes) -> None:
     history = state.history
     for study_index, rows in group_indices_by_value(history.study_index.astype(np.int64)):
         study, ids = state.studies[study_index], history.evaluation_id[rows]
-        numbers = study.trials.trial_id.searchsorted(get_trial_ids(ids))
-        study.trials.cohorts[numbers, get_rungs(ids)] = history.cohort[rows]
+        study.trials.cohorts[history.trial_number[rows], get_rungs(ids)] = history.cohort[rows]
         for rung in get_rungs(ids[history.plan_index[rows] == 0]).tolist():
             study.progress.charged_counts[rung] -= rung > 0
     for study_index, rows in group_indices_by_value(state.trials.study_indices):

@@ -194,16 +194,17 @@ class CampaignState:
         self.exposure.adopt_roster(roster)
         self._site_costs = SiteCosts()
         self.site_release_counts = np.pad(self.site_release_counts, (0, added_count))
-        self.trials.trial_limit = self.highest_round_id = roster.version * IDS_PER_ROSTER_VERSION
+        self.highest_round_id = roster.version * IDS_PER_ROSTER_VERSION
+        self._create_fold().renumber_waiting_trials(roster.version)
         self.size_bitmaps()
         for study in self.studies:
             study.adopt_roster(roster)
 
     def size_bitmaps(self) -> None:
-        """Fit the tables to the roster. No evaluation may be open or waiting."""
+        """Fit the tables to the roster."""
         bitmap_size = count_bitmap_bytes(self.roster.site_count)
-        self.trials.reset_columns(bitmap_size)
-        self.waiting.reset_columns(bitmap_size)
+        self.trials.widen_bitmaps(bitmap_size)
+        self.waiting.widen_bitmaps(bitmap_size)
         for name in ("cohort", "charged"):
             self.history.widen_column(name, bitmap_size)
 

@@ -16,6 +16,7 @@ from blindtune.protocol.messages import (
 from blindtune.protocol.plan import StudyCatalog
 from blindtune.protocol.trial_table import (
     get_rungs,
+    get_trial_ids,
     group_indices_by_value,
 )
 from blindtune.schema.arrays import AnyArray, IntArray, UInt8Array
@@ -105,6 +106,14 @@ class EvaluationFold:
         self._append_history(rows)
         self.trials.close_evaluations(event.evaluation_ids, NO_IDS)
 
+    def renumber_waiting_trials(self, roster_version: int) -> None:
+        self.trials.renumber_trials(roster_version)
+        self.waiting.renumber_trials(roster_version)
+        trial_ids, rows = get_trial_ids(self.waiting.evaluation_ids), np.arange(len(self.waiting))
+        self.waiting.is_renumbered[:] = True
+        for study, positions, numbers, _ in self._update_studies(self.waiting, rows):
+            study.trials.trial_id[numbers] = trial_ids[positions]
+
     def _open_evaluations(self, rows: IntArray, kinds: UInt8Array) -> None:
         trials = self.trials
         trials.opened_time[rows] = self.time
@@ -145,6 +154,7 @@ class EvaluationFold:
             len(rows),
             evaluation_id=trials.evaluation_ids[rows],
             study_index=trials.study_indices[rows],
+            trial_number=trials.trial_number[rows],
             opened_time=trials.opened_time[rows],
             deadline=trials.deadline[rows],
             plan_index=trials.plan_index[rows],

@@ -7,9 +7,11 @@ import numpy as np
 
 from blindtune.protocol.trial_table import TrialTable
 from blindtune.schema.arrays import FloatArray, IntArray
-from blindtune.schema.columns import Column, GrowingTable, list_columns
+from blindtune.schema.columns import Column, GrowingTable
 from blindtune.schema.study import StudySpec
 from blindtune.search.results import Population, StudyResults
+
+_BITMAP_COLUMNS = ("charged", "assigned", "checkpoint_sites")
 
 
 class EvaluationTable(TrialTable):
@@ -20,6 +22,7 @@ class EvaluationTable(TrialTable):
         plan_index: The log index of the latest plan.
         charged: The sites that any plan charged.
         checkpoint_sites: The sites that the trial's previous rung was assigned to.
+        is_renumbered: The evaluation waits since an earlier roster version.
     """
 
     trial_number = Column(np.int64)
@@ -27,6 +30,7 @@ class EvaluationTable(TrialTable):
     deadline = Column(np.float64)
     is_complete = Column(np.bool_)
     is_confirmation = Column(np.bool_)
+    is_renumbered = Column(np.bool_)
     round_id = Column(np.int64)
     plan_index = Column(np.int64)
     plan_count = Column(np.int64)
@@ -36,13 +40,15 @@ class EvaluationTable(TrialTable):
 
     def __init__(self) -> None:
         super().__init__()
-        self.reset_columns(0)
+        for name in _BITMAP_COLUMNS:
+            self.add_column(name, np.uint8, 0, (0,))
 
-    def reset_columns(self, bitmap_size: int) -> None:
-        """Give every declared column its default, with bitmaps of `bitmap_size` bytes."""
-        for column in list_columns(EvaluationTable):
-            shape = (bitmap_size,) if column.dtype is np.uint8 else ()
-            self.add_column(column.name, column.dtype, column.default, shape)
+    def widen_bitmaps(self, bitmap_size: int) -> None:
+        """Pad the bitmaps to `bitmap_size` bytes."""
+        for name in _BITMAP_COLUMNS:
+            self._columns[name] = np.pad(
+                self[name], ((0, 0), (0, bitmap_size - self[name].shape[1]))
+            )
 
     def insert_evaluations(
         self,
@@ -75,6 +81,7 @@ class History(GrowingTable):
 
     evaluation_id = Column(np.int64)
     study_index = Column(np.int32)
+    trial_number = Column(np.int32)
     plan_index = Column(np.int64)
     closed_index = Column(np.int64)
     opened_time = Column(np.float64)

@@ -5,6 +5,7 @@ from typing import TypeVar
 
 import msgspec
 
+from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol.messages.base import Digest, Exposure, Index, Message, Signature
@@ -95,6 +96,7 @@ class Hello(Message, frozen=True):
 
     Attributes:
         held_round_ids: The rounds whose shares the site holds, also from its earlier sessions.
+        entry_hash: The hash of the entry at `log_index`, as the site has seen it.
     """
 
     term: Index
@@ -105,3 +107,4 @@ class Hello(Message, frozen=True):
     trial_limit: Index
     study_count: Index
     held_round_ids: list[Index] = msgspec.field(default_factory=list)
+    entry_hash: Digest = GENESIS_HASH

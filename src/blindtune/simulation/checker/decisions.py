@@ -5,7 +5,7 @@ from collections.abc import Callable, Mapping, Sequence
 import numpy as np
 
 from blindtune.protocol.messages import Assignment, Lead, StudyTerms, Sync, Update
-from blindtune.protocol.trial_table import find_sorted
+from blindtune.protocol.trial_table import find_sorted, get_stable_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, StudySpec
 from blindtune.simulation.checker.evidence import (
@@ -32,6 +32,7 @@ class DecisionTable:
         log_indices: The log index of each update, by digest.
         outcomes: `UNKNOWN_OUTCOME` before the decision, or if only a `Sync` implied it.
         is_released: Whether a site saw the evaluation wait, or get an outcome that needs a total.
+        is_renumbered: The row is the new id of an evaluation that an earlier roster released.
         opened_times: When a site first saw the evaluation open, which is after it opened.
         closed_times: When a site first saw it released or ended, or infinity.
         closed_indices: The lowest log index at which a site saw that, or `NO_LOG_INDEX`.
@@ -93,6 +94,7 @@ class DecisionTable:
         )
         self._compute_durations(evidence.specs)
         self._check_rung_order()
+        self._check_renumbered_trials(evidence)
         for site_index, history in enumerate(histories):
             self._check_site_order(site_index, history)
 
@@ -234,6 +236,29 @@ class DecisionTable:
         self._report(
             "a confirmation is not a new trial at the last rung",
             self.is_confirmation & ((self.rungs != last_rungs) | np.roll(has_successor, 1)),
+        )
+
+    def _check_renumbered_trials(self, evidence: Evidence) -> None:
+        """Under a new roster version, a trial first appears waiting, where it waited before."""
+        self.is_renumbered: BoolArray = np.zeros(len(self.ids), np.bool_)
+        if len(evidence.rosters) == 1:
+            return
+        order = np.argsort(stable_ids := get_stable_trial_ids(self.ids), kind="stable")
+        is_same_trial = np.diff(stable_ids[order]) == 0
+        positions = np.flatnonzero(is_same_trial & (np.diff(self.ids[order] // MAX_RUNG_COUNT) > 0))
+        earlier_rows, rows = order[positions], order[positions + 1]
+        is_valid = self.is_released[rows] & (self.closed_times[rows] == self.opened_times[rows])
+        is_valid &= (self.outcomes[earlier_rows] == UNKNOWN_OUTCOME) & (
+            self.rungs[rows] == self.rungs[earlier_rows]
+        )
+        self.is_renumbered[rows] = self.is_released[earlier_rows] = True
+        # The decision belongs to the row that has the total.
+        for earlier_row, row in zip(earlier_rows[::-1], rows[::-1], strict=True):
+            self.outcomes[[earlier_row, row]] = self.outcomes[row], UNKNOWN_OUTCOME
+        self.violations += describe_evaluations(
+            "P3",
+            "a trial that did not wait continued under a new roster",
+            self.ids[rows[~is_valid]],
         )
 
     def _check_site_order(self, site_index: int, history: SiteHistory) -> None:

@@ -19,6 +19,7 @@ from blindtune.protocol.messages import (
 from blindtune.protocol.trial_table import (
     find_sorted,
     get_rungs,
+    get_stable_trial_ids,
     get_trial_ids,
     group_indices_by_value,
 )
@@ -28,6 +29,7 @@ from blindtune.schema.errors import InputError
 from blindtune.schema.space import SearchSpace
 from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.effects import SiteEffects, SiteRules, TrainingBatch
+from blindtune.site.core.update_rules import find_continued_trials
 from blindtune.site.ledger.entries import LedgerEntry, ScoresStored
 from blindtune.site.ledger.state import (
     CONFIRMATION,
@@ -114,12 +116,13 @@ class Assignments:
         closed_ids = update.closed_ids[self._ledger.trials.find_rows(update.closed_ids) >= 0]
         if not len(closed_ids):
             return NO_IDS, NO_IDS
-        trial_ids = np.sort(get_trial_ids(closed_ids))
-        ended_trial_ids = trial_ids[find_sorted(get_trial_ids(update.opened_ids), trial_ids) < 0]
+        trial_ids = np.sort(get_stable_trial_ids(closed_ids))
+        continued_ids = find_continued_trials(update, self._ledger)
+        ended_trial_ids = trial_ids[find_sorted(continued_ids, trial_ids) < 0]
         running_ids = np.concatenate(
             [self._trailing_ids, closed_ids[self._select_status(closed_ids, _Status.RUNNING)]]
         )
-        has_ended = find_sorted(ended_trial_ids, get_trial_ids(running_ids)) >= 0
+        has_ended = find_sorted(ended_trial_ids, get_stable_trial_ids(running_ids)) >= 0
         self._trailing_ids = running_ids[~has_ended]
         return running_ids[has_ended], ended_trial_ids
 
@@ -277,7 +280,7 @@ class Assignments:
         return TrainingBatch(
             terms=catalog.terms[study_index],
             evaluation_ids=evaluation_ids,
-            trial_ids=get_trial_ids(evaluation_ids),
+            trial_ids=get_stable_trial_ids(evaluation_ids),
             codes=trials.codes[rows, : catalog.setting_counts[study_index]],
             epochs=catalog.rung_epochs[study_index, get_rungs(evaluation_ids)],
             trial_numbers=self._columns.trial_number[rows],

@@ -13,7 +13,7 @@ from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.share_holder import InvalidMacError, RuleViolationError
-from blindtune.protocol.trial_table import find_sorted, get_trial_ids
+from blindtune.protocol.trial_table import find_sorted, get_stable_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import MAX_STUDY_COUNT
@@ -28,6 +28,10 @@ from blindtune.site.core.update_rules import (
 )
 from blindtune.site.ledger.entries import LedgerEntry, ScoresStored, UpdateReceived
 from blindtune.site.ledger.state import LedgerState
+
+
+class _RosterVersionError(RemoteProtocolError):
+    """The site or the leader has yet to install the next roster version."""
 
 
 class SiteCore:
@@ -123,7 +127,9 @@ class SiteCore:
             else:
                 self._answer_round_request(replica, message)
         except RemoteProtocolError as error:
-            self._effects.alarms.append(f"refused replica number {replica + 1} of the kit: {error}")
+            is_expected = isinstance(error, _RosterVersionError)
+            reports = self._effects.notices if is_expected else self._effects.alarms
+            reports.append(f"refused replica number {replica + 1} of the kit: {error}")
             self.handle_disconnect(replica)
             raise
 
@@ -148,9 +154,9 @@ class SiteCore:
         return self._assignments.count_queued()
 
     def select_ended_trials(self, trial_ids: IntArray) -> BoolArray:
-        """Return whether each trial has ended permanently, according to the ledger."""
+        """Return whether each trial, given by its stable id, has ended permanently."""
         trials = self.ledger.trials
-        is_open = find_sorted(get_trial_ids(trials.evaluation_ids), trial_ids) >= 0
+        is_open = find_sorted(get_stable_trial_ids(trials.evaluation_ids), trial_ids) >= 0
         return (trial_ids < trials.trial_limit) & ~is_open
 
     def _require_synchronized(self) -> None:
@@ -161,7 +167,9 @@ class SiteCore:
         if self.leader not in (None, replica) and lead.term <= self._term:
             return
         if lead.roster_digest != self._roster.digest:
-            raise RuleViolationError(
+            is_upgrade = self.ledger.position.roster_version <= lead.roster_version
+            is_upgrade &= lead.roster_version != self._roster.version
+            raise (_RosterVersionError if is_upgrade else RuleViolationError)(
                 f"its roster (version {lead.roster_version}) differs from this site's "
                 f"(version {self._roster.version})"
             )
@@ -187,6 +195,7 @@ class SiteCore:
             trial_limit=self.ledger.trials.trial_limit,
             study_count=study_count,
             held_round_ids=self._rounds.list_held_round_ids(),
+            entry_hash=position.entry_hash,
         )
         self._effects.messages.append((replica, hello))
 

@@ -11,6 +11,7 @@ from blindtune.protocol.trial_table import (
     IDS_PER_ROSTER_VERSION,
     find_sorted,
     get_rungs,
+    get_stable_trial_ids,
     get_trial_ids,
     is_strictly_increasing,
 )
@@ -30,6 +31,22 @@ def convert_sync_to_update(sync: Sync, ledger: LedgerState) -> Update:
         outcomes=np.full(len(closed_ids), Outcome.NOT_STARTED, np.uint8),
         opened_ids=open_ids[ledger.trials.find_rows(open_ids) < 0],
     )
+
+
+def find_continued_trials(update: Update, ledger: LedgerState) -> IntArray:
+    """Return the stable ids of the trials that a checked update opens with their checkpoints.
+
+    Under a new roster version, no checkpoint passes to a trial of another study.
+    """
+    trial_ids = get_stable_trial_ids(update.opened_ids)
+    if update.position.roster_version == ledger.position.roster_version:
+        return trial_ids
+    rows = find_sorted(get_stable_trial_ids(ledger.trials.evaluation_ids), trial_ids)
+    is_continued = [
+        row >= 0 and ledger.catalog.terms[ledger.trials.study_indices[row]] == update.studies[index]
+        for row, index in zip(rows, update.study_indices, strict=True)
+    ]
+    return trial_ids[np.array(is_continued, np.bool_)]
 
 
 def check_update(update: Update, ledger: LedgerState, roster: Roster) -> list[StudyTerms]:

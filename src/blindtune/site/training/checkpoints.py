@@ -13,6 +13,7 @@ from typing import Any
 
 import msgspec
 
+from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, convert_trial_ids
 from blindtune.schema.files import sync_path
 
 _FICLONE = 0x40049409
@@ -93,7 +94,7 @@ class TrialCheckpoint:
 
 
 class CheckpointStore:
-    """Gives each trial the directory `checkpoints/<trial id>/`."""
+    """Gives each trial the directory `checkpoints/<stable trial id>/`."""
 
     def __init__(self, data_directory: Path) -> None:
         self._root = data_directory.resolve() / "checkpoints"
@@ -102,6 +103,10 @@ class CheckpointStore:
             shutil.rmtree(path, ignore_errors=True)
         for directory in (self._root, self._scratch_root):
             directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        for path in list(self._root.iterdir()):  # Up to 0.2.0, a name had the roster version.
+            if path.name.isdecimal() and int(path.name) >= 2 * IDS_PER_ROSTER_VERSION:
+                with contextlib.suppress(OSError):  # An ended trial can still have the new name.
+                    path.rename(path.with_name(str(convert_trial_ids(int(path.name), 1))))
         self.trial_ids = {int(path.name) for path in self._root.iterdir() if path.name.isdecimal()}
 
     @contextlib.contextmanager
