@@ -5,7 +5,6 @@ import time
 import numpy as np
 
 from blindtune.crypto.fixed_point import SCALE
-from blindtune.privacy.exposure import BASE_SPLIT_WEIGHT
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import encode_bitmap
@@ -113,7 +112,7 @@ class CampaignWriter:
             self._round_id, ready[0], study.dataset, ids, studies, cohorts, 0, state.catalog,
             balances, roster.minimum_cohort_size, is_confirmation=np.ones(2, bool),
         )  # fmt: skip
-        weight = ready[0].sum() - (1 - BASE_SPLIT_WEIGHT) * cohorts.split_members[0].sum()
+        weight = ready[0].sum() - (1 - plan.split_weights[0]) * cohorts.split_members[0].sum()
         values = [winner_values[0], baseline_values[0], *winner_values[1:], *baseline_values[1:]]
         self._release_plan(plan, weight * np.array(values), np.full(2, Outcome.COMPLETED))
 

@@ -85,8 +85,8 @@ def test_honest_campaign_passes(campaign, forgery):
     # Each evaluation costs (1 / 1000 records) ** 2 / (2 * 0.25 ** 2).
     assert report["log_rho"] == pytest.approx(report["release_count"] * 8e-6, rel=1e-3)
     assert report["ledger_rho"] == report["log_rho"]
-    # Each also costs an exposure of (weight / 0.25) ** 2, at 1/256, or 26/256 in the confirmation.
-    exposure = pytest.approx((report["split_release_count"] - 1) / 64**2 + (26 / 64) ** 2)
+    # Each also costs an exposure of (weight / 0.25) ** 2, at a weight of 1/256.
+    exposure = pytest.approx(report["split_release_count"] / 64**2)
     assert report["split_release_count"] == report["release_count"]
     assert report["exposure"] == {"default": {"ledger": exposure, "log": exposure, "budget": 50}}
     assert forgery.run_audit().findings == []
@@ -283,7 +283,7 @@ def test_log_must_agree_with_what_the_site_did(forgery, entry_type, fields, expe
     assert expected in finding.message
 
 
-@pytest.mark.parametrize(("rho", "exposure", "check"), [(1e-4, 50.0, "P2"), (1.0, 0.1, "P0")])
+@pytest.mark.parametrize(("rho", "exposure", "check"), [(1e-4, 50.0, "P2"), (1.0, 1e-3, "P0")])
 def test_spending_above_a_budget_fails(forgery, rho, exposure, check):
     dataset = DatasetProfile(SiteBudget(rho, 1000, 0.2), exposure)
     report = forgery.run_audit(profile=SiteProfile(None, 0, {"default": dataset}))

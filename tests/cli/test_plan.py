@@ -168,9 +168,9 @@ def test_metric_is_planned_for_the_class_counts_of_its_dataset(run_plan):
     assert run_plan(sites=sites, study='dataset = "mri"').exit_code == 0
 
 
-def test_sites_of_similar_speed_share_a_group(run_plan):
+def test_sites_of_similar_speed_or_size_share_a_group(run_plan):
     def plan_with_column(heading, values):
-        rows = [f"h{i},3,{[200, 5000][i % 2]},{values[i % 2]}" for i in range(12)]
+        rows = [f"h{i},3,{[200, 5000][i % 2]},{values[i % len(values)]}" for i in range(12)]
         sites = "\n".join([f"name,epsilon,validation_records,{heading}", *rows])
         return json.loads(
             run_plan("--json", "--group-size=6", sites=sites, study="record_cap = 2000").stdout
@@ -178,7 +178,8 @@ def test_sites_of_similar_speed_share_a_group(run_plan):
 
     by_speed = plan_with_column("relative_speed", [0.5, 2])
     assert by_speed == plan_with_column("region", ["north", "south"])
-    assert by_speed != plan_with_column("relative_speed", [1, 1])
+    assert by_speed == plan_with_column("relative_speed", [1, 1])
+    assert by_speed != plan_with_column("region", ["a", "a", "b", "b"])
 
 
 def test_forecast_leaves_out_the_sites_on_standby(run_plan):

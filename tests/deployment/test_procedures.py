@@ -38,7 +38,10 @@ def test_membership_changes_keep_the_study_and_the_budgets(live, run_cli):
     assert [site.group for site in live.client.list_sites()] == [None, None, 2, 2]
     live.stop_members("b")
 
-    run_cli("consortium", "add-site", "out", live.create_request("e"))
+    report = run_cli("consortium", "add-site", "out", live.create_request("e"))
+    assert "On standby: 2" in report and "needs 3 new sites, and has 1" in report
+    report = run_cli("consortium", "reissue-roster", "out", "--allow-isolation")
+    assert "overlaps one of another version or dataset: a, e" in report
     live.restart_members("replica-1", *"acde")
     live.wait_for_releases(site_index=4)
     live.wait_until(lambda: 0b11101 in {cohort for *_, cohort in live.list_releases()})
@@ -46,7 +49,15 @@ def test_membership_changes_keep_the_study_and_the_budgets(live, run_cli):
     # Site c replaces its key, and keeps its data directory.
     live.stop_members("c")
     Path("c/kit").rename("c/previous-kit")
-    run_cli("consortium", "revoke-site", "out", "c", "--add", live.create_request("c"))
+    run_cli(
+        "consortium",
+        "revoke-site",
+        "out",
+        "c",
+        "--add",
+        live.create_request("c"),
+        "--allow-isolation",
+    )
     live.install_kit("c", "c.5")
     live.restart_members("replica-1", *"ade")
     live.start_member("c")

@@ -1,16 +1,18 @@
 """What sites enforce across datasets, and after their policy or roster has changed."""
 
 import pytest
+from msgspec.structs import replace
 
 from blindtune.protocol.roster import build_roster
-from blindtune.protocol.roster_changes import change_roster, find_isolated_names
+from blindtune.protocol.roster_changes import change_roster
 from blindtune.protocol.roster_groups import form_groups
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
 from tests.lying_coordinator import sites
 from tests.lying_coordinator.coordinator import LyingCoordinator, create_ids, create_terms
+from tests.protocol.test_roster import find_isolated_indices_by_rank
 
 
-@pytest.mark.parametrize(("has_common_groups", "expected"), [(False, {"site-8"}), (True, set())])
+@pytest.mark.parametrize(("has_common_groups", "expected"), [(False, {8}), (True, set())])
 def test_free_releases_of_two_datasets_isolate_no_site(has_common_groups, expected):
     members = {"ct": range(12), "mri": range(9)}
     dataset_groups = {name: form_groups(indices) for name, indices in members.items()}
@@ -28,7 +30,7 @@ def test_free_releases_of_two_datasets_isolate_no_site(has_common_groups, expect
         assert len(coordinator.signatures[plan.digest]) == 12
     assert coordinator.get_alarms() == []
     cohorts = [cohort for _, _, cohort in requests]
-    assert find_isolated_names(coordinator.roster.sites, cohorts) == expected
+    assert find_isolated_indices_by_rank(cohorts, 12) == expected
 
 
 @pytest.mark.parametrize(("record_count", "is_trained"), [(100, False), (1000, True), (2000, True)])
@@ -68,3 +70,14 @@ def test_lost_disk_restores_charges_at_the_weight_of_its_former_group():
         charged_study_indices=create_ids([1]),
     )
     assert (site.alarms, site.core.ledger.spent_units) == ([], expected_units)
+
+
+def test_a_non_splitting_site_submits_only_with_its_whole_group(monkeypatch):
+    def build_with_non_splitting_site(*arguments, **settings):
+        return replace(build_roster(*arguments, **settings), non_splitting_sites=("site-0",))
+
+    monkeypatch.setattr(sites, "build_roster", build_with_non_splitting_site)
+    coordinator = LyingCoordinator(6, 4, 0, group_size=2)
+    for split_sites, first_submitter in (([], 0), ([0, 1], 1)):
+        plan = coordinator.run_round(coordinator.start_trials(), split_sites=split_sites)
+        assert sorted(coordinator.signatures[plan.digest]) == list(range(first_submitter, 6))

@@ -126,16 +126,10 @@ def test_split_weight_is_the_lowest_that_is_safe_after_the_permitted_dropouts(ma
         leader.check_plan(replace(plan, split_weights=plan.split_weights - 1 / 256))
 
 
-def test_confirmations_spend_only_a_tenth_of_a_budget_on_a_higher_weight():
+def test_a_confirmation_has_the_lowest_split_weight_too():
     leader, sites = Leader(12, 8), ~np.isin(np.arange(12), [0, 4])
-    weights = [
-        leader.plan_first_attempt(
-            leader.replace_trials(1), sites, is_confirmation=True
-        ).split_weights
-        for _ in range(100)
-    ]
-    assert (weights[0], weights[-1]) == (26 / 256, 1 / 256)
-    assert leader.get_balances().remaining.min() > 44.5
+    plan = leader.plan_first_attempt(leader.replace_trials(1), sites, is_confirmation=True)
+    assert plan.split_weights == 1 / 256
 
 
 def test_optional_members_are_outside_whole_groups_and_have_budget_to_spare():

@@ -7,19 +7,10 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 from msgspec.structs import replace
 
-from blindtune.protocol.roster import (
-    Roster,
-    build_roster,
-    decode_signed_roster,
-    sign_roster,
-)
-from blindtune.protocol.roster_changes import (
-    change_roster,
-    compute_effective_group_size,
-    compute_exposures,
-    find_isolated_names,
-    validate_successor,
-)
+from blindtune.protocol.roster import Roster, build_roster
+from blindtune.protocol.roster_changes import change_roster, validate_successor
+from blindtune.protocol.roster_file import decode_signed_roster, sign_roster
+from blindtune.protocol.roster_history import compute_effective_group_size, find_unsafe_groups
 from blindtune.schema.errors import InputError
 
 
@@ -34,10 +25,6 @@ def create_roster(site_count, **settings):
 
 def list_standby_indices(roster):
     return [index for index, site in enumerate(roster.sites) if site.standby]
-
-
-def get_effective_group_size(roster):
-    return compute_effective_group_size(roster.sites, roster.datasets[0].list_all_groups())
 
 
 def find_isolated_indices_by_rank(groups, site_count):
@@ -66,7 +53,7 @@ def test_default_groups_have_at_least_four_sites_at_every_roster_size():
         sizes = np.bincount(roster.datasets[0].group_indices)
         assert len(sizes) == max(site_count // 4, 1)
         assert sizes.min() >= min(site_count, 4)
-        assert get_effective_group_size(roster) == 4
+        assert compute_effective_group_size(roster) == 4
 
 
 @pytest.mark.parametrize(
@@ -81,12 +68,20 @@ def test_default_groups_have_at_least_four_sites_at_every_roster_size():
     ],
 )
 def test_one_small_group_lowers_the_effective_group_size(groups, expected_size):
-    assert get_effective_group_size(create_roster(len(groups), groups=groups)) == expected_size
+    assert compute_effective_group_size(create_roster(len(groups), groups=groups)) == expected_size
 
 
 def test_groups_hold_sites_of_adjacent_speeds():
     roster = create_roster(7, group_size=3, relative_speeds=[9, 1, 8, 2, 7, 3, 4])
     assert sorted(roster.datasets[0].list_groups()) == [(0, 2, 4), (1, 3, 5, 6)]
+
+
+def test_groups_separate_the_sites_by_the_property_that_varies_most():
+    speeds, record_counts = [1, 1.2] * 4, [100] * 4 + [3000] * 4
+    roster = create_roster(8, relative_speeds=speeds, record_counts=record_counts)
+    assert roster.datasets[0].list_groups() == [(0, 1, 2, 3), (4, 5, 6, 7)]
+    roster = create_roster(8, relative_speeds=[1, 50] * 4, record_counts=record_counts)
+    assert roster.datasets[0].list_groups() == [(0, 2, 4, 6), (1, 3, 5, 7)]
 
 
 @pytest.mark.parametrize(
@@ -116,8 +111,8 @@ def test_signature_covers_the_roster():
     for invalid in (edited, sign_roster(roster, Ed25519PrivateKey.generate())):
         with pytest.raises(InputError, match="not signed"):
             decode_signed_roster(invalid, key.public_key(), "file")
-    newer_format = content.replace(b'"format_version":1', b'"format_version":3,"new_field":0')
-    with pytest.raises(InputError, match=r"format_version is 3; .* upgrade blindtune"):
+    newer_format = content.replace(b'"format_version":1', b'"format_version":4,"new_field":0')
+    with pytest.raises(InputError, match=r"format_version is 4; .* upgrade blindtune"):
         decode_signed_roster(newer_format, key.public_key(), "file")
 
 
@@ -140,20 +135,36 @@ def test_remaining_members_wait_until_a_safe_group_exists():
     roster = change_roster(create_roster(24), revoked_indices=[3])
     assert list_standby_indices(roster) == [0, 1, 2]
     assert roster.active_count == 20
-    merged = change_roster(roster, revoked_indices=[4])
-    assert (0, 1, 2, 5, 6, 7) in merged.datasets[0].list_groups()
-    replaced = change_roster(roster, added_keys=create_keys("new"))
-    assert (0, 1, 2, 24) in replaced.datasets[0].list_groups()
-    exposures = compute_exposures(replaced.sites, replaced.datasets[0].list_all_groups())
-    assert [exposures[name] for name in ("site-0", "site-3", "new", "site-4")] == pytest.approx(
-        [2 / 7, 4 / 7, 4 / 7, 1 / 4]
-    )
+    assert list_standby_indices(change_roster(roster, revoked_indices=[4])) == [0, 1, 2, 5, 6, 7]
+    for name in "xy":
+        roster = change_roster(roster, added_keys=create_keys(name))
+    assert list_standby_indices(roster) == [0, 1, 2, 24, 25]
+    roster = change_roster(roster, added_keys=create_keys("z"))
+    assert (0, 1, 2, 24, 25, 26) in roster.datasets[0].list_groups()
+    assert (roster.non_splitting_sites, compute_effective_group_size(roster)) == (tuple("xyz"), 4)
 
 
-def test_a_replacement_waits_if_a_small_roster_would_reveal_too_much():
-    roster = change_roster(create_roster(12), revoked_indices=[3], added_keys=create_keys("x"))
-    assert list_standby_indices(roster) == [0, 1, 2, 12]
-    assert not list_standby_indices(change_roster(roster, added_keys=create_keys("y")))
+def test_signature_covers_the_non_splitting_sites():
+    roster = change_roster(create_roster(8), added_keys=create_keys("x"))
+    content = sign_roster(roster, key := Ed25519PrivateKey.generate())
+    assert decode_signed_roster(content, key.public_key(), "file") == roster
+    assert roster.format_version == 3
+    with pytest.raises(InputError, match="not signed"):
+        decode_signed_roster(content.replace(b'["x"]', b"[]"), key.public_key(), "file")
+
+
+def test_a_change_that_leaves_no_possible_cohort_is_refused():
+    roster = change_roster(create_roster(4), revoked_indices=[3], added_keys=create_keys(*"xyz"))
+    with pytest.raises(InputError, match=r"no group, and only 2 sites .* add 3 new sites"):
+        change_roster(roster, revoked_indices=[0])
+    assert change_roster(roster, revoked_indices=[0], minimum_cohort_size=2).active_count == 5
+
+
+@pytest.mark.parametrize("names", [("x", "y"), ("site-0", "x", "y", "z")])
+def test_a_successor_cannot_change_whether_a_grouped_site_splits(names):
+    roster = change_roster(create_roster(8), revoked_indices=[3], added_keys=create_keys(*"xyz"))
+    with pytest.raises(InputError, match="non_splitting_sites"):
+        validate_successor(roster, replace(roster, version=3, non_splitting_sites=names))
 
 
 @pytest.mark.parametrize("site_count", [3, 12])
@@ -162,14 +173,18 @@ def test_new_sites_wait_for_a_whole_group(site_count):
     assert len(list_standby_indices(roster)) == 3
     roster = change_roster(roster, added_keys=create_keys("z"))
     assert tuple(range(site_count, site_count + 4)) in roster.datasets[0].list_groups()
+    assert (roster.non_splitting_sites, compute_effective_group_size(roster)) == ((), 4)
 
 
 def test_the_rest_of_the_only_group_takes_part_without_a_group():
     roster = change_roster(create_roster(7), revoked_indices=[0])
     assert not roster.datasets[0].has_groups
     assert (roster.active_count, roster.minimum_cohort_size) == (6, 4)
-    assert get_effective_group_size(roster) == 4
-    assert change_roster(roster, added_keys=create_keys("new")).datasets[0].has_groups
+    assert compute_effective_group_size(roster) == 4
+    replaced = change_roster(roster, added_keys=create_keys("x"))
+    assert (replaced.active_count, replaced.non_splitting_sites) == (7, ())
+    assert not replaced.datasets[0].has_groups
+    assert change_roster(roster, added_keys=create_keys(*"xyz")).datasets[0].has_groups
 
 
 def test_key_replacement_ignores_other_standby_sites():
@@ -189,8 +204,9 @@ def test_allowed_isolation_is_detectable_from_the_roster():
         create_roster(12, group_size=3), revoked_indices=[2], allow_isolation=True
     )
     assert not list_standby_indices(roster)
-    history = [*roster.former_groups, *roster.datasets[0].list_groups()]
-    assert find_isolated_names(roster.sites, history) == {"site-2"}
+    assert find_unsafe_groups(roster) == {frozenset({"site-0", "site-1"})}
+    reissued = change_roster(roster)
+    assert (list_standby_indices(reissued), find_unsafe_groups(reissued)) == ([0, 1], set())
 
 
 @pytest.mark.parametrize("seed", range(8))
@@ -216,7 +232,7 @@ def test_random_changes_isolate_a_site_only_if_allowed(seed, allow_isolation):
         explained = np.linalg.matrix_rank(membership) / membership.any(axis=0).sum()
         assert explained <= 1.2 / (2 + seed % 3) + 1e-9
     assert bool(isolated) == allow_isolation
-    assert find_isolated_names(roster.sites, history) == {roster.sites[i].name for i in isolated}
+    assert (compute_effective_group_size(roster) == 1) == allow_isolation
 
 
 def test_invalid_successors_are_refused():
@@ -359,4 +375,4 @@ def test_no_combination_of_datasets_and_changes_isolates_a_site(seed):
     )
     for roster in (first, second):
         assert find_isolated_indices_by_rank(roster.list_all_groups(), 40) == set()
-        assert compute_effective_group_size(roster.sites, roster.list_all_groups()) == 4
+        assert compute_effective_group_size(roster) == 4

@@ -153,7 +153,6 @@ def test_study_within_the_policy_is_accepted(load_text, overrides):
     ("overrides", "expected"),
     [
         ({"name": "other"}, "allowed_studies"),
-        ({"record_cap": 2000}, "record_cap = 2000 is not in allowed_record_caps"),
         ({"trainer": "os:system"}, "not in the policy"),
         ({"rung_epochs": (1, 3, 27)}, "max_epochs = 9"),
         ({"score_range": (0.8, 1.0)}, "must equal the trainer's score_range"),
@@ -203,3 +202,14 @@ def test_small_groups_need_consent_to_that_size(load_text, group_size):
         with pytest.raises(InputError, match=f"set consented_group_size = {group_size}"):
             refusing.check_roster(roster)
     msgspec.structs.replace(policy, consented_group_size=group_size).check_roster(roster)
+
+
+def test_a_required_mate_must_be_in_exactly_the_sites_groups(load_text):
+    roster = build_roster("c", list("abcdefgh"), [bytes([index]) * 32 for index in range(8)])
+    policy = msgspec.structs.replace(load_text(), required_mates=("B",))
+    policy.check_roster(roster, "a")
+    with pytest.raises(InputError, match=r"required_mates has 'B', but the group .* separates it"):
+        policy.check_roster(roster, "e")
+    for name in ("a", "unknown"):
+        with pytest.raises(InputError, match="no other site of the roster"):
+            msgspec.structs.replace(policy, required_mates=(name,)).check_roster(roster, "a")

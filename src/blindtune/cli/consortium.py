@@ -33,7 +33,7 @@ AllowIsolation = Annotated[
     bool,
     typer.Option(
         "--allow-isolation",
-        help="Put no site on standby, even if totals then reveal a site's mean score.",
+        help="Put no site on standby, even if totals then reveal a score. Sites must consent.",
     ),
 ]
 
@@ -92,6 +92,7 @@ def create_consortium(
         colluder_count=colluder_count,
         group_size=group_size,
         relative_speeds=listing.get_relative_speeds(),
+        record_counts=listing.get_record_counts(),
         groups=groups,
         regions=listing.get_regions(),
         dataset_members=listing.get_dataset_members(),

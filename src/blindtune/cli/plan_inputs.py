@@ -97,6 +97,7 @@ def _load_sites_and_studies(
         group_size=group_size,
         relative_speeds=listing.get_relative_speeds(),
         groups=listing.get_groups() if group_size is None else None,
+        record_counts=listing.get_record_counts(),
         regions=listing.get_regions(),
         dataset_members=listing.get_dataset_members(),
     )

@@ -10,7 +10,8 @@ from blindtune.deployment.kit_files import KitKind, KitManifest
 from blindtune.deployment.names import derive_directory_name
 from blindtune.deployment.site_kit_files import SiteKitFileWriter
 from blindtune.deployment.users import UserTable, hash_token
-from blindtune.protocol.roster import Roster, sign_roster
+from blindtune.protocol.roster import Roster
+from blindtune.protocol.roster_file import sign_roster
 from blindtune.schema.files import write_file_atomically
 
 KITS_DIRECTORY = "kits"

@@ -11,7 +11,8 @@ from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey,
 from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
 
 from blindtune.deployment.addresses import ReplicaAddress
-from blindtune.protocol.roster import Roster, decode_signed_roster
+from blindtune.protocol.roster import Roster
+from blindtune.protocol.roster_file import decode_signed_roster
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import MAX_FILE_BYTES, read_file_bytes
 

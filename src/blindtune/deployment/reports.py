@@ -1,6 +1,6 @@
 """Text descriptions of rosters and kits, for review by operators and sites."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from itertools import zip_longest
 from pathlib import Path
 
@@ -13,12 +13,13 @@ from blindtune.deployment.certificates import load_certificate
 from blindtune.deployment.kit_install import compute_roster_fingerprint
 from blindtune.deployment.names import format_fingerprint
 from blindtune.protocol.roster import Roster
-from blindtune.protocol.roster_changes import (
-    compute_effective_group_size,
-    find_isolated_names,
-)
 from blindtune.protocol.roster_datasets import Dataset
-from blindtune.protocol.roster_groups import DEFAULT_GROUP_SIZE
+from blindtune.protocol.roster_groups import DEFAULT_GROUP_SIZE, SUFFICIENT_MEMBER_COUNT
+from blindtune.protocol.roster_history import (
+    compute_effective_group_size,
+    find_unsafe_groups,
+    name_groups,
+)
 
 
 def map_group_ids(dataset: Dataset) -> dict[int, int]:
@@ -48,28 +49,39 @@ def describe_roster(roster: Roster) -> Iterator[str]:
 
 
 def _describe_groups(roster: Roster, dataset: Dataset) -> Iterator[str]:
-    history = roster.list_all_groups()
+    history = name_groups(roster.sites, roster.list_all_groups())
+    groups = name_groups(roster.sites, dataset.list_groups())
     if all(len(group) == 1 for group in history):
         yield "Groups: none, so regression over many totals can estimate a site's mean score"
     else:
         yield f"Groups: {len(dataset.list_groups())}"
-        if isolated := sorted(find_isolated_names(roster.sites, history)):
-            yield (
-                "Warning: the groups of this and earlier versions let regression over many totals "
-                f"estimate the mean score of: {', '.join(map(_escape_name, isolated))}"
-            )
-    if (size := compute_effective_group_size(roster.sites, history)) < DEFAULT_GROUP_SIZE:
+    for group in sorted(groups & find_unsafe_groups(roster), key=sorted):
+        yield (
+            "Warning: totals can reveal a single site's score, because this group overlaps one of "
+            f"another version or dataset: {_join_names(group)}"
+        )
+    if (size := compute_effective_group_size(roster)) < DEFAULT_GROUP_SIZE:
         yield (
             f"Warning: the effective group size is {size}. "
             f"Each site has to set consented_group_size = {size} in its policy."
         )
+    if names := set[str]().union(*groups).intersection(roster.non_splitting_sites):
+        yield f"Take part only while their whole group responds: {_join_names(names)}"
     if not dataset.has_groups:
         yield "No group is left, so all sites take part and every release spends exposure budget."
-    elif standby_count := len(dataset.standby_sites):
+    elif standby := {roster.sites[index].name for index in dataset.standby_sites}:
+        new_names, required_count = standby.difference(*history), DEFAULT_GROUP_SIZE
+        if new_names != standby:
+            new_names.intersection_update(roster.non_splitting_sites)
+            required_count = SUFFICIENT_MEMBER_COUNT
         yield (
-            f"On standby: {standby_count}, because their group would reveal too much about a site. "
-            "A later addition or revocation regroups them."
+            f"On standby: {len(standby)}, because their group would reveal too much about a site. "
+            f"It needs {required_count} new sites, and has {len(new_names)}."
         )
+
+
+def _join_names(names: Iterable[str]) -> str:
+    return ", ".join(map(_escape_name, sorted(names)))
 
 
 def describe_sites(roster: Roster) -> Iterator[str]:

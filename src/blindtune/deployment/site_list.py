@@ -8,6 +8,7 @@ import unicodedata
 from collections import Counter
 from collections.abc import Iterator, Sequence
 from pathlib import Path
+from statistics import median_low
 from typing import Any
 
 import msgspec
@@ -44,7 +45,7 @@ _DATASET_NAME = re.compile(r"[\w-]{1,100}")
 class ListedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """`fingerprint` is that of the site's key, as the site reported it over another channel.
 
-    Only `blindtune plan` reads the fields from `epsilon` on.
+    Only `blindtune plan` reads the fields from `epsilon` on, except `validation_records`.
     """
 
     name: str
@@ -72,6 +73,12 @@ class SiteList(msgspec.Struct, frozen=True):
 
     def get_relative_speeds(self) -> list[float] | None:
         return [site.relative_speed for site in self.sites if site.relative_speed] or None
+
+    def get_record_counts(self) -> list[int] | None:
+        """Return each site's `validation_records`, with their median for a site that has none."""
+        counts = [site.validation_records or 0 for site in self.sites]
+        known = [count for count in counts if count > 0]
+        return [count if count > 0 else median_low(known) for count in counts] if known else None
 
     def get_groups(self) -> list[int] | None:
         """Number the group labels in order of first appearance, ignoring letter case."""

@@ -17,7 +17,7 @@ from blindtune.schema.arrays import BoolArray, FloatArray
 
 DEFAULT_EXPOSURE_BUDGET = 50.0
 MAX_EXPOSURE_BUDGET = 1e30
-# The split weight of a cohort without whole groups, and of an affordable confirmation.
+# The split weight of a cohort without whole groups.
 BASE_SPLIT_WEIGHT = SAFE_WEIGHT_RATIO
 # With this noise on a total, a single site's sigma is within the sampler's range.
 MAX_SPLIT_NOISE = 2.0**15

@@ -14,7 +14,6 @@ from blindtune.privacy.effective_size import (
     compute_min_split_weights,
 )
 from blindtune.privacy.exposure import (
-    BASE_SPLIT_WEIGHT,
     MAX_SPLIT_NOISE,
     ExposureBalances,
     compute_noise_factors,
@@ -39,8 +38,6 @@ _UNINFORMATIVE_MEAN_NOISE = 0.5
 _UNINFORMATIVE_NOISE_FACTOR = 30.0
 # A site joins a cohort that does not need it only with more than this part of its budget left.
 _OPTIONAL_MEMBER_BALANCE = 0.75
-# A confirmation's split members get the base weight only if all have more than this part left.
-_BASE_WEIGHT_BALANCE = 0.9
 
 
 class Cohorts(NamedTuple):
@@ -106,7 +103,7 @@ def create_plan(
 ) -> Plan:
     """Return a plan, without digests, that sites accept and every split member can afford.
 
-    Split members get the lowest weight that sites accept, except in an affordable confirmation.
+    Split members get the lowest weight that sites accept.
     Each cohort must have K members, and each study an `estimate_release`.
     """
     plan = Plan(
@@ -134,10 +131,6 @@ def create_plan(
     split_weights = compute_min_split_weights(
         whole_weights, usual_weights, floors, minimum_cohort_size
     )[inverse]
-    if is_confirmation is not None:
-        is_low = balances.remaining <= _BASE_WEIGHT_BALANCE * balances.budgets
-        is_affordable = is_confirmation & ~cohorts.split_members[:, is_low].any(axis=1)
-        split_weights = np.maximum(split_weights, BASE_SPLIT_WEIGHT * is_affordable)
     plan = replace(
         plan, split_members=encode_bitmap(cohorts.split_members), split_weights=split_weights
     )

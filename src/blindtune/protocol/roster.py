@@ -8,8 +8,6 @@ from functools import cached_property
 
 import msgspec
 import numpy as np
-from cryptography.exceptions import InvalidSignature
-from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from blindtune.crypto.fixed_point import MAX_SITE_COUNT
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET, Dataset, Group, build_dataset
@@ -17,8 +15,8 @@ from blindtune.protocol.roster_groups import form_common_groups, form_groups, se
 from blindtune.schema.arrays import BoolArray
 from blindtune.schema.errors import InputError
 
-# Format 2 adds regions and named datasets. A roster without them keeps format 1.
-ROSTER_FORMAT_VERSION = 2
+# Format 2 adds regions and named datasets, and format 3 `non_splitting_sites`.
+ROSTER_FORMAT_VERSION = 3
 IDENTITY_KEY_SIZE = 32
 
 
@@ -42,6 +40,10 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
 
     A roster without `named_datasets` has one dataset of all sites, which `sites` and
     `former_groups` describe. Read either form through `datasets`.
+
+    Attributes:
+        non_splitting_sites: The names of the sites that have never been split members, and whose
+            exposure budget is 0. `roster_history` explains why a group can need them.
     """
 
     format_version: int = 1
@@ -52,9 +54,10 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     colluder_count: int
     former_groups: tuple[tuple[int, ...], ...] = ()
     named_datasets: tuple[Dataset, ...] = ()
+    non_splitting_sites: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
-        _validate_format_version(self.format_version)
+        validate_format_version(self.format_version)
         if self.version < 1:
             raise InputError(f"roster version is {self.version}; it must be at least 1")
         _validate_sites(self.sites)
@@ -81,7 +84,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
                 )
 
     def _describe_remedies(self, dataset: Dataset) -> str:
-        size = min(each.active_count for each in self.named_datasets)
+        size = min(other.active_count for other in self.named_datasets)
         remedies = ["list the dataset for more sites"]
         if size >= self.colluder_count + 2:
             remedies.append(
@@ -139,7 +142,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
 
     @cached_property
     def digest(self) -> bytes:
-        return hashlib.sha256(b"blindtune roster\0" + _encode_signed_fields(self)).digest()
+        return hashlib.sha256(b"blindtune roster\0" + encode_signed_fields(self)).digest()
 
     @cached_property
     def active_mask(self) -> BoolArray:
@@ -153,7 +156,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
         return 2 * self.minimum_cohort_size > self.active_count + self.colluder_count
 
 
-def _validate_format_version(format_version: int) -> None:
+def validate_format_version(format_version: int) -> None:
     if not 1 <= format_version <= ROSTER_FORMAT_VERSION:
         raise InputError(
             f"roster format_version is {format_version}; this release reads 1 to "
@@ -164,10 +167,11 @@ def _validate_format_version(format_version: int) -> None:
 def set_format_version(roster: Roster) -> Roster:
     """Return `roster` with the lowest format that has its fields."""
     is_extended = roster.named_datasets or any(site.region for site in roster.sites)
-    return msgspec.structs.replace(roster, format_version=2 if is_extended else 1)
+    version = 3 if roster.non_splitting_sites else 2 if is_extended else 1
+    return msgspec.structs.replace(roster, format_version=version)
 
 
-def _encode_signed_fields(roster: Roster) -> bytes:
+def encode_signed_fields(roster: Roster) -> bytes:
     """Return the JSON that the digest and the signature cover.
 
     This encoding is frozen: a new field may appear only where it differs from its default.
@@ -188,6 +192,8 @@ def _encode_signed_fields(roster: Roster) -> bytes:
             select_fields(dataset, "name group_labels grouped_sites standby_sites former_groups")
             for dataset in roster.named_datasets
         ]
+    if roster.non_splitting_sites:
+        fields["non_splitting_sites"] = roster.non_splitting_sites
     return msgspec.json.encode(fields)
 
 
@@ -238,11 +244,16 @@ def compute_default_colluder_count(active_count: int) -> int:
 
 
 def assign_groups(
-    relative_speeds: Sequence[float], group_size: int | None, regions: Sequence[str] | None = None
+    relative_speeds: Sequence[float],
+    group_size: int | None,
+    regions: Sequence[str] | None = None,
+    record_counts: Sequence[int] | None = None,
 ) -> list[int]:
     """Return each site's group label, for the groups of `form_groups`."""
     site_count = len(relative_speeds)
-    groups = form_groups(range(site_count), group_size, relative_speeds, regions)
+    groups = form_groups(
+        range(site_count), group_size, relative_speeds, regions, record_counts=record_counts
+    )
     return list(build_dataset(DEFAULT_DATASET, site_count, groups).group_labels)
 
 
@@ -255,12 +266,13 @@ def build_roster(
     colluder_count: int | None = None,
     group_size: int | None = None,
     relative_speeds: Sequence[float] | None = None,
+    record_counts: Sequence[int] | None = None,
     groups: Sequence[int] | None = None,
     regions: Sequence[str] | None = None,
     dataset_members: Mapping[str, Sequence[int]] | None = None,
     dataset_groups: Mapping[str, Sequence[Sequence[int]]] | None = None,
 ) -> Roster:
-    """Build version 1 of a roster. Explicit `groups` replace `group_size` and `relative_speeds`.
+    """Build version 1 of a roster. Explicit `groups` replace those of `form_groups`.
 
     `dataset_members` has each dataset's site indices. A member is on standby unless its whole group
     holds the dataset. `dataset_groups` instead gives each dataset's groups, which may then overlap.
@@ -275,7 +287,9 @@ def build_roster(
     dataset_members = dataset_members or {}
     if dataset_members and dataset_groups is None:
         common_groups = (
-            form_common_groups(dataset_members, minimum_cohort_size, group_size, speeds, regions)
+            form_common_groups(
+                dataset_members, minimum_cohort_size, group_size, speeds, regions, record_counts
+            )
             if groups is None
             else Dataset(
                 name="", group_labels=tuple(groups), grouped_sites=tuple(range(site_count))
@@ -286,7 +300,7 @@ def build_roster(
             for name, members in dataset_members.items()
         }
     if groups is None:
-        groups = assign_groups(speeds, group_size, regions)
+        groups = assign_groups(speeds, group_size, regions, record_counts)
     roster = Roster(
         consortium=consortium,
         version=1,
@@ -302,52 +316,3 @@ def build_roster(
         ),
     )
     return set_format_version(roster)
-
-
-class _FormatHeader(msgspec.Struct):
-    format_version: int = 1
-
-
-class _SignedHeader(msgspec.Struct):
-    roster: _FormatHeader
-
-
-class _SignedRoster(msgspec.Struct, forbid_unknown_fields=True):
-    """The first release rejects an unknown field of `roster` before it checks the format version.
-
-    So from format 2 on, `roster` is a placeholder that reaches that check, and `content` has the
-    roster.
-    """
-
-    roster: msgspec.Raw
-    signature: bytes
-    content: Roster | None = None
-
-
-def sign_roster(roster: Roster, signing_key: Ed25519PrivateKey) -> bytes:
-    """Return the content of a signed roster file."""
-    fields: dict[str, object] = {"roster": msgspec.Raw(_encode_signed_fields(roster))}
-    if roster.format_version > 1:
-        names = ["format_version", "consortium", "version", "minimum_cohort_size", "colluder_count"]
-        placeholder: dict[str, object] = {name: getattr(roster, name) for name in names} | {
-            "sites": []
-        }
-        fields = {"roster": placeholder, "content": fields["roster"]}
-    return msgspec.json.encode(fields | {"signature": signing_key.sign(roster.digest)})
-
-
-def decode_signed_roster(content: bytes, verification_key: Ed25519PublicKey, source: str) -> Roster:
-    """Return the roster in `content` if its signature is valid. Errors name `source`."""
-    try:
-        header = msgspec.json.decode(content, type=_SignedHeader).roster
-        _validate_format_version(header.format_version)
-        signed = msgspec.json.decode(content, type=_SignedRoster)
-        roster = signed.content or msgspec.json.decode(signed.roster, type=Roster)
-        verification_key.verify(signed.signature, roster.digest)
-    except (msgspec.DecodeError, UnicodeDecodeError, InputError) as error:
-        raise InputError(f"{source}: invalid roster: {error}") from error
-    except InvalidSignature as error:
-        raise InputError(
-            f"{source}: the roster is not signed by the consortium's pinned roster key"
-        ) from error
-    return roster

@@ -1,17 +1,7 @@
-"""Successive versions of a roster, and groups that stay safe across them.
+"""Successive versions of a roster. `roster_history` has the rule that their groups follow."""
 
-Released totals are sums over whole groups, so whoever keeps them can estimate any linear
-combination of all the groups that have ever existed (So et al., "Securing Secure Aggregation").
-A site's *exposure* is the squared length of its unit vector's projection onto that span: the
-fraction of the variance of its mean score that those totals explain. In a group of 4 it is 1/4, and
-at 1 the site is *isolated*. Dropping d from the group {a, b, c, d} isolates d however the others
-are regrouped, because the sum of all groups changes by d alone. So a, b and c wait on standby until
-they can form a group that keeps the exposures within their limits. Two datasets can have the same
-records, so the groups of all datasets count together.
-"""
-
-from collections import defaultdict
-from collections.abc import Collection, Iterable, Iterator, Mapping, Sequence
+import math
+from collections.abc import Collection, Iterator, Mapping, Sequence
 from statistics import median_low
 
 import msgspec
@@ -27,70 +17,19 @@ from blindtune.protocol.roster import (
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET, Dataset, Group, build_dataset
 from blindtune.protocol.roster_groups import (
     DEFAULT_GROUP_SIZE,
-    MEAN_EXPOSURE_ALLOWANCE,
     SUFFICIENT_MEMBER_COUNT,
     form_groups,
 )
+from blindtune.protocol.roster_history import (
+    NamedGroup,
+    compute_effective_group_size,
+    find_overlapping_groups,
+    name_groups,
+)
 from blindtune.schema.errors import InputError
 
-# Replacing one member of a group of 4 gives the old and the new member an exposure of 4/7.
-MAX_SITE_EXPOSURE = 2 / 3
-_PROJECTION_TOLERANCE = 1e-9
-
-
-def compute_exposures(sites: Sequence[RosterSite], groups: Iterable[Group]) -> dict[str, float]:
-    """Return the exposure of every site in `groups`.
-
-    Sites are identified by name, because a site that rejoins with a new key has the same data.
-    """
-    exposures: dict[str, float] = {}
-    named_groups = {frozenset(sites[index].name for index in group) for group in groups}
-    for component in _split_components(named_groups):
-        names = sorted(frozenset().union(*component))
-        if len(component) == 1:
-            exposures |= dict.fromkeys(names, 1 / len(names))
-            continue
-        membership = np.array([[name in group for name in names] for group in component], float)
-        projections = np.einsum("ij,ji->i", np.linalg.pinv(membership, rcond=1e-10), membership)
-        exposures |= zip(names, projections.tolist(), strict=True)
-    return exposures
-
-
-def find_isolated_names(sites: Sequence[RosterSite], groups: Iterable[Group]) -> set[str]:
-    """Return the sites that a linear combination of `groups` separates from all others."""
-    exposures = compute_exposures(sites, groups)
-    return {name for name, exposure in exposures.items() if exposure > 1 - _PROJECTION_TOLERANCE}
-
-
-def compute_effective_group_size(sites: Sequence[RosterSite], groups: Sequence[Group]) -> int:
-    """Return the largest group size, up to the default, whose exposure limits `groups` meet.
-
-    One group of all sites meets every limit, because it reveals only the consortium's mean.
-    """
-    exposures = np.array(list(compute_exposures(sites, groups).values())) - _PROJECTION_TOLERANCE
-    if not groups or exposures.max() > MAX_SITE_EXPOSURE:
-        return 1
-    smallest_size = min(map(len, groups))
-    if smallest_size == len(exposures):
-        return DEFAULT_GROUP_SIZE
-    size = min(DEFAULT_GROUP_SIZE, int(MEAN_EXPOSURE_ALLOWANCE / exposures.mean()))
-    return size if smallest_size >= SUFFICIENT_MEMBER_COUNT else min(size, smallest_size)
-
-
-def _split_components(groups: set[frozenset[str]]) -> Iterable[list[frozenset[str]]]:
-    """Yield the connected components of the graph that links groups with a common member."""
-    groups_by_name: defaultdict[str, list[frozenset[str]]] = defaultdict(list)
-    for group in groups:
-        for name in group:
-            groups_by_name[name].append(group)
-    unvisited = set(groups)
-    while unvisited:
-        component = [unvisited.pop()]
-        for group in component:
-            neighbors = {other for name in group for other in groups_by_name[name]} & unvisited
-            unvisited -= neighbors
-            component.extend(neighbors)
-        yield component
+# A group takes at most this many sites besides its founders. A larger one would rarely be whole.
+_MAX_REGROUPED_COUNT = 2 * DEFAULT_GROUP_SIZE - 1
 
 
 def change_roster(
@@ -122,14 +61,11 @@ def change_roster(
         frozenset(name for name, names in member_names.items() if site.name in names)
         for site in sites
     ]
-    datasets: tuple[Dataset, ...] = ()
-    history = roster.list_all_groups()
-    for name, names in member_names.items():
-        dataset = previous.get(name, build_dataset(name, 0, []))
-        datasets += (
-            _change_dataset(dataset, sites, names, history, dataset_names, allow_isolation),
-        )
-        history = list(dict.fromkeys(history + datasets[-1].list_groups()))
+    regrouping = _Regrouping(roster, sites, dataset_names, allow_isolation)
+    datasets = tuple(
+        regrouping.change_dataset(previous.get(name, build_dataset(name, 0, [])), names)
+        for name, names in member_names.items()
+    )
     active_count = int(np.any([dataset.active_mask for dataset in datasets], axis=0).sum())
     former_groups: tuple[Group, ...] = ()
     if list(member_names) == [DEFAULT_DATASET]:
@@ -157,7 +93,9 @@ def change_roster(
         colluder_count=colluder_count,
         former_groups=former_groups,
         named_datasets=datasets,
+        non_splitting_sites=tuple(sorted(regrouping.non_splitting_sites)),
     )
+    _validate_split_cohorts(changed)
     loses_tolerance = roster.tolerates_lying_coordinator and not changed.tolerates_lying_coordinator
     if loses_tolerance and not is_cohort_size_explicit:
         raise InputError(
@@ -186,93 +124,114 @@ def _change_sites(
     ]
 
 
-def _change_dataset(
-    dataset: Dataset,
-    sites: Sequence[RosterSite],
-    member_names: set[str],
-    history: Sequence[Group],
-    dataset_names: Sequence[frozenset[str]],
-    allow_isolation: bool,
-) -> Dataset:
-    """Dissolve the groups that lose a member, and form safe groups among the standby sites."""
-    members = {i for i, site in enumerate(sites) if site.name in member_names and not site.revoked}
-    kept_groups = [group for group in dataset.list_groups() if members.issuperset(group)]
-    new_groups = _form_safe_groups(
-        sites, members.difference(*kept_groups), history, dataset_names, allow_isolation
-    )
-    unassigned_label = max(dataset.group_labels, default=-1) + 1
-    labels = np.full(len(sites), unassigned_label)
-    labels[: len(dataset.group_labels)] = dataset.group_labels
-    for group in new_groups:
-        labels[list(group)] = labels.max() + 1
-    standby_sites = members.difference(*kept_groups, *new_groups)
-    return Dataset(
-        name=dataset.name,
-        group_labels=tuple(labels.tolist()),
-        grouped_sites=tuple(sorted(members - standby_sites)),
-        standby_sites=tuple(sorted(standby_sites)),
-        former_groups=tuple(
-            sorted(set(dataset.list_all_groups()).difference(kept_groups, new_groups))
-        ),
-    )
-
-
-def _form_safe_groups(
-    sites: Sequence[RosterSite],
-    standby: set[int],
-    history: Sequence[Group],
-    dataset_names: Sequence[frozenset[str]],
-    allow_isolation: bool,
-) -> list[Group]:
-    """Return new groups, and remove their members from `standby`."""
-    if not history:
-        regions = [site.region for site in sites]
-        return form_groups(sorted(standby), regions=regions, dataset_names=dataset_names)
-    effective_size = compute_effective_group_size(sites, history)
-    usual_size = median_low([len(group) for group in history if len(group) > 1] or [1])
-    group_size = max(effective_size, min(usual_size, DEFAULT_GROUP_SIZE))
-    already_isolated = find_isolated_names(sites, history)
-    groups: list[Group] = []
-    for members in _propose_groups(
-        sites, standby, history, dataset_names, group_size, allow_isolation
-    ):
-        extended = [*history, *groups, members]
-        if (group_size > 1 and not allow_isolation) and (
-            compute_effective_group_size(sites, extended) < effective_size
-            or find_isolated_names(sites, extended) - already_isolated
-        ):
-            continue
-        groups.append(members)
-        standby.difference_update(members)
-    return groups
-
-
-def _propose_groups(
-    sites: Sequence[RosterSite],
-    standby: set[int],
-    history: Sequence[Group],
-    dataset_names: Sequence[frozenset[str]],
-    group_size: int,
-    allow_small: bool,
-) -> Iterator[Group]:
-    """Yield candidate groups of the sites that are in `standby` when the candidate is requested.
-
-    First come earlier groups whose members have new keys, which expose nothing new. Then come
-    divisions of all standby sites, and last of those that were never in a group.
-    """
-    indices_by_name = {sites[index].name: index for index in standby}
-    for group in history:
-        members = sorted(indices_by_name.get(sites[index].name, -1) for index in group)
-        if standby.issuperset(members):
-            yield tuple(members)
-    regions = [site.region for site in sites]
-    grouped_names = {sites[index].name for group in history for index in group}
-    for excluded_names in (set(), grouped_names):
-        pool = sorted(index for index in standby if sites[index].name not in excluded_names)
-        if len(pool) >= (1 if allow_small else group_size):
-            yield from form_groups(
-                pool, min(group_size, len(pool)), regions=regions, dataset_names=dataset_names
+def _validate_split_cohorts(roster: Roster) -> None:
+    for dataset in roster.datasets:
+        names = {roster.sites[index].name for index in dataset.standby_sites}
+        count = len(names.difference(roster.non_splitting_sites))
+        if not dataset.has_groups and count < roster.minimum_cohort_size:
+            raise InputError(
+                f"dataset {dataset.name!r} would have no group, and only {count} sites that can "
+                f"take part without one, below minimum_cohort_size = {roster.minimum_cohort_size}; "
+                f"add {SUFFICIENT_MEMBER_COUNT} new sites in the same change, lower "
+                "--minimum-cohort-size, or pass --allow-isolation"
             )
+
+
+class _Regrouping:
+    """Forms the groups of one roster version, one dataset after the other."""
+
+    def __init__(
+        self,
+        previous: Roster,
+        sites: Sequence[RosterSite],
+        dataset_names: Sequence[frozenset[str]],
+        allow_isolation: bool,
+    ) -> None:
+        self._sites = sites
+        self._dataset_names = dataset_names
+        self._allow_isolation = allow_isolation
+        self._history = name_groups(sites, previous.list_all_groups())
+        usual_size = median_low([len(group) for group in self._history if len(group) > 1] or [1])
+        # Groups of 3 beside groups of 4, or as the only group, need no consent. More could.
+        has_default_size = compute_effective_group_size(previous) == DEFAULT_GROUP_SIZE
+        self._group_size = (
+            DEFAULT_GROUP_SIZE if has_default_size else min(usual_size, DEFAULT_GROUP_SIZE)
+        )
+        new_names = {site.name for site in sites} - {site.name for site in previous.sites}
+        self.non_splitting_sites = new_names.union(previous.non_splitting_sites)
+
+    def change_dataset(self, dataset: Dataset, member_names: set[str]) -> Dataset:
+        """Dissolve the groups that lose a member or are unsafe, and group the standby sites."""
+        members = {
+            index
+            for index, site in enumerate(self._sites)
+            if site.name in member_names and not site.revoked
+        }
+        unsafe = find_overlapping_groups(self._history, self.non_splitting_sites)
+        reusable = self._history if self._allow_isolation else self._history - unsafe
+        kept_groups = [
+            group
+            for group in dataset.list_groups()
+            if members.issuperset(group) and self._get_names(group) in reusable
+        ]
+        standby, new_groups = members.difference(*kept_groups), []
+        labels = np.full(len(self._sites), max(dataset.group_labels, default=-1) + 1)
+        labels[: len(dataset.group_labels)] = dataset.group_labels
+        for founders, others in self._propose_groups(standby, reusable):
+            self._permit_splitting(others)
+            new_groups.append(group := tuple(sorted([*founders, *others])))
+            self._history.add(self._get_names(group))
+            standby.difference_update(group)
+            labels[list(group)] = labels.max() + 1
+        if standby == members:
+            self._permit_splitting(members)
+        return Dataset(
+            name=dataset.name,
+            group_labels=tuple(labels.tolist()),
+            grouped_sites=tuple(sorted(members - standby)),
+            standby_sites=tuple(sorted(standby)),
+            former_groups=tuple(
+                sorted(set(dataset.list_all_groups()).difference(kept_groups, new_groups))
+            ),
+        )
+
+    def _propose_groups(
+        self, standby: set[int], reusable: set[NamedGroup]
+    ) -> Iterator[tuple[Sequence[int], Sequence[int]]]:
+        """Yield each group's non-splitting founders and others. The caller updates `standby`."""
+        indices_by_name = {self._sites[index].name: index for index in standby}
+        for names in sorted(reusable, key=sorted):
+            if standby.issuperset(members := [indices_by_name.get(name, -1) for name in names]):
+                yield (), members
+        yield from self._propose_mixed_groups(standby)
+        pool = sorted(standby) if self._allow_isolation else self._select_never_grouped(standby)
+        if len(pool) >= (1 if self._allow_isolation else self._group_size):
+            regions, size = [site.region for site in self._sites], min(self._group_size, len(pool))
+            for group in form_groups(pool, size, None, regions, self._dataset_names):
+                yield (), group
+
+    def _propose_mixed_groups(self, standby: set[int]) -> Iterator[tuple[list[int], list[int]]]:
+        """Yield the founders and others of the groups that take members of dissolved groups."""
+        size, new_sites = SUFFICIENT_MEMBER_COUNT, self._select_never_grouped(standby)
+        others = sorted(standby.difference(new_sites))
+        founders = [i for i in new_sites if self._sites[i].name in self.non_splitting_sites]
+        group_count = min(len(founders) // size, math.ceil(len(others) / DEFAULT_GROUP_SIZE))
+        unused = sorted(set(new_sites).difference(founders[: size * group_count]))
+        if len(unused) < self._group_size:
+            others += unused
+        for index in range(group_count):
+            part = np.array_split(others, group_count)[index][:_MAX_REGROUPED_COUNT]
+            yield founders[size * index : size * (index + 1)], part.tolist()
+
+    def _get_names(self, indices: Collection[int]) -> NamedGroup:
+        return frozenset(self._sites[index].name for index in indices)
+
+    def _select_never_grouped(self, indices: Collection[int]) -> list[int]:
+        grouped_names = set[str]().union(*self._history)
+        return sorted(index for index in indices if self._sites[index].name not in grouped_names)
+
+    def _permit_splitting(self, indices: Collection[int]) -> None:
+        self.non_splitting_sites -= self._get_names(self._select_never_grouped(indices))
 
 
 def validate_successor(previous: Roster, current: Roster) -> None:
@@ -306,3 +265,11 @@ def validate_successor(previous: Roster, current: Roster) -> None:
                 f"roster version {current.version} omits groups of version {previous.version} "
                 f"from former_groups of dataset {dataset.name!r}"
             )
+    before, after = set(previous.non_splitting_sites), set(current.non_splitting_sites)
+    grouped_names = set[str]().union(*name_groups(previous.sites, previous.list_all_groups()))
+    known_names = {site.name for site in previous.sites}
+    if names := ((after - before) & known_names) | ((before - after) & grouped_names):
+        raise InputError(
+            f"roster version {current.version} changes whether {min(names)!r} is in "
+            f"non_splitting_sites, which version {previous.version} has fixed"
+        )

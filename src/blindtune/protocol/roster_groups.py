@@ -1,16 +1,19 @@
-"""Divides sites into groups, by datasets, then by region and then by speed."""
+"""Divides sites into groups, by datasets, then by region and then by speed and record count."""
 
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Collection, Hashable, Mapping, Sequence
+
+import numpy as np
 
 from blindtune.protocol.roster_datasets import Group
 from blindtune.schema.errors import InputError
 
 # Regression on totals recovers about 1/size of the variance of the sites' mean scores.
 DEFAULT_GROUP_SIZE = 4
-# The mean exposure may reach this multiple of 1 / (group size).
-MEAN_EXPOSURE_ALLOWANCE = 1.2
+# Groups count as having a size if their mean size is within this factor of it.
+MEAN_SIZE_ALLOWANCE = 1.2
 # Some groups may be this small. A roster that was founded by 3 sites keeps their group.
 SUFFICIENT_MEMBER_COUNT = 3
 
@@ -24,26 +27,42 @@ def form_groups(
     relative_speeds: Sequence[float] | None = None,
     regions: Sequence[str] | None = None,
     dataset_names: Sequence[frozenset[str]] | None = None,
+    record_counts: Sequence[int] | None = None,
 ) -> list[Group]:
     """Return groups of at least `group_size` `members`, which index the other arguments.
 
     A group's members have equal `dataset_names` where possible, so that it serves them all. Groups
     stay within a region, so that a regional outage splits none. A group is as slow as its slowest
-    member, so it holds sites of adjacent speeds.
+    member and has the weight of its smallest, so it holds sites of similar speeds and sizes.
     """
     group_size = _resolve_group_size(group_size, len(members))
-    if group_size > 1 and relative_speeds is not None:
-        members = sorted(members, key=relative_speeds.__getitem__)
-    groups: defaultdict[tuple[int, int], list[int]] = defaultdict(list)
-    pools = (
-        pool
-        for sites in _pool_sites(members, group_size, dataset_names)
-        for pool in _pool_sites(sites, group_size, regions)
-    )
-    for pool_index, pool in enumerate(pools):
-        for rank, site in enumerate(pool):
-            groups[pool_index, rank * (len(pool) // group_size) // len(pool)].append(site)
-    return [tuple(sorted(group)) for group in groups.values()]
+    features = [
+        values
+        for values in (relative_speeds, record_counts)
+        if values is not None and group_size > 1
+    ]
+    groups = []
+    for sites in _pool_sites(members, group_size, dataset_names):
+        for pool in _pool_sites(sites, group_size, regions):
+            sizes = np.bincount(np.arange(len(pool)) * (len(pool) // group_size) // len(pool))
+            groups += _partition_sites(pool, sizes.tolist(), features)
+    return groups
+
+
+def _partition_sites(
+    sites: list[int], sizes: list[int], features: Sequence[Sequence[float]]
+) -> list[Group]:
+    """Return groups of `sizes`, as the leaves of a k-d tree over the logarithms of `features`."""
+    if len(sizes) == 1:
+        return [tuple(sorted(sites))]
+    if features:
+        widest = max(features, key=lambda values: np.var([math.log(values[i] or 1) for i in sites]))
+        sites = sorted(sites, key=widest.__getitem__)
+    lower, upper = sizes[: len(sizes) // 2], sizes[len(sizes) // 2 :]
+    return [
+        *_partition_sites(sites[: sum(lower)], lower, features),
+        *_partition_sites(sites[sum(lower) :], upper, features),
+    ]
 
 
 def form_common_groups(
@@ -52,6 +71,7 @@ def form_common_groups(
     group_size: int | None = None,
     relative_speeds: Sequence[float] | None = None,
     regions: Sequence[str] | None = None,
+    record_counts: Sequence[int] | None = None,
 ) -> list[Group]:
     """Return disjoint groups, each of which serves the datasets that all its members hold.
 
@@ -71,9 +91,11 @@ def form_common_groups(
         groups = [
             group
             for pool in _fill_pools(pools, minimum_size, may_borrow).values()
-            for group in form_groups(pool, min(size, len(pool)), relative_speeds, regions)
+            for group in form_groups(
+                pool, min(size, len(pool)), relative_speeds, regions, record_counts=record_counts
+            )
         ]
-        if len(groups) * size <= MEAN_EXPOSURE_ALLOWANCE * sum(map(len, groups)):
+        if len(groups) * size <= MEAN_SIZE_ALLOWANCE * sum(map(len, groups)):
             candidates.append(groups)
 
     def count_missing_sites(groups: list[Group]) -> int:

@@ -15,9 +15,13 @@ from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol.messages import DatasetProfile, Exposure, StudyTerms
 from blindtune.protocol.roster import Roster, compute_default_cohort_size
-from blindtune.protocol.roster_changes import compute_effective_group_size
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.roster_groups import DEFAULT_GROUP_SIZE
+from blindtune.protocol.roster_history import (
+    compute_effective_group_size,
+    find_unsafe_groups,
+    name_groups,
+)
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import convert_mapping, read_toml_file
 from blindtune.schema.study import MAX_TOTAL_NOISE, Name, PositiveInt
@@ -94,14 +98,16 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
     Attributes:
         consented_cohort_size: The lowest K that the site accepts below the safe default.
         consented_group_size: The lowest effective group size that the site accepts.
+        required_mates: The names of sites that must be in exactly this site's groups.
         allowed_studies: Shell-style patterns of study names.
-        allowed_record_caps: Applies only to studies of log format 1, which have a `record_cap`.
+        allowed_record_caps: Has no effect. Stored policies can have it.
     """
 
     format_version: int = 1
     minimum_total_noise: Annotated[float, Meta(ge=0, le=MAX_TOTAL_NOISE)] = 0.2
     consented_cohort_size: Annotated[int, Meta(ge=2)] | None = None
     consented_group_size: Annotated[int, Meta(ge=1, le=DEFAULT_GROUP_SIZE)] = DEFAULT_GROUP_SIZE
+    required_mates: tuple[str, ...] = ()
     training_slots: Annotated[int, Meta(ge=1, le=1024)] = 1
     allowed_studies: tuple[str, ...] = ("*",)
     allowed_record_caps: tuple[PositiveInt, ...] = ()
@@ -173,21 +179,46 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
     def get_trainer(self, dataset_name: str, trainer_name: str) -> TrainerPolicy:
         return self.get_datasets()[dataset_name].trainers[trainer_name]
 
-    def check_roster(self, roster: Roster) -> None:
-        """Raise InputError if K is low or the groups are small, unless the policy consents."""
+    def check_roster(self, roster: Roster, site_name: str = "") -> None:
+        """Raise InputError unless the site `site_name` accepts the roster's K and groups."""
         self._check_cohort_size(roster)
         if not any(dataset.name in self.get_datasets() for dataset in roster.datasets):
             raise InputError(
                 f"the policy has the datasets {list(self.get_datasets())}, but the roster has "
                 f"{[dataset.name for dataset in roster.datasets]}; add a [datasets.NAME] table"
             )
-        # A dataset that only other members of its group hold can isolate this site too.
-        group_size = compute_effective_group_size(roster.sites, roster.list_all_groups())
+        self._check_group_size(roster)
+        self._check_mates(roster, site_name)
+
+    def _check_mates(self, roster: Roster, site_name: str) -> None:
+        names = {site.name.casefold(): site.name for site in roster.sites if site.name != site_name}
+        for mate in self.required_mates:
+            if mate.casefold() not in names:
+                raise InputError(
+                    f"required_mates has {mate!r}, which is no other site of the roster"
+                )
+            for group in name_groups(roster.sites, roster.list_all_groups()):
+                if (site_name in group) != (names[mate.casefold()] in group):
+                    raise InputError(
+                        f"required_mates has {mate!r}, but the group {sorted(group)} separates it "
+                        "from this site; ask the operator to give both the same group"
+                    )
+
+    def _check_group_size(self, roster: Roster) -> None:
+        # Every site checks all groups, which also protects the sites that have left.
+        group_size = compute_effective_group_size(roster)
         if group_size < self.consented_group_size:
+            unsafe = sorted(map(sorted, find_unsafe_groups(roster)))
+            cause = (
+                f"the group {unsafe[0]} overlaps one of another version or dataset, so totals can "
+                "reveal a single site's score; the operator's `consortium reissue-roster` ends that"
+                if unsafe
+                else "many totals reveal more about a site's mean score"
+            )
             raise InputError(
                 f"the roster's effective group size is {group_size}, below consented_group_size = "
-                f"{self.consented_group_size}, so many totals reveal more about a site's mean "
-                f"score; to take part anyway, set consented_group_size = {group_size} in the policy"
+                f"{self.consented_group_size}: {cause}; to take part anyway, set "
+                f"consented_group_size = {group_size} in the policy"
             )
 
     def _check_cohort_size(self, roster: Roster) -> None:
@@ -212,9 +243,6 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
         """Return why the site declines the study, or None if the policy allows it."""
         if not any(fnmatchcase(terms.name, pattern) for pattern in self.allowed_studies):
             return f"study {terms.name!r} does not match allowed_studies"
-        # A high cap leaves a total that is mostly the largest sites' score.
-        if terms.record_cap not in (None, *self.allowed_record_caps):
-            return f"record_cap = {terms.record_cap} is not in allowed_record_caps"
         if (terms.dataset, terms.trainer) not in self.list_trainers():
             return f"trainer {terms.trainer!r} of dataset {terms.dataset!r} is not in the policy"
         try:

@@ -58,7 +58,13 @@ class SiteBudgets:
         self._roster = roster
         self._site_index = site_index
         self._profile = rules.profile
-        self._datasets = rules.datasets
+        if roster.sites[site_index].name in roster.non_splitting_sites:
+            datasets = {
+                name: replace(dataset, exposure_budget=0.0)
+                for name, dataset in rules.datasets.items()
+            }
+            self._profile = replace(rules.profile, named_datasets=datasets)
+        self._datasets = self._profile.datasets
         self._ledger = ledger
         self._persist = persist
         self._study_costs: dict[tuple[int, bool], tuple[StudyTerms, FloatArray]] = {}

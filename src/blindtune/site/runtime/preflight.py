@@ -80,7 +80,7 @@ def check_certificate(kit: SiteKit, now: datetime) -> CheckResult:
 def check_roster(kit: SiteKit, policy: SitePolicy) -> CheckResult:
     roster = kit.roster
     try:
-        policy.check_roster(roster)
+        policy.check_roster(roster, kit.name)
     except BlindtuneError as error:
         return CheckResult("failure", "roster", str(error))
     detail = (

@@ -45,7 +45,7 @@ def create_agent_with_backend(
     ) -> SiteCore:
         return SiteCore(roster, site_index, key, _omit_unchecked_trainers(rules, backend), ledger)
 
-    policy.check_roster(kit.roster)
+    policy.check_roster(kit.roster, kit.name)
     backend = SubprocessBackend(
         policy,
         working_directory,

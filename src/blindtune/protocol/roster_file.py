@@ -1,0 +1,57 @@
+"""The signed roster file."""
+
+import msgspec
+from cryptography.exceptions import InvalidSignature
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+
+from blindtune.protocol.roster import Roster, encode_signed_fields, validate_format_version
+from blindtune.schema.errors import InputError
+
+
+class _FormatHeader(msgspec.Struct):
+    format_version: int = 1
+
+
+class _SignedHeader(msgspec.Struct):
+    roster: _FormatHeader
+
+
+class _SignedRoster(msgspec.Struct, forbid_unknown_fields=True):
+    """The first release rejects an unknown field of `roster` before it checks the format version.
+
+    So from format 2 on, `roster` is a placeholder that reaches that check, and `content` has the
+    roster.
+    """
+
+    roster: msgspec.Raw
+    signature: bytes
+    content: Roster | None = None
+
+
+def sign_roster(roster: Roster, signing_key: Ed25519PrivateKey) -> bytes:
+    """Return the content of a signed roster file."""
+    fields: dict[str, object] = {"roster": msgspec.Raw(encode_signed_fields(roster))}
+    if roster.format_version > 1:
+        names = ["format_version", "consortium", "version", "minimum_cohort_size", "colluder_count"]
+        placeholder: dict[str, object] = {name: getattr(roster, name) for name in names} | {
+            "sites": []
+        }
+        fields = {"roster": placeholder, "content": fields["roster"]}
+    return msgspec.json.encode(fields | {"signature": signing_key.sign(roster.digest)})
+
+
+def decode_signed_roster(content: bytes, verification_key: Ed25519PublicKey, source: str) -> Roster:
+    """Return the roster in `content` if its signature is valid. Errors name `source`."""
+    try:
+        header = msgspec.json.decode(content, type=_SignedHeader).roster
+        validate_format_version(header.format_version)
+        signed = msgspec.json.decode(content, type=_SignedRoster)
+        roster = signed.content or msgspec.json.decode(signed.roster, type=Roster)
+        verification_key.verify(signed.signature, roster.digest)
+    except (msgspec.DecodeError, UnicodeDecodeError, InputError) as error:
+        raise InputError(f"{source}: invalid roster: {error}") from error
+    except InvalidSignature as error:
+        raise InputError(
+            f"{source}: the roster is not signed by the consortium's pinned roster key"
+        ) from error
+    return roster
