@@ -52,7 +52,8 @@ def test_dice_is_the_mean_over_records():
 )
 def test_nan_predictions_get_the_worst_score(name):
     metric = parse_metric(name)
-    assert compute_score(name, np.full(4000, np.nan)) == metric.score_range[not metric.maximize]
+    score = compute_score(name, np.full((4000, 1), np.nan), LABELS[:, None])
+    assert score == metric.score_range[not metric.maximize]
 
 
 @pytest.mark.parametrize("name", ["f1", "auc@1", "sensitivity@90", "log_loss@nan", "log_loss@"])

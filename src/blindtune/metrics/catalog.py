@@ -9,7 +9,7 @@ from typing import Literal, TypeAlias, get_args
 
 import numpy as np
 
-from blindtune.metrics import class_rates, record_means
+from blindtune.metrics import class_rates, dice, record_means
 from blindtune.metrics.class_rates import RecordCounts
 from blindtune.metrics.predictions import Predictions
 from blindtune.schema.arrays import FloatArray
@@ -29,12 +29,14 @@ class Metric:
 
     Attributes:
         bound_change: The most that one record changes the score, as a fraction of `score_range`.
+        find_problem: Describes values that the metric cannot interpret, without quoting them.
         needs_class_counts: The site must declare `positive_records` and `negative_records`.
     """
 
     kind: MetricKind
     compute_score: Callable[[Predictions, RecordCounts], float]
     bound_change: Callable[[RecordCounts], Fraction]
+    find_problem: Callable[[Predictions], str | None]
     score_range: tuple[float, float] = (0.0, 1.0)
     maximize: bool = True
     needs_class_counts: bool = True
@@ -45,21 +47,41 @@ def parse_metric(name: str) -> Metric:
     """Return the metric `kind` or `kind@parameter`, such as `auc` or `sensitivity@0.95`."""
     match name.split("@"):
         case ["accuracy"]:
-            return _create_mean_metric("accuracy", record_means.compute_accuracies, True)
+            return _create_mean_metric(
+                "accuracy", record_means.compute_accuracies, Predictions.find_class_score_problem
+            )
         case ["dice"]:
-            return _create_mean_metric("dice", record_means.compute_dice_coefficients, True)
+            return _create_mean_metric(
+                "dice", dice.compute_dice_coefficients, dice.find_mask_problem
+            )
         case ["brier"]:
-            return _create_mean_metric("brier", record_means.compute_brier_scores, False)
+            return _create_mean_metric(
+                "brier",
+                record_means.compute_brier_scores,
+                Predictions.find_probability_problem,
+                maximize=False,
+            )
         case ["log_loss"] | ["log_loss", _]:
-            max_loss = _parse_parameter(name, "maximum loss", DEFAULT_MAX_LOG_LOSS, 1000)
-            return _create_mean_metric("log_loss", record_means.compute_log_losses, False, max_loss)
+            return _create_mean_metric(
+                "log_loss",
+                record_means.compute_log_losses,
+                Predictions.find_probability_problem,
+                maximize=False,
+                high=_parse_parameter(name, "maximum loss", DEFAULT_MAX_LOG_LOSS, 1000),
+            )
         case ["auc"]:
-            return Metric("auc", class_rates.compute_auc, class_rates.bound_auc_change)
+            return Metric(
+                "auc",
+                class_rates.compute_auc,
+                class_rates.bound_auc_change,
+                Predictions.find_sort_key_problem,
+            )
         case ["balanced_accuracy"]:
             return Metric(
                 "balanced_accuracy",
                 class_rates.compute_balanced_accuracy,
                 class_rates.bound_balanced_accuracy_change,
+                Predictions.find_class_score_problem,
             )
         case ["sensitivity"] | ["sensitivity", _]:
             value = _parse_parameter(name, "specificity", DEFAULT_SPECIFICITY, 1)
@@ -67,6 +89,7 @@ def parse_metric(name: str) -> Metric:
                 "sensitivity",
                 functools.partial(class_rates.compute_true_positive_rate, specificity=value),
                 functools.partial(class_rates.bound_true_positive_rate_change, specificity=value),
+                Predictions.find_sort_key_problem,
             )
     raise InputError(
         f"metric {name!r} must be one of {', '.join(get_args(MetricKind))}, "
@@ -94,7 +117,8 @@ def count_effective_records(metric_name: str | None, counts: RecordCounts) -> in
 def _create_mean_metric(
     kind: MetricKind,
     compute_values: Callable[[Predictions], FloatArray],
-    maximize: bool,
+    find_problem: Callable[[Predictions], str | None],
+    maximize: bool = True,
     high: float = 1.0,
 ) -> Metric:
     def compute_score(predictions: Predictions, counts: RecordCounts) -> float:
@@ -105,7 +129,13 @@ def _create_mean_metric(
         return Fraction(1, counts.validation_records)
 
     return Metric(
-        kind, compute_score, bound_change, (0.0, high), maximize, needs_class_counts=False
+        kind,
+        compute_score,
+        bound_change,
+        find_problem,
+        (0.0, high),
+        maximize,
+        needs_class_counts=False,
     )
 
 

@@ -47,7 +47,7 @@ def bound_auc_change(counts: RecordCounts) -> Fraction:
 
 def compute_balanced_accuracy(predictions: Predictions, counts: RecordCounts) -> float:
     """Return the mean of the true positive rate and the true negative rate."""
-    _, is_positive = predictions.get_binary_scores()
+    is_positive = predictions.select_positives()
     accuracies = np.nan_to_num(compute_accuracies(predictions))
     return (
         _compute_padded_mean(accuracies[is_positive], counts.positive_records)
@@ -69,7 +69,8 @@ def compute_true_positive_rate(
     positive record.
     """
     false_positive_rates = _compute_false_positive_rates(predictions, counts.negative_records)
-    margins = (1 - specificity - false_positive_rates) / _compute_window_width(specificity)
+    width = _compute_window_width(specificity)
+    margins = np.clip(1 - specificity - false_positive_rates, -width, width) / width
     return _compute_padded_mean(np.clip(0.5 + margins, 0, 1), counts.positive_records)
 
 
@@ -85,8 +86,8 @@ def _compute_window_width(specificity: float) -> float:
 
 def _compute_false_positive_rates(predictions: Predictions, padded_size: int) -> FloatArray:
     """Return, per positive record, the fraction of the padded negative records that outrank it."""
-    scores, is_positive = predictions.get_binary_scores()
-    positives, negatives = scores[is_positive], np.sort(scores[~is_positive])
+    keys, is_positive = predictions.compute_sort_keys(), predictions.select_positives()
+    positives, negatives = keys[is_positive], np.sort(keys[~is_positive])
     ranks = (negatives.searchsorted(positives) + negatives.searchsorted(positives, "right")) / 2
     return 0.5 + (len(negatives) / 2 - ranks) / max(len(negatives), padded_size)
 

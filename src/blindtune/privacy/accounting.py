@@ -7,16 +7,24 @@ under adaptive choices (Feldman and Zrnic, "Individual Privacy Accounting via a 
 
 import functools
 import math
+from collections.abc import Iterable
 
 import numpy as np
 
+from blindtune.metrics.catalog import parse_metric
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.errors import InputError
 
 MAX_EPSILON = 1e9
+MIN_RANGE_WIDTH = 1e-12
+# As a fraction of the larger absolute bound.
+MIN_RELATIVE_RANGE_WIDTH = 1e-3
 
 _UNITS_PER_RHO = 2**80
 _ROUNDING_MARGIN = 1e-12
+# The charged floating-point error of the difference of two scores, as a fraction of their range:
+# 32 rounding errors at `MIN_RELATIVE_RANGE_WIDTH`, and 32,768 for a range that includes 0.
+_MAX_SCORE_ERROR = 2**-38
 
 
 @functools.lru_cache(maxsize=1024)
@@ -48,9 +56,24 @@ def compute_site_weight(validation_records: int, record_cap: int | None) -> floa
     return 1.0 if record_cap is None else min(validation_records, record_cap) / record_cap
 
 
+def check_score_ranges(score_range: tuple[float, float], metrics: Iterable[str | None]) -> None:
+    """Raise InputError if a study's scores could round by more than `compute_sensitivity` covers.
+
+    Stored studies may have such a range, so this is not part of their schema.
+    """
+    ranges = {f"metric {name!r}": parse_metric(name).score_range for name in metrics if name}
+    for subject, (low, high) in (ranges | {"score_range": score_range}).items():
+        min_width = max(MIN_RANGE_WIDTH, MIN_RELATIVE_RANGE_WIDTH * max(abs(low), abs(high)))
+        if high - low < min_width:
+            raise InputError(
+                f"{subject} spans {[low, high]}; its width must be at least {min_width:g}, or "
+                "floating-point rounding would exceed the charged sensitivity"
+            )
+
+
 def compute_sensitivity(validation_records: int, weight: float, scale: int) -> int:
     """Return the most that one record changes an encoded score, including its rounding."""
-    return math.floor(weight * scale / validation_records * (1 + _ROUNDING_MARGIN)) + 1
+    return math.floor(weight * scale * (1 / validation_records + _MAX_SCORE_ERROR)) + 1
 
 
 def compute_evaluation_rho(

@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from blindtune.metrics.catalog import count_effective_records, parse_metric
 from blindtune.privacy.accounting import (
+    check_score_ranges,
     convert_budget_to_units,
     convert_units_to_amount,
     count_rho_units,
@@ -98,7 +99,9 @@ class SiteBudgets:
             raise InputError(
                 f"score_range = {list(terms.score_range)} is not that of metric {terms.metric!r}"
             )
-        for metric in (terms.metric, *terms.reported_metrics):
+        metrics = (terms.metric, *terms.reported_metrics)
+        check_score_ranges(terms.score_range, metrics)
+        for metric in metrics:
             if not count_effective_records(metric, budget):
                 raise InputError(f"metric {metric!r} needs positive_records and negative_records")
 

@@ -4,13 +4,16 @@ import json
 import math
 import zipfile
 import zlib
+from collections.abc import Mapping
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
 from blindtune.metrics.catalog import Metric, parse_metric
 from blindtune.metrics.class_rates import RecordCounts
 from blindtune.metrics.predictions import Predictions
+from blindtune.schema.arrays import AnyArray
 from blindtune.schema.errors import InputError
 from blindtune.site.training.trainer_process import TrainingError
 from blindtune.site.training.training import Scores
@@ -39,22 +42,58 @@ def read_scores(
 
 
 def _parse_score_file(path: Path) -> float | Predictions:
+    """Library errors can quote the file, which may hold a score, so their text is dropped."""
+    # `numpy.savez` and `numpy.save` append these suffixes to a path.
+    candidates = (path.with_name(path.name + suffix) for suffix in ("", ".npz", ".npy"))
+    paths = [candidate for candidate in candidates if candidate.exists()]
+    if not paths:
+        raise InputError("the trainer wrote no file at BLINDTUNE_SCORE_FILE")
+    if len(paths) > 1:
+        raise InputError(f"the trainer wrote both {paths[0].name} and {paths[1].name}")
     try:
-        if zipfile.is_zipfile(path):
-            with np.load(path) as arrays:
-                values, labels = arrays["predictions"], arrays["labels"]
-        elif (text := path.read_text(encoding="utf-8-sig")).lstrip().startswith("{"):
-            arrays = json.loads(text)
-            values, labels = (np.array(arrays[key], float) for key in ("predictions", "labels"))
-        else:
-            return float(text)
-    except (OSError, ValueError, TypeError, KeyError, EOFError, zlib.error, zipfile.BadZipFile):
-        # The cause quotes the file, which may hold a score, so it is dropped.
-        raise TrainingError(
-            "the trainer's result is neither one number nor numeric arrays named "
-            "'predictions' and 'labels'"
+        with paths[0].open("rb") as file:
+            if not file.peek().startswith(b"PK"):
+                return _parse_text(file.read().decode("utf-8-sig").strip())
+            with np.load(file) as arrays:
+                return _read_predictions(arrays)
+    except UnicodeDecodeError:
+        raise InputError(
+            "the score file is neither UTF-8 text nor an .npz archive; write arrays with "
+            "numpy.savez(path, predictions=..., labels=...)"
         ) from None
-    return Predictions(values, labels)
+    except (EOFError, zlib.error, zipfile.BadZipFile, NotImplementedError):
+        raise InputError("the score file is a truncated or corrupt .npz archive") from None
+    except OSError as error:
+        raise InputError(f"cannot read the score file: {error.strerror}") from None
+
+
+def _parse_text(text: str) -> float | Predictions:
+    if not text:
+        raise InputError("the score file is empty")
+    try:
+        if not text.startswith("{"):
+            return float(text)
+        arrays = json.loads(text)
+    except json.JSONDecodeError as error:
+        raise InputError(f"the score file is invalid JSON: {error.msg}") from None
+    except (ValueError, RecursionError):
+        raise InputError("the score file's text is neither one number nor a JSON object") from None
+    return _read_predictions(arrays, float)
+
+
+def _read_predictions(arrays: Mapping[str, Any], dtype: type | None = None) -> Predictions:
+    def read_array(name: str) -> AnyArray:
+        try:
+            return np.asarray(arrays[name], dtype)
+        except KeyError:
+            raise InputError(f"the trainer's result has no array named {name!r}") from None
+        except (ValueError, TypeError, OverflowError):
+            raise InputError(
+                f"{name} are not a numeric array: they have rows of unequal lengths, strings or "
+                "objects"
+            ) from None
+
+    return Predictions(read_array("predictions"), read_array("labels"))
 
 
 def _compute_metrics(
@@ -62,10 +101,13 @@ def _compute_metrics(
 ) -> Scores:
     if not metrics:
         raise InputError("the trainer returns predictions, so the policy must list its metrics")
-    if len(predictions) < counts.validation_records:
+    # A repeated record has a multiple of the charged sensitivity, unless that is the whole range.
+    if counts.validation_records not in (1, len(predictions)):
+        relation = "fewer" if len(predictions) < counts.validation_records else "more"
         raise InputError(
-            f"the trainer returned {len(predictions)} predictions, fewer than "
-            f"validation_records = {counts.validation_records}"
+            f"the trainer returned {len(predictions)} predictions, {relation} than "
+            f"validation_records = {counts.validation_records}; return exactly one row per record, "
+            "from a sampler that neither repeats nor drops records"
         )
     values = tuple(metric.compute_score(predictions, counts) for metric in metrics)
     # The coordinator sees the delay of a diverged run, so a few records must not cause it.
@@ -76,13 +118,11 @@ def _compute_metrics(
 def _find_problem(
     predictions: Predictions, metrics: list[Metric], counts: RecordCounts
 ) -> str | None:
-    kinds = {metric.kind for metric in metrics}
-    if kinds != {"auc"} and (predictions.values.min() < 0 or predictions.values.max() > 1):
-        return "the predictions are not probabilities between 0 and 1"
-    if kinds != {"dice"} and not predictions.get_class_scores()[1].any(axis=1).all():
-        return "some labels are not class indices, which start at 0"
+    for metric in metrics:
+        if problem := metric.find_problem(predictions):
+            return problem
     if any(metric.needs_class_counts for metric in metrics):
-        _, is_positive = predictions.get_binary_scores()
+        is_positive = predictions.select_positives()
         for name, declared_count, is_member in (
             ("positive_records", counts.positive_records, is_positive),
             ("negative_records", counts.negative_records, ~is_positive),

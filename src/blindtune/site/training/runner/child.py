@@ -14,6 +14,7 @@ from typing import Any
 
 from . import preloading
 
+ARRAY_NAMES = ("predictions", "labels")
 OPTIONAL_ARGUMENTS = ("study_name", "trial_number", "seed")
 ENVIRONMENT_FIELDS = (
     *("params_file", "epochs", "completed_epochs", "checkpoint_directory", "score_file"),
@@ -49,12 +50,22 @@ def run_training(request: dict[str, Any]) -> None:
 def _write_result(result: Any, path: Path) -> None:
     if not isinstance(result, Mapping):
         path.write_text(repr(float(result)))
-    elif "numpy" in sys.modules:
+        return
+    arrays = {name: _convert_tensors(result[name]) for name in ARRAY_NAMES if name in result}
+    if "numpy" in sys.modules:
         with path.open("wb") as file:
-            sys.modules["numpy"].savez(file, **{key: _detach_tensor(result[key]) for key in result})
+            sys.modules["numpy"].savez(file, **arrays)
     else:
-        path.write_text(json.dumps(dict(result), default=lambda tensor: tensor.tolist()))
+        path.write_text(json.dumps(arrays, default=lambda tensor: tensor.tolist()))
 
 
-def _detach_tensor(array: Any) -> Any:
-    return array.detach().cpu() if hasattr(array, "detach") else array
+def _convert_tensors(value: Any) -> Any:
+    """Return `value` in a form that NumPy can store: on the CPU, without gradients or bfloat16."""
+    if isinstance(value, (list, tuple)):
+        return list(map(_convert_tensors, value))
+    if hasattr(value, "detach"):
+        value = value.detach().cpu()
+        return value.float() if value.is_floating_point() and value.element_size() < 4 else value
+    if "bfloat16" in str(getattr(value, "dtype", "")):  # JAX and TensorFlow.
+        return sys.modules["numpy"].asarray(value).astype("float32")
+    return value
