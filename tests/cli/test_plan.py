@@ -2,6 +2,7 @@ import json
 import math
 import re
 
+import numpy as np
 import pytest
 from typer.testing import CliRunner
 
@@ -186,3 +187,43 @@ def test_forecast_leaves_out_the_sites_on_standby(run_plan):
     sites = "name,epsilon,validation_records,datasets,group\n"
     sites += "".join(f"h{i},3,2000,{'ct;mri' if i < 11 else 'ct'},{i // 4}\n" for i in range(12))
     assert run_plan(sites=sites, study='dataset = "mri"').stdout.startswith("8 sites, K = 8")
+
+
+UNEQUAL_SITES = "name,epsilon,validation_records,positive_records,group\n" + "".join(
+    f"h{index},3,{count},{count // 5},{index // 4}\n"
+    for index, count in enumerate([3000] * 8 + [100, 3000, 3000, 3000] * 2)
+)
+
+
+def test_reported_metrics_are_forecast_and_a_useless_one_is_refused(run_plan):
+    study = (
+        'metric = "auc"\nreported_metrics = ["sensitivity@0.97", "brier"]\nbudget_fraction = 0.4'
+    )
+    result = run_plan("--json", sites=UNEQUAL_SITES, study=study)
+    forecast = json.loads(result.stdout)
+    noise, (warning,) = forecast["studies"][0]["reported_noise"], forecast["warnings"]
+    assert noise["brier"] < 0.1 < noise["sensitivity@0.97"]
+    assert result.exit_code == 1 and "reported metric 'sensitivity@0.97'" in warning
+    assert f"brier: {noise['brier']:.4f}" in run_plan(sites=UNEQUAL_SITES, study=study).stdout
+
+
+def test_record_cap_is_refused_only_if_it_raises_the_noise(run_plan):
+    assert run_plan(sites=UNEQUAL_SITES, study="record_cap = 110").exit_code == 0
+    result = run_plan(sites=UNEQUAL_SITES, study="record_cap = 6000")
+    assert result.exit_code == 1 and "record_cap = 6000 raises" in result.stdout
+
+
+def test_highest_mean_noise_is_that_of_the_groups_with_the_lowest_weights(run_plan):
+    result = run_plan("--json", sites=UNEQUAL_SITES, study="record_cap = 500")
+    rung = json.loads(result.stdout)["studies"][0]["rungs"][0]
+    expected = rung["total_noise"] * math.sqrt(12 / 10) / (8 * 0.2 + 4)  # K = 11 and c = 1.
+    assert rung["mean_noise"] == pytest.approx(expected)
+
+
+def test_noise_exceeds_the_smallest_gain_in_one_of_twenty_studies(run_plan):
+    files = {"sites": SITES, "study": 'metric = "log_loss"'}
+    (study,) = json.loads(run_plan("--json", **files).stdout)["studies"]
+    noise = 5 * study["rungs"][-1]["lowest_mean_noise"]
+    gains = np.diff(np.random.default_rng(0).normal(0, noise, (20_000, 2)))
+    assert np.mean(gains > study["min_detectable_gain"]) == pytest.approx(0.05, abs=0.005)
+    assert f"{study['min_detectable_gain']:.3g}" in run_plan(**files).stdout

@@ -3,9 +3,15 @@ from msgspec.structs import replace
 
 from blindtune.protocol.messages import DatasetProfile
 from blindtune.schema.errors import InputError
+from blindtune.site.policy import SitePolicy
+from blindtune.site.trainer_policy import TrainerPolicy
 from tests.studies.support import PROFILE, ScriptedCampaign
 
-OFFER = DatasetProfile(PROFILE.budget, trainers={"net": (), "classifier": ("accuracy",)})
+OFFER = DatasetProfile(
+    replace(PROFILE.budget, positive_records=20, negative_records=80),
+    trainers={"net": (), "classifier": ("accuracy", "log_loss", "sensitivity")},
+)
+CLASSIFIER = {"trainer": "classifier", "metric": "accuracy"}
 
 
 @pytest.mark.parametrize(
@@ -17,6 +23,11 @@ OFFER = DatasetProfile(PROFILE.budget, trainers={"net": (), "classifier": ("accu
         ({"trainer": "classifier", "metric": "brier"}, "8 do not offer metric 'brier'"),
         ({"dataset": "other"}, "other"),
         ({"budget_fraction": 1e-6}, "allow_high_noise"),
+        ({"record_cap": 10**6}, "record_cap = 1000000 raises the lowest noise"),
+        (CLASSIFIER | {"reported_metrics": ("sensitivity",)}, "metric 'sensitivity' would have"),
+        (CLASSIFIER | {"metric": "log_loss@1.6e-322"}, "width must be at least 1e-12"),
+        (CLASSIFIER | {"reported_metrics": ("log_loss@1.6e-322",)}, "width must be at least"),
+        ({"score_range": (1e11, 1e11 + 1)}, "score_range spans"),
     ],
 )
 def test_creation_refuses_a_study_that_cannot_give_a_result(fields, message):
@@ -25,3 +36,24 @@ def test_creation_refuses_a_study_that_cannot_give_a_result(fields, message):
     with pytest.raises(InputError, match=message):
         campaign.create_study(**fields)
     assert campaign.create_study(budget_fraction=1e-6, allow_high_noise=True)
+
+
+@pytest.mark.parametrize(
+    ("fields", "message"),
+    [
+        ({"search_space": {"rate": {"type": "float", "low": 0, "high": 2}}}, "rate = 2.*bounds"),
+        ({"search_space": {"depth": {"type": "int", "low": 0, "high": 1}}}, "setting 'depth'"),
+        ({"rung_epochs": (1, 101)}, "max_epochs = 100"),
+        ({"score_range": (0, 2)}, "must equal the trainer's score_range"),
+    ],
+)
+def test_creation_names_what_exceeds_the_policies(fields, message):
+    settings = {"rate": {"type": "float", "low": 0, "high": 1}}
+    trainer = TrainerPolicy(command=("train",), environment={"TOKEN": "secret"}, settings=settings)
+    policy = SitePolicy(epsilon=3, validation_records=2000, trainers={"net": trainer})
+    profile = replace(PROFILE, named_datasets=policy.describe_datasets())
+    assert "secret" not in repr(profile)
+    campaign, valid_fields = ScriptedCampaign(profile), {"search_space": settings}
+    with pytest.raises(InputError, match=f"8 decline it because .*{message}"):
+        campaign.create_study(**valid_fields | fields)
+    assert campaign.create_study(**valid_fields)

@@ -11,6 +11,10 @@ from blindtune.privacy.forecast import CampaignForecast, SiteForecast, StudyFore
 MAX_SITE_ROW_COUNT = 10
 
 _FLOOR_NOTE = "* The sites' minimum_total_noise sets this noise, so more budget would not lower it."
+_GAIN_NOTES = (
+    "A smaller gain over a baseline, in the score's units, has a 90% interval that includes 0.",
+    "`study confirm --repeats N` divides it by up to sqrt(N + 1). Absent sites raise it.",
+)
 
 
 def build_forecast_view(forecast: CampaignForecast) -> RenderableType:
@@ -27,6 +31,11 @@ def build_forecast_view(forecast: CampaignForecast) -> RenderableType:
             "Split releases",
         ],
         (row for study in forecast.studies for row in _iterate_study_rows(study)),
+    )
+    result_table = build_table(
+        ["Study", "Noise of reported metrics"],
+        ["Smallest gain"],
+        map(_format_result, forecast.studies),
     )
     site_table = build_table(
         ["Site", "Forecast"],
@@ -52,6 +61,9 @@ def build_forecast_view(forecast: CampaignForecast) -> RenderableType:
         study_table,
         *[_FLOOR_NOTE] * any(rung.is_at_floor for s in forecast.studies for rung in s.rungs),
         "",
+        result_table,
+        *_GAIN_NOTES,
+        "",
         f"{finishing_count} of {len(forecast.sites)} sites can finish every study. "
         "The first to run out:",
         site_table,
@@ -69,8 +81,17 @@ def _describe_cohorts(cohorts: CohortForecast) -> str:
     )
 
 
+def _format_names(study: StudyForecast) -> str:
+    return study.names[0] + (f" (+{len(study.names) - 1})" if study.names[1:] else "")
+
+
+def _format_result(study: StudyForecast) -> list[object]:
+    noise = ", ".join(f"{name}: {value:.4f}" for name, value in study.reported_noise.items())
+    return [_format_names(study), noise or "-", f"{study.min_detectable_gain:.3g}"]
+
+
 def _iterate_study_rows(study: StudyForecast) -> Iterator[list[object]]:
-    name = study.names[0] + (f" (+{len(study.names) - 1})" if study.names[1:] else "")
+    name = _format_names(study)
     heading = [name, "-", "-"]
     if study.affordable_trial_count is not None:
         heading = [name, f"{study.budget_fraction:.2%}", f"{study.affordable_trial_count:,}"]

@@ -5,7 +5,9 @@ that no trial is abandoned, and that the studies progress at the same relative r
 """
 
 import bisect
+import math
 from collections.abc import Iterator, Mapping, Sequence
+from statistics import NormalDist
 from typing import NamedTuple
 
 import msgspec
@@ -17,11 +19,11 @@ from blindtune.metrics.weights import equalize_weights
 from blindtune.privacy.accounting import compute_evaluation_rho
 from blindtune.privacy.cohort_forecast import CohortForecast, forecast_cohorts
 from blindtune.privacy.planner import (
-    MAX_USEFUL_NOISE,
     SiteBudget,
     StudyPlan,
     compute_evaluation_counts,
     count_confirmations,
+    find_noise_problems,
     is_usable_budget,
     plan_study,
 )
@@ -30,6 +32,9 @@ from blindtune.schema.errors import InputError
 from blindtune.schema.study import StudySpec
 
 MAX_TRIAL_COUNT = 1_000_000
+
+# Half the 90% interval of the difference of two means, in standard deviations of one mean.
+_GAIN_INTERVAL_FACTOR = NormalDist().inv_cdf(0.95) * math.sqrt(2)
 
 
 class Campaign(NamedTuple):
@@ -72,6 +77,9 @@ class StudyForecast(msgspec.Struct, frozen=True):
         affordable_trial_count: The most trials, up to `MAX_TRIAL_COUNT`, for which the study's
             share keeps each rung's mean noise within the target or at the sites' floor. None with
             a fixed `total_noise`.
+        reported_noise: Of each reported metric, in one confirmation by the largest cohort.
+        min_detectable_gain: In the score's units. With one confirmation each of the winner and the
+            baseline, privacy noise alone makes the 90% interval of a lower gain include 0.
     """
 
     names: list[str]
@@ -79,6 +87,8 @@ class StudyForecast(msgspec.Struct, frozen=True):
     budget_fraction: float
     affordable_trial_count: int | None
     rungs: list[RungForecast]
+    reported_noise: dict[str, float]
+    min_detectable_gain: float
 
 
 class SiteForecast(msgspec.Struct, frozen=True):
@@ -117,9 +127,6 @@ class CampaignForecaster:
         self._budgets = list(campaign.budgets.values())
         self._floors = np.array([budget.minimum_total_noise for budget in self._budgets])
         self._is_usable = np.array([is_usable_budget(budget) for budget in self._budgets])
-        self._cohorts = forecast_cohorts(
-            campaign.groups, self._is_usable, campaign.minimum_cohort_size, campaign.colluder_count
-        )
 
     def forecast_campaign(self, target_noise: float) -> CampaignForecast:
         """Return the forecast. Raise InputError if the studies' shares exceed the budgets."""
@@ -164,7 +171,7 @@ class CampaignForecaster:
         return CampaignForecast(
             campaign.minimum_cohort_size,
             campaign.exposure_budget,
-            self._cohorts,
+            self._forecast_cohorts(np.ones(len(rho_budgets)), self._is_usable),
             target_noise,
             studies,
             sites,
@@ -181,12 +188,28 @@ class CampaignForecaster:
         if spec.total_noise is None:
             trial_counts = range(1, MAX_TRIAL_COUNT + 1)
             affordable_count = bisect.bisect(trial_counts, target_noise, key=compute_largest_noise)
+        (plan, _), rungs = self._plan_noise(spec), self._forecast_rungs(spec)
+        ratio = rungs[-1].lowest_mean_noise / rungs[-1].total_noise
+        reported_noise = zip(spec.reported_metrics, plan.reported_noise, strict=True)
+        low, high = spec.score_range
         return StudyForecast(
             [spec.name for spec in specs],
             spec.trial_count,
             spec.budget_fraction,
             affordable_count,
-            self._forecast_rungs(spec),
+            rungs,
+            {name: ratio * noise for name, noise in reported_noise},
+            _GAIN_INTERVAL_FACTOR * rungs[-1].lowest_mean_noise * (high - low),
+        )
+
+    def _forecast_cohorts(self, weights: FloatArray, is_serving: BoolArray) -> CohortForecast:
+        campaign = self._campaign
+        return forecast_cohorts(
+            campaign.groups,
+            weights,
+            is_serving,
+            campaign.minimum_cohort_size,
+            campaign.colluder_count,
         )
 
     def _select_serving_sites(self, spec: StudySpec) -> BoolArray:
@@ -194,18 +217,20 @@ class CampaignForecaster:
         counts = [[count_effective_records(m, budget) for m in metrics] for budget in self._budgets]
         return np.asarray(self._is_usable & np.all(counts, axis=1))
 
+    def _list_serving_budgets(self, spec: StudySpec) -> list[SiteBudget | None]:
+        sites = zip(self._budgets, self._select_serving_sites(spec), strict=True)
+        return [budget if is_serving else None for budget, is_serving in sites]
+
     def _plan_noise(self, spec: StudySpec) -> tuple[StudyPlan, FloatArray]:
         """Return the coordinator's plan, and each site's weight."""
-        groups, is_serving = self._campaign.groups, self._select_serving_sites(spec)
-        budgets = [
-            b if serves else None for b, serves in zip(self._budgets, is_serving, strict=True)
-        ]
+        groups, budgets = self._campaign.groups, self._list_serving_budgets(spec)
         plan = plan_study(spec, budgets, groups, self._campaign.minimum_cohort_size)
         return plan, equalize_weights(plan.site_weights, groups, np.ones(len(groups), np.bool_))
 
     def _forecast_rungs(self, spec: StudySpec) -> list[RungForecast]:
-        (plan, weights), cohorts = self._plan_noise(spec), self._cohorts
-        mean_weight, half_exposure = float(weights.mean()), self._campaign.exposure_budget / 2
+        plan, weights = self._plan_noise(spec)
+        cohorts = self._forecast_cohorts(weights, self._select_serving_sites(spec))
+        half_exposure = self._campaign.exposure_budget / 2
         return [
             RungForecast(
                 epochs=epochs,
@@ -213,9 +238,9 @@ class CampaignForecaster:
                 total_noise=noise,
                 is_at_floor=spec.total_noise is None
                 and bool(np.isclose(noise, self._floors).any()),
-                lowest_mean_noise=noise * cohorts.largest.noise_ratio / mean_weight,
-                mean_noise=noise * cohorts.smallest.noise_ratio / mean_weight,
-                split_mean_noise=noise * cohorts.split.noise_ratio / mean_weight,
+                lowest_mean_noise=noise * cohorts.largest.noise_ratio,
+                mean_noise=noise * cohorts.smallest.noise_ratio,
+                split_mean_noise=noise * cohorts.split.noise_ratio,
                 split_release_count=round(
                     half_exposure * (noise / cohorts.split.split_weight) ** 2
                 ),
@@ -251,10 +276,11 @@ class CampaignForecaster:
                 f"study {name!r} has fewer than K = {minimum} sites with budget after "
                 f"{1 / fractions[minimum - 1]:.1%} of its evaluations"
             )
-        plan, weights = self._plan_noise(spec)
-        is_too_noisy = plan.total_noise[-1] / weights.sum() > MAX_USEFUL_NOISE
-        if is_too_noisy and spec.total_noise is None and not spec.allow_high_noise:
-            yield f"study {name!r} is too noisy to rank its trials, so it needs allow_high_noise"
+        budgets, is_serving = self._list_serving_budgets(spec), self._select_serving_sites(spec)
+        for problem in find_noise_problems(
+            spec, budgets, self._campaign.groups, minimum, is_serving
+        ):
+            yield f"study {name!r} needs allow_high_noise: {problem}"
 
 
 def _count_evaluations(spec: StudySpec) -> list[int]:
@@ -266,4 +292,4 @@ def _get_planned_fields(spec: StudySpec) -> tuple[object, ...]:
     """Return a key that is equal for studies with the same forecast."""
     counts = (*_count_evaluations(spec), spec.concurrent_trials, spec.rung_epochs)
     noise = (spec.budget_fraction, spec.total_noise, spec.record_cap, spec.allow_high_noise)
-    return counts, noise, spec.metric, spec.reported_metrics
+    return counts, noise, spec.metric, spec.reported_metrics, spec.score_range

@@ -9,7 +9,7 @@ until their budgets run out. journal/budget-planner.md has the measurements.
 
 import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import msgspec
@@ -19,6 +19,7 @@ from blindtune.crypto.fixed_point import SCALE
 from blindtune.metrics.catalog import count_effective_records, parse_metric
 from blindtune.metrics.weights import equalize_weights, plan_site_weights
 from blindtune.privacy.accounting import compute_evaluation_rho
+from blindtune.privacy.effective_size import SAFE_WEIGHT_RATIO
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import MAX_TOTAL_NOISE, StudySpec
 
@@ -41,6 +42,8 @@ REPORTED_SURPLUS_FRACTION = 0.1
 MAX_USEFUL_NOISE = 0.1
 
 _ROUNDING_MARGIN = 1e-6
+# Weighted record counts are rounded down, so equivalent weights can differ by this much noise.
+_RECORD_CAP_TOLERANCE = 0.01
 
 
 class SiteBudget(msgspec.Struct, frozen=True):
@@ -112,6 +115,7 @@ def plan_study(
     is_serving = record_counts > 0
 
     def plan_with_weights(site_weights: tuple[float, ...]) -> StudyPlan:
+        site_weights = tuple(max(weight, SAFE_WEIGHT_RATIO) for weight in site_weights)
         if spec.total_noise is not None:
             return StudyPlan(
                 (spec.total_noise,) * len(spec.rung_epochs), math.inf, (), site_weights
@@ -159,8 +163,47 @@ def plan_study(
     return plan._replace(reported_noise=tuple(map(plan_reported_noise, spec.reported_metrics)))
 
 
+def find_noise_problems(
+    spec: StudySpec,
+    budgets: Sequence[SiteBudget | None],
+    group_indices: IntArray,
+    minimum_cohort_size: int,
+    may_serve: BoolArray,
+) -> Iterator[str]:
+    """Yield why the study needs `allow_high_noise`, even in a cohort of all that `may_serve`."""
+
+    def compute_lowest_noise(spec: StudySpec) -> FloatArray:
+        """Return the noise of a last-rung mean, and then that of each reported metric."""
+        plan = plan_study(spec, budgets, group_indices, minimum_cohort_size)
+        weights = equalize_weights(plan.site_weights, group_indices, may_serve)[may_serve]
+        return np.asarray([plan.total_noise[-1], *plan.reported_noise] / weights.sum())
+
+    if spec.allow_high_noise:
+        return
+    noise, *reported_noise = compute_lowest_noise(spec)
+    if spec.record_cap is not None:
+        default_noise = compute_lowest_noise(msgspec.structs.replace(spec, record_cap=None))[0]
+        if noise > default_noise * (1 + _RECORD_CAP_TOLERANCE):
+            yield (
+                f"record_cap = {spec.record_cap} raises the lowest noise of a last-rung mean from "
+                f"{default_noise:.3g} to {noise:.3g} of score_range; omit record_cap"
+            )
+    if noise > MAX_USEFUL_NOISE and spec.total_noise is None:
+        yield (
+            f"a last-rung mean would have a noise of at least {noise:.2g} of score_range, and "
+            f"above {MAX_USEFUL_NOISE} that hides the differences between trials; lower "
+            "trial_count, raise budget_fraction"
+        )
+    for name, noise in zip(spec.reported_metrics, reported_noise, strict=True):
+        if noise > MAX_USEFUL_NOISE:
+            yield (
+                f"reported metric {name!r} would have a noise of at least {noise:.2g} of its "
+                f"range, above the limit of {MAX_USEFUL_NOISE}; remove it from reported_metrics"
+            )
+
+
 def _count_records(metric: str | None, budgets: Sequence[SiteBudget | None]) -> IntArray:
-    return np.array([count_effective_records(metric, each) if each else 0 for each in budgets])
+    return np.array([count_effective_records(metric, site) if site else 0 for site in budgets])
 
 
 def plan_rungs(

@@ -170,6 +170,7 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
             exposure_budget=owner.exposure_budget,
             budget_name=budget_name,
             trainers={key: trainer.metrics for key, trainer in dataset.trainers.items()},
+            trainer_limits={key: trainer.get_limits() for key, trainer in dataset.trainers.items()},
         )
 
     def list_trainers(self) -> list[tuple[str, str]]:
@@ -246,7 +247,7 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
         if (terms.dataset, terms.trainer) not in self.list_trainers():
             return f"trainer {terms.trainer!r} of dataset {terms.dataset!r} is not in the policy"
         try:
-            self.get_trainer(terms.dataset, terms.trainer).check_terms(terms)
+            self.get_trainer(terms.dataset, terms.trainer).get_limits().check_terms(terms)
         except InputError as error:
             return str(error)
         return None

@@ -1,6 +1,7 @@
 """Checks a new or extended study against what the sites offer, and plans its noise and budget."""
 
 import math
+from collections import Counter
 from fnmatch import fnmatchcase
 
 import numpy as np
@@ -9,11 +10,12 @@ from msgspec.structs import replace
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.metrics.catalog import parse_metric
-from blindtune.metrics.weights import equalize_weights
-from blindtune.privacy.planner import MAX_USEFUL_NOISE, count_planned_values, plan_study
+from blindtune.privacy.accounting import check_score_ranges
+from blindtune.privacy.planner import count_planned_values, find_noise_problems, plan_study
 from blindtune.protocol import records
 from blindtune.protocol.messages import SiteProfile
 from blindtune.protocol.roster_datasets import Dataset
+from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.schema.api import StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import MAX_STUDY_COUNT, StudySpec
@@ -29,17 +31,21 @@ def create_study(
         return None
     if len(state.studies) >= MAX_STUDY_COUNT:
         raise StudyConflictError(f"the campaign has reached its limit of {MAX_STUDY_COUNT} studies")
+    check_score_ranges(spec.score_range, (spec.metric, *spec.reported_metrics))
     for name in spec.warm_start_names:
         if (source := state.studies_by_name.get(name)) is None:
             raise InputError(f"warm_start = {name!r} is not the name of a study")
         if source.spec.search_space.keys().isdisjoint(spec.search_space):
             raise InputError(f"warm_start = {name!r} has no setting in common with this study")
-    dataset, cohort_size = _choose_dataset(state, spec), state.roster.minimum_cohort_size
+    (dataset, refusals), cohort_size = (
+        _choose_dataset(state, spec),
+        state.roster.minimum_cohort_size,
+    )
+    may_serve = dataset.active_mask.copy()
+    may_serve[list(refusals)] = False
     budgets = [
-        profile.datasets[dataset.name].budget
-        if profile and is_member and not _find_refusal(profile, dataset, spec)
-        else None
-        for profile, is_member in zip(state.profiles, dataset.active_mask, strict=True)
+        profile.datasets[dataset.name].budget if profile and is_serving else None
+        for profile, is_serving in zip(state.profiles, may_serve, strict=True)
     ]
     if spec.total_noise is None and (count := len(budgets) - budgets.count(None)) < cohort_size:
         raise UnavailableError(
@@ -49,14 +55,10 @@ def create_study(
     plan = plan_study(spec, budgets, dataset.group_indices, cohort_size)
     if spec.total_noise is None:
         _require_free_fraction(state, dataset, spec.budget_fraction)
-        weights = equalize_weights(plan.site_weights, dataset.group_indices, dataset.active_mask)
-        noise = plan.total_noise[-1] / weights[dataset.active_mask].sum()
-        if noise > MAX_USEFUL_NOISE and not spec.allow_high_noise:
-            raise InputError(
-                f"a last-rung mean would have a noise of at least {noise:.2g} of score_range, and "
-                f"above {MAX_USEFUL_NOISE} that hides the differences between trials; lower "
-                "trial_count, raise budget_fraction, or set allow_high_noise = true"
-            )
+    for problem in find_noise_problems(
+        spec, budgets, dataset.group_indices, cohort_size, may_serve
+    ):
+        raise InputError(f"{problem}, or set allow_high_noise = true")
     return records.StudyCreated(spec, dataset=dataset.name, owner=owner, **plan._asdict())
 
 
@@ -65,7 +67,7 @@ def _find_refusal(profile: SiteProfile, dataset: Dataset, spec: StudySpec) -> st
     if (declared := profile.datasets.get(dataset.name)) is None:
         return "lack the dataset in their policy"
     patterns = profile.allowed_studies
-    if patterns is not None and not any(fnmatchcase(spec.name, each) for each in patterns):
+    if patterns is not None and not any(fnmatchcase(spec.name, glob) for glob in patterns):
         return f"do not have {spec.name!r} in allowed_studies"
     if declared.trainers is None:
         return None
@@ -83,29 +85,49 @@ def _find_refusal(profile: SiteProfile, dataset: Dataset, spec: StudySpec) -> st
     return None
 
 
-def _describe_shortage(state: CampaignState, dataset: Dataset, spec: StudySpec) -> str | None:
-    """Return why fewer than K sites can serve the study. One that never connected might."""
-    profiles = [state.profiles[index] for index in np.flatnonzero(dataset.active_mask)]
-    refusals = [text for each in profiles if each and (text := _find_refusal(each, dataset, spec))]
-    if len(profiles) - len(refusals) >= state.roster.minimum_cohort_size:
-        return None
-    causes = ", ".join(f"{refusals.count(text)} {text}" for text in dict.fromkeys(refusals))
-    return f"of the {len(profiles)} sites of dataset {dataset.name!r}, {causes}"
+def _list_refusals(state: CampaignState, dataset: Dataset, spec: StudySpec) -> dict[int, str]:
+    """Return the cause by site index. A site that never connected might serve the study."""
+    refusals = {}
+    violations: dict[str, str | None] = {}  # Most sites have the same limits.
+    for index in np.flatnonzero(dataset.active_mask).tolist():
+        if (profile := state.profiles[index]) is None:
+            continue
+        if not (cause := _find_refusal(profile, dataset, spec)):
+            limits = profile.datasets[dataset.name].trainer_limits.get(spec.trainer)
+            if (key := repr(limits)) not in violations:
+                violations[key] = _find_violation(limits, spec) if limits else None
+            cause = violations[key]
+        if cause:
+            refusals[index] = cause
+    return refusals
 
 
-def _choose_dataset(state: CampaignState, spec: StudySpec) -> Dataset:
-    roster = state.roster
-    datasets = [roster.get_dataset(spec.dataset)] if spec.dataset else roster.datasets
-    shortages = {dataset.name: _describe_shortage(state, dataset, spec) for dataset in datasets}
-    names = [name for name, shortage in shortages.items() if not shortage]
-    if len(names) > 1:
+def _find_violation(limits: TrainerLimits, spec: StudySpec) -> str | None:
+    try:
+        limits.check_terms(spec)
+    except InputError as error:
+        return f"decline it because {error}"
+    return None
+
+
+def _choose_dataset(state: CampaignState, spec: StudySpec) -> tuple[Dataset, dict[int, str]]:
+    """Return the one dataset with K sites that can serve the study, and its `_list_refusals`."""
+    roster, candidates, shortages = state.roster, [], []
+    for dataset in [roster.get_dataset(spec.dataset)] if spec.dataset else roster.datasets:
+        refusals, site_count = _list_refusals(state, dataset, spec), dataset.active_mask.sum()
+        if site_count - len(refusals) >= roster.minimum_cohort_size:
+            candidates.append((dataset, refusals))
+        causes = ", ".join(f"{count} {text}" for text, count in Counter(refusals.values()).items())
+        shortages.append(f"of the {site_count} sites of dataset {dataset.name!r}, {causes}")
+    if len(candidates) > 1:
+        names = [dataset.name for dataset, _ in candidates]
         raise InputError(f"datasets {names} offer trainer {spec.trainer!r}; set dataset to one")
-    if not names:
-        causes = "; ".join(filter(None, shortages.values()))
+    if not candidates:
         raise InputError(
-            f"fewer than K = {roster.minimum_cohort_size} sites can serve the study: {causes}"
+            f"fewer than K = {roster.minimum_cohort_size} sites can serve the study: "
+            + "; ".join(shortages)
         )
-    return roster.get_dataset(names[0])
+    return candidates[0]
 
 
 def _require_free_fraction(state: CampaignState, dataset: Dataset, fraction: float) -> None:

@@ -11,6 +11,7 @@ from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol.messages.base import Digest, Exposure, Index, Message, Signature
 from blindtune.protocol.messages.updates import StudyTerms
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
+from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.schema.study import Name
 
 Amount = TypeVar("Amount", int, float)
@@ -30,12 +31,14 @@ class DatasetProfile(msgspec.Struct, frozen=True):
         budget_name: Datasets with the same name spend the same rho and exposure budgets.
         trainers: The metric kinds of each trainer: none if it returns its own score. None if the
             site does not declare its trainers.
+        trainer_limits: By trainer. Profiles in log formats 1 and 2 have none.
     """
 
     budget: SiteBudget
     exposure_budget: Exposure = DEFAULT_EXPOSURE_BUDGET
     budget_name: Name = DEFAULT_DATASET
     trainers: dict[str, tuple[str, ...]] | None = None
+    trainer_limits: dict[str, TrainerLimits] = {}
 
 
 class SiteProfile(msgspec.Struct, frozen=True, array_like=True):
