@@ -78,15 +78,20 @@ def compute_noise_factors(
         split_members: Shape (evaluations, sites). Each member must have budget left.
     """
     is_used = split_members.any(axis=0)
-    members, budgets = split_members[:, is_used], balances.budgets[is_used]
+    members, budgets = split_members.compress(is_used, axis=1), balances.budgets[is_used]
     rates = np.broadcast_to(balances.split_rates, is_used.shape)[is_used]
     demands = _DEMAND_FACTOR * balances.study_precision * rates
     thresholds = np.maximum(np.sqrt(demands / budgets), _MIN_THRESHOLD)
     ratios = thresholds * budgets / balances.remaining[is_used]
-    fractions = members * charges[:, None] / budgets
     # An upper bound on t / r after each evaluation, wherever that exceeds 1.
-    ratios = np.where(ratios >= 1, ratios, 2 - 1 / ratios)
-    ratios = ratios + np.minimum(fractions, _MAX_CHARGE_FRACTION).cumsum(axis=0) / thresholds
-    factors = np.maximum(ratios, 1) * np.sqrt(np.maximum(fractions / _MAX_CHARGE_FRACTION, 1))
-    largest: FloatArray = (factors * members).max(axis=1, initial=1.0)
+    factors = np.outer(charges, 1 / (budgets * thresholds))
+    np.minimum(factors, _MAX_CHARGE_FRACTION / thresholds, out=factors)
+    factors *= members
+    factors[:1] += np.where(ratios >= 1, ratios, 2 - 1 / ratios)
+    factors.cumsum(axis=0, out=factors)
+    if charges.max(initial=0) > _MAX_CHARGE_FRACTION * budgets.min(initial=np.inf):
+        excesses = np.outer(np.sqrt(charges / _MAX_CHARGE_FRACTION), budgets**-0.5)
+        factors = np.maximum(factors, 1) * np.maximum(excesses, 1)
+    factors *= members
+    largest: FloatArray = factors.max(axis=1, initial=1.0)
     return largest

@@ -27,6 +27,15 @@ _MAX_REMEMBERED_BYTES = 2**17
 _recently_decoded: deque[tuple[AnyArray, msgspec.msgpack.Ext]] = deque(maxlen=8)
 
 
+class EncodedBytes(bytes):
+    """Bytes that are stored as the MessagePack value `encoded`, unless that is None.
+
+    The decoder leaves such a value empty, for the struct that holds it to decompress.
+    """
+
+    encoded: object = None
+
+
 def encode_zigzag(values: IntArray) -> UInt64Array:
     """Map 0, -1, 1, -2, ... to 0, 1, 2, 3, ..., so that small magnitudes have zero high bytes."""
     return ((values << 1) ^ (values >> 63)).view(np.uint64)
@@ -40,6 +49,24 @@ def decode_zigzag(zigzag: UInt64Array) -> IntArray:
 def create_compressor() -> "zlib._Compress":
     """Return a deflate stream for byte planes."""
     return zlib.compressobj(wbits=_WINDOW_BITS, memLevel=_MEMORY_LEVEL, strategy=zlib.Z_RLE)
+
+
+def encode_value(value: AnyArray | EncodedBytes) -> object:
+    """Return the stored form of a value whose type MessagePack lacks."""
+    if isinstance(value, EncodedBytes):
+        return value.encoded or memoryview(value)
+    return encode_array(value)
+
+
+def decode_bytes(value: object) -> EncodedBytes:
+    """Invert `encode_value`, except for the decompression."""
+    if isinstance(value, bytes):
+        return EncodedBytes(value)
+    if not isinstance(value, list):
+        raise ValueError("expected bytes, or an array with their compressed form")
+    result = EncodedBytes()
+    result.encoded = value
+    return result
 
 
 def encode_array(array: AnyArray) -> msgspec.msgpack.Ext:

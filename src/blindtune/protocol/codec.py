@@ -5,7 +5,7 @@ from typing import Any, Generic, TypeVar
 import msgspec
 import numpy as np
 
-from blindtune.protocol.array_format import decode_array, encode_array
+from blindtune.protocol.array_format import EncodedBytes, decode_array, decode_bytes, encode_value
 from blindtune.schema.errors import BlindtuneError
 
 T = TypeVar("T")
@@ -17,7 +17,7 @@ class RemoteProtocolError(BlindtuneError):
     """The peer sent something invalid. The receiver closes that connection."""
 
 
-encode_struct = msgspec.msgpack.Encoder(enc_hook=encode_array).encode
+encode_struct = msgspec.msgpack.Encoder(enc_hook=encode_value).encode
 
 
 def _get_element_type(annotation: Any) -> type[np.generic]:
@@ -35,12 +35,12 @@ class StructDecoder(Generic[T]):
         description: str,
         max_array_length: int = MAX_ARRAY_LENGTH,
     ) -> None:
-        self._decoder = msgspec.msgpack.Decoder(
-            struct_type,
-            dec_hook=lambda annotation, value: decode_array(
-                value, _get_element_type(annotation), max_array_length
-            ),
-        )
+        def decode_value(annotation: Any, value: object) -> object:
+            if annotation is EncodedBytes:
+                return decode_bytes(value)
+            return decode_array(value, _get_element_type(annotation), max_array_length)
+
+        self._decoder = msgspec.msgpack.Decoder(struct_type, dec_hook=decode_value)
         self._error_type = error_type
         self._description = description
 

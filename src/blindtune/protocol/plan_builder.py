@@ -19,6 +19,7 @@ from blindtune.privacy.exposure import (
     compute_noise_factors,
     update_split_rates,
 )
+from blindtune.protocol.bitmap_compression import compress_cohorts, compress_split_members
 from blindtune.protocol.bitmaps import encode_bitmap
 from blindtune.protocol.messages import PLAN_VERSION, Plan
 from blindtune.protocol.plan import StudyCatalog, select_whole_groups
@@ -112,7 +113,7 @@ def create_plan(
         is_grouped=True,
         slack=slack,
         evaluation_ids=evaluation_ids,
-        cohorts=encode_bitmap(cohorts.groups),
+        cohorts=compress_cohorts(cohorts.groups),
         version=PLAN_VERSION,
         dataset=dataset.name,
     )
@@ -131,9 +132,8 @@ def create_plan(
     split_weights = compute_min_split_weights(
         whole_weights, usual_weights, floors, minimum_cohort_size
     )[inverse]
-    plan = replace(
-        plan, split_members=encode_bitmap(cohorts.split_members), split_weights=split_weights
-    )
+    members = compress_split_members(cohorts.split_members, cohorts.groups, dataset.group_indices)
+    plan = replace(plan, split_members=members, split_weights=split_weights)
     rates = update_split_rates(balances.split_rates, cohorts.split_members, split_weights)
     charges = compute_exposures(plan, total_noise)
     factors = compute_noise_factors(

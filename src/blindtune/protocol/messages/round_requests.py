@@ -3,8 +3,11 @@
 from typing import Annotated
 
 import numpy as np
-from msgspec import Meta
+from msgspec import Meta, field
+from msgspec.structs import force_setattr
 
+from blindtune.protocol.array_format import EncodedBytes
+from blindtune.protocol.bitmap_compression import decompress_bitmaps
 from blindtune.protocol.messages.base import (
     NO_BYTES,
     NO_FLOATS,
@@ -58,15 +61,21 @@ class Plan(Message, frozen=True):
     is_grouped: bool
     slack: Index
     evaluation_ids: IntArray
-    cohorts: bytes
+    cohorts: EncodedBytes
     digest: Digest = bytes(32)
     terms_digest: Digest = bytes(32)
     version: Annotated[int, Meta(ge=1, le=PLAN_VERSION)] = 1
     dataset: Name = DEFAULT_DATASET
-    split_members: bytes = b""
+    split_members: EncodedBytes = field(default_factory=EncodedBytes)
     split_weights: FloatArray = NO_FLOATS
     noise_factors: FloatArray = NO_FLOATS
     extra_value_counts: UInt8Array = NO_BYTES
+
+    def __post_init__(self) -> None:
+        for name in ("cohorts", "split_members"):
+            value = getattr(self, name)
+            if isinstance(value, EncodedBytes) and value.encoded is not None and not value:
+                force_setattr(self, name, decompress_bitmaps(value.encoded, self.cohorts))
 
     @property
     def value_count(self) -> int:

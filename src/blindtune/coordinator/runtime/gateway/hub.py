@@ -23,7 +23,7 @@ from blindtune.coordinator.runtime.gateway.rate_limit import TokenBucket
 from blindtune.coordinator.runtime.gateway.worker import run_worker_process, serve_worker
 from blindtune.deployment.kits import ReplicaKit
 from blindtune.protocol import messages
-from blindtune.protocol.array_format import encode_array
+from blindtune.protocol.array_format import encode_value
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.handshake import DISPLACED_CLOSE_CODE, DISPLACED_CLOSE_REASON
 from blindtune.schema.arrays import AnyArray, BoolArray
@@ -66,11 +66,11 @@ def count_gateway_processes(site_count: int) -> int:
 
 def _create_message_encoder() -> Callable[[messages.CoordinatorMessage], bytes]:
     """Return an encoder that compresses each array once: a step's `Sync` messages share most."""
-    encoded_arrays: dict[int, tuple[AnyArray, msgspec.msgpack.Ext]] = {}
+    encoded_arrays: dict[int, tuple[AnyArray, object]] = {}
 
-    def encode_shared_array(array: AnyArray) -> msgspec.msgpack.Ext:
+    def encode_shared_array(array: AnyArray) -> object:
         if id(array) not in encoded_arrays:
-            encoded_arrays[id(array)] = array, encode_array(array)
+            encoded_arrays[id(array)] = array, encode_value(array)
         return encoded_arrays[id(array)][1]
 
     return msgspec.msgpack.Encoder(enc_hook=encode_shared_array).encode
