@@ -14,21 +14,21 @@ from blindtune.coordinator.rounds.reveal_exchange import RevealExchange
 from blindtune.coordinator.rounds.submission_phase import SubmissionPhase
 from blindtune.protocol import messages
 from blindtune.simulation import scenario_faults
-from blindtune.simulation.checker.availability import SiteActivity
+from blindtune.simulation.checker.availability import IntervalSet
+from blindtune.simulation.checker.liveness import UNEXCUSED
 from blindtune.simulation.report.outages import list_majority_outages, list_site_outages
 from blindtune.simulation.report.promise_check import MAX_SILENCE_SECONDS
+from blindtune.simulation.scenario import Scenario, SitesTable, StudiesTable
+from blindtune.simulation.sites.dropouts import DropoutFilter
 from blindtune.simulation.trace.events import Stalled
-from blindtune.simulation.trace.recorder import TraceRecorder
 from blindtune.simulation.virtual_loop import START_TIME
 from blindtune.site.core.assignments import Assignments
 from tests.checker.support import find_violations, run_checker
-from tests.deterministic.disks import MemoryTraces
 from tests.deterministic.scenario import Fault, FaultKind
 from tests.virtual.support import build_cluster
 from tests.virtual.test_returning_sites import build_returning_site_cluster
 from tests.virtual.test_share_holders import ExactQuorum
 
-ABANDONED = "P4: abandoned although K sites responded"
 FAULT_TIME = 0.8
 
 
@@ -87,7 +87,9 @@ def test_trainings_that_take_longer_than_the_deadline_are_an_excuse():
 @pytest.mark.parametrize("kind", [FaultKind.PAUSE_LEADER, FaultKind.DELAY_MESSAGES])
 def test_silence_is_an_excuse_without_a_fault_schedule(kind):
     cluster = build_cluster(replica_count=1, faults=(Fault(kind, FAULT_TIME, 40.0, (0, 1, 2, 3)),))
-    excuses = get_excuses(cluster, site_outages={}, max_silence=MAX_SILENCE_SECONDS)
+    excuses = get_excuses(
+        cluster, site_outages={}, leader_fault_times=(), max_silence=MAX_SILENCE_SECONDS
+    )
     assert excuses == {"too_few_sites"}
 
 
@@ -108,7 +110,7 @@ def test_a_leader_that_plans_no_round_is_reported_despite_other_faults(monkeypat
         "get_next_round",
         lambda self: get_next_round(self) if cluster.loop.now > START_TIME + 20 else None,
     )
-    assert ABANDONED in find_violations(cluster)
+    assert UNEXCUSED in find_violations(cluster)
 
 
 def alter_hellos(monkeypatch, alter_hello):
@@ -126,7 +128,7 @@ def test_time_in_a_queue_that_the_leader_filled_is_reported(monkeypatch):
         monkeypatch, lambda each: replace(each, profile=replace(each.profile, training_slots=0))
     )
     study = {"trial_count": 60, "concurrent_trials": 60, "rung_epochs": (1,)}
-    assert ABANDONED in find_violations(build_cluster(study, training_slots=(1,) * 4))
+    assert UNEXCUSED in find_violations(build_cluster(study, training_slots=(1,) * 4))
 
 
 def test_an_absence_excuses_no_wait_behind_an_empty_queue(monkeypatch):
@@ -139,22 +141,50 @@ def test_an_absence_excuses_no_wait_behind_an_empty_queue(monkeypatch):
             add_assignment(assignments, assignment)
 
     monkeypatch.setattr(Assignments, "add_assignment", lose_repeated_assignment)
-    assert ABANDONED in find_violations(cluster)
+    assert UNEXCUSED in find_violations(cluster)
 
 
-def test_a_backlog_has_only_trainings_that_opened_before_the_return():
-    ids = np.arange(3)
-    decisions = SimpleNamespace(ids=ids, opened_times=np.array([0.0, 11.0, 0.0]), find_rows=np.copy)
-    evidence = SimpleNamespace(
-        site_outages={}, disk_loss_times={}, max_silence=math.inf, replica_count=1
+def test_gaps_between_intervals():
+    intervals = IntervalSet([(1, 3), (2, 4), (5, 6), (9, math.inf)])
+    assert intervals.find_gaps(np.array([-2, 0, 6.5, 8]), 2).tolist() == [-2, 6, 6.5, math.inf]
+
+
+def test_silence_after_a_known_leader_fault_is_no_excuse():
+    cluster = build_silent_leader_cluster()
+    assert UNEXCUSED in find_violations(
+        cluster, majority_outages=(), max_silence=MAX_SILENCE_SECONDS
     )
-    traces = MemoryTraces()
-    recorder = TraceRecorder(traces.create_sink(0))
-    for row, start_time in enumerate([10.0, 12.0, 14.0]):
-        recorder.record_trainings(start_time, ids[[row]], np.array([start_time + 2]), ids[:0])
-    recorder.flush_events()
-    activity = SiteActivity(evidence, decisions, 0, traces.events[0])
-    assert activity.sum_backlog(ids[[2]], np.array([10.0]), np.array([20.0])).tolist() == [2.0]
+
+
+@pytest.mark.parametrize(("exposure_budget", "is_reported"), [(0.0, False), (1e12, True)])
+def test_k_sites_of_split_groups_count_only_if_they_can_afford_it(exposure_budget, is_reported):
+    cut = Fault(FaultKind.DISCONNECT_SITES, 0.5, 30.0, (0, 3))
+    fields = {"site_count": 6, "minimum_cohort_size": 4, "group_size": 3, "faults": (cut,)}
+    profile = build_cluster(exposure_budget=exposure_budget).scenario.build_rules(0).profile
+    result = run_checker(build_cluster(exposure_budget=0.0, **fields), profiles=[profile] * 6)
+    assert len(result.unexcused_ids) + result.excused_abandonments["too_few_sites"] > 0
+    assert (UNEXCUSED in "".join(result.violations)) == is_reported
+
+
+def test_a_dropout_in_an_earlier_attempt_is_no_excuse(monkeypatch):
+    """Each site misses one of the attempts, and the leader discards all later submissions."""
+    cluster = build_cluster({"trial_count": 1, "deadline_base_seconds": 40.0}, site_count=3)
+    cluster.loop.call_later(50, monkeypatch.undo)
+    round_ids, handle_message = {}, LeaderCore.handle_message
+
+    def is_message_dropped(dropouts, message, probability):
+        if isinstance(message, messages.Submit) and message.round_id not in round_ids.values():
+            return round_ids.setdefault(dropouts, message.round_id) == message.round_id
+        return False
+
+    def discard_submission(leader, site_index, message, now):
+        if not isinstance(message, messages.Submit):
+            handle_message(leader, site_index, message, now)
+
+    monkeypatch.setattr(DropoutFilter, "is_message_dropped", is_message_dropped)
+    monkeypatch.setattr(LeaderCore, "handle_message", discard_submission)
+    assert UNEXCUSED in find_violations(cluster)
+    assert len(round_ids) == 3
 
 
 def test_an_early_abandonment_after_a_restart_on_the_same_disk_is_reported(monkeypatch):
@@ -172,7 +202,7 @@ def test_an_early_abandonment_after_a_restart_on_the_same_disk_is_reported(monke
         return message
 
     cluster.network.intercept_message = restart_at_first_commit
-    assert ABANDONED in find_violations(cluster)
+    assert UNEXCUSED in find_violations(cluster)
 
 
 @pytest.mark.parametrize("missed_step", [messages.Escrow, messages.Acknowledge, messages.Plan])
@@ -180,24 +210,18 @@ def test_a_committed_round_that_k_sites_could_finish_is_reported(monkeypatch, mi
     monkeypatch.setattr(RevealExchange, "_send_late_plans", lambda self: None)
     cluster = ExactQuorum(missed_step, messages.SealedShares).cluster
     cuts = dict.fromkeys((4, 5), ((START_TIME, math.inf),))
-    assert ABANDONED in find_violations(cluster, site_outages=cuts)
+    assert UNEXCUSED in find_violations(cluster, site_outages=cuts)
 
 
 @pytest.mark.parametrize("absence_kind", [FaultKind.DISCONNECT_SITES, FaultKind.RESTART_SITES])
 def test_a_returned_site_that_the_leader_left_without_shares_is_reported(monkeypatch, absence_kind):
     monkeypatch.setattr(PoolPolicy, "find_first_restart_time", lambda self, unplanned: math.inf)
     monkeypatch.setattr(SubmissionPhase, "_send_missed_shares", lambda self, sites: None)
-    assert ABANDONED in find_violations(build_returning_site_cluster(absence_kind, True))
+    assert UNEXCUSED in find_violations(build_returning_site_cluster(absence_kind, True))
 
 
-@pytest.mark.parametrize(("change_seconds", "is_reported"), [(10.0, False), (22.0, True)])
-def test_a_roster_change_excuses_only_what_it_ends_before_the_deadline(change_seconds, is_reported):
-    faults = (
-        Fault(FaultKind.PAUSE_LEADER, FAULT_TIME, 40.0),
-        Fault(FaultKind.ADD_SITE, change_seconds),
-    )
-    cluster = build_cluster(replica_count=1, faults=faults)
-    assert (ABANDONED in find_violations(cluster, majority_outages=())) == is_reported
+def test_a_roster_change_is_no_excuse():
+    assert UNEXCUSED in find_violations(build_cluster(faults=(Fault(FaultKind.ADD_SITE, 0.6),)))
 
 
 def test_the_schedule_gives_the_times_without_a_majority():
@@ -207,9 +231,16 @@ def test_the_schedule_gives_the_times_without_a_majority():
         scenario_faults.WipeReplica(at_seconds=200),
         scenario_faults.PowerLossReplicas(at_seconds=300, duration_seconds=1),
         scenario_faults.DisconnectSites(at_seconds=400, sites=(1, 2)),
+        scenario_faults.DegradeLinks(at_seconds=500, duration_seconds=9, round_trip_ms=1500),
+        scenario_faults.DegradeLinks(at_seconds=600, sites=(0, 1), round_trip_ms=5000),
     ]
-    scenario = SimpleNamespace(faults=faults, replica_count=3, sites=SimpleNamespace(count=2))
+    scenario = Scenario(
+        faults=faults,
+        replica_count=3,
+        sites=SitesTable(count=2),
+        studies=(StudiesTable(name="study", objective="", trial_count=1),),
+    )
     record = SimpleNamespace(start_time=1000.0, leader_fault_times=[1010.0, 1052.0, 1300.0])
     outages = list_majority_outages(scenario, record, update_times=[1300.5, 1306.0])
     assert set(outages) == {(1052, 1077), (1300, 1306)}
-    assert list_site_outages(scenario, record) == {0: [], 1: [(1400, math.inf)]}
+    assert list_site_outages(scenario, record) == {0: [(1600, math.inf)], 1: [(1400, math.inf)]}

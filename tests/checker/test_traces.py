@@ -13,7 +13,7 @@ from blindtune.protocol.messages import Commit, Plan, Update
 from blindtune.schema.study import Outcome
 from blindtune.simulation.checker.promises import check_promises
 from blindtune.simulation.trace import events
-from blindtune.simulation.trace.packing import pack_integers
+from blindtune.simulation.trace.packing import pack_integers, unpack_integers
 from tests.deterministic.scenario import LARGE_BUDGET
 from tests.deterministic.verdict import build_evidence, publish_results
 from tests.virtual.support import build_cluster, run_without_failures
@@ -138,7 +138,10 @@ def send_unconfirmed_shares(event):
         (
             {
                 "Trained": lambda event: [
-                    replace(event, evaluation_ids=pack_integers(np.array([8])))
+                    replace(
+                        event,
+                        evaluation_ids=pack_integers(unpack_integers(event.evaluation_ids) % 8),
+                    )
                 ]
             },
             "an evaluation that never opened",

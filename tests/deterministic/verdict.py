@@ -21,18 +21,21 @@ from blindtune.schema.arrays import AnyArray
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, StudyState
 from blindtune.simulation.checker.evidence import (
     Evidence,
+    Interval,
     PublishedResults,
     concatenate_arrays,
     unpack_bitmaps,
 )
+from blindtune.simulation.checker.liveness import UNEXCUSED
 from blindtune.simulation.checker.promises import check_promises
 from blindtune.simulation.checker.site_audit import compute_site_weight
 from blindtune.simulation.trace.events import Alarm, Received
+from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.scenario import FaultKind
 
-# A leader of an earlier term, or a replica with another roster, is refused without having lied.
-_EXPECTED_ALARMS = ("its log ends at index", "its roster (version")
+# A leader of an earlier term is refused without having lied.
+_EXPECTED_ALARM = "its log ends at index"
 
 
 @dataclass(frozen=True)
@@ -46,6 +49,7 @@ class Verdict:
     """
 
     failures: list[str]
+    stalls: list[str]
     state: CampaignState
     fingerprint: str
     counts: Counter[str]
@@ -65,8 +69,13 @@ def verify_campaign(cluster: VirtualCluster) -> Verdict:
         if compute_state_digest(leader.load_state()) != digest:
             failures.append("replay: the snapshot and the log's tail differ from the whole log")
     check = check_promises(build_evidence(cluster), lambda: publish_results(cluster, state))
-    failures += check.violations
     counts = Counter(cluster.fault_counts)
+    # An operator must pause the studies before a roster change. Seeds do not, to test P0 to P3.
+    is_interrupted = np.isin(check.unexcused_ids, _list_interrupted_ids(cluster, state))
+    counts["abandoned_by_roster_change"] = int(is_interrupted.sum())
+    failures += [
+        text for text in check.violations if not (UNEXCUSED in text and is_interrupted.all())
+    ]
     counts.update({f"excused_{name}": count for name, count in check.excused_abandonments.items()})
     failures += _check_totals(cluster, state, counts) + _check_studies(state, counts)
     counts["late_plan"] = sum(
@@ -79,10 +88,18 @@ def verify_campaign(cluster: VirtualCluster) -> Verdict:
             f"alarm: site {site_index}: {event.text}"
             for site_index, site_events in cluster.traces.events.items()
             for event in site_events
-            if isinstance(event, Alarm) and not any(text in event.text for text in _EXPECTED_ALARMS)
+            if isinstance(event, Alarm) and _EXPECTED_ALARM not in event.text
         ]
     fingerprint = hashlib.sha256(digest + msgspec.msgpack.encode(cluster.traces.events))
-    return Verdict(failures, state, fingerprint.hexdigest()[:16], counts)
+    return Verdict(failures, check.stalls, state, fingerprint.hexdigest()[:16], counts)
+
+
+def _list_interrupted_ids(cluster: VirtualCluster, state: CampaignState) -> AnyArray:
+    """Return the evaluations that a roster change closed before their deadlines."""
+    logged, history = map(records.decode_record, cluster.log.payloads), state.history
+    times = [record.time for record in logged if isinstance(record.event, records.RosterAdopted)]
+    is_interrupted = np.isin(history.closed_time, times) & (history.closed_time < history.deadline)
+    return np.asarray(history.evaluation_id[is_interrupted])
 
 
 def compute_state_digest(state: CampaignState) -> bytes:
@@ -97,8 +114,10 @@ def build_evidence(cluster: VirtualCluster) -> Evidence:
         rosters=cluster.rosters,
         profiles=[scenario.build_rules(site.index).profile for site in cluster.sites],
         specs={spec.name: spec for spec in scenario.studies},
+        running_intervals=_list_running_intervals(cluster),
         traces=cluster.traces,
         read_ledger=lambda site_index: cluster.sites[site_index].disk.read_entries(),
+        start_time=START_TIME,
         end_time=cluster.loop.now,
         replica_count=scenario.replica_count,
         round_trip=2 * (scenario.latency + max(cluster.network.added_delays.values(), default=0)),
@@ -108,6 +127,19 @@ def build_evidence(cluster: VirtualCluster) -> Evidence:
         site_outages={site.index: site.outages for site in cluster.sites},
         clock_tolerance=2 * scenario.max_clock_skew,
     )
+
+
+def _list_running_intervals(cluster: VirtualCluster) -> dict[str, list[Interval]]:
+    intervals: dict[str, list[Interval]] = {}
+    for record in map(records.decode_record, cluster.log.payloads):
+        if isinstance(event := record.event, records.StudyCreated):
+            intervals[event.spec.name] = [(record.time, math.inf)]
+        elif isinstance(event, records.StudyStateChanged):
+            study_intervals = list(intervals.values())[event.study_index]
+            start_time, end_time = study_intervals[-1]
+            study_intervals[-1] = start_time, min(end_time, record.time)
+            study_intervals += [(record.time, math.inf)] * (event.state == StudyState.RUNNING)
+    return intervals
 
 
 def publish_results(cluster: VirtualCluster, state: CampaignState) -> PublishedResults:

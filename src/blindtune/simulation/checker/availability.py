@@ -1,10 +1,12 @@
-"""When a site could have answered the coordinator, and how soon it could have had a score."""
+"""When a site could have answered the coordinator, had a free slot, and had each score."""
 
+import functools
 import math
 from collections.abc import Iterable, Iterator, Sequence
 
 import numpy as np
 
+from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.simulation.checker.decisions import DecisionTable
 from blindtune.simulation.checker.evidence import Evidence, Interval
@@ -12,12 +14,46 @@ from blindtune.simulation.trace import events
 from blindtune.simulation.trace.packing import unpack_batches
 
 
+class IntervalSet:
+    """A union of intervals, which may overlap."""
+
+    def __init__(self, intervals: Iterable[Interval]) -> None:
+        self._starts, ends = np.array([(-np.inf, -np.inf), *sorted(intervals)]).T
+        self._ends = np.maximum.accumulate(ends)
+
+    def find_last_ends(self, times: FloatArray) -> FloatArray:
+        """Return the latest end of the intervals that have started by each of `times`."""
+        return np.asarray(self._ends[self._starts.searchsorted(times, "right") - 1])
+
+    def find_gaps(self, times: FloatArray, seconds: float) -> FloatArray:
+        """Return the first time, from each of `times` on, that starts `seconds` outside the set."""
+        next_starts = np.append(self._starts[1:], np.inf)
+        is_long = next_starts >= self._ends + seconds
+        indices = next_starts[is_long].searchsorted(times + seconds)
+        return np.asarray(np.maximum(times, self._ends[is_long][indices]))
+
+
+def count_cohort_sites(dataset: Dataset, sites: BoolArray, can_split: BoolArray) -> IntArray:
+    """Count `sites` that are in whole groups or `can_split`. Both have one row per site."""
+    site_count = len(dataset.active_mask)
+    sites, can_split = (array[:site_count][dataset.active_mask] for array in (sites, can_split))
+    group_indices = dataset.group_indices[dataset.active_mask]
+    is_whole = np.full((group_indices.max() + 1, sites.shape[1]), dataset.has_groups)
+    np.logical_and.at(is_whole, group_indices, sites)
+    return np.asarray((is_whole[group_indices] | (sites & can_split)).sum(axis=0))
+
+
 class SiteActivity:
-    """One site's reports and trainings. Rows are those of the `DecisionTable`.
+    """One site's reports and trainings.
+
+    Arrays over the rows of the `DecisionTable` have an extra element for unknown ids, at row -1.
 
     Attributes:
-        absences: The intervals in which the site does not count as responding.
-        has_refused: The site declined the evaluation, or a dropout withholds its report.
+        absences: The intervals in which the site does not respond, or no majority does.
+        training_ids: Each training's evaluation, in the order of their starts. So for
+            `training_rows`, `training_start_times` and `batch_indices`, which counts `Trained`.
+        start_times: Per row, when its first training started, or infinity.
+        finish_times: Per row, when its last training finished or would have, or negative infinity.
     """
 
     def __init__(
@@ -28,56 +64,96 @@ class SiteActivity:
         trace_events: Sequence[events.TraceEvent],
     ) -> None:
         self._decisions = decisions
+        self.slot_count = evidence.profiles[site_index].training_slots
         self.absences = [
+            *evidence.majority_outages,
             *evidence.site_outages.get(site_index, ()),
             *_iterate_absences(evidence, trace_events),
         ]
         self._disk_loss_times = np.sort([-np.inf, *evidence.disk_loss_times.get(site_index, ())])
-        # The extra element absorbs unknown ids, whose row is -1.
-        self.has_refused: BoolArray = np.zeros(len(decisions.ids) + 1, np.bool_)
-        self._read_reports([event for event in trace_events if isinstance(event, events.Sent)])
-        self._read_trainings([event for event in trace_events if isinstance(event, events.Trained)])
-
-    def _read_reports(self, sent: list[events.Sent]) -> None:
-        sent = [event for event in sent if event.kind in ("Ready", "Decline")]
-        ids, indices = unpack_batches([event.evaluation_ids for event in sent])
-        is_refusal = np.array([event.is_dropped or event.kind == "Decline" for event in sent], bool)
-        self._report_rows = self._decisions.find_rows(ids)
-        self._report_times = np.array([event.time for event in sent])[indices]
-        self.has_refused[self._report_rows[is_refusal[indices]]] = True
-
-    def _read_trainings(self, trained: list[events.Trained]) -> None:
-        ids, indices = unpack_batches([event.evaluation_ids for event in trained])
-        self._training_rows = self._decisions.find_rows(ids)
-        self._start_times = np.array([event.time for event in trained])[indices]
-        time_units = unpack_batches([event.remaining_times for event in trained])[0]
+        self._sent = [
+            event
+            for event in trace_events
+            if isinstance(event, events.Sent) and event.kind != "Abstain" and event.evaluation_ids
+        ]
+        self._trained = [event for event in trace_events if isinstance(event, events.Trained)]
+        self.training_ids, self.batch_indices = unpack_batches(
+            [event.evaluation_ids for event in self._trained]
+        )
+        self.training_rows = rows = decisions.find_rows(self.training_ids)
+        self.training_start_times = np.array([event.time for event in self._trained])[
+            self.batch_indices
+        ]
+        time_units = unpack_batches([event.remaining_times for event in self._trained])[0]
         self._durations = time_units * events.TRAINING_TIME_UNIT_SECONDS
-        silent_ids = unpack_batches([event.silent_ids for event in trained])[0]
-        self.has_refused[self._decisions.find_rows(silent_ids)] = True
+        self.start_times: FloatArray = np.full(len(decisions.ids) + 1, np.inf)
+        self.finish_times: FloatArray = -self.start_times
+        np.minimum.at(self.start_times, rows, self.training_start_times)
+        np.maximum.at(self.finish_times, rows, self.training_start_times + self._durations)
 
-    def find_ready_times(self, rows: IntArray, deadlines: FloatArray) -> FloatArray:
-        """Return each first report since the site last lost its disk, or infinity."""
-        loss_times, ready_times = np.full((2, len(self.has_refused)), np.inf)
-        loss_times[rows] = self._disk_loss_times[self._disk_loss_times.searchsorted(deadlines) - 1]
-        is_kept = self._report_times > loss_times[self._report_rows]
-        np.minimum.at(ready_times, self._report_rows[is_kept], self._report_times[is_kept])
+    @functools.cached_property
+    def _reports(self) -> tuple[IntArray, FloatArray, BoolArray, BoolArray]:
+        """The row and time of each report, whether it declines, and whether it was dropped."""
+        ids, indices = unpack_batches([event.evaluation_ids for event in self._sent])
+        return (
+            self._decisions.find_rows(ids),
+            np.array([event.time for event in self._sent])[indices],
+            np.array([event.kind == "Decline" for event in self._sent], np.bool_)[indices],
+            np.array([event.is_dropped for event in self._sent], np.bool_)[indices],
+        )
+
+    def select_refused(self, rows: IntArray) -> BoolArray:
+        """Return whether the site declined each evaluation, or a dropout withholds its report."""
+        report_rows, _, is_declined, is_dropped = self._reports
+        silent_ids = unpack_batches([event.silent_ids for event in self._trained])[0]
+        silent_rows = self._decisions.find_rows(silent_ids)
+        return np.isin(rows, np.append(report_rows[is_declined | is_dropped], silent_rows))
+
+    def select_declining(self, study_indices: IntArray, times: FloatArray) -> BoolArray:
+        """Return whether the site had declined each study by `times`, and trains it no more."""
+        rows, report_times, is_declined, _ = self._reports
+        studies = np.append(self._decisions.study_indices, -1)
+        last_start_times = np.full(max(self._decisions.studies, default=0) + 2, -np.inf)
+        decline_times = -last_start_times
+        np.maximum.at(last_start_times, studies[self.training_rows], self.training_start_times)
+        is_final = is_declined & (report_times >= last_start_times[studies[rows]])
+        np.minimum.at(decline_times, studies[rows[is_final]], report_times[is_final])
+        return np.asarray(decline_times[study_indices] <= times)
+
+    def find_ready_times(self, rows: IntArray, end_times: FloatArray) -> FloatArray:
+        """Return each first report since the last disk loss before `end_times`, or infinity."""
+        report_rows, report_times, is_declined, is_dropped = self._reports
+        loss_times, ready_times = np.full((2, len(self.start_times)), np.inf)
+        loss_times[rows] = self.find_disk_loss_times(end_times)
+        is_kept = (report_times > loss_times[report_rows]) & ~is_declined & ~is_dropped
+        np.minimum.at(ready_times, report_rows[is_kept], report_times[is_kept])
         return np.asarray(ready_times[rows])
 
-    def sum_backlog(self, rows: IntArray, return_times: FloatArray, ends: FloatArray) -> FloatArray:
-        """Return the seconds of the trainings that opened before a return, and started after it.
+    def find_disk_loss_times(self, times: FloatArray) -> FloatArray:
+        """Return when the site last lost its disk before each of `times`, or negative infinity."""
+        return np.asarray(self._disk_loss_times[self._disk_loss_times.searchsorted(times) - 1])
 
-        Only those count that started by `ends`, and ahead of the row's own training.
-        """
-        own_indices = np.full(len(self.has_refused), len(self._durations))
-        own_indices[self._training_rows] = np.arange(len(self._durations))
-        first, last = self._start_times.searchsorted([return_times, np.maximum(return_times, ends)])
-        last = np.where(own_indices[rows] >= first, np.minimum(own_indices[rows], last), last)
-        opened_times = np.append(self._decisions.opened_times, np.inf)[self._training_rows]
-        seconds = np.zeros(len(rows))
-        for return_time in np.unique(return_times):
-            sums = np.append(0.0, (self._durations * (opened_times <= return_time)).cumsum())
-            seconds = np.where(return_times == return_time, sums[last] - sums[first], seconds)
-        return seconds
+    @functools.cached_property
+    def busy_intervals(self) -> list[Interval]:
+        """The intervals without a free slot. A training stops when its trial ends."""
+        if not self.slot_count:
+            return []
+        starts = self.training_start_times
+        trial_end_times = np.append(self._decisions.trial_end_times, np.inf)[self.training_rows]
+        ends = trial_end_times.clip(starts, starts + self._durations)
+        order = np.argsort(times := np.append(starts, ends), kind="stable")
+        running_counts = np.where(order < len(starts), 1, -1).cumsum()
+        indices = np.flatnonzero(running_counts >= self.slot_count)
+        return list(zip(times[order][indices], times[order][indices + 1], strict=True))
+
+    def find_checkpoint_times(self, rows: IntArray) -> FloatArray:
+        """Return when the trainings of the earlier rungs finished. A trial runs one at a time."""
+        ids, rungs = self._decisions.ids[rows], self._decisions.rungs[rows]
+        times = np.full(len(rows), -np.inf)
+        for distance in range(1, rungs.max(initial=0) + 1):
+            earlier_times = self.finish_times[self._decisions.find_rows(ids - distance)]
+            np.maximum(times, earlier_times, out=times, where=rungs >= distance)
+        return times
 
     def estimate_training_seconds(self, rows: IntArray, deadlines: FloatArray) -> FloatArray:
         """Return each training's duration, without the time that it waited for a slot.
@@ -86,13 +162,12 @@ class SiteActivity:
         occupied a slot longest past the deadline.
         """
         expected_seconds = np.append(self._decisions.training_seconds, np.nan)
-        ratios = np.append(1.0, self._durations / expected_seconds[self._training_rows])
-        latest_times = np.maximum.accumulate(
-            np.append(-np.inf, self._start_times + self._durations)
-        )
-        indices = latest_times.searchsorted(latest_times[self._start_times.searchsorted(deadlines)])
+        ratios = np.append(1.0, self._durations / expected_seconds[self.training_rows])
+        starts = self.training_start_times
+        latest_times = np.maximum.accumulate(np.append(-np.inf, starts + self._durations))
+        indices = latest_times.searchsorted(latest_times[starts.searchsorted(deadlines)])
         durations = np.full(len(expected_seconds), -1.0)
-        np.maximum.at(durations, self._training_rows, self._durations)
+        np.maximum.at(durations, self.training_rows, self._durations)
         estimates = np.fmax(ratios[indices], 1) * expected_seconds[rows]
         return np.where(durations[rows] < 0, estimates, durations[rows])
 
@@ -105,7 +180,15 @@ def _iterate_absences(
     leader: int | None = None
     was_connected, previous_time, received_time = False, -math.inf, -math.inf
     for event in trace_events:
-        if isinstance(event, events.Started):
+        if isinstance(event, events.Received):
+            if event.is_accepted:
+                if event.time - received_time > evidence.max_silence and not any(
+                    abs(time - received_time) < evidence.max_silence
+                    for time in evidence.leader_fault_times
+                ):
+                    yield received_time, event.time
+                leader, received_time = event.replica, event.time
+        elif isinstance(event, events.Started):
             # The previous process died at some time after its last event.
             replicas, leader, was_connected = set(), None, False
         elif isinstance(event, events.Connected):
@@ -114,10 +197,6 @@ def _iterate_absences(
             replicas.discard(event.replica)
         elif isinstance(event, events.Stalled):
             yield event.start_time, event.time
-        elif isinstance(event, events.Received) and event.is_accepted:
-            if event.time - received_time > evidence.max_silence:
-                yield received_time, event.time
-            leader, received_time = event.replica, event.time
         is_connected = leader in replicas or 2 * len(replicas) > evidence.replica_count
         if is_connected and not was_connected:
             yield previous_time, event.time

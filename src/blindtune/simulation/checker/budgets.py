@@ -5,8 +5,9 @@ from collections import defaultdict
 import numpy as np
 
 from blindtune.crypto.fixed_point import SCALE
+from blindtune.privacy.exposure import BASE_SPLIT_WEIGHT
 from blindtune.protocol.messages import DatasetProfile
-from blindtune.schema.arrays import BoolArray, FloatArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.simulation.checker.decisions import DecisionTable
 from blindtune.simulation.checker.evidence import Evidence, describe_evaluations
 from blindtune.simulation.checker.ledger_summary import LedgerSummary
@@ -58,19 +59,48 @@ class BudgetCheck:
         self.has_submitted: BoolArray = log_indices > 0
         # A ledger that has not caught up with a submission may be an old copy that awaits a Sync.
         self._is_due = self.has_submitted & (log_indices < ledger.log_index)
-        datasets = evidence.profiles[site_index].datasets
+        self._datasets = datasets = evidence.profiles[site_index].datasets
+        self._remaining_rho: dict[str, float] = {}
         is_unlisted = self.has_submitted & ~self._select_datasets(list(datasets))
         self._report("P2", "to a dataset that it does not have", is_unlisted)
         names_by_budget = defaultdict(list)
         for name, dataset in datasets.items():
             names_by_budget[dataset.budget_name].append(name)
-        for names in names_by_budget.values():
+        self._budget_datasets = list(names_by_budget.values())
+        for names in self._budget_datasets:
             self._check_rho({name: datasets[name] for name in names}, weights)
             self._check_exposure(names, datasets[names[0]].exposure_budget)
 
+    def select_affordable(self, study_indices: IntArray) -> BoolArray:
+        """Return whether the site, after the run, would still accept a trial of each study."""
+        affordable_indices = []
+        for index, terms in self._decisions.studies.items():
+            if dataset := self._datasets.get(terms.dataset):
+                noise = np.array([*terms.total_noise, *terms.reported_noise])
+                cost = ((dataset.budget.validation_records * noise) ** -2.0).sum() / 2
+                is_allowed = noise.min() >= dataset.budget.minimum_total_noise
+                if is_allowed and cost <= self._remaining_rho[terms.dataset]:
+                    affordable_indices.append(index)
+        return np.isin(study_indices, affordable_indices)
+
+    def select_splittable(self, rows: IntArray, times: FloatArray) -> BoolArray:
+        """Return whether the site could pay, at `times`, for releases that split its group."""
+        decisions, is_splittable = self._decisions, np.zeros(len(rows), np.bool_)
+        charges = (BASE_SPLIT_WEIGHT**2 * decisions.precisions[rows] - self._exposures[rows]).clip(
+            0
+        )
+        for names in self._budget_datasets:
+            is_selected = decisions.select_datasets(names)
+            paid_rows = np.flatnonzero(is_selected & (self._exposures > 0))
+            paid_rows = paid_rows[np.argsort(decisions.opened_times[paid_rows])]
+            sums = np.append(0.0, self._exposures[paid_rows].cumsum())
+            spent = sums[decisions.opened_times[paid_rows].searchsorted(times)]
+            budget = self._datasets[names[0]].exposure_budget
+            is_splittable |= is_selected[rows] & (spent + charges <= budget)
+        return is_splittable
+
     def _select_datasets(self, names: list[str]) -> BoolArray:
-        is_selected = self._decisions.get_study_constants(lambda terms: terms.dataset in names) > 0
-        return is_selected & self.has_submitted
+        return self._decisions.select_datasets(names) & self.has_submitted
 
     def _report(self, promise: str, description: str, is_violated: BoolArray) -> None:
         self.violations += describe_evaluations(
@@ -102,6 +132,7 @@ class BudgetCheck:
             is_undercharged = self._ledger.costs < costs * (1 - _CHARGE_TOLERANCE)
             self._report("P2", "without a sufficient charge", self._is_due & is_undercharged)
         self._check_total("P2", "rho", spent, budget.rho_budget)
+        self._remaining_rho |= dict.fromkeys(datasets, budget.rho_budget - spent)
 
     def _check_exposure(self, names: list[str], budget: float) -> None:
         """The log restores only the sum of the charges that a crash or an old disk lost."""

@@ -4,10 +4,11 @@ from collections.abc import Callable, Mapping, Sequence
 
 import numpy as np
 
-from blindtune.protocol.messages import Assignment, Lead, StudyTerms, Sync, Update
-from blindtune.protocol.trial_table import find_sorted, get_stable_trial_ids
+from blindtune.protocol.messages import Lead, StudyTerms, Sync, Update
+from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, find_sorted, get_stable_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, StudySpec
+from blindtune.simulation.checker.assignments import AssignmentTable
 from blindtune.simulation.checker.evidence import (
     Evidence,
     concatenate_arrays,
@@ -36,13 +37,13 @@ class DecisionTable:
         opened_times: When a site first saw the evaluation open, which is after it opened.
         closed_times: When a site first saw it released or ended, or infinity.
         closed_indices: The lowest log index at which a site saw that, or `NO_LOG_INDEX`.
-        closed_versions: The roster version at that index, or else the last one.
         decided_times: Like `closed_times`, but waiting does not count. So for `decided_indices`.
+        trial_end_times: `decided_times` if no later rung of the trial opened, or else infinity.
         training_seconds: What the study's definition expects. NaN for a study without `spec`, as
-            is `deadline_seconds`, the time from the opening to the deadline.
+            is `deadline_seconds`, the length of the deadline.
         precisions: The sum of 1 / noise**2 over the evaluation's score and reported metrics.
         codes: The settings of the trial, padded with zeros.
-        assignments: Each one that a site saw, with its time.
+        roster_times: When a site first saw each roster version.
         round_end_times: When a site first saw each round end.
     """
 
@@ -59,7 +60,7 @@ class DecisionTable:
         self._entry_hashes: dict[int, bytes] = {}
         self.studies: dict[int, StudyTerms] = {}
         self.round_end_times: dict[int, float] = {}
-        self.assignments: list[tuple[Assignment, float]] = []
+        self.roster_times: dict[int, float] = {}
         for digest in sorted({digest for history in histories for digest in history.lead_times}):
             if isinstance(lead := evidence.traces.load_message(digest), Lead):
                 self._add_studies(lead.studies)
@@ -74,11 +75,11 @@ class DecisionTable:
                     snapshots.setdefault(update.position.index, (update, time))
         self.ids: IntArray = np.unique(concatenate_arrays(pair[0].opened_ids for pair in updates))
         self.rungs: IntArray = self.ids % MAX_RUNG_COUNT
+        self.roster_versions: IntArray = self.ids // MAX_RUNG_COUNT // IDS_PER_ROSTER_VERSION
         self.outcomes = np.full(len(self.ids), UNKNOWN_OUTCOME, np.uint8)
         self.opened_times: FloatArray = np.full(len(self.ids), np.inf)
         self.closed_times: FloatArray = np.full(len(self.ids), np.inf)
         self.closed_indices: IntArray = np.full(len(self.ids), NO_LOG_INDEX)
-        self.closed_versions: IntArray = np.full(len(self.ids), max(evidence.rosters))
         self.decided_times, self.decided_indices = (
             self.closed_times.copy(),
             self.closed_indices.copy(),
@@ -93,6 +94,7 @@ class DecisionTable:
             lambda terms: sum(noise**-2.0 for noise in terms.reported_noise)
         )
         self._compute_durations(evidence.specs)
+        self.assignments = AssignmentTable(self.ids, updates, evidence.site_count)
         self._check_rung_order()
         self._check_renumbered_trials(evidence)
         for site_index, history in enumerate(histories):
@@ -112,7 +114,13 @@ class DecisionTable:
 
     def get_study_constants(self, get_value: Callable[[StudyTerms], float]) -> FloatArray:
         """Return, for each row, `get_value` of its study."""
-        return self.get_rung_values(lambda terms: [get_value(terms)] * MAX_RUNG_COUNT)
+        table = np.full(max(self.studies, default=0) + 1, np.nan)
+        table[list(self.studies)] = list(map(get_value, self.studies.values()))
+        return table.take(self.study_indices)
+
+    def select_datasets(self, names: Sequence[str]) -> BoolArray:
+        """Return whether each row's study runs on one of the datasets `names`."""
+        return self.get_study_constants(lambda terms: terms.dataset in names) > 0
 
     def _compute_durations(self, specs: Mapping[str, StudySpec]) -> None:
         def get_field(name: str) -> FloatArray:
@@ -124,8 +132,10 @@ class DecisionTable:
         previous_epochs = self.get_rung_values(lambda terms: (0, *terms.rung_epochs[:-1]))
         epochs -= previous_epochs * ~self.is_confirmation
         self.training_seconds: FloatArray = epochs * get_field("seconds_per_epoch")
-        self.deadline_seconds: FloatArray = get_field("deadline_base_seconds")
-        self.deadline_seconds += get_field("deadline_cost_factor") * self.training_seconds
+        self.deadline_base_seconds = get_field("deadline_base_seconds")
+        self.deadline_seconds: FloatArray = (
+            self.deadline_base_seconds + get_field("deadline_cost_factor") * self.training_seconds
+        )
 
     def _report(self, description: str, is_violated: BoolArray) -> None:
         self.violations += describe_evaluations("P3", description, self.ids[is_violated])
@@ -143,9 +153,9 @@ class DecisionTable:
         ):
             self.violations.append(f"P3: sites saw different entries at log index {position.index}")
         self._add_studies(update.studies)
+        self.roster_times.setdefault(position.roster_version, time)
         for round_id in update.ended_round_ids:
             self.round_end_times.setdefault(round_id, time)
-        self.assignments += [(assignment, time) for assignment in update.assignments]
 
     def _add_evaluations(
         self, updates: list[tuple[Update, float]], snapshots: list[tuple[Update, float]]
@@ -186,9 +196,7 @@ class DecisionTable:
         )
 
     def _close_rows(self, rows: IntArray, update: Update, time: float) -> None:
-        earliest_rows = rows[update.position.index < self.closed_indices[rows]]
-        self.closed_indices[earliest_rows] = update.position.index
-        self.closed_versions[earliest_rows] = update.position.roster_version
+        self.closed_indices[rows] = np.minimum(self.closed_indices[rows], update.position.index)
         self.closed_times[rows] = np.minimum(self.closed_times[rows], time)
 
     def _decide_rows(self, rows: IntArray, update: Update, time: float) -> None:
@@ -222,6 +230,7 @@ class DecisionTable:
     def _check_rung_order(self) -> None:
         has_successor = np.zeros(len(self.ids), np.bool_)
         has_successor[:-1] = np.diff(self.ids // MAX_RUNG_COUNT) == 0
+        self.trial_end_times: FloatArray = np.where(has_successor, np.inf, self.decided_times)
         may_continue = np.isin(self.outcomes, [UNKNOWN_OUTCOME, Outcome.PROMOTED.value])
         self._report("a trial ran again after it had ended", has_successor & ~may_continue)
         self._report(

@@ -7,6 +7,7 @@ from typing import Any, TypeAlias
 
 import numpy as np
 
+from blindtune.protocol.deadlines import compute_closing_seconds
 from blindtune.protocol.messages import SiteProfile
 from blindtune.protocol.roster import Roster
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray, UInt8Array
@@ -19,29 +20,32 @@ Interval: TypeAlias = tuple[float, float]
 
 @dataclass(frozen=True, kw_only=True)
 class Evidence:
-    """Nothing here comes from the coordinator. Times are in seconds, on the clock of the traces.
+    """Only `running_intervals` is the coordinator's word. Times are on the clock of the traces.
 
     Attributes:
         rosters: The signed rosters by version.
         profiles: Each site's policy, by site index.
         specs: What the researchers submitted, by study name.
+        running_intervals: By study name, when the study was neither paused nor ended.
         read_ledger: Returns the entries on a site's disk at the end of the run.
         end_time: The results were collected after this time.
         round_trip: That of the slowest link without a fault.
         majority_outages: The intervals in which the harness left no majority of the replicas.
         leader_fault_times: When the harness removed a leader.
-        site_outages: By site index, when the harness stopped the site or disturbed its link.
+        site_outages: By site index, when the harness stopped the site or cut its link.
         disk_loss_times: By site index, when the harness wiped or rolled back the site's disk.
         clock_tolerance: The largest difference between any two clocks.
         max_silence: Without a fault schedule, a site that receives nothing for longer may be cut
-            off, and does not count as responding.
+            off, and does not count as responding, unless a leader fault explains it.
     """
 
     rosters: Mapping[int, Roster]
     profiles: Sequence[SiteProfile]
     specs: Mapping[str, StudySpec]
+    running_intervals: Mapping[str, Sequence[Interval]]
     traces: TraceSource
     read_ledger: Callable[[int], Iterable[LedgerEntry]]
+    start_time: float
     end_time: float
     replica_count: int
     round_trip: float
@@ -55,6 +59,16 @@ class Evidence:
     @property
     def site_count(self) -> int:
         return len(self.profiles)
+
+    @property
+    def closing_seconds(self) -> float:
+        """The closing window of a long deadline. It covers a failover."""
+        return compute_closing_seconds(self.site_count, self.round_trip, math.inf)
+
+    @property
+    def reaction_seconds(self) -> float:
+        """The time that a leader gets for a site's report, a preparation and a round."""
+        return 2.0 + 6 * self.round_trip
 
 
 @dataclass(frozen=True)

@@ -7,13 +7,15 @@ from typing import Any
 
 import numpy as np
 
+from blindtune.schema.arrays import IntArray
 from blindtune.simulation.checker.decisions import DecisionTable
 from blindtune.simulation.checker.evidence import Evidence, PublishedResults
-from blindtune.simulation.checker.liveness import UnreleasedEvaluations
+from blindtune.simulation.checker.liveness import Deadlines, LivenessCheck
 from blindtune.simulation.checker.releases import ReleaseTable
 from blindtune.simulation.checker.results import ResultCheck
 from blindtune.simulation.checker.site_audit import CohortSums, SiteAuditor
 from blindtune.simulation.checker.site_history import read_site_histories
+from blindtune.simulation.checker.stalls import StallCheck
 
 
 @dataclass(frozen=True)
@@ -23,10 +25,14 @@ class CheckResult:
     Attributes:
         violations: Each starts with the name of its promise, such as `P1:`.
         excused_abandonments: By reason, the abandoned evaluations that P4 does not cover.
+        unexcused_ids: The other abandoned evaluations.
+        stalls: Work that waited without need. It breaks no promise.
     """
 
     violations: list[str]
     excused_abandonments: dict[str, int]
+    unexcused_ids: IntArray
+    stalls: list[str]
 
 
 def check_promises(
@@ -38,7 +44,7 @@ def check_promises(
     """Judge a run from `evidence`.
 
     Args:
-        load_results: Called while `map_function` reads the ledgers.
+        load_results: Called while `map_function` reads the traces.
         map_function: Runs the work on each of `batch_count` batches of sites, such as an
             executor's `map`.
     """
@@ -47,27 +53,29 @@ def check_promises(
         range(site_count * index // batch_count, site_count * (index + 1) // batch_count)
         for index in range(batch_count)
     ]
-    batch_histories = list(map_function(functools.partial(read_site_histories, evidence), batches))
+    pending_histories = map_function(functools.partial(read_site_histories, evidence), batches)
+    results = load_results()
+    batch_histories = list(pending_histories)
     histories = [history for batch in batch_histories for history in batch]
     decisions = DecisionTable(evidence, histories)
     releases = ReleaseTable(evidence, histories, decisions)
-    load_results = functools.cache(load_results)
-    unreleased = UnreleasedEvaluations(evidence, histories, decisions, releases, load_results)
-    auditor = SiteAuditor(evidence, decisions, releases, unreleased)
-    pending_audits = map_function(auditor.audit_sites, batches, batch_histories)
-    results = load_results()
-    audits = list(pending_audits)
+    deadlines = Deadlines(evidence, decisions, releases, results)
+    liveness = LivenessCheck(evidence, decisions, releases, deadlines)
+    stalls = StallCheck(evidence, decisions, releases, deadlines)
+    auditor = SiteAuditor(evidence, decisions, releases, liveness, stalls)
+    audits = list(map_function(auditor.audit_sites, batches, batch_histories))
     sums = CohortSums(*np.sum([audit.sums for audit in audits], axis=0))
-    responding_counts = np.sum([audit.responding_counts for audit in audits], axis=0)
-    liveness_violations, excused_counts = unreleased.check_liveness(responding_counts)
+    liveness_violations, excused_counts, unexcused_ids = liveness.judge_evaluations(
+        np.stack([site for audit in audits for site in audit.liveness], axis=1)
+    )
     violations = sorted(
         [
             *decisions.violations,
             *releases.violations,
-            *unreleased.violations,
             *liveness_violations,
             *(violation for audit in audits for violation in audit.violations),
             *ResultCheck(results, evidence, decisions, releases, sums).violations,
         ]
     )
-    return CheckResult(violations, excused_counts)
+    site_stalls = [site for audit in audits for site in audit.stalls]
+    return CheckResult(violations, excused_counts, unexcused_ids, stalls.list_stalls(site_stalls))

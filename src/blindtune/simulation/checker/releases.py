@@ -29,7 +29,6 @@ class ObservedPlan:
 
     round_id: int
     dataset: Dataset
-    participants: BoolArray
     slack: int
     rows: IntArray
     cohorts: UInt8Array
@@ -70,7 +69,6 @@ def _decode_plan(
     return ObservedPlan(
         round_id=plan.round_id,
         dataset=dataset,
-        participants=unpack_bitmaps(plan.participants, 1, evidence.site_count)[0],
         slack=plan.slack,
         rows=rows[is_known],
         cohorts=_pack_sites(members | split_members)[is_known],
@@ -89,6 +87,8 @@ class ReleaseTable:
         round_ids: 0 without such a round.
         cohorts: The bitmap of the sites in the total.
         honest_counts: The number of sites whose noise must add up to the study's `total_noise`.
+        planned_times: When a site first received a plan of any round with it, or infinity.
+        committed_round_ids: The rounds whose commit a site received.
         unmasked_times: When the K-th site revealed its shares, or infinity.
     """
 
@@ -104,6 +104,10 @@ class ReleaseTable:
         self.split_weights: FloatArray = np.ones(row_count)
         self.noise_factors: FloatArray = np.ones(row_count)
         self.unmasked_times: FloatArray = np.full(row_count, np.inf)
+        self.planned_times = self.unmasked_times.copy()
+        self.committed_round_ids = set[int | None]().union(
+            *(history.committed_round_ids for history in histories)
+        )
         self.is_truncated = np.array([decisions.has_truncated_trace(site) for site in histories])
         self.plans: dict[bytes, ObservedPlan] = {}
         self._load_plans(evidence, histories, decisions)
@@ -153,6 +157,7 @@ class ReleaseTable:
                 self.violations.append(f"P3: round {plan.round_id} has an unassigned evaluation")
             opened_time = min(site.opened_times.get(plan.round_id, time) for site in histories)
             self.plans[digest] = _decode_plan(evidence, plan, rows, opened_time, time)
+            np.minimum.at(self.planned_times, rows[rows >= 0], time)
             study_indices = set(decisions.study_indices[rows[rows >= 0]].tolist())
             if any(decisions.studies[index].dataset != plan.dataset for index in study_indices):
                 self.violations.append(f"P0: round {plan.round_id} has another dataset's groups")

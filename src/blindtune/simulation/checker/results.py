@@ -106,9 +106,11 @@ class ResultCheck:
                 np.bool_,
             )
         self._report("P3", "other settings than the sites trained", is_seen & differs)
-        seconds = decisions.deadline_seconds[rows]
-        error = np.abs(results.deadline_times - results.opened_times - seconds)
-        self._report("P4", "a wrong deadline", is_seen & (error > _TIME_RESOLUTION_SECONDS))
+        start_times = results.deadline_times - decisions.deadline_seconds[rows]
+        error = np.abs(start_times - start_times.clip(results.opened_times, results.closed_times))
+        is_offer = np.isinf(results.deadline_times) & ~self._has_mean
+        is_wrong = ~is_offer & (error > _TIME_RESOLUTION_SECONDS)
+        self._report("P4", "a wrong deadline", is_seen & is_wrong)
 
     def _check_releases(self, releases: ReleaseTable, sums: CohortSums) -> None:
         results, decisions, rows = self._results, self._decisions, self._rows

@@ -5,25 +5,25 @@ from dataclasses import dataclass
 
 import numpy as np
 
+from blindtune.protocol.deadlines import LEASE_SECONDS
 from blindtune.protocol.messages import StudyTerms
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
-from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
 from blindtune.simulation.checker.availability import SiteActivity
 from blindtune.simulation.checker.budgets import BudgetCheck
 from blindtune.simulation.checker.decisions import DecisionTable
 from blindtune.simulation.checker.evidence import (
     Evidence,
-    concatenate_arrays,
     describe_evaluations,
 )
 from blindtune.simulation.checker.ledger_summary import LedgerSummary
-from blindtune.simulation.checker.liveness import UnreleasedEvaluations
+from blindtune.simulation.checker.liveness import LivenessCheck
 from blindtune.simulation.checker.releases import ReleaseTable, select_site
 from blindtune.simulation.checker.site_history import SiteHistory
+from blindtune.simulation.checker.stalls import SiteStalls, StallCheck
 from blindtune.simulation.trace import events
-from blindtune.simulation.trace.packing import unpack_batches
 
 _TRIAL_ENDS = [Outcome.PRUNED, Outcome.COMPLETED, Outcome.ABANDONED, Outcome.CANCELLED]
 
@@ -43,11 +43,12 @@ class CohortSums:
 
 @dataclass
 class AuditResult:
-    """What some sites add up to. `sums` has one row per field of `CohortSums`."""
+    """Of some sites. `sums` has a row per field of `CohortSums`; the other lists are by site."""
 
     violations: list[str]
     sums: FloatArray
-    responding_counts: IntArray
+    liveness: list[BoolArray]
+    stalls: list[SiteStalls]
 
 
 def compute_site_weight(roster: Roster, terms: StudyTerms, site_index: int) -> float:
@@ -68,15 +69,14 @@ class SiteAuditor:
         evidence: Evidence,
         decisions: DecisionTable,
         releases: ReleaseTable,
-        unreleased: UnreleasedEvaluations,
+        liveness: LivenessCheck,
+        stalls: StallCheck,
     ) -> None:
         self._evidence = evidence
         self._decisions = decisions
         self._releases = releases
-        self._unreleased = unreleased
-        assigned_ids = concatenate_arrays(pair[0].evaluation_ids for pair in decisions.assignments)
-        rows = decisions.find_rows(assigned_ids)
-        self._assignment_counts = np.bincount(rows[rows >= 0], minlength=len(decisions.ids))
+        self._liveness = liveness
+        self._stalls = stalls
         self._ends_trial = np.isin(decisions.outcomes, _TRIAL_ENDS)
         self._lows = decisions.get_study_constants(lambda terms: terms.score_range[0])
         self._highs = decisions.get_study_constants(lambda terms: terms.score_range[1])
@@ -85,13 +85,10 @@ class SiteAuditor:
     def audit_sites(self, site_indices: range, histories: Sequence[SiteHistory]) -> AuditResult:
         """Audit `site_indices`, whose histories are `histories`."""
         evidence, decisions = self._evidence, self._decisions
-        result = AuditResult(
-            [],
-            np.zeros((3, len(self._decisions.ids))),
-            np.zeros((2, len(self._unreleased.rows)), np.int64),
-        )
+        result = AuditResult([], np.zeros((3, len(decisions.ids))), [], [])
         for site_index, history in zip(site_indices, histories, strict=True):
             trace_events = self._evidence.traces.read_events(site_index)
+            activity = SiteActivity(evidence, decisions, site_index, trace_events)
             ledger = LedgerSummary(evidence, decisions, site_index)
             weights = self._compute_weights(site_index)
             budgets = BudgetCheck(
@@ -99,14 +96,13 @@ class SiteAuditor:
             )
             result.violations += budgets.violations
             result.violations += self._check_trainings(
-                site_index, trace_events, budgets.has_submitted
+                site_index, trace_events, activity, budgets.has_submitted
             )
             self._add_scores(result.sums, site_index, weights, ledger)
-            if len(self._unreleased.rows):
-                activity = SiteActivity(evidence, decisions, site_index, trace_events)
-                result.responding_counts += self._unreleased.select_responding(
-                    site_index, history, activity
-                )
+            result.liveness.append(
+                self._liveness.examine_site(site_index, history, activity, budgets)
+            )
+            result.stalls.append(self._stalls.examine_site(site_index, activity, budgets))
         return result
 
     def _compute_weights(self, site_index: int) -> FloatArray:
@@ -120,40 +116,51 @@ class SiteAuditor:
         return weights
 
     def _check_trainings(
-        self, site_index: int, trace_events: list[events.TraceEvent], has_submitted: BoolArray
+        self,
+        site_index: int,
+        trace_events: list[events.TraceEvent],
+        activity: SiteActivity,
+        has_submitted: BoolArray,
     ) -> list[str]:
-        decisions, log_index = self._decisions, 0
-        processes: list[list[tuple[bytes, int]]] = []
+        decisions, log_index, process_count = self._decisions, 0, 0
+        batches: list[tuple[int, int]] = []
         for event in trace_events:
-            match event:
-                case events.Started():
-                    processes.append([])
-                    log_index = event.log_index
-                case events.Received(kind="Update" | "Sync", is_accepted=True):
+            if isinstance(event, events.Received):
+                if event.is_accepted and event.kind in ("Update", "Sync"):
                     log_index = decisions.log_indices[event.digest]
-                case events.Trained():
-                    processes[-1].append((event.evaluation_ids, log_index))
+            elif isinstance(event, events.Trained):
+                batches.append((process_count, log_index))
+            elif isinstance(event, events.Started):
+                process_count, log_index = process_count + 1, event.log_index
+        is_known = activity.training_rows >= 0
+        rows = activity.training_rows[is_known]
+        processes, known_indices = (
+            np.array(batches, np.int64)
+            .reshape(-1, 2)
+            .T.take(activity.batch_indices[is_known], axis=1)
+        )
+        is_repeated = np.zeros(len(decisions.ids), np.bool_)
+        for process in range(1, process_count + 1):
+            counts = np.bincount(rows[processes == process], minlength=len(decisions.ids))
+            is_repeated |= counts > decisions.assignments.counts
+        had_ended = self._ends_trial[rows] & (decisions.decided_indices[rows] <= known_indices)
+        delays = activity.training_start_times[is_known] - decisions.trial_end_times[rows]
         violations: list[str] = []
-        is_trained = np.full(len(decisions.ids), self._releases.is_truncated[site_index])
-        for batches in processes:
-            ids, batch_indices = unpack_batches([batch[0] for batch in batches])
-            known_indices = np.array([batch[1] for batch in batches], np.int64)[batch_indices]
-            is_known = (rows := decisions.find_rows(ids)) >= 0
-            rows, known_indices = rows[is_known], known_indices[is_known]
-            counts = np.bincount(rows, minlength=len(decisions.ids))
-            is_trained |= counts > 0
-            had_ended = self._ends_trial[rows] & (decisions.decided_indices[rows] <= known_indices)
-            for description, violated_ids in (
-                ("an evaluation that never opened", ids[~is_known]),
-                (
-                    "more often than it was assigned",
-                    decisions.ids[counts > self._assignment_counts],
-                ),
-                ("a trial whose end it had seen", decisions.ids[rows[had_ended]]),
-            ):
-                violations += describe_evaluations(
-                    "P3", f"site {site_index} trained {description}", violated_ids
-                )
+        for description, violated_ids in (
+            ("an evaluation that never opened", activity.training_ids[~is_known]),
+            ("more often than it was assigned", decisions.ids[is_repeated]),
+            ("a trial whose end it had seen", decisions.ids[rows[had_ended]]),
+            (
+                "a trial more than one lease after its end",
+                decisions.ids[rows[delays > LEASE_SECONDS + self._evidence.clock_tolerance]],
+            ),
+        ):
+            violations += describe_evaluations(
+                "P3", f"site {site_index} trained {description}", violated_ids
+            )
+        is_trained = (
+            np.isfinite(activity.start_times[:-1]) | self._releases.is_truncated[site_index]
+        )
         return violations + describe_evaluations(
             "P1",
             f"site {site_index} contributed without training",

@@ -17,7 +17,6 @@ class SiteHistory:
     Attributes:
         starts: Each process's start event.
         updates: The digest, time and process number of each accepted `Update` and `Sync`.
-        sync_times: When each `Sync` arrived.
         plan_times: When each plan first arrived.
         submissions: Per plan, how many of `updates` preceded the submission.
         sealed_times: When the site first sent sealed shares.
@@ -29,7 +28,7 @@ class SiteHistory:
 
     starts: list[events.Started] = field(default_factory=list)
     updates: list[tuple[bytes, float, int]] = field(default_factory=list)
-    sync_times: list[float] = field(default_factory=list)
+    committed_round_ids: set[int | None] = field(default_factory=set)
     plan_times: dict[bytes, float] = field(default_factory=dict)
     submissions: dict[bytes, int] = field(default_factory=dict)
     confirmations: set[RoundKey] = field(default_factory=set)
@@ -61,12 +60,12 @@ class _HistoryBuilder:
         history, kind, time = self.history, event.kind, event.time
         if kind in ("Update", "Sync"):
             history.updates.append((event.digest, time, len(history.starts) - 1))
-            history.sync_times += [time] * (kind == "Sync")
         elif kind in ("Plan", "LatePlan"):
             self._plans[event.round_id] = event.digest
             history.plan_times.setdefault(event.digest, time)
         elif kind == "Commit" and event.round_id in self._plans:
             self._commits[event.round_id] = event.digest
+            history.committed_round_ids.add(event.round_id)
         elif kind == "Lead":
             history.lead_times.setdefault(event.digest, time)
         elif kind == "Open":

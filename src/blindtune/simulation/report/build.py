@@ -1,6 +1,6 @@
 """Builds the result files from the campaign record and the sites' traces."""
 
-from collections.abc import Iterable, Sequence
+from collections.abc import Sequence
 
 import msgspec
 import numpy as np
@@ -8,17 +8,17 @@ import numpy as np
 from blindtune.privacy.accounting import convert_budget_to_units
 from blindtune.protocol.bitmaps import count_bitmap_bytes
 from blindtune.protocol.trial_table import find_sorted
-from blindtune.schema.arrays import AnyArray
 from blindtune.schema.evaluations import EvaluationColumns
 from blindtune.simulation.campaign import SimulatedStudy, build_site_budgets
 from blindtune.simulation.campaign_record import CampaignRecord, load_campaign
+from blindtune.simulation.checker.evidence import concatenate_arrays
 from blindtune.simulation.checker.promises import CheckResult
 from blindtune.simulation.layout import RunLayout
 from blindtune.simulation.report import metrics
 from blindtune.simulation.report.evaluations_csv import MeasuredStudy, write_evaluations
 from blindtune.simulation.report.promise_check import check_simulation
 from blindtune.simulation.report.schema import Report, SiteReport
-from blindtune.simulation.report.slot_time import compute_useful_slot_share
+from blindtune.simulation.report.slot_time import compute_slow_site_share, compute_useful_slot_share
 from blindtune.simulation.report.studies import build_study_reports
 from blindtune.simulation.report.timings import SiteSummary, TraceMeasurements, measure_traces
 from blindtune.simulation.scenario import Scenario
@@ -44,18 +44,14 @@ def write_results(
     return report
 
 
-def _concatenate_arrays(arrays: Iterable[AnyArray]) -> AnyArray:
-    return np.concatenate([np.zeros(0, np.int64), *arrays])
-
-
 def _measure_studies(
     scenario: Scenario,
     record: CampaignRecord,
     evaluations: Sequence[EvaluationColumns],
     traces: TraceSource,
 ) -> tuple[list[MeasuredStudy], TraceMeasurements]:
-    evaluation_ids = _concatenate_arrays(columns.evaluation_ids for columns in evaluations)
-    closed_times = _concatenate_arrays(columns.closed_times for columns in evaluations)
+    evaluation_ids = concatenate_arrays(columns.evaluation_ids for columns in evaluations)
+    closed_times = concatenate_arrays(columns.closed_times for columns in evaluations)
     order = np.argsort(evaluation_ids)
     order = order[np.isfinite(closed_times[order])]
     closed_ids = evaluation_ids[order]
@@ -98,21 +94,22 @@ def _build_report(
         max(ended_times) <= start_time + scenario.time_limit_seconds
     )
     duration_seconds = (max(ended_times) if is_finished else record.end_time) - start_time
-    is_released = _concatenate_arrays(study.is_released for study in measured_studies).astype(
+    is_released = concatenate_arrays(study.is_released for study in measured_studies).astype(
         np.bool_
     )
-    opened_times = _concatenate_arrays(study.columns.opened_times for study in measured_studies)
-    closed_times = _concatenate_arrays(study.columns.closed_times for study in measured_studies)
-    trained_seconds = _concatenate_arrays(study.trained_seconds for study in measured_studies)[
+    opened_times = concatenate_arrays(study.columns.opened_times for study in measured_studies)
+    closed_times = concatenate_arrays(study.columns.closed_times for study in measured_studies)
+    trained_seconds = concatenate_arrays(study.trained_seconds for study in measured_studies)[
         is_released
     ]
-    decided_seconds = _concatenate_arrays(study.decided_seconds for study in measured_studies)[
+    decided_seconds = concatenate_arrays(study.decided_seconds for study in measured_studies)[
         is_released
     ]
     released_seconds = closed_times[is_released] - start_time
     study_reports = build_study_reports(
         scenario, studies, {study.study.name: study for study in measured_studies}, start_time
     )
+    columns_by_name = {study.study.name: study.columns for study in measured_studies}
     return Report(
         scenario=scenario.name,
         seed=scenario.seed,
@@ -120,6 +117,7 @@ def _build_report(
         duration_seconds=round(duration_seconds, 3),
         promise_violations=check.violations,
         excused_abandonments=check.excused_abandonments,
+        stalls=check.stalls,
         process_failures=record.process_failures,
         decision_count=len(released_seconds),
         abandoned_count=sum(study.abandoned_count for study in study_reports),
@@ -130,16 +128,17 @@ def _build_report(
         peak_decisions_per_second=metrics.compute_peak_rate(released_seconds),
         decision_latency_seconds=metrics.summarize_latency(decided_seconds - trained_seconds),
         release_latency_seconds=metrics.summarize_latency(
-            _concatenate_arrays(
+            concatenate_arrays(
                 study.compute_release_latencies(start_time) for study in measured_studies
             )
         ),
         evaluations_per_hour=round(3600 * len(released_seconds) / duration_seconds, 1),
+        offer_to_release_seconds=metrics.summarize_latency(
+            (closed_times - opened_times)[is_released]
+        ),
+        slow_site_release_share=compute_slow_site_share(scenario, studies, columns_by_name),
         useful_slot_share=compute_useful_slot_share(
-            scenario,
-            studies,
-            {study.study.name: study.columns for study in measured_studies},
-            duration_seconds,
+            scenario, studies, columns_by_name, duration_seconds
         ),
         peak_open_aggregations=metrics.count_peak_open(opened_times, closed_times),
         failover_seconds=[

@@ -70,7 +70,7 @@ def write_evaluations(path: Path, studies: Sequence[MeasuredStudy], start_time: 
             ]
             seconds = (
                 columns.opened_times - start_time,
-                columns.deadline_times - start_time,
+                np.nan_to_num(columns.deadline_times, nan=np.nan, posinf=np.nan) - start_time,
                 columns.closed_times - start_time,
                 measured.trained_seconds,
                 measured.decided_seconds,

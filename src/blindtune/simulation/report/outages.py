@@ -1,16 +1,21 @@
 """The intervals in which a scenario's faults suspend P4. Times are Unix times."""
 
-from collections.abc import Sequence
+import math
+from collections.abc import Callable, Sequence
 
+from blindtune.protocol.deadlines import compute_closing_seconds
 from blindtune.simulation import scenario_faults as faults
 from blindtune.simulation.campaign_record import CampaignRecord
 from blindtune.simulation.checker.evidence import Interval
+from blindtune.simulation.conditions import compute_link_conditions
 from blindtune.simulation.scenario import Scenario
 
 # The most from the end of a replica's fault until it votes again, which can need a new disk.
 REJOIN_SECONDS = 20.0
 # Messages from before a fault can arrive for this long.
 _IN_FLIGHT_SECONDS = 2.0
+# What one link needs for a preparation and a round, without any evaluation.
+_ROUND_TRIP_COUNT, _BYTES_PER_SITE = 4, 190
 
 
 def list_majority_outages(
@@ -48,26 +53,54 @@ def _list_replica_absences(scenario: Scenario, record: CampaignRecord) -> list[I
     return absences
 
 
+def compute_round_trip(scenario: Scenario) -> float:
+    """Return the round trip of the slowest link without a fault, in seconds."""
+    return 2 * max(
+        compute_link_conditions(scenario, index, -math.inf).delay_seconds
+        for index in range(scenario.sites.count)
+    )
+
+
 def list_site_outages(scenario: Scenario, record: CampaignRecord) -> dict[int, list[Interval]]:
-    """Return when each site is stopped or its link disturbed, which its trace may not show."""
-    kinds = faults.RestartSites, faults.DisconnectSites, faults.DegradeLinks
-    return _list_site_intervals(scenario, record, kinds)
+    """Return when each site is stopped or cut off, which its trace may not show.
+
+    A degraded link counts only if not even an empty round fits in the closing window.
+    """
+    site_count = scenario.sites.count
+    closing_seconds = compute_closing_seconds(
+        site_count, compute_round_trip(scenario), scenario.aggregation.deadline_base_seconds
+    )
+
+    def is_outage(fault: faults.SiteFault, site_index: int) -> bool:
+        if not isinstance(fault, faults.DegradeLinks):
+            return isinstance(fault, faults.RestartSites | faults.DisconnectSites)
+        link = compute_link_conditions(scenario, site_index, fault.at_seconds)
+        transfer_seconds = _BYTES_PER_SITE * site_count / link.bytes_per_second
+        return transfer_seconds + _ROUND_TRIP_COUNT * 2 * link.delay_seconds > closing_seconds
+
+    return _list_site_intervals(scenario, record, is_outage)
 
 
 def list_disk_losses(scenario: Scenario, record: CampaignRecord) -> dict[int, list[float]]:
     """Return when each site's disk is wiped or rolled back."""
-    intervals = _list_site_intervals(scenario, record, (faults.WipeSites, faults.RollbackSites))
-    return {index: [start for start, _ in each] for index, each in intervals.items()}
+    intervals = _list_site_intervals(
+        scenario,
+        record,
+        lambda fault, _: isinstance(fault, faults.WipeSites | faults.RollbackSites),
+    )
+    return {index: [start for start, _ in losses] for index, losses in intervals.items()}
 
 
 def _list_site_intervals(
-    scenario: Scenario, record: CampaignRecord, kinds: tuple[type[faults.SiteFault], ...]
+    scenario: Scenario, record: CampaignRecord, is_selected: Callable[[faults.SiteFault, int], bool]
 ) -> dict[int, list[Interval]]:
     return {
         site_index: [
             _get_interval(fault, record)
             for fault in scenario.faults
-            if isinstance(fault, kinds) and fault.includes_site(site_index)
+            if isinstance(fault, faults.SiteFault)
+            and fault.includes_site(site_index)
+            and is_selected(fault, site_index)
         ]
         for site_index in range(scenario.sites.count)
     }

@@ -19,9 +19,9 @@ from blindtune.simulation.campaign import SimulatedStudy, build_site_rules
 from blindtune.simulation.campaign_record import CampaignRecord
 from blindtune.simulation.checker.evidence import Evidence, PublishedResults
 from blindtune.simulation.checker.promises import CheckResult, check_promises
-from blindtune.simulation.conditions import compute_link_conditions
 from blindtune.simulation.layout import RunLayout, get_site_name
 from blindtune.simulation.report.outages import (
+    compute_round_trip,
     list_disk_losses,
     list_majority_outages,
     list_site_outages,
@@ -45,7 +45,6 @@ def check_simulation(
     """Check the sites' traces and ledgers, and `evaluations.csv` against them."""
     roster = load_site_kit(layout.get_kit_directory("sites", get_site_name(0))).roster
     start_time, site_indices = record.start_time, range(roster.site_count)
-    links = [compute_link_conditions(scenario, index, -math.inf) for index in site_indices]
     traces = TraceReader(layout.trace_directory)
     update_times = [
         event.time
@@ -56,11 +55,16 @@ def check_simulation(
         rosters={roster.version: roster},
         profiles=[build_site_rules(scenario, {}, index).profile for index in site_indices],
         specs={study.spec.name: study.spec for study in studies},
+        running_intervals={
+            study.name: [(study.created_time, study.ended_time or math.inf)]
+            for study in record.studies
+        },
         traces=traces,
         read_ledger=functools.partial(_read_ledger, layout),
+        start_time=start_time,
         end_time=record.end_time,
         replica_count=scenario.replica_count,
-        round_trip=2 * max(link.delay_seconds for link in links),
+        round_trip=compute_round_trip(scenario),
         majority_outages=list_majority_outages(scenario, record, update_times),
         leader_fault_times=record.leader_fault_times,
         disk_loss_times=list_disk_losses(scenario, record),
@@ -118,6 +122,6 @@ def read_results(path: Path, site_count: int, start_time: float) -> PublishedRes
         means=parse_floats("mean"),
         noise_sds=parse_floats("noise_sd"),
         opened_times=start_time + parse_floats("opened_seconds"),
-        deadline_times=start_time + parse_floats("deadline_seconds"),
+        deadline_times=start_time + np.fmin(parse_floats("deadline_seconds"), np.inf),
         closed_times=start_time + parse_floats("closed_seconds"),
     )

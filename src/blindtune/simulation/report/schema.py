@@ -54,6 +54,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     duration_seconds: float
     promise_violations: list[str]
     excused_abandonments: dict[str, int]
+    stalls: list[str]
     process_failures: list[str]
     decision_count: int
     abandoned_count: int
@@ -62,6 +63,8 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     peak_decisions_per_second: float
     decision_latency_seconds: Latency
     release_latency_seconds: Latency
+    offer_to_release_seconds: Latency
+    slow_site_release_share: float | None
     evaluations_per_hour: float
     useful_slot_share: float | None
     peak_open_aggregations: int

@@ -1,4 +1,4 @@
-"""How much of the sites' slot time went into released scores."""
+"""How much of the sites' slot time, and which sites, went into released scores."""
 
 from collections.abc import Mapping, Sequence
 
@@ -6,7 +6,7 @@ import numpy as np
 
 from blindtune.protocol.bitmaps import select_rows_with_member
 from blindtune.schema.evaluations import EvaluationColumns
-from blindtune.simulation.campaign import SimulatedStudy
+from blindtune.simulation.campaign import SimulatedStudy, measure_site_speeds
 from blindtune.simulation.scenario import Scenario
 
 
@@ -30,6 +30,25 @@ def compute_useful_slot_share(
         if study.spec.name in columns_by_name
     )
     return round(useful_seconds / (sum(slot_counts) * duration_seconds), 4)
+
+
+def compute_slow_site_share(
+    scenario: Scenario,
+    studies: Sequence[SimulatedStudy],
+    columns_by_name: Mapping[str, EvaluationColumns],
+) -> float | None:
+    """Return the mean share of the releases that have a site of the slowest tenth, if any.
+
+    Each objective has its own slowest tenth of the online sites.
+    """
+    sites, shares = np.array(scenario.list_online_sites()), []
+    for study in studies:
+        if (columns := columns_by_name.get(study.spec.name)) is not None:
+            order = measure_site_speeds(scenario, [study])[sites].argsort()
+            cohorts = columns.cohorts[np.isfinite(columns.means)]
+            members = np.unpackbits(cohorts, axis=1, count=scenario.sites.count, bitorder="little")
+            shares += members[:, sites[order[: -(-len(sites) // 10)]]].mean(axis=1).tolist()
+    return round(sum(shares) / len(shares), 4) if shares else None
 
 
 def _compute_useful_seconds(

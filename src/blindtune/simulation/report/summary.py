@@ -16,7 +16,7 @@ MAX_LISTED_PROBLEMS = 10
 def print_summary(report: Report, layout: RunLayout, console: Console) -> None:
     console.print(_build_study_table(report))
     print_figures(_build_figures(report), console)
-    for problems in (report.process_failures, report.promise_violations):
+    for problems in (report.process_failures, report.stalls, report.promise_violations):
         for problem in problems[:MAX_LISTED_PROBLEMS]:
             console.print(Text(problem, "red"))
     if not report.is_finished:
@@ -77,6 +77,10 @@ def _build_figures(report: Report) -> dict[str, str]:
         ),
         "abandoned": f"{report.abandoned_count:,}",
         "release latency": format_latency(report.release_latency_seconds),
+        "offer to release": format_latency(report.offer_to_release_seconds),
+        "slowest tenth of sites": (
+            f"in {format_number(report.slow_site_release_share, '.1%')} of the releases"
+        ),
         "slot time": (
             f"{report.useful_slot_share:.0%} useful; "
             f"{report.evaluations_per_hour:,.0f} evaluations per hour"
@@ -104,5 +108,6 @@ def _build_figures(report: Report) -> dict[str, str]:
         for reason, count in report.excused_abandonments.items()
         if count
     )
+    figures["stalls"] = str(len(report.stalls))
     figures["promise violations"] = str(len(report.promise_violations))
     return figures

@@ -1,0 +1,187 @@
+"""Finds stalls: a leader could keep P4 by opening nothing, or by starting no deadline.
+
+A stall lasts at least `Evidence.reaction_seconds`, outside any failover, in which the sites that
+it names respond.
+"""
+
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.simulation.checker.availability import IntervalSet, SiteActivity
+from blindtune.simulation.checker.budgets import BudgetCheck
+from blindtune.simulation.checker.decisions import DecisionTable
+from blindtune.simulation.checker.evidence import Evidence, concatenate_arrays, describe_evaluations
+from blindtune.simulation.checker.liveness import OVERDUE_SECONDS, Deadlines, select_with_cohort
+from blindtune.simulation.checker.releases import ReleaseTable, select_site
+
+# A period without an offer is examined in this many evenly spaced windows.
+_WINDOW_COUNT = 50
+
+
+class SiteStalls(NamedTuple):
+    """One site's part of the check.
+
+    Attributes:
+        unstarted_rows: The evaluations that it held beside a free slot.
+        is_idle: Per window without an offer, it could have trained for the study throughout.
+        is_ready: Per delayed deadline, it had long been ready. So for `has_started`.
+        is_awaited: It was assigned, might have seemed to respond, and had not started.
+    """
+
+    unstarted_rows: IntArray
+    is_idle: BoolArray
+    is_ready: BoolArray
+    has_started: BoolArray
+    is_awaited: BoolArray
+
+
+class StallCheck:
+    """Selects the suspect periods from the merged tables. The sites' traces then decide."""
+
+    def __init__(
+        self,
+        evidence: Evidence,
+        decisions: DecisionTable,
+        releases: ReleaseTable,
+        deadlines: Deadlines,
+    ) -> None:
+        self._evidence = evidence
+        self._decisions = decisions
+        self._seconds = evidence.reaction_seconds + evidence.clock_tolerance
+        start_times = deadlines.times - decisions.deadline_seconds
+        # Of an open evaluation's deadline, it is only known that it has not long passed.
+        open_starts = evidence.end_time - OVERDUE_SECONDS - decisions.deadline_seconds
+        start_times = np.minimum(
+            start_times,
+            np.where(np.isnan(deadlines.closed_times), open_starts, deadlines.closed_times),
+        )
+        self._delayed_rows = np.flatnonzero(start_times - self._seconds > decisions.opened_times)
+        self._due_times = start_times[self._delayed_rows] - self._seconds
+        self._needed_until = np.minimum(releases.planned_times, decisions.closed_times).clip(
+            max=evidence.end_time
+        )
+        windows = {index: self._find_windows(index) for index in decisions.studies}
+        self._window_times = concatenate_arrays(windows.values())
+        self._window_studies = concatenate_arrays(
+            np.full(len(times), index) for index, times in windows.items()
+        )
+
+    def _find_windows(self, study_index: int) -> FloatArray:
+        """Return the starts of windows in which a running study had work, and opened none.
+
+        It has work if nothing is open, or if its limits allow another trial.
+        """
+        decisions, name = self._decisions, self._decisions.studies[study_index].name
+        if (spec := self._evidence.specs.get(name)) is None:
+            return np.zeros(0)
+        rows = np.flatnonzero(decisions.study_indices == study_index)
+        opened_times = np.sort(decisions.opened_times[rows])
+        closed_times = np.sort(decisions.closed_times[rows])
+        is_trial = (decisions.rungs[rows] == 0) & ~decisions.is_confirmation[rows]
+        trial_times = np.sort(decisions.opened_times[rows[is_trial]])
+        windows = []
+        for running_time, stop_time in self._evidence.running_intervals.get(name, ()):
+            bounds = np.r_[-np.inf, opened_times, np.inf].clip(
+                running_time + self._evidence.clock_tolerance,
+                min(stop_time, self._evidence.end_time),
+            )
+            for index in np.flatnonzero(np.diff(bounds) > self._seconds):
+                times = np.linspace(bounds[index], bounds[index + 1] - self._seconds, _WINDOW_COUNT)
+                open_counts = index - closed_times.searchsorted(times, "right")
+                has_trials = trial_times.searchsorted(times, "right") < spec.trial_count
+                windows.append(times[open_counts < np.where(has_trials, spec.concurrent_trials, 1)])
+        return concatenate_arrays(windows)
+
+    def examine_site(
+        self, site_index: int, activity: SiteActivity, budgets: BudgetCheck
+    ) -> SiteStalls:
+        """Compare one site's trace with the suspect periods."""
+        decisions, evidence, seconds = self._decisions, self._evidence, self._seconds
+        failovers = [
+            (time - evidence.round_trip, time + evidence.closing_seconds)
+            for time in evidence.leader_fault_times
+        ]
+        unusable = IntervalSet([*activity.absences, *failovers, *activity.busy_intervals])
+        is_assigned = select_site(decisions.assignments.last_sites, site_index)
+        wait_ends = np.minimum(activity.start_times[:-1], self._needed_until)
+        rows = np.flatnonzero(
+            is_assigned & (wait_ends > decisions.assignments.last_times + seconds)
+        )
+        wait_starts = np.maximum(
+            decisions.assignments.last_times[rows], activity.find_checkpoint_times(rows)
+        )
+        rows = rows[unusable.find_gaps(wait_starts, seconds) + seconds < wait_ends[rows]]
+        unstarted_rows = rows[~activity.select_refused(rows)] if len(rows) else rows
+
+        times, studies = self._window_times, self._window_studies
+        is_idle = unusable.find_last_ends(times + seconds) <= times
+        if is_idle.any():
+            is_idle &= budgets.select_affordable(studies)
+            is_idle &= ~activity.select_declining(studies, times + seconds)
+
+        rows, times = self._delayed_rows, self._due_times
+        if not len(rows):
+            return SiteStalls(unstarted_rows, is_idle, *np.zeros((3, 0), np.bool_))
+        responds = (
+            IntervalSet([*activity.absences, *failovers]).find_last_ends(times + seconds) < times
+        )
+        is_gone = (
+            IntervalSet(activity.absences).find_last_ends(times - evidence.closing_seconds)
+            > times + seconds
+        )
+        has_started = activity.start_times[rows] <= times
+        # Only the last assignment is known, so any site may be in an earlier one.
+        is_awaited = is_assigned[rows] | (decisions.assignments.last_times[rows] > times)
+        is_awaited &= ~is_gone & ~(has_started & responds) & ~activity.select_refused(rows)
+        is_ready = responds & (activity.find_ready_times(rows, times) <= times)
+        return SiteStalls(unstarted_rows, is_idle, is_ready, has_started & responds, is_awaited)
+
+    def list_stalls(self, sites: Sequence[SiteStalls]) -> list[str]:
+        """Combine the results of `examine_site`, in the order of the sites."""
+        evidence, decisions, rows = self._evidence, self._decisions, self._delayed_rows
+        is_idle, is_ready, has_started, is_awaited = (
+            np.array(arrays) for arrays in list(zip(*sites, strict=True))[1:]
+        )
+        keys = decisions.roster_versions[rows], decisions.study_indices[rows]
+        is_late = self._select_useful(*keys, is_ready)
+        is_late |= self._select_useful(*keys, has_started) & ~is_awaited.any(axis=0)
+        unstarted_rows = np.unique(concatenate_arrays(site.unstarted_rows for site in sites))
+        stalls = describe_evaluations(
+            "stall", "a deadline started late", decisions.ids[rows[is_late]]
+        )
+        stalls += describe_evaluations(
+            "stall",
+            "an assigned site with a free slot did not train",
+            decisions.ids[unstarted_rows],
+        )
+        times, studies = self._window_times, self._window_studies
+        versions = np.full(len(times), min(evidence.rosters))
+        for version, time in sorted(decisions.roster_times.items()):
+            versions[times >= time] = version
+        is_stalled = self._select_useful(versions, studies, is_idle)
+        for index in np.unique(studies[is_stalled]).tolist():
+            starts = times[is_stalled & (studies == index)]
+            seconds = self._seconds + np.diff(starts).clip(max=self._seconds).sum()
+            stalls.append(
+                f"stall: study {decisions.studies[index].name!r} opened nothing for "
+                f"{seconds:.0f} s while K sites had a free slot, first at "
+                f"{starts[0] - evidence.start_time:.1f} s"
+            )
+        return stalls
+
+    def _select_useful(self, versions: IntArray, studies: IntArray, sites: BoolArray) -> BoolArray:
+        """Return whether K of `sites` are in whole groups. A leader may wait rather than split."""
+        evidence, terms = self._evidence, self._decisions.studies
+        has_no_groups = np.array(
+            [
+                not evidence.rosters[version].get_dataset(terms[index].dataset).has_groups
+                for version, index in zip(versions, studies, strict=True)
+            ],
+            np.bool_,
+        )
+        return select_with_cohort(
+            evidence, self._decisions, versions, studies, sites, sites & has_no_groups
+        )
