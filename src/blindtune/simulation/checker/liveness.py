@@ -26,6 +26,7 @@ from blindtune.simulation.checker.site_history import SiteHistory
 
 OVERDUE_SECONDS = 10.0
 UNEXCUSED = "abandoned although K sites were ready and kept responding"
+LACKS_SHARES = "abandoned after a commit, because sites that had restarted lacked its shares"
 
 
 class Deadlines:
@@ -76,7 +77,7 @@ def select_with_cohort(
 
 
 class LivenessResult(NamedTuple):
-    """`excused_counts` is by reason, and `unexcused_ids` has the other abandoned evaluations."""
+    """`excused_counts` is by reason, and `unexcused_ids` has those of the violation `UNEXCUSED`."""
 
     violations: list[str]
     excused_counts: dict[str, int]
@@ -163,10 +164,10 @@ class LivenessCheck:
     def examine_site(
         self, site_index: int, history: SiteHistory, activity: SiteActivity, budgets: BudgetCheck
     ) -> BoolArray:
-        """Return three rows: if the site counts, affords a split group, and sees the closing."""
+        """Return if the site counts, affords a split group, sees the closing, and lacks shares."""
         rows, end_times = self._rows, self._end_times
         if not len(rows):
-            return np.zeros((3, 0), np.bool_)
+            return np.zeros((4, 0), np.bool_)
         absences = IntervalSet(activity.absences)
         return_times = absences.find_last_ends(end_times)
         possible_times = self._compute_possible_times(site_index, activity, budgets, return_times)
@@ -183,7 +184,17 @@ class LivenessCheck:
             if digest in history.dropped_plans:
                 is_counted[positions] &= round_id < self._last_round_ids[positions]
         sees_closing = absences.find_last_ends(end_times + OVERDUE_SECONDS) < end_times
-        return np.array([is_counted, budgets.select_splittable(rows, end_times), sees_closing])
+        # A site that was a participant keeps its shares on disk.
+        lacks_shares = join_times > np.maximum(
+            self._final_opened_times, self._decisions.opened_times[rows]
+        )
+        for digest, _, positions in self._attempts:
+            if digest in history.submissions:
+                lacks_shares[positions] &= (
+                    history.plan_times[digest] < self._final_plan_times[positions]
+                )
+        can_split = budgets.select_splittable(rows, end_times)
+        return np.array([is_counted, can_split, sees_closing, lacks_shares])
 
     def _compute_possible_times(
         self,
@@ -216,21 +227,24 @@ class LivenessCheck:
     def judge_evaluations(self, site_results: BoolArray) -> LivenessResult:
         """Combine the results of `examine_site`, which are stacked along axis 1."""
         evidence, decisions, rows = self._evidence, self._decisions, self._rows
-        is_counted, can_split, sees_closing = site_results
+        is_counted, can_split, sees_closing, lacks_shares = site_results
         versions, studies = decisions.roster_versions[rows], decisions.study_indices[rows]
-        has_cohort = select_with_cohort(
-            evidence, decisions, versions, studies, is_counted, can_split
+        has_cohort, has_shares = (
+            select_with_cohort(evidence, decisions, versions, studies, sites, can_split)
+            for sites in (is_counted, is_counted & ~lacks_shares)
         )
         outage_ends = IntervalSet(evidence.majority_outages).find_last_ends(self._end_times)
         is_excused, has_outage = (
             self._is_abandoned & ~has_cohort,
             outage_ends >= self._closing_times,
         )
-        unexcused_ids = decisions.ids[rows[self._is_abandoned & has_cohort]]
+        unexcused_ids = decisions.ids[rows[self._is_abandoned & has_shares]]
+        committed_ids = decisions.ids[rows[self._is_abandoned & has_cohort & ~has_shares]]
         is_overdue = self._is_overdue & (sees_closing.sum(axis=0) >= self._get_minimum_sizes())
         violations = [
             *describe_evaluations("P4", "a total was released after its deadline", self._late_ids),
             *describe_evaluations("P4", UNEXCUSED, unexcused_ids),
+            *describe_evaluations("P4", LACKS_SHARES, committed_ids),
             *describe_evaluations(
                 "P4",
                 f"still open {OVERDUE_SECONDS:g} s after the deadline",

@@ -25,7 +25,7 @@ class CheckResult:
     Attributes:
         violations: Each starts with the name of its promise, such as `P1:`.
         excused_abandonments: By reason, the abandoned evaluations that P4 does not cover.
-        unexcused_ids: The other abandoned evaluations.
+        unexcused_ids: The evaluations of the violation `liveness.UNEXCUSED`.
         stalls: Work that waited without need. It breaks no promise.
     """
 
@@ -44,7 +44,7 @@ def check_promises(
     """Judge a run from `evidence`.
 
     Args:
-        load_results: Called while `map_function` reads the traces.
+        load_results: Called once the traces are merged, so it may wait for another thread.
         map_function: Runs the work on each of `batch_count` batches of sites, such as an
             executor's `map`.
     """
@@ -53,12 +53,11 @@ def check_promises(
         range(site_count * index // batch_count, site_count * (index + 1) // batch_count)
         for index in range(batch_count)
     ]
-    pending_histories = map_function(functools.partial(read_site_histories, evidence), batches)
-    results = load_results()
-    batch_histories = list(pending_histories)
+    batch_histories = list(map_function(functools.partial(read_site_histories, evidence), batches))
     histories = [history for batch in batch_histories for history in batch]
     decisions = DecisionTable(evidence, histories)
     releases = ReleaseTable(evidence, histories, decisions)
+    results = load_results()
     deadlines = Deadlines(evidence, decisions, releases, results)
     liveness = LivenessCheck(evidence, decisions, releases, deadlines)
     stalls = StallCheck(evidence, decisions, releases, deadlines)

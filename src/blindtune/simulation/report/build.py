@@ -1,6 +1,9 @@
 """Builds the result files from the campaign record and the sites' traces."""
 
+import contextlib
+import gc
 from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
 
 import msgspec
 import numpy as np
@@ -36,9 +39,19 @@ def write_results(
     record, evaluations = load_campaign(layout.campaign_directory)
     record.leader_fault_times += leader_fault_times
     traces = TraceReader(layout.trace_directory)
-    measured_studies, measurements = _measure_studies(scenario, record, evaluations, traces)
-    write_evaluations(layout.evaluations_path, measured_studies, record.start_time)
-    check = check_simulation(scenario, studies, layout, record)
+
+    def write_csv() -> tuple[list[MeasuredStudy], TraceMeasurements]:
+        measured_studies, measurements = _measure_studies(scenario, record, evaluations, traces)
+        write_evaluations(layout.evaluations_path, measured_studies, record.start_time)
+        return measured_studies, measurements
+
+    with ThreadPoolExecutor(1) as executor, contextlib.ExitStack() as stack:
+        # The tables hold millions of objects, and no cycle.
+        gc.disable()
+        stack.callback(gc.enable)
+        pending = executor.submit(write_csv)
+        check = check_simulation(scenario, studies, layout, record, pending.result)
+    measured_studies, measurements = pending.result()
     report = _build_report(scenario, studies, record, measured_studies, measurements, check)
     layout.report_path.write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
     return report

@@ -5,7 +5,7 @@ import functools
 import math
 import multiprocessing
 import os
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from concurrent.futures import ProcessPoolExecutor
 from pathlib import Path
 
@@ -35,12 +35,18 @@ from blindtune.site.ledger.file import LEDGER_FILE_NAME, LedgerError, LedgerFile
 # On machines whose faults are injected by hand, silence is the only sign of a cut link.
 MAX_SILENCE_SECONDS = 2.0
 CLOCK_TOLERANCE_SECONDS = 0.5
-SITES_PER_WORKER = 20
+SITES_PER_WORKER = 15
 MAX_REPORTED_VIOLATIONS = 100
+# Most of a ledger's bytes are updates, which are the same at every site.
+_decode_entry = functools.lru_cache(2**13)(decode_entry)
 
 
 def check_simulation(
-    scenario: Scenario, studies: Sequence[SimulatedStudy], layout: RunLayout, record: CampaignRecord
+    scenario: Scenario,
+    studies: Sequence[SimulatedStudy],
+    layout: RunLayout,
+    record: CampaignRecord,
+    wait_for_results: Callable[[], object] = lambda: None,
 ) -> CheckResult:
     """Check the sites' traces and ledgers, and `evaluations.csv` against them."""
     roster = load_site_kit(layout.get_kit_directory("sites", get_site_name(0))).roster
@@ -72,9 +78,11 @@ def check_simulation(
         clock_tolerance=CLOCK_TOLERANCE_SECONDS,
         max_silence=MAX_SILENCE_SECONDS if record.has_unscheduled_faults else math.inf,
     )
-    load_results = functools.partial(
-        read_results, layout.evaluations_path, roster.site_count, start_time
-    )
+
+    def load_results() -> PublishedResults:
+        wait_for_results()
+        return read_results(layout.evaluations_path, roster.site_count, start_time)
+
     worker_count = min(roster.site_count // SITES_PER_WORKER, os.cpu_count() or 1)
     if worker_count < 2:
         result = check_promises(evidence, load_results)
@@ -94,7 +102,7 @@ def _read_ledger(layout: RunLayout, site_index: int) -> Iterator[LedgerEntry]:
     except LedgerError:
         return
     with file:
-        yield from map(decode_entry, file.read_entries())
+        yield from map(_decode_entry, file.read_entries())
 
 
 def read_results(path: Path, site_count: int, start_time: float) -> PublishedResults:
