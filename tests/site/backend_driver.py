@@ -14,7 +14,15 @@ FAILURE = "failure"
 class BackendDriver:
     def __init__(self, policy, directory):
         self.alarms, self.results, self.reported_scores = [], {}, {}
-        self.backend = SubprocessBackend(policy, directory, directory / "data", self.alarms.append)
+        self.charged_failures = []
+        self.backend = SubprocessBackend(
+            policy,
+            directory,
+            directory / "data",
+            self.alarms.append,
+            on_first_failure=self.charged_failures.append,
+        )
+        (self.health,) = self.backend.health.values()
         self.terms = create_terms(search_space=policy.trainers["model"].settings)
 
     def report_results(self, evaluation_ids, scores, reported_scores=None):
@@ -34,6 +42,9 @@ class BackendDriver:
         self.results.pop(trial_id * 8 + rung, None)
         self.backend.start_trainings(batch)
         return trial_id * 8 + rung
+
+    async def wait_for_checks(self):
+        await wait_until(lambda: not self.health._record.failures)
 
     async def train_trial(self, *arguments, **keywords):
         evaluation_id = self.start_trial(*arguments, **keywords)

@@ -26,6 +26,7 @@ def train(params, epochs, completed_epochs, checkpoint_directory):
     counter.write_text(str(saved_epochs + epochs - completed_epochs))
     pids = [os.getpid()]
     is_hanging = behavior == "hang" or (behavior == "hang at 3" and epochs == 3)
+    is_hanging &= not Path("proceed").exists()
     if is_hanging:
         pids.append(subprocess.Popen(["sleep", "300"]).pid)
     kind = "training" if os.environ["BLINDTUNE_STUDY_NAME"] else "check"

@@ -93,7 +93,10 @@ async def deployment(tmp_path, exit_stack):
 
 async def test_status_follows_the_agent_until_a_clean_stop(deployment, tmp_path):
     agent, leader = deployment.start_command("run"), deployment.leader
-    for behavior in ("raise", "succeed", "hang", "succeed"):
+    leader.add_trial("raise")
+    await leader.synchronize()
+    await wait_until(lambda: read_status(tmp_path / "data").alarms)
+    for behavior in ("succeed", "hang", "succeed"):
         leader.add_trial(behavior)
     await leader.synchronize()
     await wait_until(lambda: read_status(tmp_path / "data").trainings.get("completed") == 1)

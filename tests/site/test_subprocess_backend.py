@@ -25,7 +25,7 @@ async def test_training_resumes_after_a_missed_rung_and_a_restart(open_backend, 
     driver = await open_backend(**fields)
     assert await driver.train_trial(BEHAVIORS[-1], rung=2) == 0.09
     events = read_trainer_events(tmp_path)
-    assert [event["saved_epochs"] for event in events] == [0, 1]
+    assert [event["saved_epochs"] for event in events] == [0, 1, 3]
     assert {event["behavior"] for event in events} == {BEHAVIORS[-1]}
     assert len(list((tmp_path / "data/checkpoints").rglob("epochs"))) == 1
     assert len(read_trainer_events(tmp_path, "check")) == 2
@@ -50,7 +50,9 @@ async def test_arithmetic_overflow_is_a_diverged_run_not_a_failure(open_backend)
 
 async def test_timeout_kills_the_processes_and_costs_one_evaluation(open_backend, tmp_path):
     driver = await open_backend(timeout_seconds=3)
-    assert [await driver.train_trial(name) for name in ("hang", "succeed")] == [FAILURE, 0.01]
+    driver.start_trial("hang")
+    await driver.train_trial(trial_id=1)  # It is queued for longer than the timeout.
+    assert driver.results == {0: FAILURE, 8: 0.01}
     await wait_for_exit(read_trainer_events(tmp_path)[0])
 
 
@@ -86,6 +88,7 @@ async def test_cancellation_keeps_the_last_checkpoint_and_the_import(open_backen
     await wait_until(lambda: len(read_trainer_events(tmp_path)) == 2)
     driver.backend.cancel_evaluations(np.array([1]))
     await wait_for_exit(read_trainer_events(tmp_path)[1])
+    (tmp_path / "proceed").touch()
     assert await driver.train_trial("hang at 3", rung=2) == 0.09
     assert 1 not in driver.results
     assert read_trainer_events(tmp_path)[2]["saved_epochs"] == 1
@@ -117,6 +120,23 @@ async def test_slots_limit_concurrency_and_close_kills_trainings(open_backend, t
         await wait_for_exit(event)
 
 
+@pytest.mark.parametrize(("is_confirmation", "expected"), [(False, 0.013), (True, 0.0)])
+async def test_score_does_not_depend_on_the_rungs_that_a_site_was_assigned(
+    open_backend, is_confirmation, expected
+):
+    driver = await open_backend("""
+        def train(completed_epochs, checkpoint_directory, **_):
+            with open(checkpoint_directory / "calls", "a") as file:
+                file.write(str(completed_epochs))
+            return "0." + (checkpoint_directory / "calls").read_text()
+    """)
+    for trial_id, assigned_rungs in enumerate([(), (0,), (1,), (2,)]):
+        for rung in assigned_rungs:
+            await driver.train_trial(trial_id=trial_id, rung=rung)
+        score = await driver.train_trial(trial_id=trial_id, rung=2, is_confirmation=is_confirmation)
+        assert score == expected
+
+
 async def test_checkpoint_of_another_configuration_is_not_resumed(open_backend, tmp_path):
     driver = await open_backend()
     await driver.train_trial("hang at 3")
@@ -126,6 +146,7 @@ async def test_checkpoint_of_another_configuration_is_not_resumed(open_backend, 
 
 async def test_idle_slot_restarts_its_runner(open_backend, tmp_path, monkeypatch):
     monkeypatch.setattr(subprocess_backend, "IDLE_TIMEOUT_SECONDS", 0)
+    monkeypatch.setattr(subprocess_backend, "IDLE_THRESHOLD_SECONDS", 0)
     driver = await open_backend(preload=True)
     await driver.train_trial()
     import_count = len(read_trainer_events(tmp_path, "import"))

@@ -1,5 +1,7 @@
 """Health checks, and what failures and divergence reveal to a coordinator."""
 
+import asyncio
+import json
 import math
 import time
 
@@ -9,11 +11,12 @@ import pytest
 from blindtune.privacy.planner import SiteBudget
 from blindtune.site.trainer_policy import TrainerPolicy
 from blindtune.site.training import trainer_health
-from blindtune.site.training.durations import estimate_training_seconds
+from blindtune.site.training.durations import sample_delay_seconds
 from blindtune.site.training.failure_regions import Observation, locate_region
 from blindtune.site.training.health_check import list_corners, list_probe_values
 from blindtune.site.training.score_file import read_scores
 from tests.site.backend_driver import FAILURE
+from tests.site.builders import read_trainer_events
 from tests.support.waiting import wait_until
 
 UNIT_RANGE = {"type": "float", "low": 0, "high": 1}
@@ -25,6 +28,9 @@ THRESHOLD_SOURCE = f"""
             raise ValueError
         return 0.5
 """
+# The first check misses this threshold, because it needs another categorical value.
+CONDITIONAL_SOURCE = THRESHOLD_SOURCE.replace("if ", "if params['kind'] == 'b' and ")
+CONDITIONAL_SETTINGS = SETTINGS | {"kind": {"type": "categorical", "choices": ["a", "b"]}}
 PROBE_VALUES = list_probe_values(
     TrainerPolicy(
         function="a:b",
@@ -36,7 +42,7 @@ PROBE_VALUES = list_probe_values(
 
 
 def get_problems(driver):
-    return " ".join(next(iter(driver.backend.health.values())).list_problems())
+    return " ".join(driver.health.list_problems())
 
 
 async def test_threshold_of_one_setting_is_blocked_before_any_query(open_backend):
@@ -47,15 +53,25 @@ async def test_threshold_of_one_setting_is_blocked_before_any_query(open_backend
     assert [alarm.split(" with ")[1] for alarm in driver.alarms] == ["x > 0.6875"]
 
 
+async def test_bisection_that_keeps_the_slots_busy_ends_at_its_second_failure(open_backend):
+    driver = await open_backend(CONDITIONAL_SOURCE, settings=CONDITIONAL_SETTINGS)
+    bounds, rng = [0.0, 1.0], np.random.default_rng(0)
+    for _ in range(12):
+        params = {"x": sum(bounds) / 2, "unused": rng.random(), "kind": "b"}
+        bounds[await driver.train_trial(params) == FAILURE] = params["x"]
+    assert 1 <= len(driver.charged_failures) <= 2
+    assert SECRET_VALUE - bounds[1] > 0.01
+    assert len(driver.alarms) == 1
+
+
 async def test_bisection_of_a_record_ends_at_its_first_failure(open_backend, tmp_path):
-    """The first check misses this threshold, because it needs another categorical value."""
-    source = THRESHOLD_SOURCE.replace("if ", "if params['kind'] == 'b' and ")
-    settings = SETTINGS | {"kind": {"type": "categorical", "choices": ["a", "b"]}}
+    source, settings = CONDITIONAL_SOURCE, CONDITIONAL_SETTINGS
     driver, rng = await open_backend(source, settings=settings), np.random.default_rng(0)
     bounds = [0.0, 1.0]
     for _ in range(24):
         params = {"x": sum(bounds) / 2, "unused": rng.random(), "kind": "b"}
         bounds[await driver.train_trial(params) == FAILURE] = params["x"]
+        await driver.wait_for_checks()
     assert bounds == pytest.approx([0.6875] * 2, abs=1e-6)
     assert [alarm.split(" with ")[1] for alarm in driver.alarms] == ["kind = 'b' and x > 0.6875"]
 
@@ -74,6 +90,7 @@ async def test_trainer_is_blocked_when_its_failures_need_too_many_regions(
     driver = await open_backend()
     for behavior, expected in (("raise", 0.01), ("kill", FAILURE)):
         await driver.train_trial(behavior)
+        await driver.wait_for_checks()
         assert await driver.train_trial() == expected
     assert driver.alarms[-1].endswith("with any settings")
 
@@ -92,7 +109,8 @@ async def test_failures_of_long_trainings_block_no_training_that_worked(
     driver = await open_backend(source, settings={"x": UNIT_RANGE})
     assert await driver.train_trial({"x": 0.8}) == 0.5
     for value in (0.3, 0.9, 0.9, 0.9, 0.9):
-        await driver.train_trial({"x": value}, rung=1)
+        await driver.train_trial({"x": value}, rung=1, is_confirmation=True)
+    await driver.wait_for_checks()
     assert await driver.train_trial({"x": 0.8}) == 0.5
     assert get_problems(driver) == f"not served with {expected}"
 
@@ -110,6 +128,69 @@ async def test_failure_is_retried_once(open_backend, tmp_path):
         for index in range(fault_count):
             (tmp_path / f"fault-{index}").touch()
         assert await driver.train_trial() == expected
+
+
+async def test_first_failure_is_charged_and_diagnosed_if_its_retry_is_cancelled(
+    open_backend, tmp_path
+):
+    driver = await open_backend("""
+        import pathlib, time
+        def train(params, study_name, **_):
+            if params["behavior"] == "succeed":
+                return 0.5
+            if study_name and pathlib.Path("failed").exists():
+                pathlib.Path("retried").touch()
+                time.sleep(300)
+            pathlib.Path("failed").touch()
+            raise ValueError
+    """)
+    driver.start_trial("raise")
+    await wait_until((tmp_path / "retried").exists)
+    driver.backend.end_trials(np.array([0]))
+    await wait_until(lambda: driver.alarms)
+    assert (len(driver.charged_failures), driver.results) == (1, {})
+
+
+@pytest.mark.parametrize("slot_count", [1, 2])
+async def test_diagnosis_is_preempted_by_other_configurations_and_then_resumes(
+    open_backend, tmp_path, slot_count
+):
+    source = """
+        import pathlib, time
+        def train(params, study_name, **_):
+            if params["behavior"] == "hang":
+                time.sleep(300)
+            if params["behavior"] == "succeed":
+                return 0.5
+            while not study_name and not pathlib.Path("proceed").exists():
+                pathlib.Path("probing").touch()
+                time.sleep(0.01)
+            raise ValueError
+    """
+    driver = await open_backend(source, training_slots=slot_count)
+    assert await driver.train_trial("raise") == FAILURE
+    await wait_until((tmp_path / "probing").exists)
+    for trial_id in range(1, slot_count):
+        driver.start_trial("hang", trial_id)
+    assert await driver.train_trial(trial_id=slot_count) == 0.5
+    (tmp_path / "proceed").touch()
+    await driver.wait_for_checks()
+    assert get_problems(driver) == "not served with behavior = 'raise'"
+
+
+async def test_outage_that_starts_during_a_diagnosis_blocks_nothing(open_backend):
+    driver = await open_backend("""
+        from pathlib import Path
+        def train(params, study_name, **_):
+            if params["behavior"] == "raise" and not study_name:
+                Path("outage").touch()
+            assert params["behavior"] != "raise" and not Path("outage").exists()
+            return 0.5
+    """)
+    await driver.train_trial("raise")
+    await driver.wait_for_checks()
+    assert "suspended" in get_problems(driver)
+    assert driver.alarms == []
 
 
 async def test_outage_that_the_health_check_sees_blocks_nothing(
@@ -142,6 +223,22 @@ async def test_faulty_new_trainer_is_not_offered(open_backend, result, expected)
     assert expected in get_problems(driver)
 
 
+async def test_trainer_of_an_earlier_release_is_checked_again_and_keeps_its_regions(
+    open_backend, tmp_path
+):
+    driver = await open_backend()
+    await driver.train_trial("raise")
+    await driver.wait_for_checks()
+    await driver.backend.close()
+    (path,) = (tmp_path / "data/trainer-health").iterdir()
+    record = json.loads(path.read_text())
+    del record["check_version"]
+    path.write_text(json.dumps(record))
+    (tmp_path / "events.jsonl").unlink()
+    assert get_problems(await open_backend()) == "not served with behavior = 'raise'"
+    assert len(read_trainer_events(tmp_path, "check")) == 2
+
+
 async def test_later_score_outside_the_range_is_served_and_shown_locally(open_backend):
     driver = await open_backend("def train(epochs, **_): return epochs / 2")
     assert await driver.train_trial(rung=1) == 1.5
@@ -160,6 +257,19 @@ async def test_diverged_run_takes_as_long_as_a_successful_one(open_backend):
     start_time = time.monotonic()
     assert math.isnan(await driver.train_trial("overflow", rung=1))
     assert time.monotonic() - start_time >= 0.45
+
+
+async def test_delayed_run_keeps_its_slot_and_commits_no_checkpoint(open_backend, tmp_path):
+    driver, delayed = await open_backend(), []
+    driver.health.sample_delay = lambda observation: delayed.append(observation) or 300
+    driver.start_trial("overflow")
+    driver.start_trial(trial_id=1)
+    await wait_until(lambda: delayed)
+    await asyncio.sleep(0.1)
+    assert (driver.backend.get_counts()["queued"], driver.results) == (1, {})
+    driver.backend.cancel_evaluations(np.array([0]))
+    await wait_until(lambda: driver.results == {8: 0.01})
+    assert not list((tmp_path / "data/checkpoints/0").rglob("epochs"))
 
 
 @pytest.mark.parametrize(
@@ -209,17 +319,27 @@ async def test_failure_that_no_value_of_a_success_removes_has_a_bounded_region(
     )
 
 
-def test_diverged_run_is_not_early_when_its_neighbors_are_cheaper():
-    rng = np.random.default_rng(0)
+@pytest.mark.parametrize("elapsed_fraction", [0.05, 0.5, 1])
+@pytest.mark.parametrize("width_exponent", [0, 1])
+def test_diverged_runs_have_the_time_distribution_of_successful_runs(
+    width_exponent, elapsed_fraction
+):
+    """The coordinator knows each configuration's true median time."""
+    rng, ratios = np.random.default_rng(0), []
 
-    def observe_training():
+    def observe_training(fraction=1):
         params = {f"x{index}": rng.random() for index in range(10)} | {"width": rng.uniform(1, 50)}
-        return Observation(params, 0, 1, params["width"] * rng.lognormal(sigma=0.05))
+        seconds = params["width"] ** width_exponent * rng.lognormal(sigma=0.05)
+        return Observation(params, 0, 1, fraction * seconds)
 
-    successes, trainings = ([observe_training() for _ in range(count)] for count in (60, 200))
-    ratios = [estimate_training_seconds(item, successes) / item.seconds for item in trainings]
-    assert np.mean(np.less(ratios, 1)) < 0.05
-    assert 0.9 < min(ratios) < max(ratios) < 1.5
+    for _ in range(10):
+        successes = [observe_training() for _ in range(60)]
+        for diverged in (observe_training(elapsed_fraction) for _ in range(40)):
+            seconds = diverged.seconds + sample_delay_seconds(diverged, successes, rng)
+            ratios.append(seconds / diverged.params["width"] ** width_exponent)
+    levels = [0.01, 0.1, 0.3, 0.5, 0.7, 0.9, 0.99]
+    quantiles = np.quantile(rng.lognormal(sigma=0.05, size=10_000), levels)
+    assert np.less.outer(ratios, quantiles).mean(axis=0) == pytest.approx(levels, abs=0.07)
 
 
 async def test_problems_and_logs_quote_no_score(open_backend, caplog):

@@ -1,4 +1,4 @@
-"""Estimates how long a diverged training would have taken. See journal/trainer-failures.md."""
+"""Samples how long a diverged training would have taken. See journal/trainer-failures.md."""
 
 from collections.abc import Sequence
 
@@ -7,33 +7,40 @@ import numpy as np
 from blindtune.schema.arrays import FloatArray
 from blindtune.site.training.failure_regions import Observation, is_number
 
-_DEVIATION_COUNT = 2.5
-# Each slope has a prior variance of 1, and the log time one of about this around the regression.
-_PRIOR_NOISE_VARIANCE = 0.02
+_RIDGE_PENALTIES = np.logspace(-2, 4, 7)
 _MIN_SECONDS = 1e-3
 
 
-def estimate_training_seconds(training: Observation, successes: Sequence[Observation]) -> float:
-    """Return a high quantile of the time of `training`, at most that of the slowest success.
+def sample_delay_seconds(
+    diverged: Observation, successes: Sequence[Observation], rng: np.random.Generator
+) -> float:
+    """Return the delay with which `diverged` takes as long as a random successful run like it.
 
-    It is that of a Bayesian linear regression of the log time per epoch on the settings.
+    That time is a ridge regression of the log time per epoch on the settings, plus a draw from its
+    residuals. A run that already took a plausible time gets no delay, because the maximum of two
+    draws would be late.
     """
-    observations = [training, *successes]
+    observations = [diverged, *successes]
     epochs = np.array([max(item.epochs - item.completed_epochs, 1) for item in observations])
-    seconds = np.array([max(item.seconds, _MIN_SECONDS) for item in successes])
+    log_seconds = np.log([max(item.seconds, _MIN_SECONDS) for item in successes])
     features = np.column_stack([*_encode_settings(observations), np.log(epochs)])
     features -= features[1:].mean(axis=0)
-    point, design, targets = features[0], features[1:], np.log(seconds / epochs[1:])
-    inverse = np.linalg.inv(design.T @ design + _PRIOR_NOISE_VARIANCE * np.eye(len(point)))
-    slopes = inverse @ design.T @ targets
-    residuals = targets - targets.mean() - design @ slopes
-    free_count = len(targets) - np.trace(inverse @ design.T @ design)
-    variance = (residuals @ residuals + _PRIOR_NOISE_VARIANCE) / free_count
-    variance *= 1 + 1 / len(targets) + point @ inverse @ point
-    quantile = (
-        np.log(epochs[0]) + targets.mean() + point @ slopes + _DEVIATION_COUNT * variance**0.5
-    )
-    return float(np.exp(min(quantile, np.log(seconds * (epochs[0] / epochs[1:]).clip(1)).max())))
+    targets = log_seconds + np.log(epochs[0] / epochs[1:])
+    fitted = targets.mean() + features @ _fit_slopes(features[1:], targets - targets.mean())
+    lowest, drawn = np.quantile(fitted[0] + targets - fitted[1:], [0, rng.random()])
+    observed = np.r_[log_seconds, targets]
+    lowest, drawn = np.exp(np.clip([lowest, drawn], observed.min(), observed.max()))
+    return float(drawn - diverged.seconds) if diverged.seconds < lowest else 0.0
+
+
+def _fit_slopes(design: FloatArray, targets: FloatArray) -> FloatArray:
+    """Return the ridge slopes of centered data, at the penalty of least leave-one-out error."""
+    left, singular_values, right = np.linalg.svd(design, full_matrices=False)
+    gains = singular_values / (singular_values**2 + _RIDGE_PENALTIES[:, None])
+    slopes: FloatArray = gains * (targets @ left) @ right
+    leverages = gains * singular_values @ left.T**2 + 1 / len(targets)
+    errors = (targets - slopes @ design.T) / np.maximum(1 - leverages, 1e-12)
+    return slopes[np.square(errors).sum(axis=1).argmin(), :]
 
 
 def _encode_settings(observations: Sequence[Observation]) -> list[FloatArray]:

@@ -3,14 +3,17 @@
 import asyncio
 import contextlib
 import logging
-import time
+from collections.abc import Callable
+from dataclasses import dataclass
 from pathlib import Path
+
+from msgspec.structs import replace
 
 from blindtune.site.training.checkpoints import TrialCheckpoint
 from blindtune.site.training.failure_regions import Observation
 from blindtune.site.training.trainer_health import TrainerHealth
 from blindtune.site.training.trainer_process import TrainingCancelledError, TrainingError
-from blindtune.site.training.training import Scores, Training
+from blindtune.site.training.training import Evaluation, Scores
 from blindtune.site.training.training_slot import TrainingSlot
 
 logger = logging.getLogger(__name__)
@@ -18,42 +21,67 @@ logger = logging.getLogger(__name__)
 ATTEMPT_COUNT = 2
 
 
-async def run_evaluation(
-    slot: TrainingSlot,
-    health: TrainerHealth,
-    training: Training,
-    trial_directory: Path,
-    cancellation: asyncio.Event,
-) -> Scores | None:
-    """Return the scores, or None after a failure. Raises TrainingCancelledError."""
-    if health.is_blocked(training.params, training.epochs):
+@dataclass
+class EvaluationRunner:
+    """`on_first_failure` precedes the retry, during which the evaluation can be closed."""
+
+    slot: TrainingSlot
+    health: TrainerHealth
+    evaluation: Evaluation
+    trial_directory: Path
+    cancellation: asyncio.Event
+    on_first_failure: Callable[[Evaluation], None]
+
+    async def run_evaluation(self) -> Scores | None:
+        """Return the scores, or None after a failure. Raises TrainingCancelledError.
+
+        The trainer is called once for each rung that the site has missed. Otherwise the coordinator
+        could give the sites of a group different values of `completed_epochs`.
+        """
+        training, rung_epochs = self.evaluation.training, self.evaluation.rung_epochs
+        if self.health.is_blocked(training.params, training.epochs):
+            return None
+        checkpoint = TrialCheckpoint(self.trial_directory, training.configuration_key)
+        completed_epochs = checkpoint.find_completed_epochs(training.epochs)
+        if completed_epochs not in (0, *rung_epochs[:-1]):
+            self.slot.checkpoints.delete_directory(checkpoint.get_path(completed_epochs))
+            completed_epochs = 0
+        for epochs in rung_epochs:
+            if epochs > completed_epochs:
+                scores = await self._run_rung(
+                    Observation(training.params, completed_epochs, epochs)
+                )
+                if scores is None:
+                    return None
+                completed_epochs = epochs
+        if self.cancellation.is_set():
+            raise TrainingCancelledError
+        return scores
+
+    async def _run_rung(self, request: Observation) -> Scores | None:
+        health, training = self.health, replace(self.evaluation.training, epochs=request.epochs)
+
+        async def delay_if_diverged(scores: Scores) -> None:
+            """Hold the slot and the checkpoint too: either would let the next training be early."""
+            if scores.has_diverged:
+                delay_seconds = health.sample_delay(replace(request, seconds=scores.seconds))
+                with contextlib.suppress(TimeoutError):
+                    await asyncio.wait_for(self.cancellation.wait(), delay_seconds)
+                    raise TrainingCancelledError
+
+        for attempt in range(ATTEMPT_COUNT):
+            try:
+                scores = await self.slot.run_training(
+                    training, self.trial_directory, self.cancellation, delay_if_diverged
+                )
+            except TrainingError as error:
+                logger.warning(
+                    "study %r, trial %d: %s", training.study_name, training.trial_number, error
+                )
+                if not attempt:
+                    self.on_first_failure(self.evaluation)
+                    health.record_failure(request)
+            else:
+                health.record_scores(request, scores)
+                return scores
         return None
-    checkpoint = TrialCheckpoint(trial_directory, training.configuration_key)
-    completed_epochs = checkpoint.find_completed_epochs(training.epochs)
-    for _ in range(ATTEMPT_COUNT):
-        start_time = time.monotonic()
-        try:
-            scores = await slot.run_training(training, trial_directory, cancellation)
-            break
-        except TrainingError as error:
-            logger.warning(
-                "study %r, trial %d: %s", training.study_name, training.trial_number, error
-            )
-    else:
-        health.record_failure(Observation(training.params, completed_epochs, training.epochs))
-        return None
-    seconds = time.monotonic() - start_time
-    observation = Observation(training.params, completed_epochs, training.epochs, seconds)
-    if scores.problem and scores.problem != health.warning:
-        logger.warning("trainer %s: %s", training.trainer_id, scores.problem)
-        health.warning = scores.problem
-    if scores.has_diverged:
-        # The slot stays occupied, because an early start of the next training would show too.
-        with contextlib.suppress(TimeoutError):
-            delay_seconds = health.estimate_seconds(observation) - seconds
-            await asyncio.wait_for(cancellation.wait(), delay_seconds)
-    else:
-        health.record_success(observation)
-    if cancellation.is_set():
-        raise TrainingCancelledError
-    return scores

@@ -1,6 +1,7 @@
 """Generalizes a failed training to the region of the settings that a site stops serving."""
 
 import math
+from bisect import bisect_left
 from collections.abc import Awaitable, Callable, Mapping, Sequence
 from functools import partial
 from typing import Any, TypeAlias, TypeGuard
@@ -71,6 +72,19 @@ def compute_distance(first: Params, second: Params) -> float:
         abs(left - right) / (abs(left) + abs(right)) if is_number(left) and is_number(right) else 1
         for left, right in pairs
         if left != right
+    )
+
+
+def shares_probe_interval(
+    first: Params, second: Params, probe_values: Mapping[str, Sequence[Any]]
+) -> bool:
+    """Return whether some numeric setting has two values that no probe value separates."""
+    return any(
+        bisect_left(values, first[name]) == bisect_left(values, second[name])
+        for name, values in probe_values.items()
+        if name in first.keys() & second.keys()
+        and first[name] != second[name]
+        and all(map(is_number, values))
     )
 
 

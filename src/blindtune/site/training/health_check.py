@@ -1,8 +1,7 @@
 """Trainings that a site runs for itself. They cost no budget, and their results stay local."""
 
 import contextlib
-import time
-from typing import Any
+from typing import Any, TypeAlias
 
 import numpy as np
 from msgspec.structs import replace
@@ -11,6 +10,7 @@ from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
 from blindtune.site.trainer_policy import TrainerPolicy
 from blindtune.site.training.failure_regions import Observation, Params
+from blindtune.site.training.local_queue import LocalQueue
 from blindtune.site.training.trainer_process import TrainingError
 from blindtune.site.training.training import Scores, TrainerId, Training
 from blindtune.site.training.training_slot import TrainingSlot
@@ -22,42 +22,43 @@ PROBE_STEP = 1 / 16
 # Probes stay this far inside the range, because a bound itself, such as 0, is often invalid.
 _PROBE_MARGIN = 2.0**-10
 
+Executor: TypeAlias = TrainingSlot | LocalQueue
+
 
 async def run_local_training(
-    slot: TrainingSlot, trainer_id: TrainerId, request: Observation
+    executor: Executor, trainer_id: TrainerId, request: Observation
 ) -> tuple[Observation, Scores]:
     """Train up to `request.completed_epochs`, and resume. Raises TrainingError."""
-    metrics = slot.policy.get_trainer(*trainer_id).metrics
+    metrics = executor.policy.get_trainer(*trainer_id).metrics
     training = Training(
         trainer_id=trainer_id, params=request.params, epochs=request.epochs, metrics=metrics
     )
     step = f"with {request.params}"
     try:
-        with slot.checkpoints.open_scratch_directory() as directory:
+        with executor.checkpoints.open_scratch_directory() as directory:
             if request.completed_epochs:
-                await slot.run_training(
+                await executor.run_training(
                     replace(training, epochs=request.completed_epochs), directory
                 )
                 step += ", resuming from its checkpoint"
-            start_time = time.monotonic()
-            scores = await slot.run_training(training, directory)
+            scores = await executor.run_training(training, directory)
     except TrainingError as error:
         raise TrainingError(f"{step}: {error}") from error
-    return replace(request, seconds=time.monotonic() - start_time), scores
+    return replace(request, seconds=scores.seconds), scores
 
 
 async def probe_training(
-    slot: TrainingSlot, trainer_id: TrainerId, request: Observation
+    executor: Executor, trainer_id: TrainerId, request: Observation
 ) -> Observation | None:
     """Return `request` with its duration, or None if it fails."""
     with contextlib.suppress(TrainingError):
-        return (await run_local_training(slot, trainer_id, request))[0]
+        return (await run_local_training(executor, trainer_id, request))[0]
     return None
 
 
-async def check_new_trainer(slot: TrainingSlot, trainer_id: TrainerId) -> Observation:
+async def check_new_trainer(executor: Executor, trainer_id: TrainerId) -> Observation:
     """Return a training that resumes and has a plausible score, or raise the first error."""
-    trainer = slot.policy.get_trainer(*trainer_id)
+    trainer = executor.policy.get_trainer(*trainer_id)
     space, epochs = SearchSpace(trainer.settings), min(2, trainer.max_epochs)
     points = np.random.default_rng(0).random((CANDIDATE_COUNT, len(space.names)))
     points[0] = np.where(space.choice_counts, 0, 0.5)
@@ -65,7 +66,7 @@ async def check_new_trainer(slot: TrainingSlot, trainer_id: TrainerId) -> Observ
     for params in _decode_distinct_points(space, points):
         try:
             request = Observation(params, epochs - 1, epochs)
-            observation, scores = await run_local_training(slot, trainer_id, request)
+            observation, scores = await run_local_training(executor, trainer_id, request)
         except TrainingError as error:
             errors.append(str(error))
             continue
@@ -81,20 +82,20 @@ async def check_new_trainer(slot: TrainingSlot, trainer_id: TrainerId) -> Observ
 
 
 async def probe_bounds(
-    slot: TrainingSlot, trainer_id: TrainerId, reference: Params
+    executor: Executor, trainer_id: TrainerId, reference: Params
 ) -> tuple[list[Observation], list[Observation]]:
     """Move the numeric settings of `reference` to their bounds. Return successes and failures.
 
     They move all together, and one at a time only if that fails.
     """
-    space = SearchSpace(slot.policy.get_trainer(*trainer_id).settings)
+    space = SearchSpace(executor.policy.get_trainer(*trainer_id).settings)
     center = np.nan_to_num(space.convert_to_unit(space.encode_params([reference])), nan=0.5)
     is_numeric, successes, failures = space.choice_counts == 0, [], []
     for bound in (_PROBE_MARGIN, 1 - _PROBE_MARGIN) if is_numeric.any() else ():
         is_moved = np.vstack([is_numeric, np.diag(is_numeric)[is_numeric]])
         points = np.where(is_moved, bound, center)
         for index, params in enumerate(space.decode_params(space.convert_from_unit(points))):
-            if success := await probe_training(slot, trainer_id, Observation(params, 0, 1)):
+            if success := await probe_training(executor, trainer_id, Observation(params, 0, 1)):
                 successes.append(success)
                 if not index:
                     break

@@ -1,12 +1,12 @@
 """The back end that runs a site's real trainers in subprocesses."""
 
 import asyncio
-import contextlib
 import logging
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Coroutine, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from typing import Any
 
 import numpy as np
 
@@ -17,7 +17,8 @@ from blindtune.site.core.effects import TrainingBatch
 from blindtune.site.policy import SitePolicy
 from blindtune.site.training.backend import ResultSink
 from blindtune.site.training.checkpoints import CheckpointStore, TrialCheckpoint
-from blindtune.site.training.evaluation_runner import run_evaluation
+from blindtune.site.training.evaluation_runner import EvaluationRunner
+from blindtune.site.training.local_queue import LocalQueue
 from blindtune.site.training.study_store import StudyStore
 from blindtune.site.training.trainer_health import TrainerHealth
 from blindtune.site.training.trainer_process import TrainingCancelledError, TrainingError
@@ -28,16 +29,19 @@ logger = logging.getLogger(__name__)
 
 # An idle slot then stops its runners, which frees the memory of their imports.
 IDLE_TIMEOUT_SECONDS = 300.0
+# After an evaluation, a slot waits this long for the next one before it counts as idle.
+IDLE_THRESHOLD_SECONDS = 0.5
 
 
 class SubprocessBackend:
     """Implements `TrainerBackend` with `policy.training_slots` concurrent trainings.
 
-    A free slot runs a due health check, or else an evaluation, or else a winner whose confirmation
-    the site missed. An evaluation that finds no free slot interrupts such a winner's training.
+    An idle slot runs a health check, or else a winner whose confirmation the site missed. An
+    evaluation that finds no free slot preempts these.
     """
 
     _checkpoints: CheckpointStore
+    _local_queue: LocalQueue
     _sink: ResultSink
 
     def __init__(
@@ -48,12 +52,14 @@ class SubprocessBackend:
         raise_alarm: Callable[[str], None],
         on_change: Callable[[], None] = lambda: None,
         has_leader: Callable[[], bool] = lambda: True,
+        on_first_failure: Callable[[Evaluation], None] = lambda evaluation: None,
     ) -> None:
         self._policy = policy
         self._working_directory = working_directory
         self._data_directory = data_directory
         self._on_change = on_change
         self._has_leader = has_leader
+        self._on_first_failure = on_first_failure
         self.health = {
             trainer_id: TrainerHealth(trainer_id, policy, data_directory, raise_alarm)
             for trainer_id in map(TrainerId._make, policy.list_trainers())
@@ -65,8 +71,8 @@ class SubprocessBackend:
         self._running: dict[asyncio.Event, Evaluation] = {}
         self._ended_trial_ids: set[int] = set()
         self._missing_winners: dict[str, Training] = {}
-        self._winner_cancellation: asyncio.Event | None = None
-        self._slot_cleanup = contextlib.AsyncExitStack()
+        self._has_missing_winner = asyncio.Event()
+        self._slots: list[TrainingSlot] = []
         self._workers: list[asyncio.Task[None]] = []
         self._counts = {"completed": 0, "failed": 0, "cancelled": 0}
 
@@ -78,35 +84,47 @@ class SubprocessBackend:
             if (winner := record.winner) and not record.find_winning_model():
                 self._missing_winners[record.name] = winner
         arguments = (self._policy, self._working_directory, checkpoints, self._data_directory)
-        slots = [TrainingSlot(index, *arguments) for index in range(self._policy.training_slots)]
-        async with contextlib.AsyncExitStack() as cleanup:
+        self._slots = [
+            TrainingSlot(index, *arguments) for index in range(self._policy.training_slots)
+        ]
+        self._local_queue = LocalQueue(self._policy, checkpoints, self._has_work.set)
+        for slot in self._slots:
+            self._start_worker(self._serve_slot(slot))
+        try:
             async with asyncio.TaskGroup() as checks:
-                for slot in slots:
-                    cleanup.push_async_callback(slot.stop_processes)
-                    checks.create_task(self._run_due_checks(slot))
-            self._slot_cleanup = cleanup.pop_all()
-        self._workers = [asyncio.create_task(self._serve_slot(slot)) for slot in slots]
+                for health in self.health.values():
+                    if not health.is_offered:
+                        checks.create_task(health.run_check(self._local_queue))
+        except BaseException:
+            await self.close()
+            raise
+        for health in self.health.values():
+            if health.is_offered:  # Otherwise the next check is at the agent's next start.
+                self._start_worker(self._repeat_checks(health))
+        self._start_worker(self._train_missing_winners())
+
+    def _start_worker(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        self._workers.append(asyncio.create_task(coroutine))
+        self._workers[-1].add_done_callback(_log_worker_error)
 
     async def close(self) -> None:
         for worker in self._workers:
             worker.cancel()
         await asyncio.gather(*self._workers, return_exceptions=True)
-        # A worker that is cancelled before its first step does not stop its slot's runners.
-        await self._slot_cleanup.aclose()
+        await asyncio.gather(*(slot.stop_processes() for slot in self._slots))
         self._study_executor.shutdown()
         for health in self.health.values():
             health.save_record()
 
     def start_trainings(self, batch: TrainingBatch) -> None:
         self._queue += list_evaluations(batch)
-        self._has_work.set()
-        needed_count = len(self._queue) + len(self._running)
-        if self._winner_cancellation and needed_count >= self._policy.training_slots:
-            self._winner_cancellation.set()
+        self.wake_slots()
 
     def wake_slots(self) -> None:
-        """Start the evaluations that waited for `has_leader`."""
+        """Give a slot to each evaluation that can start. Call it once `has_leader` is true."""
         self._has_work.set()
+        needed_count = len(self._list_startable()) + len(self._running)
+        self._local_queue.preempt_trainings(kept_count=len(self._slots) - needed_count)
 
     def cancel_evaluations(self, evaluation_ids: IntArray) -> None:
         cancelled_ids = set(evaluation_ids.tolist())
@@ -127,7 +145,7 @@ class SubprocessBackend:
             self._missing_winners.pop(study_name, None)
             if is_missing:
                 self._missing_winners[study_name] = winner
-                self._has_work.set()
+                self._has_missing_winner.set()
 
     def select_blocked(self, terms: StudyTerms, codes: FloatArray) -> BoolArray:
         """Return whether each configuration is blocked at every rung of the study."""
@@ -137,6 +155,14 @@ class SubprocessBackend:
         configurations = SearchSpace(terms.search_space).decode_params(codes)
         epochs = min(terms.rung_epochs)
         return np.array([health.is_blocked(item, epochs) for item in configurations], np.bool_)
+
+    def select_deferred(self, terms: StudyTerms, codes: FloatArray) -> BoolArray:
+        """Return `TrainerHealth.is_deferred` of each configuration."""
+        health = self.health[TrainerId(terms.dataset, terms.trainer)]
+        if not health.may_defer:
+            return np.zeros(len(codes), np.bool_)
+        configurations = SearchSpace(terms.search_space).decode_params(codes)
+        return np.fromiter(map(health.is_deferred, configurations), np.bool_)
 
     def get_checkpointed_trial_ids(self) -> IntArray:
         return np.fromiter(self._checkpoints.trial_ids, np.int64)
@@ -164,46 +190,48 @@ class SubprocessBackend:
         self._checkpoints.delete_trials(stopped_ids)
         self._ended_trial_ids -= stopped_ids
 
-    def _pop_evaluation(self) -> Evaluation | None:
+    def _list_startable(self) -> list[Evaluation]:
         running_ids = self._list_running_trials()
-        for index, evaluation in enumerate(self._queue):
-            health = self.health[evaluation.training.trainer_id]
-            if evaluation.trial_id not in running_ids and not health.is_check_pending:
-                return self._queue.pop(index)
-        return None
+        return [
+            evaluation
+            for evaluation in self._queue
+            if self._has_leader()
+            and evaluation.trial_id not in running_ids
+            and not self.health[evaluation.training.trainer_id].is_deferred(
+                evaluation.training.params
+            )
+        ]
 
     async def _serve_slot(self, slot: TrainingSlot) -> None:
-        try:
-            while True:
-                await self._run_due_checks(slot)
-                if self._has_leader() and (evaluation := self._pop_evaluation()):
-                    await self._run_evaluation(slot, evaluation)
-                elif self._missing_winners and self._winner_cancellation is None:
-                    await self._train_winner(slot, next(iter(self._missing_winners.values())))
-                else:
-                    await self._wait_for_work(slot)
-        except Exception:
-            logger.exception("a training slot has stopped; restart the agent")
-        finally:
-            await slot.stop_processes()
-
-    async def _wait_for_work(self, slot: TrainingSlot) -> None:
-        self._has_work.clear()
-        delays = [health.next_check_time - time.monotonic() for health in self.health.values()]
-        timeout_seconds = min([IDLE_TIMEOUT_SECONDS, *delays])
-        try:
-            async with asyncio.timeout(timeout_seconds):
-                await self._has_work.wait()
-        except TimeoutError:
-            if timeout_seconds == IDLE_TIMEOUT_SECONDS:
+        idle_start_time = 0.0
+        while True:
+            is_checking = any(health.is_checking for health in self.health.values())
+            if evaluations := self._list_startable():
+                self._queue.remove(evaluations[0])
+                await self._run_evaluation(slot, evaluations[0])
+                idle_start_time = time.monotonic() + IDLE_THRESHOLD_SECONDS
+            elif (seconds := idle_start_time - time.monotonic()) > 0:
+                await self._wait_for_work(seconds)
+            elif await self._local_queue.serve_request(slot, only_checks=is_checking):
+                continue
+            elif not await self._wait_for_work(IDLE_TIMEOUT_SECONDS if slot.processes else None):
                 await slot.stop_processes()
 
-    async def _run_due_checks(self, slot: TrainingSlot) -> None:
-        for health in self.health.values():
-            if health.is_check_due:
-                await health.run_check(slot)
-                self._has_work.set()
-                self._on_change()
+    async def _wait_for_work(self, timeout_seconds: float | None) -> bool:
+        """Return False after a timeout."""
+        self._has_work.clear()
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                return await self._has_work.wait()
+        except TimeoutError:
+            return False
+
+    async def _repeat_checks(self, health: TrainerHealth) -> None:
+        while True:
+            await health.wait_until_check_is_due()
+            await health.run_check(self._local_queue)
+            self.wake_slots()
+            self._on_change()
 
     async def _run_evaluation(self, slot: TrainingSlot, evaluation: Evaluation) -> None:
         training, cancellation, start_time = evaluation.training, asyncio.Event(), time.monotonic()
@@ -211,7 +239,9 @@ class SubprocessBackend:
         directory = self._checkpoints.register_trial(evaluation.trial_id)
         self._running[cancellation] = evaluation
         try:
-            scores = await run_evaluation(slot, health, training, directory, cancellation)
+            scores = await EvaluationRunner(
+                slot, health, evaluation, directory, cancellation, self._on_first_failure
+            ).run_evaluation()
         except TrainingCancelledError:
             self._counts["cancelled"] += 1
         else:
@@ -227,29 +257,30 @@ class SubprocessBackend:
         finally:
             del self._running[cancellation]
             self._delete_ended_trials()
-            self._has_work.set()
+            self.wake_slots()
             self._on_change()
             seconds = time.monotonic() - start_time
             self._study_executor.submit(
                 self._studies.add_training_time, training.study_name, seconds
             )
 
-    async def _train_winner(self, slot: TrainingSlot, winner: Training) -> None:
-        self._winner_cancellation, start_time = asyncio.Event(), time.monotonic()
+    async def _train_missing_winners(self) -> None:
+        while True:
+            self._has_missing_winner.clear()
+            while self._missing_winners:
+                await self._train_winner(next(iter(self._missing_winners.values())))
+            await self._has_missing_winner.wait()
+
+    async def _train_winner(self, winner: Training) -> None:
         try:
             if winner.trainer_id not in self.health:
                 raise TrainingError(f"trainer {winner.trainer_id} is not in the policy")
             with self._checkpoints.open_scratch_directory() as directory:
-                await slot.run_training(winner, directory, self._winner_cancellation)
+                seconds = (await self._local_queue.run_training(winner, directory)).seconds
                 await self._keep_model(winner, directory)
-        except TrainingCancelledError:
-            return
+            self._study_executor.submit(self._studies.add_training_time, winner.study_name, seconds)
         except TrainingError as error:
             logger.warning("cannot train the winner of study %r: %s", winner.study_name, error)
-        finally:
-            self._winner_cancellation = None
-            seconds = time.monotonic() - start_time
-            self._study_executor.submit(self._studies.add_training_time, winner.study_name, seconds)
         if self._missing_winners.get(winner.study_name) is winner:
             del self._missing_winners[winner.study_name]
 
@@ -261,3 +292,10 @@ class SubprocessBackend:
             await asyncio.wrap_future(future)
         except OSError as error:
             logger.error("cannot keep a model of study %r: %s", training.study_name, error)
+
+
+def _log_worker_error(worker: asyncio.Task[None]) -> None:
+    if not worker.cancelled():
+        logger.error(
+            "a training worker has stopped; restart the agent", exc_info=worker.exception()
+        )

@@ -5,23 +5,29 @@ setting and a record therefore answers exact queries about that record, so a sit
 region of each failure, and a new trainer is probed for failures before it serves any query.
 """
 
+import asyncio
 import contextlib
 import logging
-import math
-import time
 from collections.abc import Callable
 from functools import partial
 from pathlib import Path
 from typing import Any
 
 import msgspec
+import numpy as np
 from msgspec.structs import replace
 
 from blindtune.schema.files import write_file_atomically
 from blindtune.site.policy import SitePolicy
 from blindtune.site.training.checkpoints import compute_path_key
-from blindtune.site.training.durations import estimate_training_seconds
-from blindtune.site.training.failure_regions import Observation, Params, Region, locate_region
+from blindtune.site.training.durations import sample_delay_seconds
+from blindtune.site.training.failure_regions import (
+    Observation,
+    Params,
+    Region,
+    locate_region,
+    shares_probe_interval,
+)
 from blindtune.site.training.health_check import (
     check_new_trainer,
     list_probe_values,
@@ -29,13 +35,14 @@ from blindtune.site.training.health_check import (
     probe_training,
     run_local_training,
 )
+from blindtune.site.training.local_queue import LocalQueue
 from blindtune.site.training.trainer_process import TrainingError
-from blindtune.site.training.training import TrainerId
-from blindtune.site.training.training_slot import TrainingSlot
+from blindtune.site.training.training import Scores, TrainerId
 
 logger = logging.getLogger(__name__)
 
 HEALTH_DIRECTORY_NAME = "trainer-health"
+CHECK_VERSION = 3
 MAX_REGION_COUNT = 12
 KEPT_SUCCESS_COUNT = 256
 CHECK_INTERVAL_SECONDS = 24 * 3600.0
@@ -50,6 +57,7 @@ class HealthRecord(msgspec.Struct):
         reference: The training that passed the trainer's first check. Later checks repeat it.
         failures: Those that wait for a health check.
         initial_region_count: The regions from the first check. No limit applies to these.
+        check_version: The first check is repeated if it was that of an earlier release.
     """
 
     reference: Observation | None = None
@@ -57,6 +65,7 @@ class HealthRecord(msgspec.Struct):
     failures: list[Observation] = []
     regions: list[Region] = []
     initial_region_count: int = 0
+    check_version: int = 2
 
 
 class TrainerHealth:
@@ -65,7 +74,6 @@ class TrainerHealth:
     Attributes:
         error: Why the last health check failed. The trainer serves nothing until one passes.
         warning: The last `Scores.problem`.
-        next_check_time: On the monotonic clock. Infinite if none is scheduled.
     """
 
     def __init__(
@@ -81,24 +89,23 @@ class TrainerHealth:
         self._path = data_directory / HEALTH_DIRECTORY_NAME / f"{key}.json"
         self._raise_alarm = raise_alarm
         self._record = _read_record(self._path)
-        self._is_checking = False
-        self._suspension_seconds = MIN_SUSPENSION_SECONDS
+        if self._record.check_version < CHECK_VERSION:
+            self._record.reference, self._record.check_version = None, CHECK_VERSION
+        self._probe_values = list_probe_values(policy.get_trainer(*trainer_id))
+        self._has_new_failure = asyncio.Event()
+        self.is_checking = False
+        self._suspension_seconds = 0.0
         self.error: str | None = None
         self.warning: str | None = None
-        is_due = not self.is_offered or bool(self._record.failures)
-        self.next_check_time = time.monotonic() + (0 if is_due else CHECK_INTERVAL_SECONDS)
 
     @property
     def is_offered(self) -> bool:
         return self._record.reference is not None
 
     @property
-    def is_check_due(self) -> bool:
-        return self.next_check_time <= time.monotonic()
-
-    @property
-    def is_check_pending(self) -> bool:
-        return self.is_check_due or self._is_checking
+    def may_defer(self) -> bool:
+        failures = self._record.failures
+        return any(failure.params != failures[0].params for failure in failures)
 
     def list_blocked_regions(self) -> list[Region]:
         """Return what the trainer does not serve now."""
@@ -112,6 +119,20 @@ class TrainerHealth:
     def is_blocked(self, params: dict[str, Any], epochs: int) -> bool:
         return any(item.contains_training(params, epochs) for item in self.list_blocked_regions())
 
+    def is_deferred(self, params: Params) -> bool:
+        """Return whether `params` must wait until an idle slot has diagnosed some failures.
+
+        One failure defers nothing. Further ones defer the trainings that could locate a failure
+        more precisely than its region will, so a coordinator cannot bisect by keeping slots busy.
+        """
+        failures = self._record.failures
+        return self.may_defer and (
+            len(failures) > MAX_REGION_COUNT
+            or any(
+                shares_probe_interval(params, item.params, self._probe_values) for item in failures
+            )
+        )
+
     def list_problems(self) -> list[str]:
         """Return what `site status` shows about the trainer."""
         if self.error:
@@ -122,45 +143,65 @@ class TrainerHealth:
         blocks = [f"not served with {region}" for region in self.list_blocked_regions()]
         return blocks + ([self.warning] if self.warning else [])
 
-    def record_success(self, success: Observation) -> None:
-        self._record.successes = [*self._record.successes, success][-KEPT_SUCCESS_COUNT:]
+    def record_scores(self, request: Observation, scores: Scores) -> None:
+        """Record a training that gave scores, and withdraw the failure of its first attempt."""
+        record = self._record
+        record.failures = [failure for failure in record.failures if failure != request]
+        if scores.problem and scores.problem != self.warning:
+            logger.warning("trainer %s: %s", self.trainer_id, scores.problem)
+            self.warning = scores.problem
+        if not scores.has_diverged:
+            success = replace(request, seconds=scores.seconds)
+            record.successes = [*record.successes, success][-KEPT_SUCCESS_COUNT:]
 
     def record_failure(self, failure: Observation) -> None:
-        """Count a failure, and schedule a health check ahead of the trainer's next training."""
-        self._record.failures.append(failure)
-        self.save_record()
-        if not self.is_check_pending:
-            self.next_check_time = time.monotonic()
+        """Durably queue a failure for a health check."""
+        if failure not in self._record.failures:
+            self._record.failures.append(failure)
+            self.save_record()
+            self._has_new_failure.set()
 
-    def estimate_seconds(self, training: Observation) -> float:
-        """Return a high estimate of how long `training` takes when it does not diverge."""
-        return estimate_training_seconds(training, self._list_successes())
+    def sample_delay(self, diverged: Observation) -> float:
+        """Return the seconds by which to delay the end of a diverged training."""
+        return sample_delay_seconds(diverged, self._list_successes(), np.random.default_rng())
 
-    async def run_check(self, slot: TrainingSlot) -> None:
-        """Run the health check, and block the regions of failures that it does not explain."""
-        record, self._is_checking, self.next_check_time = self._record, True, math.inf
+    async def wait_until_check_is_due(self) -> None:
+        if not self._record.failures:
+            self._has_new_failure.clear()
+            seconds = self._suspension_seconds if self.error else CHECK_INTERVAL_SECONDS
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(seconds):
+                    await self._has_new_failure.wait()
+
+    async def run_check(self, queue: LocalQueue) -> None:
+        """Run the health check. If it passes, block the region of the oldest failure."""
+        record, self.is_checking = self._record, True
         try:
             if record.reference is None:
-                await self._check_new_trainer(slot)
+                await self._check_new_trainer(queue)
             else:
-                await run_local_training(slot, self.trainer_id, record.reference)
-        except TrainingError as error:
-            logger.error("trainer %s fails its health check %s", self.trainer_id, error)
-            record.failures = []
-            self.error, delay_seconds = str(error), self._suspension_seconds
-            # The suspension never shrinks, in case a study's trainings make the check fail.
-            self._suspension_seconds = min(2 * delay_seconds, MAX_SUSPENSION_SECONDS)
-        else:
-            self.error, delay_seconds = None, CHECK_INTERVAL_SECONDS
-            while record.failures:
+                await run_local_training(queue, self.trainer_id, record.reference)
+            self.error = None
+            if record.failures:
                 region_count = len(self.list_blocked_regions()) - record.initial_region_count
                 failure, successes = record.failures[0], self._list_successes()
-                await self._block_failure(slot, failure, successes, region_count < MAX_REGION_COUNT)
-                del record.failures[0]
-        self._is_checking = False
-        if self.is_offered:  # Otherwise the next check is at the agent's next start.
+                await self._block_failure(
+                    queue, failure, successes, region_count < MAX_REGION_COUNT
+                )
+                record.failures = [
+                    item
+                    for item in record.failures
+                    if item != failure and not self.is_blocked(item.params, item.epochs)
+                ]
+        except TrainingError as error:
+            logger.error("trainer %s fails its health check %s", self.trainer_id, error)
+            record.failures, self.error = [], str(error)
+            # The suspension never shrinks, in case a study's trainings make the check fail.
+            seconds = max(2 * self._suspension_seconds, MIN_SUSPENSION_SECONDS)
+            self._suspension_seconds = min(seconds, MAX_SUSPENSION_SECONDS)
+        self.is_checking = False
+        if self.is_offered:
             self.save_record()
-            self.next_check_time = time.monotonic() + delay_seconds
 
     def save_record(self) -> None:
         with contextlib.suppress(OSError):  # The ledger reports a full disk.
@@ -172,17 +213,18 @@ class TrainerHealth:
         reference = [self._record.reference] if self._record.reference else []
         return self._record.successes[::-1] + reference
 
-    async def _check_new_trainer(self, slot: TrainingSlot) -> None:
-        reference = await check_new_trainer(slot, self.trainer_id)
-        successes, failures = await probe_bounds(slot, self.trainer_id, reference.params)
+    async def _check_new_trainer(self, queue: LocalQueue) -> None:
+        record, earlier_count = self._record, len(self.list_blocked_regions())
+        reference = await check_new_trainer(queue, self.trainer_id)
+        successes, failures = await probe_bounds(queue, self.trainer_id, reference.params)
         for failure in failures:
-            await self._block_failure(slot, failure, [reference, *successes], may_add_region=True)
-        self._record.reference, self._record.successes = reference, successes
-        self._record.initial_region_count = len(self._record.regions)
+            await self._block_failure(queue, failure, [reference, *successes], may_add_region=True)
+        record.reference, record.successes = reference, record.successes + successes
+        record.initial_region_count += len(record.regions) - earlier_count
 
     async def _block_failure(
         self,
-        slot: TrainingSlot,
+        queue: LocalQueue,
         failure: Observation,
         successes: list[Observation],
         may_add_region: bool,
@@ -190,7 +232,9 @@ class TrainerHealth:
         """Block the region of a failure that the site can reproduce, or else the whole trainer."""
 
         async def reproduces_failure(training: Observation, params: Params) -> bool:
-            return not await probe_training(slot, self.trainer_id, replace(training, params=params))
+            return not await probe_training(
+                queue, self.trainer_id, replace(training, params=params)
+            )
 
         is_new = not self.is_blocked(failure.params, failure.epochs)
         if not is_new or not await reproduces_failure(failure, failure.params):
@@ -201,10 +245,11 @@ class TrainerHealth:
             shortest = Observation(failure.params, completed_epochs=0, epochs=1)
             if failure.epochs > 1 and await reproduces_failure(shortest, failure.params):
                 failure = shortest
-            values = list_probe_values(slot.policy.get_trainer(*self.trainer_id))
             region = await locate_region(
-                failure, successes, values, partial(reproduces_failure, failure)
+                failure, successes, self._probe_values, partial(reproduces_failure, failure)
             )
+        if self._record.reference:  # During an outage, every probe fails.
+            await run_local_training(queue, self.trainer_id, self._record.reference)
         self._record.regions = [*self.list_blocked_regions(), region]
         self._path.with_suffix(".cleared").unlink(missing_ok=True)
         self._raise_alarm(

@@ -43,7 +43,7 @@ class Training(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def seed(self) -> int:
-        """The same at every rung and site: plans cover `trial_id`, but not `trial_number`."""
+        """The same at every rung and site of a trial."""
         return int(compute_path_key(self.study_name, self.trial_id), 16) % SEED_LIMIT
 
 
@@ -54,18 +54,24 @@ class Scores(NamedTuple):
         values: One per metric, or the trainer's own score.
         problem: A likely mistake in the trainer or the policy. It depends on the site's records, so
             it may only reach the site's administrator.
+        seconds: The time from the training's start until it had these scores.
     """
 
     values: tuple[float, ...]
     has_diverged: bool
     problem: str | None = None
+    seconds: float = 0.0
 
 
 class Evaluation(NamedTuple):
+    """`rung_epochs` has the `epochs` of each call of the trainer since the trial's start."""
+
     evaluation_id: int
     trial_id: int
     is_confirmation: bool
     training: Training
+    study_index: int
+    rung_epochs: tuple[int, ...]
 
 
 def create_training(
@@ -83,12 +89,17 @@ def create_training(
 
 
 def list_evaluations(batch: TrainingBatch) -> list[Evaluation]:
-    evaluations = []
-    for row, params in enumerate(SearchSpace(batch.terms.search_space).decode_params(batch.codes)):
+    terms, evaluations = batch.terms, []
+    for row, params in enumerate(SearchSpace(terms.search_space).decode_params(batch.codes)):
         epochs, number = int(batch.epochs[row]), int(batch.trial_numbers[row])
         is_confirmation = bool(batch.is_confirmation[row])
-        training = create_training(batch.terms, params, epochs, number, is_confirmation)
+        training = create_training(terms, params, epochs, number, is_confirmation)
         evaluation_id, trial_id = int(batch.evaluation_ids[row]), int(batch.trial_ids[row])
         training = msgspec.structs.replace(training, trial_id=trial_id)
-        evaluations.append(Evaluation(evaluation_id, trial_id, is_confirmation, training))
+        earlier = [] if is_confirmation else [end for end in terms.rung_epochs if end < epochs]
+        evaluations.append(
+            Evaluation(
+                evaluation_id, trial_id, is_confirmation, training, terms.index, (*earlier, epochs)
+            )
+        )
     return evaluations

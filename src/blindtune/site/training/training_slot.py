@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import time
+from collections.abc import Awaitable, Callable
 from pathlib import Path
 
 from blindtune.site.policy import SitePolicy
@@ -32,16 +34,24 @@ class TrainingSlot:
         self.processes: dict[TrainerId, TrainerProcess] = {}
 
     async def run_training(
-        self, training: Training, trial_directory: Path, cancellation: asyncio.Event | None = None
+        self,
+        training: Training,
+        trial_directory: Path,
+        cancellation: asyncio.Event | None = None,
+        before_commit: Callable[[Scores], Awaitable[None]] | None = None,
     ) -> Scores:
         """Raises TrainingError, or TrainingCancelledError once `cancellation` is set."""
         checkpoint = TrialCheckpoint(trial_directory, training.configuration_key)
         with self.checkpoints.open_scratch_directory() as directory:
             try:
                 directory.mkdir(mode=0o700)
-                return await self._train_in(
+                scores = await self._compute_scores(
                     directory, training, checkpoint, cancellation or asyncio.Event()
                 )
+                if before_commit:
+                    await before_commit(scores)
+                await asyncio.to_thread(checkpoint.commit_working_copy, training.epochs)
+                return scores
             except (TrainingError, OSError) as error:
                 path = self._keep_output(directory / "output", training)
                 raise TrainingError(f"{error}; its output is in {path}") from error
@@ -55,14 +65,14 @@ class TrainingSlot:
         await asyncio.gather(*(process.stop_runner() for process in self.processes.values()))
         self.processes.clear()
 
-    async def _train_in(
+    async def _compute_scores(
         self,
         directory: Path,
         training: Training,
         checkpoint: TrialCheckpoint,
         cancellation: asyncio.Event,
     ) -> Scores:
-        trainer_id = training.trainer_id
+        trainer_id, start_time = training.trainer_id, time.monotonic()
         trainer = self.policy.get_trainer(*trainer_id)
         completed_epochs = checkpoint.find_completed_epochs(training.epochs)
         await asyncio.to_thread(checkpoint.restore_working_copy, completed_epochs)
@@ -88,8 +98,7 @@ class TrainingSlot:
         scores = await asyncio.to_thread(
             read_scores, directory / "score", training.metrics, counts, trainer.score_range
         )
-        await asyncio.to_thread(checkpoint.commit_working_copy, training.epochs)
-        return scores
+        return scores._replace(seconds=time.monotonic() - start_time)
 
     def _keep_output(self, output_file: Path, training: Training) -> Path:
         """Keep the output of the last few failures. It can contain scores, so it is not logged."""
