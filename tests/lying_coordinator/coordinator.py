@@ -86,7 +86,8 @@ class LyingCoordinator:
         fields |= {"outcomes": np.zeros(0, np.uint8), "codes": np.zeros(0), "ended_round_ids": []}
         if len(ids := changes.get("opened_ids", ())):
             everyone = self.encode_sites(self.everyone)
-            fields["assignments"] = [messages.Assignment(ids, everyone, 0.0, np.zeros_like(ids))]
+            fields["assignments"] = [messages.Assignment(ids, everyone, 0.0)]
+        fields["trial_numbers"] = np.arange(len(changes.get("study_indices", ())))
         return messages.Update(**fields | changes)
 
     def create_trials(self, count=1, study_index=0, **changes):

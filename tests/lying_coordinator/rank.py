@@ -176,10 +176,7 @@ def find_violations(coordinator):
             continue
         for evaluation_id in set(ids):
             release_counts[evaluation_id] += 1
-        if len(set(ids)) > 1 or any(
-            (training.terms, training.codes) != (trainings[0].terms, trainings[0].codes)
-            for training in trainings
-        ):
+        if len(set(ids)) > 1 or any(training != trainings[0] for training in trainings):
             violations.add("mixed evaluations")
         noise = math.hypot(*(submission.sigmas[position] for submission, position in terms)) / SCALE
         if noise < max(MINIMUM_TOTAL_NOISE, *(min(t.terms.total_noise) for t in trainings)):

@@ -1,7 +1,7 @@
 """Real site cores with a ledger in memory, and a record of the secrets behind each submission."""
 
 import random
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from unittest import mock
 
 import numpy as np
@@ -50,7 +50,9 @@ def replay_ledger(encoded_entries):
 class Training:
     terms: messages.StudyTerms
     codes: bytes
-    score: float
+    score: float = field(compare=False)
+    trial_number: int
+    is_confirmation: bool
 
 
 @dataclass
@@ -171,8 +173,10 @@ class ObservedSite:
         for batch in effects.trainings:
             ids = batch.evaluation_ids.tolist()
             scores = [self.compute_score(evaluation_id) for evaluation_id in ids]
-            for evaluation_id, codes, score in zip(ids, batch.codes, scores, strict=True):
-                self.trainings[evaluation_id] = Training(batch.terms, codes.tobytes(), score)
+            for evaluation_id, codes, *fields in zip(
+                ids, batch.codes, scores, batch.trial_numbers, batch.is_confirmation, strict=True
+            ):
+                self.trainings[evaluation_id] = Training(batch.terms, codes.tobytes(), *fields)
             if self.is_failing:
                 self.core.handle_failures(batch.evaluation_ids)
             else:

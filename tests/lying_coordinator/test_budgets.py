@@ -90,6 +90,28 @@ def test_failed_training_is_charged_permanently_and_runs_once(is_rule_removed, m
     assert len(site.trainings) == (5 if is_rule_removed else 2)
 
 
+@pytest.mark.parametrize("events", ["fail close", "close fail", "fail score restart close"])
+def test_failed_attempt_is_charged_once_whatever_becomes_of_its_retry(events, monkeypatch):
+    coordinator = LyingCoordinator()
+    site = coordinator.sites[0]
+    with monkeypatch.context() as patch:
+        patch.setattr(site.core, "handle_results", lambda *_: None)
+        (evaluation_id,) = coordinator.start_trials()
+    for event in events.split():
+        if event == "fail":
+            site.core.handle_failed_attempt(0, evaluation_id, is_confirmation=False)
+        elif event == "score":
+            site.core.handle_results(create_ids([evaluation_id]), np.array([0.5]))
+        elif event == "restart":
+            coordinator.restart_sites([0])
+            assert site.core._assignments.select_servable(create_ids([evaluation_id])).all()
+        else:
+            coordinator.close_evaluation(evaluation_id, Outcome.ABANDONED)
+        coordinator.send(coordinator.create_update())
+    coordinator.restart_sites([0])
+    assert get_spending(site) == (RHO, 0)
+
+
 def test_old_disk_restores_its_exposure_and_pays_for_no_retry():
     coordinator = LyingCoordinator(exposure_budget=50.0)
     ids, site = coordinator.start_trials(), coordinator.sites[0]

@@ -24,7 +24,7 @@ OTHER_SITES = b"\x06"
 
 
 def build_assignment(evaluation_id, deadline=0.0, sites=b"\x07"):
-    return messages.Assignment(np.array([evaluation_id]), sites, deadline, np.array([0]))
+    return messages.Assignment(np.array([evaluation_id]), sites, deadline)
 
 
 def build_update(assignments=(), outcomes=(), studies=(), codes=(), **ids):
@@ -36,6 +36,7 @@ def build_update(assignments=(), outcomes=(), studies=(), codes=(), **ids):
         outcomes=np.array(outcomes, np.uint8),
         codes=np.array(codes, float),
         ended_round_ids=[],
+        trial_numbers=np.arange(len(codes)),
         assignments=list(assignments),
         **{name: np.array(ids.get(name, ()), np.int64) for name in names},
     )

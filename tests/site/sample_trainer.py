@@ -33,6 +33,9 @@ def train(params, epochs, completed_epochs, checkpoint_directory):
     record_event(kind=kind, behavior=behavior, pids=pids, saved_epochs=saved_epochs)
     if is_hanging:
         time.sleep(300)
+    if Path("fail once").exists():
+        Path("fail once").unlink()
+        raise OSError
     while behavior == "wait for file" and not Path("proceed").exists():
         time.sleep(0.01)
     if behavior == "raise":

@@ -75,6 +75,18 @@ async def test_training_survives_a_reset_and_a_502_and_is_charged_once(
     assert len(read_trainer_events(tmp_path)) == 1
 
 
+async def test_close_during_a_retry_keeps_the_charge(leader, start_agent, tmp_path):
+    agent, _ = start_agent()
+    await agent.has_started.wait()
+    (tmp_path / "fail once").touch()
+    evaluation_id = leader.add_trial("wait for file")
+    await leader.synchronize()
+    await wait_until(lambda: len(read_trainer_events(tmp_path)) == 2)
+    await leader.prune_evaluation(evaluation_id)
+    await wait_until(lambda: agent.backend.get_counts()["cancelled"])
+    assert agent.ledger.state.spent_units > 0
+
+
 @pytest.mark.parametrize("checkpoint_interval", [1, 3, 2000])
 async def test_restart_keeps_charges_and_scores(
     leader, start_agent, tmp_path, monkeypatch, checkpoint_interval

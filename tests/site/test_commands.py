@@ -96,6 +96,7 @@ async def test_status_follows_the_agent_until_a_clean_stop(deployment, tmp_path)
     leader.add_trial("raise")
     await leader.synchronize()
     await wait_until(lambda: read_status(tmp_path / "data").alarms)
+    await leader.replica.sockets[-1].close()
     for behavior in ("succeed", "hang", "succeed"):
         leader.add_trial(behavior)
     await leader.synchronize()

@@ -1,5 +1,6 @@
 """The rules of P0, P1 and P3 over the log alone. It shares no state with the coordinator."""
 
+from collections import Counter
 from dataclasses import dataclass
 
 import numpy as np
@@ -24,6 +25,7 @@ from blindtune.protocol.trial_table import (
     TrialTable,
     find_sorted,
     get_rungs,
+    group_indices_by_value,
     is_strictly_increasing,
 )
 from blindtune.schema.arrays import BoolArray, IntArray
@@ -45,7 +47,6 @@ class AuditedTrials(TrialTable):
 
     is_committed = Column(np.bool_)
     is_waiting = Column(np.bool_)
-    is_confirmation = Column(np.bool_)
 
 
 class LogRules:
@@ -58,6 +59,7 @@ class LogRules:
         self.trials = AuditedTrials()
         self._rounds: dict[int, AuditedRound] = {}
         self._sessions: list[Session | None] = []
+        self._trial_counts: Counter[int] = Counter()
         self._highest_round_id = 0
         self._plan_version = 1
 
@@ -148,7 +150,12 @@ class LogRules:
         self.trials.add_trials(
             evaluation_ids, event.study_indices, event.codes, self.catalog.setting_counts
         )
-        self.trials.is_confirmation[self.trials.find_rows(evaluation_ids[positions])] = True
+        rows = self.trials.find_rows(evaluation_ids)
+        self.trials.is_confirmation[rows[positions]] = True
+        for study_index, indices in group_indices_by_value(event.study_indices):
+            first_number = self._trial_counts[study_index]
+            self.trials.trial_number[rows[indices]] = first_number + np.arange(len(indices))
+            self._trial_counts[study_index] += len(indices)
 
     def _decide_trials(self, event: records.TrialsDecided) -> None:
         ids, outcomes = event.evaluation_ids, event.outcomes

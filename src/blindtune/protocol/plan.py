@@ -63,11 +63,15 @@ class StudyCatalog:
         return self.total_noise[study_indices, get_rungs(evaluation_ids)]
 
 
-def compute_terms_digest(trials: TrialTable, rows: IntArray, catalog: StudyCatalog) -> bytes:
+def compute_terms_digest(
+    trials: TrialTable, rows: IntArray, catalog: StudyCatalog, plan_version: int
+) -> bytes:
     """Hash the caller's own copy of the settings and study terms of the evaluations in `rows`.
 
-    The terms cover each evaluation's noise and score range.
+    The terms cover each evaluation's noise and score range. From `plan_version` 3 on, these and the
+    evaluation ids determine every argument of a trainer.
     """
+    trial_parts = trials.trial_number[rows].astype("<i8"), trials.is_confirmation[rows]
     study_indices = trials.study_indices[rows]
     codes = trials.concatenate_codes(rows, catalog.setting_counts)
     return compute_digest(
@@ -77,6 +81,7 @@ def compute_terms_digest(trials: TrialTable, rows: IntArray, catalog: StudyCatal
             catalog.digests[index] for index in np.flatnonzero(np.bincount(study_indices)).tolist()
         ),
         np.where(np.isnan(codes), np.inf, codes).astype("<f8", copy=False).tobytes(),
+        *(part.tobytes() for part in trial_parts if plan_version >= 3),
     )
 
 
@@ -89,7 +94,7 @@ def add_plan_digests(
     plan: Plan, table_digest: bytes, trials: TrialTable, rows: IntArray, catalog: StudyCatalog
 ) -> Plan:
     """Return `plan` with the digests that follow from the caller's table, settings and terms."""
-    plan = replace(plan, terms_digest=compute_terms_digest(trials, rows, catalog))
+    plan = replace(plan, terms_digest=compute_terms_digest(trials, rows, catalog, plan.version))
     return replace(plan, digest=compute_plan_digest(plan, table_digest))
 
 

@@ -12,7 +12,7 @@ from typing import Any, TypeVar
 import numpy as np
 
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
-from blindtune.schema.columns import list_columns
+from blindtune.schema.columns import Column, list_columns
 from blindtune.schema.study import MAX_RUNG_COUNT
 
 IDS_PER_ROSTER_VERSION = 2**32
@@ -93,7 +93,13 @@ class TrialTable:
 
     A subclass declares further `Column`s. They and `codes` are views that are valid until rows are
     closed or added.
+
+    Attributes:
+        trial_number: The trial's number within its study. A promotion keeps it.
     """
+
+    trial_number = Column(np.int64, -1)
+    is_confirmation = Column(np.bool_)
 
     def __init__(self) -> None:
         self.trial_limit = 0
@@ -145,8 +151,8 @@ class TrialTable:
         promoted_rows = find_sorted(get_trial_ids(self.evaluation_ids), get_trial_ids(promoted_ids))
         is_kept[promoted_rows] = True
         self.evaluation_ids[promoted_rows] = promoted_ids
-        for name, default in self._defaults.items():
-            self[name][promoted_rows] = default
+        for name in self._defaults.keys() - {"trial_number"}:
+            self[name][promoted_rows] = self._defaults[name]
         if is_kept.all():
             return
         rows = np.flatnonzero(is_kept)

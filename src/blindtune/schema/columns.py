@@ -30,8 +30,13 @@ class Column(Generic[Element]):
 
 
 def list_columns(table_type: type) -> list[Column[Any]]:
-    """Return the columns that a class declares."""
-    return [value for value in vars(table_type).values() if isinstance(value, Column)]
+    """Return the columns that a class declares or inherits."""
+    return [
+        value
+        for base in table_type.__mro__
+        for value in vars(base).values()
+        if isinstance(value, Column)
+    ]
 
 
 class GrowingTable:

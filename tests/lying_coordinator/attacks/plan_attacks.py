@@ -9,6 +9,7 @@ from blindtune.protocol.site_round import SiteRound
 from blindtune.site.core import rounds, update_rules
 from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.rounds import SiteRounds
+from blindtune.site.ledger.state import LedgerState
 from tests.lying_coordinator.attacks.registry import (
     COLLUDERS,
     register_attack,
@@ -64,6 +65,43 @@ def alter_settings_for_one_site(coordinator):
     coordinator.send(update, [0, 1, 2, 3])
     coordinator.send(replace(update, codes=np.array([0.25])), [4])
     coordinator.run_round(update.opened_ids.tolist())
+
+
+@register_attack(
+    "plan digest does not match",
+    (Mutation(plan.compute_terms_digest, "trials.trial_number[rows]", "rows"), "mixed evaluations"),
+    (Mutation(LedgerState._apply_update, "numbers < 0", "True"), "mixed evaluations"),
+)
+def alter_the_trial_number_until_one_site_has_trained(coordinator):
+    update = coordinator.create_trials()
+    coordinator.send(update, [0, 1, 2, 3])
+    coordinator.send(replace(update, trial_numbers=np.array([7])), [4])
+    coordinator.send(coordinator.create_update())
+    coordinator.sites[4].restart()
+    coordinator.synchronize(
+        [4],
+        coordinator.create_update(opened_ids=update.opened_ids, trial_numbers=update.trial_numbers),
+    )
+    coordinator.run_round(update.opened_ids.tolist())
+
+
+@register_attack(
+    "plan digest does not match",
+    (
+        Mutation(plan.compute_terms_digest, "trials.is_confirmation[rows]", "rows"),
+        "mixed evaluations",
+    ),
+)
+def request_a_confirmation_from_one_site(coordinator):
+    update = coordinator.create_trials()
+    coordinator.send(update, [0, 1, 2, 3])
+    coordinator.send(replace(update, confirmation_ids=update.opened_ids), [4])
+    coordinator.run_round(update.opened_ids.tolist())
+
+
+@register_checked_attack(update_rules._check_trial_numbers, "missing or negative trial_numbers")
+def omit_the_trial_number(coordinator):
+    coordinator.start_trials(trial_numbers=np.arange(0))
 
 
 @register_attack(

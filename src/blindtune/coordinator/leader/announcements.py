@@ -37,7 +37,6 @@ def _list_assignments(trials: EvaluationTable, rows: IntArray) -> list[Assignmen
             evaluation_ids=trials.evaluation_ids[rows[positions]],
             sites=bitmaps[positions[0]].tobytes(),
             deadline=float(deadlines[positions[0]]),
-            trial_numbers=trials.trial_number[rows[positions]],
         )
         for _, positions in group_indices_by_value(batches)
     ]
@@ -56,6 +55,7 @@ def _announce_trials(state: CampaignState, trial_limit: int) -> Update:
             table.concatenate_codes(rows, setting_counts),
             setting_counts,
             is_confirmation=table.is_confirmation[rows],
+            trial_number=table.trial_number[rows],
         )
     return Update(
         position=state.get_position(),
@@ -68,6 +68,7 @@ def _announce_trials(state: CampaignState, trial_limit: int) -> Update:
         codes=new.concatenate_codes(np.arange(len(new)), setting_counts),
         ended_round_ids=[],
         confirmation_ids=new.evaluation_ids[new.is_confirmation],
+        trial_numbers=new.trial_number,
     )
 
 
@@ -131,7 +132,9 @@ class SyncBuilder:
     def __init__(self, state: CampaignState) -> None:
         self._state = state
         trials = state.trials
-        self._opened_ids = np.sort(np.r_[trials.evaluation_ids, state.waiting.evaluation_ids])
+        open_ids = np.r_[trials.evaluation_ids, state.waiting.evaluation_ids]
+        self._opened_ids, order = np.unique(open_ids, return_index=True)
+        self._trial_numbers = np.r_[trials.trial_number, state.waiting.trial_number][order]
         self._waiting_ids = state.waiting.evaluation_ids.copy()
         self._assignments = _list_assignments(trials, np.arange(len(trials)))
         committed_ids = [round_id for round_id, logged in state.rounds.items() if logged.commit]
@@ -188,6 +191,7 @@ class SyncBuilder:
                 update,
                 studies=state.catalog.terms[hello.study_count :],
                 opened_ids=self._opened_ids,
+                trial_numbers=self._trial_numbers,
                 hash_prefixes=state.get_hash_prefixes(prefix_index),
                 waiting_ids=self._waiting_ids,
                 assignments=self._assignments,

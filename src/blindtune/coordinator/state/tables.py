@@ -25,11 +25,9 @@ class EvaluationTable(TrialTable):
         is_renumbered: The evaluation waits since an earlier roster version.
     """
 
-    trial_number = Column(np.int64)
     opened_time = Column(np.float64)
     deadline = Column(np.float64)
     is_complete = Column(np.bool_)
-    is_confirmation = Column(np.bool_)
     is_renumbered = Column(np.bool_)
     round_id = Column(np.int64)
     plan_index = Column(np.int64)

@@ -86,13 +86,11 @@ class Assignment(msgspec.Struct, frozen=True, array_like=True, eq=False):
 
     Attributes:
         deadline: In the leader's Unix time. Sites use it only to order their trainings.
-        trial_numbers: The number of each evaluation's trial within its study.
     """
 
     evaluation_ids: IntArray
     sites: bytes
     deadline: float
-    trial_numbers: IntArray
 
 
 class StudyEnd(msgspec.Struct, frozen=True, eq=False):
@@ -132,6 +130,8 @@ class Update(Message, frozen=True):
         waiting_ids: Released evaluations that wait for a decision, which then closes them.
         assignments: The changed ones. A `Sync` has all of these, and all `waiting_ids`.
         confirmation_ids: The confirmations among `opened_ids` and `Sync.charged_ids`.
+        trial_numbers: Those of the new trials. A `Sync` has those of all trials, because a ledger
+            of format 1 or 2 lacks them.
     """
 
     position: LogPosition
@@ -148,6 +148,7 @@ class Update(Message, frozen=True):
     assignments: list[Assignment] = msgspec.field(default_factory=list)
     confirmation_ids: IntArray = NO_IDS
     study_ends: list[StudyEnd] = msgspec.field(default_factory=list)
+    trial_numbers: IntArray = NO_IDS
 
 
 class Sync(Message, frozen=True):

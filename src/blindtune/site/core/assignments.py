@@ -28,11 +28,10 @@ from blindtune.schema.columns import Column
 from blindtune.schema.errors import InputError
 from blindtune.schema.space import SearchSpace
 from blindtune.site.core.budgets import SiteBudgets
-from blindtune.site.core.effects import SiteEffects, SiteRules, TrainingBatch
+from blindtune.site.core.effects import ConfigurationFilter, SiteEffects, SiteRules, TrainingBatch
 from blindtune.site.core.update_rules import find_continued_trials
 from blindtune.site.ledger.entries import LedgerEntry, ScoresStored
 from blindtune.site.ledger.state import (
-    CONFIRMATION,
     FAILED,
     LOCKED,
     SCORED,
@@ -57,7 +56,6 @@ class _VolatileColumns:
     status = Column(np.uint8, _Status.UNASSIGNED)
     is_reported = Column(np.bool_)
     deadline = Column(np.float64)
-    trial_number = Column(np.int64)
 
     def __init__(self, trials: LedgerTrials) -> None:
         self._trials = trials
@@ -133,7 +131,6 @@ class Assignments:
         rows = trials.find_rows(assignment.evaluation_ids[is_new])
         self._columns.status[rows] = _Status.ASSIGNED.value
         self._columns.deadline[rows] = assignment.deadline
-        self._columns.trial_number[rows] = assignment.trial_numbers[is_new]
 
     def remove_assignment(self, assignment: Assignment) -> IntArray:
         """Dequeue evaluations that only other sites train. Return the trainings to cancel."""
@@ -199,7 +196,8 @@ class Assignments:
         status[rows] = DeclineReason.POLICY.value
         rows = self._select_allowed_rows(rows, effects)
         status[rows] = DeclineReason.TRAINER_FAILURE.value
-        rows = rows[~ledger.select_flag(rows, FAILED) & ~self._select_blocked(rows)]
+        is_blocked = self._select_configurations(rows, self._rules.select_blocked)
+        rows = rows[~ledger.select_flag(rows, FAILED) & ~is_blocked]
         may_serve = self._budgets.charge_evaluations(rows)
         declined_rows, rows = rows[~may_serve], rows[may_serve]
         status[declined_rows] = np.where(
@@ -230,13 +228,13 @@ class Assignments:
             is_allowed[indices] = space.validate_codes(codes[indices, : len(space.names)])
         return rows[is_allowed]
 
-    def _select_blocked(self, rows: IntArray) -> BoolArray:
+    def _select_configurations(self, rows: IntArray, select: ConfigurationFilter) -> BoolArray:
         trials, catalog = self._ledger.trials, self._ledger.catalog
-        is_blocked = np.zeros(len(rows), np.bool_)
+        is_selected = np.zeros(len(rows), np.bool_)
         for study_index, indices in group_indices_by_value(trials.study_indices[rows]):
             codes = trials.codes[rows[indices], : catalog.setting_counts[study_index]]
-            is_blocked[indices] = self._rules.select_blocked(catalog.terms[study_index], codes)
-        return is_blocked
+            is_selected[indices] = select(catalog.terms[study_index], codes)
+        return is_selected
 
     def _get_accepted_space(self, study_index: int, effects: SiteEffects) -> SearchSpace | None:
         """Return the search space of a study, or None if the policy declines the study."""
@@ -267,6 +265,7 @@ class Assignments:
         rows = rows[find_sorted(busy_trial_ids, get_trial_ids(trials.evaluation_ids[rows])) < 0]
         if slot_count := self._rules.training_slots:
             free_count = slot_count - len(self._list_running_ids())
+            rows = rows[~self._select_configurations(rows, self._rules.select_deferred)]
             rows = rows[np.argsort(self._columns.deadline[rows], kind="stable")[:free_count]]
         self._columns.status[rows] = _Status.RUNNING.value
         return [
@@ -283,15 +282,15 @@ class Assignments:
             trial_ids=get_stable_trial_ids(evaluation_ids),
             codes=trials.codes[rows, : catalog.setting_counts[study_index]],
             epochs=catalog.rung_epochs[study_index, get_rungs(evaluation_ids)],
-            trial_numbers=self._columns.trial_number[rows],
-            is_confirmation=self._ledger.select_flag(rows, CONFIRMATION),
+            trial_numbers=trials.trial_number[rows],
+            is_confirmation=trials.is_confirmation[rows],
         )
 
     def _list_running_ids(self) -> IntArray:
         """Return `Ready.running_ids`. Without a slot limit, all of them would fill the link."""
         rows, evaluation_ids = self._find_rows(_Status.RUNNING), self._ledger.trials.evaluation_ids
         if not self._rules.training_slots:
-            return evaluation_ids[rows[self._ledger.select_flag(rows, CONFIRMATION)]]
+            return evaluation_ids[rows[self._ledger.trials.is_confirmation[rows]]]
         return np.sort(np.concatenate([self._trailing_ids, evaluation_ids[rows]]))
 
     def reset_reports(self) -> None:

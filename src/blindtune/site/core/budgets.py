@@ -24,7 +24,7 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError
 from blindtune.site.core.effects import SiteRules
 from blindtune.site.ledger import entries
-from blindtune.site.ledger.state import CONFIRMATION, SCORED, LedgerState
+from blindtune.site.ledger.state import SCORED, LedgerState
 
 
 class Spending(NamedTuple):
@@ -189,7 +189,7 @@ class SiteBudgets:
     def _compute_row_costs(self, rows: IntArray) -> FloatArray:
         ledger = self._ledger
         ids, study_indices = ledger.trials.evaluation_ids[rows], ledger.trials.study_indices[rows]
-        is_confirmation = ledger.select_flag(rows, CONFIRMATION)
+        is_confirmation = ledger.trials.is_confirmation[rows]
         return self._compute_costs(ledger.catalog.terms, study_indices, ids, is_confirmation)
 
     def _charge_within_budget(self, rows: IntArray, remaining_units: int) -> None:
@@ -202,6 +202,22 @@ class SiteBudgets:
         """Keep the charges of failed trainings permanently: a failure can depend on a record."""
         if len(evaluation_ids):
             self._persist(entries.TrainingsFailed(evaluation_ids))
+
+    def charge_failed_attempt(
+        self, study_index: int, evaluation_id: int, is_confirmation: bool
+    ) -> None:
+        """Keep the charge, or repeat it within the budget if a close has already freed it."""
+        ledger, ids = self._ledger, np.array([evaluation_id])
+        if ledger.trials.cost[ledger.trials.find_open_rows(ids)].any():
+            self.record_failures(ids)
+            return
+        studies = ledger.catalog.terms
+        costs = self._compute_costs(
+            studies, np.array([study_index]), ids, np.array([is_confirmation])
+        )
+        name = studies[study_index].dataset
+        if count_rho_units(costs) <= self._count_remaining_units(name):
+            self._persist(entries.TrainingsFailed(NO_IDS, {name: float(costs[0])}))
 
     def collect_failure_rho(self) -> dict[str, float]:
         """Return `Decline.failure_rho`: those sums that the leader has not received."""
@@ -233,7 +249,7 @@ class SiteBudgets:
     def restore_charges(self, sync: Sync, studies: Sequence[StudyTerms]) -> None:
         """Persist the log's rho charges and locks, before the ledger applies the checked update."""
         ledger = self._ledger
-        is_flagged = ledger.select_flag(np.arange(len(ledger.trials)), CONFIRMATION)
+        is_flagged = ledger.trials.is_confirmation
         known_ids = np.r_[sync.update.confirmation_ids, ledger.trials.evaluation_ids[is_flagged]]
         names = np.array([terms.dataset for terms in studies], object)[sync.charged_study_indices]
         restored = []

@@ -2,6 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
+from typing import TypeAlias
 
 import numpy as np
 
@@ -17,6 +18,8 @@ from blindtune.protocol.messages import (
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.site.ledger.entries import LedgerEntry
 
+ConfigurationFilter: TypeAlias = Callable[[StudyTerms, FloatArray], BoolArray]
+
 
 def _select_none(terms: StudyTerms, codes: FloatArray) -> BoolArray:
     return np.zeros(len(codes), np.bool_)
@@ -29,6 +32,7 @@ class SiteRules:
     Attributes:
         check_study: Returns a reason to decline a study, or None.
         select_blocked: Returns which configurations of a study the site no longer trains.
+        select_deferred: Returns which ones stay queued until the site has diagnosed a failure.
     """
 
     budget: SiteBudget | None
@@ -36,7 +40,8 @@ class SiteRules:
     check_study: Callable[[StudyTerms], str | None]
     named_datasets: dict[str, DatasetProfile] = field(default_factory=dict)
     allowed_studies: tuple[str, ...] | None = None
-    select_blocked: Callable[[StudyTerms, FloatArray], BoolArray] = _select_none
+    select_blocked: ConfigurationFilter = _select_none
+    select_deferred: ConfigurationFilter = _select_none
 
     @property
     def profile(self) -> SiteProfile:

@@ -30,7 +30,7 @@ from blindtune.site.ledger.entries import (
     RoundSecretsStored,
     RoundsEnded,
 )
-from blindtune.site.ledger.state import CONFIRMATION, LedgerState
+from blindtune.site.ledger.state import LedgerState
 
 MAX_ROUNDS_IN_FLIGHT = 512
 
@@ -240,7 +240,7 @@ class SiteRounds:
                 "the plan digest does not match this site's session table, settings or study terms"
             )
         extra_rows = rows[np.flatnonzero(plan.extra_value_counts[: len(rows)])]
-        if not self._ledger.select_flag(extra_rows, CONFIRMATION).all():
+        if not trials.is_confirmation[extra_rows].all():
             raise RuleViolationError("the plan has reported metrics outside a confirmation")
         return rows
 

@@ -111,6 +111,12 @@ class SiteCore:
         """Decline evaluations whose trainer crashed or timed out."""
         self._assignments.decline_failures(evaluation_ids)
 
+    def handle_failed_attempt(
+        self, study_index: int, evaluation_id: int, is_confirmation: bool
+    ) -> None:
+        """Charge a training that failed and will be retried."""
+        self._budgets.charge_failed_attempt(study_index, evaluation_id, is_confirmation)
+
     def handle_message(self, replica: int, message: messages.CoordinatorMessage) -> None:
         """Process one message from a replica."""
         try:

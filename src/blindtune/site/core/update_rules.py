@@ -36,15 +36,17 @@ def convert_sync_to_update(sync: Sync, ledger: LedgerState) -> Update:
 def find_continued_trials(update: Update, ledger: LedgerState) -> IntArray:
     """Return the stable ids of the trials that a checked update opens with their checkpoints.
 
-    Under a new roster version, no checkpoint passes to a trial of another study.
+    Under a new roster version, no checkpoint passes to a trial of another study or number.
     """
     trial_ids = get_stable_trial_ids(update.opened_ids)
     if update.position.roster_version == ledger.position.roster_version:
         return trial_ids
     rows = find_sorted(get_stable_trial_ids(ledger.trials.evaluation_ids), trial_ids)
     is_continued = [
-        row >= 0 and ledger.catalog.terms[ledger.trials.study_indices[row]] == update.studies[index]
-        for row, index in zip(rows, update.study_indices, strict=True)
+        row >= 0
+        and ledger.catalog.terms[ledger.trials.study_indices[row]] == update.studies[index]
+        and ledger.trials.trial_number[row] in (number, -1)
+        for row, index, number in zip(rows, update.study_indices, update.trial_numbers, strict=True)
     ]
     return trial_ids[np.array(is_continued, np.bool_)]
 
@@ -82,9 +84,11 @@ def check_update(update: Update, ledger: LedgerState, roster: Roster) -> list[St
     closed_count = len(ledger.trials.find_open_rows(update.closed_ids))
     if not is_same_roster and closed_count != len(ledger.trials):
         raise RuleViolationError("an evaluation of an earlier roster version is still open")
-    if len(ledger.trials) - closed_count + len(update.opened_ids) > MAX_OPEN_EVALUATIONS:
+    open_count = len(ledger.trials) - closed_count + len(update.opened_ids)
+    if open_count > MAX_OPEN_EVALUATIONS:
         raise RuleViolationError(f"more than {MAX_OPEN_EVALUATIONS} evaluations are open")
     _check_opened_evaluations(update, ledger, studies)
+    _check_trial_numbers(update, ledger, open_count)
     _check_assignments(update, roster)
     return studies
 
@@ -112,14 +116,17 @@ def check_restored_charges(
         raise RuleViolationError("a restored charge names another study than its trial has")
 
 
+def _check_trial_numbers(update: Update, ledger: LedgerState, open_count: int) -> None:
+    lacks_numbers = (ledger.trials.trial_number[:1] < 0).any()
+    valid_counts = open_count, open_count if lacks_numbers else len(update.study_indices)
+    if len(update.trial_numbers) not in valid_counts or (update.trial_numbers < 0).any():
+        raise RuleViolationError("an update has missing or negative trial_numbers")
+
+
 def _check_assignments(update: Update, roster: Roster) -> None:
     for assignment in update.assignments:
-        if (
-            len(assignment.sites) != count_bitmap_bytes(roster.site_count)
-            or len(assignment.trial_numbers) != len(assignment.evaluation_ids)
-            or (assignment.trial_numbers < 0).any()
-        ):
-            raise RuleViolationError("an assignment has an invalid bitmap or invalid trial numbers")
+        if len(assignment.sites) != count_bitmap_bytes(roster.site_count):
+            raise RuleViolationError("an assignment has an invalid bitmap")
 
 
 def _check_opened_evaluations(

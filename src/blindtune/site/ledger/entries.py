@@ -62,9 +62,14 @@ class ExposureCharged(Entry, frozen=True):
 
 
 class TrainingsFailed(Entry, frozen=True):
-    """The charges of these evaluations can no longer be freed, and they are not trained again."""
+    """The charges of these evaluations can no longer be freed, and they are not started again.
+
+    Attributes:
+        closed_costs: By dataset, the cost of a training that failed after its charge was freed.
+    """
 
     evaluation_ids: IntArray
+    closed_costs: dict[str, float] = {}
 
 
 class FailureChargesRestored(Entry, frozen=True):

@@ -23,7 +23,7 @@ from blindtune.schema.errors import BlindtuneError
 
 LEDGER_FILE_NAME = "ledger.sqlite"
 APPLICATION_ID = int.from_bytes(b"BTSL")
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 MAX_ALARM_COUNT = 1000
 MAX_ALARM_LENGTH = 1000
 
@@ -176,7 +176,7 @@ class LedgerFile:
             execute("PRAGMA fullfsync = ON")
             execute("PRAGMA cache_size = -256")
             if version < FORMAT_VERSION:
-                # An earlier release would ignore the exposure charges, so it must refuse the file.
+                # An earlier release would ignore some charges, so it must refuse the file.
                 with self._open_transaction(is_durable=True):
                     execute(f"PRAGMA user_version = {FORMAT_VERSION}")
 

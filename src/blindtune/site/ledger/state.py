@@ -19,7 +19,9 @@ SCORED = 1
 PLANNED = 2
 LOCKED = 4
 FAILED = 8
-CONFIRMATION = 16
+RETRIED = 32
+# Only in `Checkpoint.flags`.
+_CONFIRMATION = np.uint8(16)
 
 
 class LedgerTrials(TrialTable):
@@ -28,7 +30,7 @@ class LedgerTrials(TrialTable):
     Attributes:
         cost: Its rho, or 0 if it is not charged.
         flags: `SCORED`, `PLANNED` (a plan had this site in the cohort), `LOCKED`, `FAILED` and
-            `CONFIRMATION`.
+            `RETRIED` (it has a score after a failed attempt).
     """
 
     cost = Column(np.float64)
@@ -68,7 +70,7 @@ class LedgerState:
         return (self.trials.flags[rows] & flag).astype(np.bool_)
 
     def _find_refundable_rows(self, rows: IntArray) -> IntArray:
-        return rows[~self.select_flag(rows, PLANNED | FAILED)]
+        return rows[~self.select_flag(rows, PLANNED | FAILED | RETRIED)]
 
     def sum_refundable_units(self, rows: IntArray) -> Counter[str]:
         """Return, by dataset, the charges of `rows` that were neither planned nor failed."""
@@ -104,6 +106,9 @@ class LedgerState:
                 rows = trials.find_open_rows(entry.evaluation_ids)
                 self.failure_units += self.sum_refundable_units(rows)
                 trials.flags[rows] |= FAILED
+                for name, cost in entry.closed_costs.items():
+                    self.rho_units[name] += (units := count_rho_units(np.array([cost])))
+                    self.failure_units[name] += units
             case entries.FailureChargesRestored():
                 missing_units = _convert_amounts(entry.failure_rho) - self.failure_units
                 self.failure_units += missing_units
@@ -112,6 +117,7 @@ class LedgerState:
                 rows = trials.find_rows(entry.evaluation_ids)
                 trials.score[rows] = entry.scores
                 trials.flags[rows] |= SCORED
+                trials.flags[rows[self.select_flag(rows, FAILED)]] ^= FAILED | RETRIED
                 self.reported_scores |= entry.reported_scores
             case entries.PlanAccepted():
                 self.highest_plan_round_id = max(self.highest_plan_round_id, entry.round_id)
@@ -133,7 +139,8 @@ class LedgerState:
         self.reported_scores = dict(entry.reported_scores)
         trials.cost[:] = entry.costs
         trials.score[:] = entry.scores
-        trials.flags[:] = entry.flags
+        trials.flags[:] = entry.flags & ~_CONFIRMATION
+        trials.is_confirmation[:] = entry.flags & _CONFIRMATION
         trials.exposure[: len(entry.exposures)] = entry.exposures
 
     def _sum_charges(self, column: FloatArray, rows: IntArray) -> Counter[str]:
@@ -187,13 +194,16 @@ class LedgerState:
             update.codes,
             self.catalog.setting_counts,
         )
+        # A number that a trainer may have received never changes.
+        numbers = trials.trial_number[len(trials) - len(update.trial_numbers) :]
+        np.copyto(numbers, update.trial_numbers, where=numbers < 0)
         trials.trial_limit = update.trial_limit
         self.position = update.position
         trials.flags[trials.find_open_rows(update.waiting_ids)] |= LOCKED
         if len(update.confirmation_ids):
             # A confirmation costs more, so an evaluation cannot become one after its charge.
             confirmation_ids = np.intersect1d(update.confirmation_ids, update.opened_ids)
-            trials.flags[trials.find_rows(confirmation_ids)] |= CONFIRMATION
+            trials.is_confirmation[trials.find_rows(confirmation_ids)] = True
         while self._restored:
             self._mark_restored(self._restored.pop())
 
@@ -210,6 +220,7 @@ class LedgerState:
             study_indices=trials.study_indices,
             codes=trials.concatenate_codes(np.arange(len(trials)), self.catalog.setting_counts),
             ended_round_ids=[],
+            trial_numbers=trials.trial_number.copy(),
         )
         return entries.Checkpoint(
             update,
@@ -217,7 +228,7 @@ class LedgerState:
             self.highest_plan_round_id,
             trials.cost.copy(),
             trials.score.copy(),
-            trials.flags.copy(),
+            trials.flags | trials.is_confirmation * _CONFIRMATION,
             {name: str(units) for name, units in self.rho_units.items()},
             {name: str(units) for name, units in self.exposure_units.items()},
             trials.exposure.copy(),

@@ -129,6 +129,10 @@ class SiteAgent:
         self._alarms.append(message)
         self._has_effects.set()
 
+    def request_effects(self) -> None:
+        """Collect the core's effects after a change that no message or report caused."""
+        self._has_effects.set()
+
     def find_connection_problem(self, replica: int) -> str | None:
         """Return None only if the connection is open and the site has caught up with a leader."""
         connection = self.connections[replica]

@@ -25,7 +25,7 @@ from blindtune.site.policy import SitePolicy
 from blindtune.site.runtime.agent import SiteAgent
 from blindtune.site.runtime.connection import ConnectionSettings
 from blindtune.site.training.subprocess_backend import SubprocessBackend
-from blindtune.site.training.training import TrainerId, Training, create_training
+from blindtune.site.training.training import Evaluation, TrainerId, Training, create_training
 
 logger = logging.getLogger(__name__)
 
@@ -40,6 +40,13 @@ def create_agent_with_backend(
         backend.end_trials(trial_ids[core.select_ended_trials(trial_ids)])
         backend.wake_slots()
 
+    def charge_failed_attempt(evaluation: Evaluation) -> None:
+        """It bypasses the report batching, during which a close would free the charge."""
+        agent.core.handle_failed_attempt(
+            evaluation.study_index, evaluation.evaluation_id, evaluation.is_confirmation
+        )
+        agent.request_effects()
+
     def create_core(
         roster: Roster, site_index: int, key: IdentityKey, rules: SiteRules, ledger: LedgerState
     ) -> SiteCore:
@@ -51,8 +58,9 @@ def create_agent_with_backend(
         working_directory,
         data_directory,
         raise_alarm=lambda message: agent.raise_alarm(message),
-        on_change=lambda: agent.has_changed.set(),
+        on_change=lambda: agent.request_effects(),
         has_leader=lambda: agent.core.is_synchronized,
+        on_first_failure=charge_failed_attempt,
     )
     rules = SiteRules(
         budget=None,
@@ -61,6 +69,7 @@ def create_agent_with_backend(
         named_datasets=policy.describe_datasets(),
         allowed_studies=policy.allowed_studies,
         select_blocked=backend.select_blocked,
+        select_deferred=backend.select_deferred,
     )
     agent: SiteAgent = SiteAgent(
         kit,

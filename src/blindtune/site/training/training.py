@@ -96,7 +96,8 @@ def list_evaluations(batch: TrainingBatch) -> list[Evaluation]:
         training = create_training(terms, params, epochs, number, is_confirmation)
         evaluation_id, trial_id = int(batch.evaluation_ids[row]), int(batch.trial_ids[row])
         training = msgspec.structs.replace(training, trial_id=trial_id)
-        earlier = [] if is_confirmation else [end for end in terms.rung_epochs if end < epochs]
+        is_one_call = is_confirmation and epochs == terms.rung_epochs[-1]
+        earlier = [] if is_one_call else [end for end in terms.rung_epochs if end < epochs]
         evaluations.append(
             Evaluation(
                 evaluation_id, trial_id, is_confirmation, training, terms.index, (*earlier, epochs)
