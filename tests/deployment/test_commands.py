@@ -290,3 +290,11 @@ def test_site_list_gives_regions_and_datasets(run_cli):
     assert roster.get_dataset("xray").standby_sites == (5, 7)
     rows = run_cli("consortium", "show", "out").splitlines()[-12:]
     assert [rows[index].split()[2] for index in (2, 3, 5, 11)] == ["0", "1", "1,1,-", "9"]
+
+
+def test_default_groups_hold_sites_of_similar_size(run_cli):
+    rows = [f"s{index},{[100, 3000][index % 2]}" for index in range(8)]
+    Path("sites.csv").write_text("\n".join(["name,validation_records", *rows]))
+    run_cli(*INIT, "--generate-keys")
+    groups = load_site_kit(find_site_kit("s0")).roster.list_all_groups()
+    assert groups == [(0, 2, 4, 6), (1, 3, 5, 7)]

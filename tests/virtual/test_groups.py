@@ -48,3 +48,19 @@ def test_site_with_a_new_key_and_an_empty_disk_restores_its_charges():
     assert cluster.sites[8].core.ledger.spent_units == expected_units > 0
     spent_rho = cluster.find_leader().core.state.spent_rho["default"]
     assert spent_rho[8] == spent_rho[0]
+
+
+@pytest.mark.parametrize("slow_seconds", [1.0, 1000.0])
+def test_a_mixed_group_takes_part_and_its_founders_never_split(slow_seconds):
+    training_seconds = (slow_seconds, *[1.0] * 14)
+    cluster = build_cluster(
+        {"trial_count": 3}, site_count=12, minimum_cohort_size=8, group_size=4,
+        training_seconds=training_seconds,
+    )  # fmt: skip
+    added_keys = {f"site-{index}": cluster._add_site() for index in (12, 13, 14)}
+    cluster.roster = change_roster(cluster.roster, revoked_indices=[3], added_keys=added_keys)
+    cluster.rosters[cluster.roster.version] = cluster.roster
+    verdict = run_without_failures(cluster)
+    assert verdict.counts["study_completed"] == 1
+    assert (12 in set().union(*list_cohorts(verdict.state))) == (slow_seconds == 1)
+    assert not verdict.state.exposure.spent["default"][12:].any()
