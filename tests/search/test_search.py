@@ -148,6 +148,21 @@ def test_search_avoids_failures_at_the_optimum(
     assert study.advice.recommendation.confirmation_count == 1
 
 
+class Slope(Hill):
+    def compute_scores(self, site_index: int, params: Params, epochs: FloatArray) -> FloatArray:
+        return 0.95 - 0.8 * params["x"]
+
+
+@pytest.mark.parametrize(("seed", "concurrent_trials"), [(0, 2), (1, 4), (3, 2), (4, 4)])
+def test_search_stays_out_of_a_failing_region_when_nothing_else_can_improve(
+    seed: int, concurrent_trials: int
+) -> None:
+    objective = Slope(names="x")
+    spec = build_spec(objective, trial_count=100, concurrent_trials=concurrent_trials, seed=seed)
+    study = DrivenStudy(objective, spec, find_failures=lambda params, _: params["x"] < 0.1875)
+    assert study.run_study().get_results().has_failed.sum() <= 16
+
+
 def test_study_ends_if_every_confirmation_fails() -> None:
     spec = build_spec(Hill(), trial_count=10)
     study = DrivenStudy(Hill(), spec, find_failures=lambda _, rungs: rungs == 3).run_study()

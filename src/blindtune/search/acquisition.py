@@ -61,7 +61,9 @@ def search_candidates(
         points = sample_neighbors(space, rng.choice(parents, size), rng)
         rng.random(out=points[: size // SELECTION_RATIO])
         children = space.convert_from_unit(points)
-        gains = surrogate.forecast_codes(children).compute_improvements(incumbent, exploration)
+        gains = _compute_feasible_improvements(
+            surrogate.forecast_codes(children), incumbent, exploration
+        )
         gains *= weigh_bounds(space, children, ranked_codes)
         codes, improvements = np.vstack([codes, children]), np.r_[improvements, gains]
         rows = np.argsort(-improvements)[: size // 2]
@@ -70,6 +72,13 @@ def search_candidates(
     weights = weigh_bounds(space, codes, ranked_codes)
     batch = _select_batch(surrogate, codes, weights, incumbent, count, exploration)
     return np.vstack([batch, codes])
+
+
+def _compute_feasible_improvements(
+    forecast: Forecast, incumbent: float, exploration: float
+) -> FloatArray:
+    """Exclude likely failures. As a factor alone, no risk outweighs the others' Gaussian tails."""
+    return np.where(forecast.risks > 0.9, 0, forecast.compute_improvements(incumbent, exploration))
 
 
 def weigh_bounds(space: SearchSpace, codes: FloatArray, ranked_codes: FloatArray) -> FloatArray:
@@ -106,7 +115,7 @@ def _select_batch(
     rows = []
     for index in range(count):
         forecast = forecast._replace(relative_sds=np.sqrt(variances))
-        row = (weights * forecast.compute_improvements(incumbent, exploration)).argmax()
+        row = (weights * _compute_feasible_improvements(forecast, incumbent, exploration)).argmax()
         rows.append(row)
         weights[row] = 0.0
         column = (covariance[row] - factor[:, row] @ factor) / forecast.relative_sds[row]
