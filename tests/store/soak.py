@@ -16,7 +16,8 @@ import shutil
 import signal
 import tempfile
 import time
-from contextlib import suppress
+from collections.abc import AsyncIterator
+from contextlib import asynccontextmanager, suppress
 from pathlib import Path
 
 import numpy as np
@@ -24,7 +25,7 @@ import numpy as np
 from blindtune.store.config import StoreConfig
 from blindtune.store.etcd.channels import TlsIdentity
 from blindtune.store.etcd.client import Endpoint, EtcdRequestError
-from blindtune.store.etcd.messages import STATUS
+from blindtune.store.etcd.messages import MEMBER_REMOVE, STATUS
 from tests.store.cluster import TIMEOUT_SECONDS
 from tests.store.process_cluster import ProcessCluster
 from tests.store.replica_process import Workload
@@ -68,10 +69,30 @@ async def measure_load(cluster: ProcessCluster, seconds: float) -> None:
     print("elections:", len(cluster.get_events("elected")))
 
 
+@asynccontextmanager
+async def open_endpoint(config: StoreConfig) -> AsyncIterator[Endpoint]:
+    identity = TlsIdentity.load_files(config.ca_path, config.certificate_path, config.key_path)
+    address = f"{config.local_replica.host}:{config.local_replica.etcd_client_port}"
+    async with asyncio.timeout(TIMEOUT_SECONDS), identity.open_channel(address) as channel:
+        yield Endpoint(address, channel)
+
+
+async def move_raft_leader(cluster: ProcessCluster, index: int) -> None:
+    """Prepare the slower case, in which a fault of that replica also causes an election in etcd."""
+    method = MEMBER_REMOVE._replace(path="/etcdserverpb.Maintenance/MoveLeader")
+    request = method.request_class(id=await wait_for_voter(cluster.configs[index]))
+    for config in cluster.configs:
+        async with open_endpoint(config) as endpoint:
+            with suppress(EtcdRequestError):  # Only the Raft leader accepts it.
+                await endpoint.send_request(method, request, 3)
+
+
 async def measure_failover(cluster: ProcessCluster, repeats: int) -> None:
     times: dict[str, list[float]] = {"kill": [], "pause": [], "isolate": []}
     for fault in list(times) * repeats:
         leader, term = await cluster.wait_for_appends(random.randint(35, 45))
+        await move_raft_leader(cluster, leader)
+        await cluster.wait_for_appends(5)
         fault_time = time.monotonic()
         if fault == "isolate":
             cluster.network.isolated_index = leader
@@ -91,16 +112,13 @@ async def measure_failover(cluster: ProcessCluster, repeats: int) -> None:
     print("elections:", len(cluster.get_events("elected")), "expected:", 3 * repeats + 1)
 
 
-async def wait_for_voter(config: StoreConfig) -> None:
-    identity = TlsIdentity.load_files(config.ca_path, config.certificate_path, config.key_path)
-    address = f"{config.local_replica.host}:{config.local_replica.etcd_client_port}"
-    async with asyncio.timeout(TIMEOUT_SECONDS), identity.open_channel(address) as channel:
-        endpoint = Endpoint(address, channel)
+async def wait_for_voter(config: StoreConfig) -> int:
+    async with open_endpoint(config) as endpoint:
         while True:
             with suppress(EtcdRequestError):
                 status = await endpoint.send_request(STATUS, STATUS.request_class(), 1)
                 if status.leader and not status.is_learner:
-                    return
+                    return status.header.member_id
             await asyncio.sleep(0.1)
 
 

@@ -17,7 +17,7 @@ from blindtune.store.interface import StorageError
 REQUEST_TIMEOUT_SECONDS = 3.0
 RETRY_INTERVAL_SECONDS = 0.05
 _PROBE_TIMEOUT_SECONDS = 1.0
-_ACTIVE_PROBE_INTERVAL_SECONDS = 0.1
+_ACTIVE_PROBE_INTERVAL_SECONDS = 0.05
 _STANDBY_PROBE_INTERVAL_SECONDS = 0.5
 # Both wildcards accept IPv4, and a container often lacks the address ::1.
 _LOOPBACK_HOSTS = {"0.0.0.0": "127.0.0.1", "::": "127.0.0.1"}

@@ -21,7 +21,7 @@ logger = logging.getLogger(__name__)
 
 HEARTBEAT_INTERVAL_SECONDS = 0.2
 # A leader that is silent for this long, both in etcd and on its archive port, is replaced.
-FAILURE_TIMEOUT_SECONDS = 0.9
+FAILURE_TIMEOUT_SECONDS = 0.6
 # A leader that cannot write to etcd, or whose caller's event loop is blocked, for this long ends
 # its term, and is replaced even if it still responds on its archive port.
 STALL_TIMEOUT_SECONDS = 5.0
@@ -96,7 +96,12 @@ class Election:
     def observe_state(self, state: TailState) -> None:
         if self._state is not None and state.version < self._state.version:
             return  # A read from a member that lags.
-        if self._state is None or state.version > self._state.version:
+        previous = self._state
+        if (
+            not previous
+            or state.version > previous.version
+            or state.head.index > previous.head.index
+        ):
             self._heartbeat_time = time.monotonic()
         peer = self._peers.get(state.leader.name or "")
         if peer and peer.status and peer.status.leading_term == state.leader.term:

@@ -28,7 +28,7 @@ async def is_voter_everywhere(client: EtcdClient, member_id: int) -> bool:
         if endpoint.status is not None:
             request = MEMBER_LIST.request_class()
             response = await endpoint.send_request(MEMBER_LIST, request, REQUEST_TIMEOUT_SECONDS)
-            if not any(each.id == member_id and not each.is_learner for each in response.members):
+            if member_id not in [member.id for member in response.members if not member.is_learner]:
                 return False
     return True
 

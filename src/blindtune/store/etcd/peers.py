@@ -16,7 +16,7 @@ from blindtune.store.interface import LogEntry, StorageError
 from blindtune.store.local_log import LocalLog
 
 _SERVICE_NAME = "blindtune.store.v1.Replica"
-_STATUS_INTERVAL_SECONDS = 0.2
+_STATUS_INTERVAL_SECONDS = 0.1
 _STATUS_TIMEOUT_SECONDS = 1.0
 _ARCHIVE_TIMEOUT_SECONDS = 20.0
 
