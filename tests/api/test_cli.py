@@ -13,7 +13,7 @@ from blindtune.cli import study as study_commands
 from blindtune.protocol.records import RecommendationChanged, StudyStateChanged
 from blindtune.schema.study import EndReason, Recommendation
 from tests.api.campaign import build_spec
-from tests.api.names import MARKUP_NAME
+from tests.api.names import MARKUP_NAME, SITE_NAMES
 
 GUIDE = (Path(__file__).parents[2] / "docs/how-to-run-studies.md").read_text(encoding="utf-8")
 STUDY_FILE = re.search(r"```toml\n(.*?)```", GUIDE, re.DOTALL)[1]
@@ -118,7 +118,17 @@ def test_show_has_the_confirmed_result(confirmed_study, run_command):
 
     assert "Confirmed by 1 fresh trial without hospital-9" in output
     assert re.search(r"Gain over baseline +0.1000 \(90% interval 0.0960 to 0.1040\)", output)
-    assert re.search(r"dice +0.7000 .* baseline 0.6000", output)
+    assert re.search(r"dice +0.7000 .* baseline 0.6000 \(90% interval", output)
+
+
+def test_show_has_the_progress_and_every_missing_site(cluster, campaign, run_command):
+    result = Recommendation(0, 0.5, 0.4, 0.6, 1, tuple(range(1, 11)))
+    cluster.append_event(RecommendationChanged(0, result))
+
+    output = run_command("study", "show", "chest")
+
+    assert re.search(r"Progress +100% of 180 trials", output)
+    assert ", ".join(SITE_NAMES[1:]) in output
 
 
 def test_show_says_that_the_baseline_was_not_measured(
@@ -174,7 +184,7 @@ def test_tables_print_names_as_text(campaign, client, run_command):
 
     listing = run_command("study", "list")
 
-    assert re.search(rf"chest +completed +180 / 180 +0 +{best.estimate:.4f}", listing)
+    assert re.search(rf"chest +completed +100% of 180 trials +0 +{best.estimate:.4f}", listing)
     assert MARKUP_NAME in listing
     assert "a\\x1b[2Jb" in listing
     assert str(best.params["learning_rate"]) in run_command("study", "show", "chest")

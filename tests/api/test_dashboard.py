@@ -1,3 +1,4 @@
+import itertools
 import json
 import re
 import shutil
@@ -5,7 +6,9 @@ import shutil
 import pytest
 from playwright.sync_api import Error, expect, sync_playwright
 
-from tests.api.campaign import build_spec
+from blindtune.protocol import records
+from blindtune.schema.study import EndReason, Recommendation
+from tests.api.campaign import PARAMS, build_spec
 from tests.api.names import MARKUP_NAME, SITE_NAMES
 
 expect.set_options(timeout=60_000)
@@ -192,15 +195,156 @@ def test_phone_shows_distinct_names_scores_and_accurate_texts(cluster, campaign,
     row.scroll_into_view_if_needed()
     expect(row.get_by_role("meter")).to_be_in_viewport(ratio=1)
     expect(row.get_by_text("↓")).to_be_in_viewport(ratio=0.99)
-    expect(row.locator(".truncated")).not_to_contain_text("fold-1")
-    assert row.locator(".name").evaluate("name => name.scrollWidth === name.clientWidth")
+    expect(row.locator("a .truncated")).not_to_contain_text("fold-1")
+    assert row.locator("a .name").evaluate("name => name.scrollWidth === name.clientWidth")
     row.get_by_role("link").click()
     expect(page.locator(".page-header")).to_contain_text("lower is better")
     expect(page.locator(".statistics").get_by_text("↓")).to_be_in_viewport()
-    expect(page.get_by_text("Finished trials")).to_be_in_viewport()
+    expect(page.get_by_text("Progress")).to_be_in_viewport()
     expect(page.locator("#page")).to_contain_text("No setting has a detectable effect")
     assert page.evaluate("document.documentElement.scrollWidth") == 360
 
     page.goto(f"{cluster.urls[0]}/#/studies/{names[1]}")
     expect(page.locator("#page")).to_contain_text("ended without a recommendation")
     expect(page.locator("#page")).not_to_contain_text("yet")
+
+
+def open_study(page, cluster, name):
+    page.goto(f"{cluster.urls[0]}/#token={cluster.kits['viewer'].token}&page=%23/studies/{name}")
+
+
+def test_settings_are_shown_and_copied_with_their_exact_types(cluster, campaign, client, page):
+    values = {"max_features": 1.0, "depth": 1, "label": "1", "sizes": [2.0, 2], "flag": True}
+    space = {name: {"type": "categorical", "choices": [value]} for name, value in values.items()}
+    space["rate"] = {"type": "float", "low": 0.0, "high": 3.0, "step": 1.0}
+    campaign.add_study(build_spec("typed", search_space=space), 1, 9)
+    params = client.get_study("typed").recommendation.params
+    page.context.grant_permissions(["clipboard-read", "clipboard-write"])
+    open_study(page, cluster, "typed")
+
+    settings = page.get_by_role("region", name="Recommended settings")
+    settings.get_by_role("button", name="Copy as JSON").click()
+    copied = json.loads(page.evaluate("navigator.clipboard.readText()"))
+    assert repr(copied) == repr(values | {"rate": float(params["rate"])})
+    expect(settings.locator("dd")).to_have_text(list(map(json.dumps, params.values())))
+
+
+@pytest.mark.parametrize("is_replica_down", [False, True])
+def test_signing_out_leaves_no_data_for_the_next_user(cluster, campaign, page, is_replica_down):
+    open_study(page, cluster, "chest")
+    expect(page.locator("h1")).to_have_text("chest")
+    if is_replica_down:
+        cluster.stop_replica("replica-0")
+
+    page.get_by_role("button", name="Sign out").click()
+    page.get_by_label("Access token").fill("wrong")
+    page.keyboard.press("Enter")
+
+    cause = "does not answer" if is_replica_down else "not valid"
+    expect(page.get_by_role("alert")).to_contain_text(cause)
+    assert not re.search(r"chest|learning_rate|\d\.\d{4}", page.content() + page.url)
+
+
+def test_a_revoked_token_ends_the_session(cluster, campaign, page, monkeypatch):
+    open_study(page, cluster, "chest")
+    expect(page.locator("h1")).to_have_text("chest")
+
+    monkeypatch.setattr(type(cluster.replicas[0].kit), "authenticate_token", lambda *_: None)
+
+    expect(page.get_by_role("alert")).to_contain_text("revoked")
+    assert "chest" not in page.content()
+    assert page.evaluate("localStorage.length") == 0
+
+
+def test_a_link_with_a_bad_token_signs_no_tab_out(cluster, campaign, client, page):
+    sign_in(page, cluster)
+    expect(page.locator("#study-links a")).to_have_count(2)
+
+    new_tab = page.context.new_page()
+    new_tab.goto(f"{cluster.urls[0]}/#token=wrong")
+    expect(new_tab.get_by_role("alert")).to_have_text("This token is not valid.")
+
+    client.create_study(build_spec("added"))
+    expect(page.locator("#study-links a").nth(2)).to_be_visible()
+
+
+def test_banner_names_a_replica_that_is_down_and_links_only_to_live_ones(cluster, campaign, page):
+    sign_in(page, cluster)
+    cluster.stop_replica("replica-1")
+    expect(page.get_by_role("status")).to_contain_text("replica-1 does not answer")
+
+    cluster.stop_replica("replica-0")
+
+    links = page.get_by_role("status").get_by_role("link")
+    expect(links).to_have_text(["Open replica-2 (leader)"])
+
+
+def test_an_unknown_study_and_a_filter_without_matches_are_explained(cluster, campaign, page):
+    open_study(page, cluster, "absent")
+    expect(page.locator("#page")).to_contain_text("no study named 'absent'")
+    expect(page.locator("#study-links a")).to_have_count(2)
+
+    page.get_by_label("Filter studies").fill("absent")
+    expect(page.locator("#study-links")).to_have_text("No study matches the filter.")
+
+
+def test_result_lists_every_missing_site_and_the_end_reason(cluster, campaign, client, page):
+    result = Recommendation(0, 0.5, 0.4, 0.6, 1, tuple(range(1, 11)))
+    cluster.append_event(records.RecommendationChanged(0, result))
+    reason = EndReason.SITE_BUDGETS
+    cluster.append_event(records.StudyStateChanged(0, reason.state, "4 budgets are spent", reason))
+    open_study(page, cluster, "chest")
+
+    confirmation = page.get_by_role("region", name="Confirmation")
+    expect(confirmation).to_contain_text(", ".join(SITE_NAMES[1:]))
+    expect(page.locator(".page-header .badge")).to_have_text("budget exhausted")
+    expect(page.locator("#page > .notice")).to_contain_text("4 budgets are spent")
+    expect(page.locator(".statistics")).to_contain_text(re.compile(r"0.5000 ↑90%: 0.4000 . 0.6000"))
+
+
+def test_recommended_trial_is_pinned_under_its_original_number(cluster, campaign, client, page):
+    metrics = {"metric": "accuracy", "reported_metrics": ("dice",)}
+    campaign.add_study(build_spec("pinned", baseline=PARAMS, **metrics), 1, 30, open_count=1)
+    trial = client.get_analysis("pinned").trials[-1].trial
+    cluster.append_event(records.RecommendationChanged(2, Recommendation(trial, 0.5, 0.4, 0.6)))
+    campaign.confirm_study("pinned", [0.9, 0.7], [0.8, 0.6], missing_site=9)
+    open_study(page, cluster, "pinned")
+
+    expect(page.get_by_role("region", name="Recommended")).to_contain_text(f"trial {trial} ·")
+    expect(page.locator(".selectable td").first).to_have_text(f"{trial} recommended")
+
+
+@pytest.mark.parametrize("width", [360, 1280])
+def test_every_figure_is_readable_without_a_mouse(cluster, campaign, page, width):
+    setting = {"type": "float", "low": 0.0, "high": 1.0}
+    space = {f"MAXIMUM_WARMUP_MOMENTUM_{index}": setting for index in range(12)}
+    name = "a-very-long-study-name-" * 3
+    campaign.add_study(build_spec(name, trainer=name, search_space=space), 1, 30, open_count=2)
+    page.set_viewport_size({"width": width, "height": 1200})
+    sign_in(page, cluster)
+    expect(page.get_by_role("button", name="Time left")).to_be_in_viewport(ratio=1)
+    assert page.locator(".table").evaluate("table => table.scrollWidth === table.clientWidth")
+
+    page.locator("td a", has_text=name).click()
+    expect(page.locator(".funnel > div").first).to_contain_text("10 promoted20 pruned2 open")
+    chart = page.get_by_role("img", name="Parallel coordinates").bounding_box()
+    titles = [title.bounding_box() for title in page.locator(".axis-title").all()]
+    assert len(titles) >= 4
+    for left, right in itertools.combinations(titles, 2):
+        is_apart = abs(left["y"] - right["y"]) >= left["height"]
+        assert is_apart or left["x"] + left["width"] <= right["x"]
+    assert all(0 <= box["x"] - chart["x"] <= chart["width"] - box["width"] for box in titles)
+
+
+def test_sorting_keeps_the_scroll_offsets(cluster, campaign, page):
+    page.set_viewport_size({"width": 800, "height": 500})
+    sign_in(page, cluster)
+    page.get_by_role("link", name="Consortium").click()
+    button, table = page.get_by_role("button", name="Exposure spent"), page.locator(".table").last
+    button.focus()
+    offsets = table.evaluate("table => [table.scrollLeft, scrollY]")
+
+    page.keyboard.press("Enter")
+
+    expect(page.locator("[aria-sort]")).to_have_text("Exposure spent")
+    assert table.evaluate("table => [table.scrollLeft, scrollY]") == offsets and all(offsets)

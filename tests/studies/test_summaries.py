@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from blindtune.coordinator.api.finish_time import estimate_end_time
+from blindtune.coordinator.api.finish_time import estimate_end_time, estimate_progress
 from blindtune.coordinator.api.notices import describe_result
 from blindtune.coordinator.api.results import capture_recommendations
 from blindtune.protocol.trial_table import get_rungs
@@ -39,3 +39,14 @@ def test_finish_time_separates_the_overhead_from_the_time_per_epoch(overhead, ep
         end_times.append(estimate_end_time(study, campaign.state.history, campaign.now))
     durations = np.array(end_times[3:]) - start_time
     assert durations == pytest.approx(campaign.now - start_time, rel=0.2)
+
+
+@pytest.mark.parametrize("limit", [{}, {"max_epochs": 40}, {"max_seconds": 9}])
+def test_progress_rises_steadily_while_trials_wait(limit):
+    campaign = ScriptedCampaign()
+    study, fractions = campaign.create_study(trial_count=24, concurrent_trials=2, **limit), [0.0]
+    while not study.progress.state.is_terminal:
+        campaign.run_steps(1)
+        fractions.append(estimate_progress(study, campaign.now))
+    assert fractions[-2] < fractions[-1] == 1
+    assert 0 <= np.diff(fractions).min() <= np.diff(fractions).max() < 0.4

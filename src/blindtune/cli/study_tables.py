@@ -37,7 +37,7 @@ def build_study_list(studies: Sequence[Study]) -> Table:
     )
     return build_table(
         ["Study", "State"],
-        ["Trials", "Open", "Best score", "90% interval", "Expected finish"],
+        ["Progress", "Open", "Best score", "90% interval", "Expected finish"],
         rows,
     )
 
@@ -73,10 +73,12 @@ def _iterate_summary_rows(study: Study) -> Iterator[tuple[str, object]]:
     if study.expected_end_time is not None:
         yield "Expected finish", _format_time(study.expected_end_time)
     unfinished = f"{study.open_trial_count:,} open, {study.waiting_trial_count:,} waiting"
-    yield "Trials", f"{_format_progress(study)} finished, {unfinished}"
+    yield "Progress", f"{_format_progress(study)} ({unfinished})"
     yield "Result", study.result_summary
     if (best := study.recommendation) is None:
         return
+    if best.missing_sites:
+        yield "Missing sites", ", ".join(best.missing_sites)
     yield "Best score", _describe_estimate(best, spec.score_range)
     if best.is_baseline:
         yield "Gain over baseline", "none: no trial beat the baseline"
@@ -84,9 +86,9 @@ def _iterate_summary_rows(study: Study) -> Iterator[tuple[str, object]]:
         yield "Gain over baseline", _describe_estimate(best.gain, spec.score_range)
     for name, value in best.metrics.items():
         baseline = best.baseline_metrics.get(name)
-        suffix = f", baseline {baseline.estimate:.4f}" if baseline else ""
+        suffix = f", baseline {_describe_estimate(baseline)}" if baseline else ""
         yield name, _describe_estimate(value) + suffix
-    yield "Best trial", best.trial
+    yield "Best trial", best.original_trial
     yield from ((f"  {name}", value) for name, value in best.params.items())
 
 
@@ -95,7 +97,7 @@ def _format_state(study: Study) -> Text:
 
 
 def _format_progress(study: Study) -> str:
-    return f"{study.finished_trial_count:,} / {study.spec.trial_count:,}"
+    return f"{study.progress:.0%} of {study.spec.trial_count:,} trials"
 
 
 def _format_time(unix_time: float | None) -> str:

@@ -87,6 +87,7 @@ class RecommendedTrial(msgspec.Struct, frozen=True, kw_only=True):
     `confirmation_count` fresh trials measured it, at all sites but `missing_sites`. With 0, it is
     a model's estimate. `gain` is the improvement over the baseline, positive when better.
     `metrics` and `baseline_metrics` hold `reported_metrics`, with intervals of the privacy noise.
+    `trial` can be a confirmation. `original_trial` is the first trial that released `params`.
     """
 
     time: float
@@ -101,6 +102,7 @@ class RecommendedTrial(msgspec.Struct, frozen=True, kw_only=True):
     gain: Estimate | None = None
     metrics: dict[str, Estimate] = {}
     baseline_metrics: dict[str, Estimate] = {}
+    original_trial: int | None = None
 
 
 class RungSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -123,6 +125,7 @@ class RungSummary(msgspec.Struct, frozen=True, kw_only=True):
 class Study(msgspec.Struct, frozen=True, kw_only=True):
     """A study's definition and progress.
 
+    `progress` is the fraction of the study's work that is done. It is 1 only in state `completed`.
     `finished_trial_count` counts pruned and completed trials, and ends at `spec.trial_count`.
     `notice` says why the study makes no progress or ended early, and `result_summary` how well the
     recommendation is confirmed. A waiting trial has a release, and is not yet promoted or pruned.
@@ -144,6 +147,7 @@ class Study(msgspec.Struct, frozen=True, kw_only=True):
     waiting_trial_count: int = 0
     expected_end_time: float | None = None
     end_reason: EndReason | None = None
+    progress: float = 0.0
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):

@@ -71,7 +71,7 @@ def _build_curves(study: Study, space: SearchSpace, columns: EvaluationColumns) 
     sign = -1 if study.spec.direction == "maximize" else 1
     last_means = means[trials, release_counts[trials] - 1]
     order = np.lexsort((sign * last_means, -release_counts[trials]))
-    recommended_trial = _find_recommended_curve(study, columns, trials[order])
+    recommended_trial = study.recommendation.original_trial if study.recommendation else -1
     is_selected = trials == recommended_trial
     is_selected[order[:BEST_TRIAL_COUNT]] = True
     is_selected[sample_indices(len(trials), SAMPLED_TRIAL_COUNT)] = True
@@ -92,15 +92,6 @@ def _build_curves(study: Study, space: SearchSpace, columns: EvaluationColumns) 
             strict=True,
         )
     ]
-
-
-def _find_recommended_curve(study: Study, columns: EvaluationColumns, trials: IntArray) -> int:
-    """Return the first of `trials` with the recommended settings: a confirmation has no curve."""
-    if study.recommendation is None:
-        return -1
-    bits = columns.codes.view(np.uint64)
-    matches = trials[(bits == bits[study.recommendation.trial]).all(axis=1)[trials]]
-    return int(matches[0]) if len(matches) else -1
 
 
 def _build_ticks(space: SearchSpace, index: int) -> list[tuple[float, Any]]:

@@ -1,4 +1,4 @@
-"""Extrapolates a running study's finish time from its recent evaluations."""
+"""Estimates how much of a study's work is done, and when it finishes."""
 
 import math
 
@@ -9,10 +9,31 @@ from blindtune.coordinator.state.tables import History
 from blindtune.privacy.planner import compute_evaluation_counts
 from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.study import StudyState
 from blindtune.search.budget import plan_confirmations
 
 # The campaign's latest evaluations. A bound keeps the cost independent of the campaign's size.
 WINDOW_ROW_COUNT = 50_000
+MAX_UNFINISHED_PROGRESS = 0.99
+
+
+def estimate_progress(study: Study, now: float) -> float:
+    """Return the larger of the released fraction of the epochs and the elapsed one of the time."""
+    if study.progress.state == StudyState.COMPLETED:
+        return 1.0
+    spec, trials = study.spec, study.trials
+    is_released = ~np.isnan(trials.means)
+    confirmation_epochs = plan_confirmations(spec) * spec.rung_epochs[-1]
+    planned_epochs = study.added_epochs @ compute_evaluation_counts(spec)
+    planned_epochs = min(planned_epochs, spec.max_epochs or math.inf)
+    search_epochs = is_released[~trials.is_confirmation].sum(axis=0) @ study.added_epochs
+    # An extended study confirms anew.
+    first_trial = np.flatnonzero(~trials.is_confirmation).max(initial=-1) + 1
+    released = [search_epochs, is_released[first_trial:].sum() * spec.rung_epochs[-1]]
+    planned = [max(planned_epochs - confirmation_epochs, 1), confirmation_epochs]
+    time_fraction = study.progress.get_running_seconds(now) / (spec.max_seconds or math.inf)
+    fraction = max(np.minimum(released, planned).sum() / sum(planned), time_fraction)
+    return float(min(fraction, MAX_UNFINISHED_PROGRESS))
 
 
 def estimate_end_time(study: Study, history: History, now: float) -> float | None:

@@ -20,6 +20,8 @@ def capture_recommendations(
 ) -> Callable[[], list[RecommendedTrial]]:
     """Copy what can change, and return the conversion of `history` as a function."""
     codes = study.trials.codes[[entry.trial for _, entry in history]]
+    released_trials = np.flatnonzero(~np.isnan(study.trials.means).all(axis=1))
+    bits = study.trials.codes.view(np.uint64)
     names, baseline = study.spec.reported_metrics, study.spec.baseline
     reported: dict[bytes, list[list[tuple[float, float]]]] = {}
     for trial, values in study.progress.reported.items():
@@ -29,6 +31,12 @@ def capture_recommendations(
         releases = reported.get(code.tobytes())
         return _pool_metrics(names, np.array(releases)) if releases else {}
 
+    def find_original_trial(trial: int) -> int:
+        candidates = released_trials
+        for column in bits.T:
+            candidates = candidates[column[candidates] == column[trial]]
+        return int(candidates.min(initial=trial))
+
     def build_recommendations() -> list[RecommendedTrial]:
         baseline_metrics = {}
         if reported and baseline is not None:
@@ -37,6 +45,7 @@ def capture_recommendations(
             RecommendedTrial(
                 time=unix_time,
                 trial=entry.trial,
+                original_trial=find_original_trial(entry.trial),
                 params=params,
                 estimate=entry.estimate,
                 lower_bound=entry.lower_bound,

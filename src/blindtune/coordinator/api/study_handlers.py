@@ -86,7 +86,7 @@ async def cancel_study(context: ApiContext, name: str) -> Study:
 
 
 async def enqueue_trials(context: ApiContext, name: str, body: EnqueueRequest) -> Study:
-    """Run configurations before further proposals, except those that were enqueued before."""
+    """Run configurations before further proposals. Each runs once, unless it is abandoned."""
     return await _change_study(context, EnqueueTrials(name, body.params))
 
 

@@ -11,7 +11,7 @@ from collections.abc import Callable
 import numpy as np
 
 from blindtune.coordinator.api.context import ReplicaInterface
-from blindtune.coordinator.api.finish_time import estimate_end_time
+from blindtune.coordinator.api.finish_time import estimate_end_time, estimate_progress
 from blindtune.coordinator.api.notices import build_notice, describe_result
 from blindtune.coordinator.api.results import capture_recommendations
 from blindtune.coordinator.state.campaign import CampaignState
@@ -60,6 +60,7 @@ def build_study(replica: ReplicaInterface, state: CampaignState, study: Study) -
         open_trial_count=progress.open_count,
         waiting_trial_count=progress.waiting_count,
         finished_trial_count=progress.finished_count,
+        progress=estimate_progress(study, time.time()),
         rungs=rungs,
         recommendation=best,
         result_summary=describe_result(study, best),

@@ -1,5 +1,7 @@
 // Authenticated reads of the HTTP API. All tabs share the token until the user signs out.
 
+import { parseJson } from "./json.js";
+
 const TOKEN_KEY = "blindtune-token";
 const TIMEOUT_MILLISECONDS = 10000;
 
@@ -14,16 +16,16 @@ export const getToken = () => localStorage.getItem(TOKEN_KEY);
 export const setToken = (token) => localStorage.setItem(TOKEN_KEY, token);
 export const clearToken = () => localStorage.removeItem(TOKEN_KEY);
 
-export async function fetchJson(path, allowStale) {
+export async function fetchJson(path, allowStale, token = getToken()) {
   const response = await fetch(`/api/v1${path}`, {
     headers: {
       // Encoding leaves a valid token unchanged and makes any other text a legal header value.
-      Authorization: `Bearer ${encodeURI(getToken())}`,
+      Authorization: `Bearer ${encodeURI(token)}`,
       "Blindtune-Allow-Stale": String(allowStale),
     },
     signal: AbortSignal.timeout(TIMEOUT_MILLISECONDS),
   });
-  const body = await response.json();
+  const body = parseJson(await response.text());
   if (!response.ok) throw new ApiError(response.status, body.error);
   return body;
 }

@@ -1,7 +1,7 @@
 // Components that several pages use.
 
 import { createHtml, getElement } from "./dom.js";
-import { preserveFocus } from "./interaction.js";
+import { preserveViewState } from "./interaction.js";
 
 const NAME_TAIL_LENGTH = 8;
 const segmenter = new Intl.Segmenter();
@@ -82,7 +82,7 @@ export function createMeter(fraction, tone = "accent") {
 }
 
 export function createProgressMeter(study) {
-  return createMeter(study.finished_trial_count / study.spec.trial_count, STUDY_TONES[study.state]);
+  return createMeter(study.progress, STUDY_TONES[study.state]);
 }
 
 export function showTooltip(event, title, entries) {
@@ -106,12 +106,13 @@ export function hideTooltip() {
 }
 
 /**
- * A column is {title, render(row), getKey(row)?, isNumeric?, isOptional?}. One with `getKey` is
- * sortable, and an optional one is hidden on a narrow screen.
+ * A column is {title, render(row), getKey(row)?, isNumeric?, isOptional?, isFlexible?}. One with `getKey`
+ * is sortable, an optional one is hidden on a narrow screen, and flexible ones share the remaining width.
  * `order` ({title, sign}) is updated in place, so that the sort order survives a refresh.
  */
 export function createTable(columns, rows, order = {}) {
-  const getClass = (column) => `${column.isNumeric ? "number" : ""} ${column.isOptional ? "optional" : ""}`;
+  const getClass = (column) =>
+    [column.isNumeric && "number", column.isOptional && "optional", column.isFlexible && "flexible"].filter(Boolean).join(" ");
   const sortColumn = columns.find((column) => column.getKey && column.title === order.title);
   const compareRows = (left, right) => {
     const [leftKey, rightKey] = [sortColumn.getKey(left), sortColumn.getKey(right)];
@@ -121,7 +122,7 @@ export function createTable(columns, rows, order = {}) {
   const createHeaderCell = (column) => {
     const sortRows = () => {
       Object.assign(order, { title: column.title, sign: column === sortColumn ? -order.sign : 1 });
-      preserveFocus(table.parentNode, () => table.replaceWith(createTable(columns, rows, order)));
+      preserveViewState(table.parentNode, () => table.replaceWith(createTable(columns, rows, order)));
     };
     const direction = order.sign > 0 ? "ascending" : "descending";
     return createHtml(

@@ -97,8 +97,8 @@ export function createConsortiumPage() {
   const order = {};
   return {
     title: "Consortium",
-    paths: ["/replicas", "/sites", "/offers"],
-    render(container, { status, data: [replicas, sites, offers] }) {
+    paths: ["/sites", "/offers"],
+    render(container, { status, replicas, data: [sites, offers] }) {
       const getParticipation = (site) => Math.min(site.release_count / (status.release_count || 1), 1);
       const legend = createLegend([
         ["connected", "var(--accent)"],

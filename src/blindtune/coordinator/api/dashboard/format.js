@@ -1,5 +1,7 @@
 // Conversion of numbers, times and names to display text.
 
+import { formatJson } from "./json.js";
+
 const countFormat = new Intl.NumberFormat("en-US");
 
 export const formatCount = (count) => countFormat.format(count);
@@ -20,19 +22,24 @@ export function truncateText(text, length) {
 export const formatTime = (seconds) =>
   new Date(1000 * seconds).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
 
-/** Format a setting's value. Only a float is rounded, to the digits that its range and step need. */
-export function formatValue(value, { type, low, high, step } = {}) {
-  if (typeof value === "string") return value;
-  if (type !== "float" || [low, high].includes(value)) return JSON.stringify(value);
+/**
+ * Format the setting `holder[key]`. Only a float is rounded, to the digits that its range and step
+ * need. A string has quotes if it resembles another type.
+ */
+export function formatValue(holder, key, { type, low, high, step }) {
+  const value = holder[key];
+  if (typeof value === "string" && Number.isNaN(Number(value)) && !/^(true|false|null|[[{"].*)$/.test(value)) return value;
+  if (type !== "float" || [low, high].includes(value)) return formatJson(holder, key);
   const resolution = step ? step / 100 : (high - low) / 50;
   const digitCount = Math.ceil(Math.log10(Math.abs(value))) - Math.floor(Math.log10(resolution));
   const rounded = Number(value.toPrecision(Math.min(Math.max(digitCount, 3), 17)));
-  return rounded && Math.abs(rounded) < 1e-3 ? rounded.toExponential() : String(rounded);
+  if (Number.isInteger(rounded)) return rounded.toFixed(1);
+  return Math.abs(rounded) < 1e-3 ? rounded.toExponential() : String(rounded);
 }
 
 /** Return [name, text] pairs. */
 export const formatParams = (params, spec) =>
-  Object.entries(params).map(([name, value]) => [name, formatValue(value, spec.search_space[name])]);
+  Object.keys(params).map((name) => [name, formatValue(params, name, spec.search_space[name])]);
 
 /** Format `score` with a resolution of 1e-4 of the study's score range. */
 export function formatScore(score, spec) {

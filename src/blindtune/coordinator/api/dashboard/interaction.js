@@ -17,11 +17,16 @@ export function isUserInteracting() {
 
 const getFocusKey = (element) => element.getAttribute("href") ?? element.ariaLabel ?? element.textContent;
 
-/** Call `replaceContent`, and move the focus to the successor of the element that had it. */
-export function preserveFocus(container, replaceContent) {
+/** Call `replaceContent`, and pass the focus and the tables' scroll offsets on to the new elements. */
+export function preserveViewState(container, replaceContent) {
   const focused = document.activeElement;
   const hasFocus = container.contains(focused);
+  const offsets = [...container.querySelectorAll(".table")].map((table) => table.scrollLeft);
+  // A fixed height keeps the page's scroll offset during a layout pass over partial content.
+  document.body.style.minHeight = `${document.body.scrollHeight}px`;
   replaceContent();
+  container.querySelectorAll(".table").forEach((table, index) => table.scrollTo(offsets[index], 0));
+  queueMicrotask(() => (document.body.style.minHeight = ""));
   if (!hasFocus) return;
   const candidates = [...container.querySelectorAll("a, button, [tabindex]")];
   candidates.find((element) => getFocusKey(element) === getFocusKey(focused))?.focus({ preventScroll: true });

@@ -5,8 +5,8 @@ import { renderBanner } from "./banner.js";
 import { buildStudyLink, createName, createPlaceholder, createProgressMeter, hideTooltip } from "./components.js";
 import { createConsortiumPage } from "./consortium-page.js";
 import { createHtml, getElement } from "./dom.js";
-import { formatBestScore } from "./format.js";
-import { isUserInteracting, preserveFocus } from "./interaction.js";
+import { formatPercent } from "./format.js";
+import { isUserInteracting, preserveViewState } from "./interaction.js";
 import { createOverviewPage } from "./overview-page.js";
 import { createStudyPage } from "./study-page.js";
 
@@ -29,21 +29,50 @@ function createPage(hash) {
 
 async function fetchSnapshot(paths, isStale) {
   try {
-    const requests = ["/status", "/studies", ...paths].map((path) => fetchJson(path, isStale));
-    const [status, studies, ...data] = await Promise.all(requests);
-    return { status, studies, data, isStale };
+    const requests = ["/status", "/studies", "/replicas", ...paths].map((path) => fetchJson(path, isStale));
+    // A follower forwards `/status` to the leader, unless a stale answer is allowed.
+    const [localStatus, status, studies, replicas, ...data] = await Promise.all([fetchJson("/status", true), ...requests]);
+    return { localName: localStatus.replica_name, status, studies, replicas, data, isStale };
   } catch (error) {
+    if (error.status === 404 && paths.length) return { ...(await fetchSnapshot([], isStale)), pageError: error.message };
     if (error.status === 503 && !isStale) return fetchSnapshot(paths, true);
     throw error;
   }
 }
 
-function showLogin(message) {
-  clearToken();
+/** Stop polling, and remove everything that a token has read. */
+function clearSession() {
+  clearTimeout(pollTimer);
   refreshCount += 1;
+  page = snapshot = sidebarSnapshot = confirmedTime = null;
+  for (const id of ["page", "banner", "tooltip", "study-links", "study-count", "site-count"]) getElement(id).replaceChildren();
+  getElement("study-filter").value = "";
+  getElement("application").hidden = true;
+  document.title = "blindtune";
+  hideTooltip();
+}
+
+function showLogin(message) {
+  clearSession();
   getElement("login-error").textContent = message;
   getElement("login").hidden = false;
-  getElement("application").hidden = true;
+}
+
+/** All tabs share the stored token, so only one that the replica has accepted replaces it. */
+async function signIn(token) {
+  clearSession();
+  try {
+    await fetchJson("/status", true, token);
+  } catch (error) {
+    return showLogin(error.status === 401 ? "This token is not valid." : `This replica does not answer (${error.message}).`);
+  }
+  setToken(token);
+  openLocation();
+}
+
+function signOut(message) {
+  clearToken();
+  showLogin(message);
 }
 
 function renderSidebar() {
@@ -54,12 +83,13 @@ function renderSidebar() {
       "a",
       { href: buildStudyLink(study.name), title: study.name },
       createName(study.name),
-      createHtml("span", { class: "number" }, formatBestScore(study)),
+      createHtml("span", { class: "number" }, formatPercent(study.progress)),
       createProgressMeter(study),
     );
   const matches = studies.filter((study) => study.name.toLowerCase().includes(filter));
   const links = getElement("study-links");
-  preserveFocus(links, () => links.replaceChildren(...matches.map(createLink)));
+  const placeholder = filter && !matches.length ? createPlaceholder("No study matches the filter.") : "";
+  preserveViewState(links, () => links.replaceChildren(...matches.map(createLink), placeholder));
   getElement("study-count").textContent = status.study_count;
   getElement("site-count").textContent = `${status.connected_site_count} / ${status.site_count}`;
   for (const link of document.querySelectorAll("aside nav a")) {
@@ -69,13 +99,9 @@ function renderSidebar() {
 
 function renderPage() {
   const container = getElement("page");
-  const tableOffsets = [...container.querySelectorAll(".table")].map((table) => table.scrollLeft);
-  // Charts are added after a layout pass. A fixed height keeps the scroll offset meanwhile.
-  getElement("application").style.minHeight = `${document.body.scrollHeight}px`;
   hideTooltip();
-  preserveFocus(container, () => page.render(container, snapshot));
-  getElement("application").style.minHeight = "";
-  container.querySelectorAll(".table").forEach((table, index) => table.scrollTo(tableOffsets[index], 0));
+  if (snapshot.pageError) return container.replaceChildren(createPlaceholder(snapshot.pageError));
+  preserveViewState(container, () => page.render(container, snapshot));
 }
 
 /** A change of the leader is shown at once, whatever the user is doing. */
@@ -94,23 +120,18 @@ function showSnapshot(result) {
 
 async function refreshPage() {
   clearTimeout(pollTimer);
-  if (!getToken()) return showLogin("");
+  if (!page) return;
   const refreshId = ++refreshCount;
   const result = await fetchSnapshot(page.paths, false).catch((error) => ({ error }));
   if (refreshId !== refreshCount) return;
-  if (result.error?.status === 401) return showLogin("This token is not valid.");
+  if (result.error?.status === 401) return signOut("The token is no longer valid. It may have been revoked.");
   if (!document.hidden) pollTimer = setTimeout(refreshPage, POLL_INTERVAL_MILLISECONDS);
   getElement("login").hidden = true;
   getElement("application").hidden = false;
-  if (result.error?.status === 404) {
-    snapshot = null;
-    getElement("banner").hidden = true;
-    return getElement("page").replaceChildren(createPlaceholder(result.error.message));
-  }
   const isOnHold = !result.error && shouldHoldUpdate(result);
   if (!result.error && !isOnHold) showSnapshot(result);
   const ageSeconds = confirmedTime === null ? null : (Date.now() - confirmedTime) / 1000;
-  renderBanner(result, result.status ?? sidebarSnapshot?.status, ageSeconds, isOnHold);
+  renderBanner(result, sidebarSnapshot, ageSeconds, isOnHold);
 }
 
 // A fragment is never sent to the server, so a link can carry the token there.
@@ -119,9 +140,10 @@ const parseFragment = (link) => new URLSearchParams(link.split("#")[1]);
 function openLocation() {
   const fragment = parseFragment(location.hash);
   if (fragment.get("token")) {
-    setToken(fragment.get("token"));
     history.replaceState(null, "", `#${fragment.get("page")?.slice(1) || "/"}`);
+    return signIn(fragment.get("token"));
   }
+  if (!getToken()) return showLogin("");
   page = createPage(location.hash);
   snapshot = null;
   getElement("page").replaceChildren(createPlaceholder(`Loading ${page.title}…`));
@@ -133,14 +155,19 @@ function openLocation() {
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
   const [text] = getElement("token").value.trim().split(/\s|(?=https:)/);
-  setToken(parseFragment(text).get("token") ?? text);
   event.target.reset();
+  signIn(parseFragment(text).get("token") ?? text);
+});
+getElement("logout").addEventListener("click", () => {
+  history.replaceState(null, "", "#/");
+  signOut("");
+});
+getElement("study-filter").addEventListener("input", () => sidebarSnapshot && renderSidebar());
+document.addEventListener("visibilitychange", () => document.hidden || refreshPage());
+addEventListener("resize", () => snapshot && renderPage());
+addEventListener("storage", () => {
+  clearSession();
   openLocation();
 });
-getElement("logout").addEventListener("click", () => showLogin(""));
-getElement("study-filter").addEventListener("input", () => snapshot && renderSidebar());
-document.addEventListener("visibilitychange", () => document.hidden || refreshPage());
-addEventListener("resize", () => snapshot && getToken() && renderPage());
-addEventListener("storage", refreshPage);
 addEventListener("hashchange", openLocation);
 openLocation();

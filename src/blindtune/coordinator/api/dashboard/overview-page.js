@@ -21,22 +21,29 @@ function listColumns(currentTime) {
   return [
     {
       title: "Study",
+      isFlexible: true,
       getKey: (study) => study.name,
       render: (study) => createHtml("a", { href: buildStudyLink(study.name) }, createName(study.name)),
     },
     { title: "State", getKey: (study) => study.state, render: (study) => createStateBadge(study.state) },
-    { title: "Trainer", isOptional: true, getKey: (study) => study.spec.trainer, render: (study) => study.spec.trainer },
+    {
+      title: "Trainer",
+      isOptional: true,
+      isFlexible: true,
+      getKey: (study) => study.spec.trainer,
+      render: (study) => createName(study.spec.trainer),
+    },
     {
       title: "Progress",
-      getKey: (study) => study.finished_trial_count / study.spec.trial_count,
-      render: createProgressMeter,
+      getKey: (study) => study.progress,
+      render: (study) => [formatPercent(study.progress), createProgressMeter(study)],
     },
     {
       title: "Trials",
       isNumeric: true,
       isOptional: true,
-      getKey: (study) => study.finished_trial_count,
-      render: (study) => `${formatCount(study.finished_trial_count)} / ${formatCount(study.spec.trial_count)}`,
+      getKey: (study) => study.spec.trial_count,
+      render: (study) => formatCount(study.spec.trial_count),
     },
     {
       title: "Open",
@@ -46,17 +53,13 @@ function listColumns(currentTime) {
       render: (study) => formatCount(study.open_trial_count),
     },
     {
-      title: "Best score",
+      title: "Best score, 90% interval",
       isNumeric: true,
       getKey: (study) => study.recommendation?.estimate ?? -Number.MAX_VALUE,
-      render: formatBestScore,
-    },
-    {
-      title: "90% interval",
-      isNumeric: true,
-      isOptional: true,
-      render: ({ recommendation, spec }) =>
-        createHtml("span", { class: "muted" }, recommendation ? formatInterval(recommendation, spec) : "–"),
+      render: (study) => [
+        formatBestScore(study),
+        study.recommendation && createHtml("p", { class: "muted" }, formatInterval(study.recommendation, study.spec)),
+      ],
     },
     {
       title: "Duration",
@@ -68,7 +71,6 @@ function listColumns(currentTime) {
     {
       title: "Time left",
       isNumeric: true,
-      isOptional: true,
       getKey: (study) => study.expected_end_time ?? Number.MAX_VALUE,
       render: ({ expected_end_time: time }) => (time === null ? "–" : formatDuration(time - currentTime)),
     },

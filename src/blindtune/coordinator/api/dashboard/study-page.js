@@ -1,6 +1,7 @@
 // One study: its recommendation, rungs, trials and settings.
 
 import {
+  createBadge,
   createCard,
   createLegend,
   createMeter,
@@ -12,7 +13,7 @@ import {
 } from "./components.js";
 import { createHtml } from "./dom.js";
 import { formatCount, formatPercent, formatQuantity, formatScore, formatValue } from "./format.js";
-import { preserveFocus } from "./interaction.js";
+import { preserveViewState } from "./interaction.js";
 import { createScoreChart } from "./score-chart.js";
 import { createConfirmationCard, createSettingsCard, createSummary } from "./study-result.js";
 import { createEmptyPlaceholder, createLearningCurves, createParallelCoordinates, createRungLegend } from "./trial-charts.js";
@@ -30,8 +31,11 @@ const OUTCOME_COLORS = {
 };
 
 function createFunnel(study) {
-  const outcomes = Object.keys(OUTCOME_COLORS);
-  const countEvaluations = (rung) => outcomes.reduce((sum, outcome) => sum + rung[`${outcome}_count`], 0);
+  const listSegments = (rung) =>
+    Object.entries(OUTCOME_COLORS)
+      .map(([outcome, color]) => ({ outcome, color, count: rung[`${outcome}_count`] }))
+      .filter(({ count }) => count);
+  const countEvaluations = (rung) => listSegments(rung).reduce((sum, { count }) => sum + count, 0);
   const startedCount = countEvaluations(study.rungs[0]);
   const createRow = (rung) =>
     createHtml(
@@ -46,24 +50,13 @@ function createFunnel(study) {
       createHtml(
         "div",
         { class: "meter" },
-        outcomes
-          .filter((outcome) => rung[`${outcome}_count`])
-          .map((outcome) =>
-            createHtml("div", {
-              title: `${formatCount(rung[`${outcome}_count`])} ${outcome}`,
-              style: {
-                width: `${(100 * rung[`${outcome}_count`]) / startedCount}%`,
-                "--tone": OUTCOME_COLORS[outcome],
-              },
-            }),
-          ),
+        listSegments(rung).map(({ count, color }) =>
+          createHtml("div", { style: { width: `${(100 * count) / startedCount}%`, "--tone": color } }),
+        ),
       ),
+      createLegend(listSegments(rung).map(({ outcome, count, color }) => [`${formatCount(count)} ${outcome}`, color])),
     );
-  const isPresent = ([outcome]) => study.rungs.some((rung) => rung[`${outcome}_count`]);
-  return [
-    createHtml("div", { class: "funnel" }, study.rungs.map(createRow)),
-    createHtml("p", { class: "footnote" }, createLegend(Object.entries(OUTCOME_COLORS).filter(isPresent))),
-  ];
+  return createHtml("div", { class: "funnel" }, study.rungs.map(createRow));
 }
 
 function createImportance(analysis) {
@@ -79,19 +72,25 @@ function createImportance(analysis) {
   return [createHtml("div", { class: "importance" }, rows), createHtml("p", { class: "footnote" }, note)];
 }
 
+/** Settings that only a confirmation ran, such as a baseline, have no curve. */
+function findRecommendedRow({ study: { recommendation }, trials, confirmations }) {
+  const confirmation = confirmations.find((row) => row.trial === recommendation?.original_trial);
+  return confirmation ? { ...confirmation, means: [confirmation.mean], is_recommended: true } : trials.find((trial) => trial.is_recommended);
+}
+
 function createBestTrials(study, analysis, selection, curveCard) {
   if (!analysis.trials.length) return createEmptyPlaceholder(study);
   const { spec } = study;
   const createButton = ({ trial }) =>
     createHtml("button", { class: "link", value: trial, "aria-pressed": trial === selection.trial }, String(trial));
   const columns = [
-    { title: "Trial", render: createButton },
+    { title: "Trial", render: (trial) => [createButton(trial), trial.is_recommended ? [" ", createBadge("recommended", "good")] : null] },
     { title: "Score", isNumeric: true, render: (trial) => formatScore(trial.means.at(-1), spec) },
-    { title: "Epochs", isNumeric: true, render: (trial) => String(spec.rung_epochs[trial.means.length - 1]) },
+    { title: "Epochs", isNumeric: true, render: (trial) => String(trial.epochs ?? spec.rung_epochs[trial.means.length - 1]) },
     ...analysis.settings.map(({ name }) => ({
       title: name,
       isNumeric: true,
-      render: ({ params }) => (Object.hasOwn(params, name) ? formatValue(params[name], spec.search_space[name]) : "–"),
+      render: ({ params }) => (Object.hasOwn(params, name) ? formatValue(params, name, spec.search_space[name]) : "–"),
     })),
   ];
   function selectRow({ target }) {
@@ -102,8 +101,11 @@ function createBestTrials(study, analysis, selection, curveCard) {
   }
   const container = createHtml("div", { class: "selectable", onclick: selectRow });
   selection.addListener(() => {
-    const trials = analysis.trials.filter((trial) => !selection.isExcluded(trial)).slice(0, BEST_TRIAL_COUNT);
-    preserveFocus(container, () => container.replaceChildren(createTable(columns, trials)));
+    const matches = analysis.trials.filter((trial) => !selection.isExcluded(trial));
+    const rows = [findRecommendedRow(analysis), ...matches.filter((trial) => !trial.is_recommended)].filter(Boolean);
+    const table = createTable(columns, rows.slice(0, BEST_TRIAL_COUNT));
+    const placeholder = matches.length ? "" : createPlaceholder("No trial matches the filter. Click an axis to reset it.");
+    preserveViewState(container, () => container.replaceChildren(table, placeholder));
   });
   return container;
 }

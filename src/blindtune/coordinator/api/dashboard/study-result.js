@@ -8,10 +8,12 @@ import {
   formatDuration,
   formatInterval,
   formatParams,
+  formatPercent,
   formatQuantity,
   formatScore,
   formatTime,
 } from "./format.js";
+import { formatJson } from "./json.js";
 
 const UNIT_RANGE = { score_range: [0, 1] };
 
@@ -40,17 +42,17 @@ export function createSummary({ study, final_noise_sd: noiseSd }, currentTime) {
       recommendation ? `90%: ${formatInterval(recommendation, spec)}` : "no recommendation",
     ],
     ...(spec.baseline ? [["Gain over baseline", ...describeGain(study)]] : []),
-    ["Finished trials", formatCount(study.finished_trial_count), `of ${formatCount(spec.trial_count)}${abandoned}`],
-    ["Open trials", formatCount(study.open_trial_count), `${formatCount(study.waiting_trial_count)} waiting`],
+    ["Progress", formatPercent(study.progress), `of the work for ${formatQuantity(spec.trial_count, "trial")}`],
+    ["Open trials", formatCount(study.open_trial_count), `${formatCount(study.waiting_trial_count)} waiting${abandoned}`],
     describeDuration(study, currentTime),
     ["Privacy noise", formatScore(noiseSd, spec), `SD at ${formatQuantity(rungs.at(-1).epochs, "epoch")}`],
   ]);
 }
 
-function createCopyButton(params) {
+function createCopyButton(recommendation) {
   async function copyParams({ target }) {
     try {
-      await navigator.clipboard.writeText(JSON.stringify(params, null, 2));
+      await navigator.clipboard.writeText(formatJson(recommendation, "params"));
       target.textContent = "Copied";
     } catch {
       target.textContent = "The browser refused to copy";
@@ -62,7 +64,7 @@ function createCopyButton(params) {
 export function createSettingsCard({ recommendation, spec, result_summary: summary }) {
   const title = "Recommended settings";
   if (!recommendation) return createCard(title, "", 4, createPlaceholder(summary));
-  const note = [`trial ${recommendation.trial} · `, createCopyButton(recommendation.params)];
+  const note = [`trial ${recommendation.original_trial} · `, createCopyButton(recommendation)];
   return createCard(title, note, 4, createProperties(formatParams(recommendation.params, spec)));
 }
 
@@ -83,7 +85,7 @@ function createConfirmationTable({ study: { spec, recommendation }, confirmation
 }
 
 function formatEstimate(value) {
-  return `${formatScore(value.estimate, UNIT_RANGE)} (90%: ${formatInterval(value, UNIT_RANGE)})`;
+  return [formatScore(value.estimate, UNIT_RANGE), createHtml("p", { class: "muted" }, ` (90%: ${formatInterval(value, UNIT_RANGE)})`)];
 }
 
 export function createConfirmationCard(analysis) {
@@ -93,12 +95,15 @@ export function createConfirmationCard(analysis) {
     const rows = [[name, formatEstimate(value)]];
     return baseline ? [...rows, [`${name}, baseline`, formatEstimate(baseline)]] : rows;
   });
+  const missingSites = recommendation?.missing_sites ?? [];
   return createCard(
     "Confirmation",
     "",
     4,
-    createHtml("p", { class: recommendation?.missing_sites.length ? "summary notice" : "summary" }, summary),
+    createHtml("p", { class: "summary" }, summary),
+    missingSites.length ? createHtml("p", { class: "summary notice" }, `Missing sites: ${missingSites.join(", ")}`) : null,
     createProperties(metrics),
+    metrics.length ? createHtml("p", { class: "footnote" }, "These intervals cover only the privacy noise.") : null,
     analysis.confirmations.length ? createConfirmationTable(analysis) : null,
   );
 }

@@ -6,10 +6,19 @@ import { createSvg } from "./dom.js";
 import { formatParams, formatQuantity, formatScore, formatValue, truncateText } from "./format.js";
 import { addArrowKeys } from "./interaction.js";
 
-const CHARACTER_WIDTH = 6.2;
+const LABEL_GAP = 6;
 const MIN_AXIS_SPACING = 64;
 // The unit coordinate, below the axis, at which an inactive conditional setting is drawn.
 const INACTIVE_COORDINATE = -0.08;
+const textContext = new OffscreenCanvas(0, 0).getContext("2d");
+
+/** Shorten `text` to at most `width` pixels in the font of an axis title. */
+function fitText(text, width) {
+  textContext.font = `550 11px ${getComputedStyle(document.body).fontFamily}`;
+  let length = Math.min(text.length, Math.floor(width));
+  while (length > 3 && textContext.measureText(truncateText(text, length)).width > width) length -= 1;
+  return truncateText(text, length);
+}
 
 function getRungColor(rung, spec) {
   const percent = (100 * (rung + 0.01)) / (spec.rung_epochs.length - 0.99);
@@ -57,7 +66,7 @@ function createTrialLines(chart, { study: { spec }, trials }, selection, listPoi
   chart.onblur = hideTooltip;
   addArrowKeys(chart, (offset) => {
     const included = trials.filter((trial) => !selection.isExcluded(trial));
-    const trial = included[Math.max(included.findIndex((each) => each.trial === selection.trial) + offset, 0)];
+    const trial = included[Math.max(included.findIndex(({ trial }) => trial === selection.trial) + offset, 0)];
     if (!trial) return;
     selection.selectTrial(trial.trial);
     showTrialTooltip(getTooltipAnchor(selectedLine), trial, spec);
@@ -83,14 +92,15 @@ export function createLearningCurves(study, analysis, width, selection) {
 }
 
 /** Return the axes of the `maxCount` most important settings, in the order of the search space. */
-function listSettingAxes({ settings, trials }, maxCount) {
+function listSettingAxes({ study: { spec }, settings, trials }, maxCount) {
   const axes = settings.map(({ name, importance, ticks }, index) => {
+    const labels = ticks.map((tick) => [tick[0], formatValue(tick, 1, spec.search_space[name])]);
     const isEverInactive = trials.some((trial) => trial.coordinates[index] === null);
     return {
       key: index,
       name,
       importance,
-      ticks: isEverInactive ? [...ticks, [INACTIVE_COORDINATE, "inactive"]] : ticks,
+      ticks: isEverInactive ? [...labels, [INACTIVE_COORDINATE, "inactive"]] : labels,
       getCoordinate: (trial) => trial.coordinates[index] ?? INACTIVE_COORDINATE,
     };
   });
@@ -108,10 +118,12 @@ export function createParallelCoordinates(study, analysis, width, selection) {
     ...listSettingAxes(analysis, Math.floor(width / MIN_AXIS_SPACING) - 1),
     { key: "score", name: "score", ticks: scoreTicks, getCoordinate: getScoreCoordinate },
   ];
-  const [height, top, bottom, margin] = [254, 28, 230, 44];
+  const [height, top, bottom, margin] = [270, 44, 246, 44];
   const scaleX = createScale([0, axes.length - 1], [margin, width - margin]);
   const scaleY = createScale([0, 1], [bottom, top]);
-  const labelLength = Math.floor(Math.min(scaleX(1) - scaleX(0), 4 * margin) / CHARACTER_WIDTH);
+  const spacing = scaleX(1) - scaleX(0);
+  // Titles that do not fit side by side alternate between two rows.
+  const titleRowCount = axes.every(({ name }) => fitText(name, spacing - LABEL_GAP) === name) ? 1 : 2;
   const chart = createSvg("svg", { width, height, role: "img", "aria-label": "Parallel coordinates" });
   const lines = createTrialLines(chart, analysis, selection, (trial) =>
     axes.map((axis, index) => [scaleX(index), scaleY(axis.getCoordinate(trial))]),
@@ -138,25 +150,22 @@ export function createParallelCoordinates(study, analysis, width, selection) {
     selection.setBrush(axis.key, null);
   }
 
+  /** A label is centered on its axis, as far as the chart's edges allow. */
+  function createLabel(index, fullText, maxWidth, attributes) {
+    const edgeDistance = Math.min(scaleX(index), width - scaleX(index));
+    const text = fitText(fullText, Math.min(maxWidth, maxWidth / 2 + edgeDistance) - LABEL_GAP);
+    const overflow = Math.max((textContext.measureText(text).width + LABEL_GAP) / 2 - edgeDistance, 0);
+    return createSvg("text", { ...attributes, x: index ? -overflow : overflow }, text, createSvg("title", {}, fullText));
+  }
+
   const createAxis = (axis, index) =>
     createSvg(
       "g",
       { transform: `translate(${Math.round(scaleX(index)) + 0.5})`, "text-anchor": "middle" },
       createSvg("line", { class: "axis-line", y1: top, y2: bottom }),
-      createSvg(
-        "text",
-        { class: "axis-title", y: 12 },
-        truncateText(axis.name, labelLength),
-        createSvg("title", {}, axis.name),
-      ),
+      createLabel(index, axis.name, titleRowCount * spacing, { class: "axis-title", y: 28 - 16 * (index % titleRowCount) }),
       brushRectangles[index],
-      axis.ticks.map(([coordinate, value]) =>
-        createSvg(
-          "text",
-          { class: "axis-label", y: scaleY(coordinate) + 3 },
-          truncateText(formatValue(value, study.spec.search_space[axis.name]), labelLength),
-        ),
-      ),
+      axis.ticks.map(([coordinate, text]) => createLabel(index, text, spacing, { class: "axis-label", y: scaleY(coordinate) + 3 })),
       createSvg("rect", {
         class: "brush-area",
         x: -12,
