@@ -7,6 +7,7 @@ import pytest
 
 from blindtune.coordinator.rounds.engine import SecureRoundEngine
 from blindtune.coordinator.rounds.submission_phase import SubmissionPhase
+from blindtune.coordinator.runtime.log_writer import LogWriter
 from blindtune.coordinator.runtime.replica import Replica
 from blindtune.coordinator.scheduling.scheduler import Scheduler
 from blindtune.protocol import messages, records
@@ -113,9 +114,15 @@ def check_failed_append_sends_no_message():
     core = Campaign().leader
     replica = mock.Mock(_commands=[], _clock=mock.Mock(get_time=lambda: 1.0))
     replica.store.append = mock.AsyncMock(side_effect=LeadershipLostError("term 1 has ended"))
+
+    async def run_step():
+        writer = LogWriter(replica.store, core.term, mock.Mock(state=core.state))
+        Replica._run_step(replica, core, writer)
+        await writer.write_batches()
+
     with pytest.raises(LeadershipLostError):
-        asyncio.run(Replica._run_step(replica, core))
-    return not replica.gateway.send_messages.called
+        asyncio.run(run_step())
+    return not replica.gateway.send_frames.called
 
 
 RULES = {
@@ -140,8 +147,8 @@ RULES = {
     ),
     check_failed_append_sends_no_message: Mutation(
         Replica._run_step,
-        "if effects.payloads:",
-        "if self.gateway.send_messages(messages) and effects.payloads:",
+        "writer.call_after_commit(send_effects)",
+        "send_effects()",
     ),
 }
 
