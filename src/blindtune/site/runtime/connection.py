@@ -25,6 +25,7 @@ from blindtune.site.runtime.network_errors import (
     DisplacedError,
     describe_network_error,
 )
+from blindtune.tcp import configure_connection
 
 logger = logging.getLogger(__name__)
 
@@ -232,6 +233,8 @@ class ReplicaConnection:
             )
             if websocket.protocol != SUBPROTOCOL:
                 raise ConnectionDroppedError(describe_replica_version(None))
+            if tcp_socket := websocket.get_extra_info("socket"):
+                configure_connection(tcp_socket)
             logger.info("replica %s: connected", self.endpoint.name)
             self.outbox, self.last_error = Outbox(self._settings.max_backlog_bytes), None
             try:

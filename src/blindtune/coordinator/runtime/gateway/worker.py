@@ -21,6 +21,7 @@ from blindtune.protocol import version
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.handshake import parse_clock_header
 from blindtune.protocol.messages import MAX_SITE_MESSAGE_BYTES
+from blindtune.tcp import configure_connection
 
 logger = logging.getLogger(__name__)
 
@@ -107,6 +108,7 @@ class _Worker:
         if problem := version.find_site_version_problem(request.headers):
             return await self._refuse_version(request, site_index, problem)
         self._version_problems.pop(site_index, None)
+        configure_connection(transport.get_extra_info("socket"))
         websocket = web.WebSocketResponse(
             protocols=[version.SUBPROTOCOL],
             autoping=False,
