@@ -120,6 +120,7 @@ class DrivenStudy:
             confirmation_precision=self._noise_sds[-1] ** -2,
             epochs=(spec.max_epochs or np.inf) - self.epochs,
             time_fraction=self.now / (spec.max_seconds or np.inf),
+            recommendation=self.advice and self.advice.recommendation,
         )
         start = time.process_time()
         self.advice = advice = self.search.advise(results, limits)

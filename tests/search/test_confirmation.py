@@ -2,6 +2,7 @@ from dataclasses import replace
 
 import numpy as np
 import pytest
+from scipy.special import ndtri
 
 from blindtune.schema.study import Estimate, Outcome, StudySpec
 from blindtune.search.confirmation import CandidatePrior, recommend_confirmed
@@ -38,12 +39,11 @@ def build_results(values, means, noise_sd=0.01, cohorts=ALL_SITES, observed=ALL_
 
 def build_predictor(means=0.5, sd=1.0, group_effects=0.0, group_sd=0.0):
     def predict_prior(codes):
-        shape = (len(codes), 3)
         return CandidatePrior(
             np.broadcast_to(means, len(codes)),
-            sd**2 * np.eye(len(codes)),
-            np.broadcast_to(group_effects, shape),
-            np.full(shape, group_sd),
+            np.full(len(codes), sd),
+            np.broadcast_to(group_effects, 3),
+            np.full(3, group_sd),
         )
 
     return predict_prior
@@ -55,18 +55,75 @@ def test_there_is_no_result_before_a_confirmation_is_released():
     )
 
 
-@pytest.mark.parametrize(
-    ("direction", "spacing"), [("maximize", 0), ("minimize", 0), ("maximize", 0.03)]
-)
-def test_interval_covers_the_winner_of_tied_and_of_distinct_candidates(direction, spacing):
-    rng, spec = np.random.default_rng(0), build_spec(direction=direction)
-    true_scores = 0.3 + spacing * np.arange(8)
-    is_covered = []
+def measure_intervals(true_scores, direction):
+    """Return the winner's coverage, and its mean error and interval width in units of the noise."""
+    rng, spec, rows = np.random.default_rng(0), build_spec(direction=direction), []
     for _ in range(600):
-        results = build_results(range(8), rng.normal(true_scores, 0.01))
+        results = build_results(range(len(true_scores)), rng.normal(true_scores, 0.01))
         result = recommend_confirmed(spec, results, build_predictor())
-        is_covered.append(result.lower_bound <= true_scores[result.trial - 1] <= result.upper_bound)
-    assert np.mean(is_covered) == pytest.approx(0.9, abs=0.035)
+        values = np.array([result.lower_bound, result.estimate, result.upper_bound])
+        rows.append((values - true_scores[result.trial - 1]) / 0.01)
+    lower, errors, upper = np.transpose(rows)
+    return np.mean((lower <= 0) & (upper >= 0)), errors.mean(), np.mean(upper - lower)
+
+
+@pytest.mark.parametrize(
+    ("count", "spacing", "tolerance"),
+    [(8, 0.03, 0.035), (4, 0.02, 0.05), (4, 0.01, 0.05), (2, 0.03, 0.05)],
+)
+def test_interval_covers_the_winner_of_distinct_candidates(count, spacing, tolerance):
+    coverage, _, _ = measure_intervals(0.3 + spacing * np.arange(count), "maximize")
+    assert coverage == pytest.approx(0.9, abs=tolerance)
+
+
+@pytest.mark.parametrize("direction", ["maximize", "minimize"])
+def test_tied_candidates_pool_their_confirmations(direction):
+    """The best of 8 releases alone is too good by 1.42 standard deviations."""
+    coverage, bias, width = measure_intervals(np.full(8, 0.3), direction)
+    assert coverage >= 0.9
+    assert abs(bias) < 0.6
+    assert width < 0.75 * 2 * NORMAL_MARGIN
+
+
+def test_interval_covers_if_the_slowest_sites_miss_every_confirmation():
+    """Of 60 sites, 6 miss the deadline. A site's score correlates with its speed by 0.5."""
+    rng, speeds = np.random.default_rng(0), ndtri(np.linspace(0.01, 0.99, 60))
+    search_cohorts = speeds > rng.normal(-0.8, 0.8, (100, 1))
+    cohorts = np.vstack([search_cohorts, np.tile(np.arange(60) >= 6, (4, 1))])
+    results = replace(
+        build_results(range(103), np.zeros(103), 0.001),
+        cohorts=np.packbits(cohorts, axis=1, bitorder="little")[:, None],
+        is_confirmation=np.arange(104) >= 100,
+        population=Population(np.ones(60), np.arange(60)),
+    )
+    prior = CandidatePrior(np.full(4, 0.7), np.full(4, 0.003), np.zeros(60), np.full(60, 0.03))
+    is_covered = []
+    for _ in range(200):
+        scores = 0.8 + 0.03 * (0.5 * rng.normal() * speeds + 0.75**0.5 * rng.normal(size=60))
+        means = rng.normal(cohorts @ scores / cohorts.sum(axis=1), 0.001)[:, None]
+        result = recommend_confirmed(build_spec(), replace(results, means=means), lambda _: prior)
+        is_covered.append(result.lower_bound <= scores.mean() <= result.upper_bound)
+    assert 0.85 <= np.mean(is_covered) <= 0.995
+
+
+def test_a_release_beyond_the_score_range_keeps_an_interval():
+    result = recommend_confirmed(build_spec(), build_results([1], [1.4], 0.1), build_predictor())
+    assert (result.lower_bound, result.estimate) == pytest.approx((0.8355, 1), abs=1e-4)
+
+
+@pytest.mark.parametrize("seed_sd", [0, 0.01, 0.04])
+@pytest.mark.parametrize("repeat_count", [2, 8])
+def test_repeats_cover_the_score_and_gain_of_the_settings(repeat_count, seed_sd):
+    rng, spec = np.random.default_rng(0), build_spec(baseline={"x": 1})
+    values, is_covered = np.repeat([1, 2], 1 + repeat_count), []
+    for _ in range(300):
+        results = build_results(values, rng.normal(0.3 * values, np.hypot(0.01, seed_sd)))
+        result = recommend_confirmed(spec, results, build_predictor())
+        intervals = (result, 0.6), (result.gain, 0.3)
+        is_covered.append(
+            [item.lower_bound <= true <= item.upper_bound for item, true in intervals]
+        )
+    assert np.mean(is_covered, axis=0) == pytest.approx([0.9, 0.9], abs=0.065)
 
 
 def test_prior_decides_between_close_confirmations_but_not_against_clear_ones():
@@ -94,8 +151,8 @@ def test_interval_covers_a_candidate_that_diverges_at_groups_which_the_model_doe
     """Each of 40 sites is a group, 4 of them diverge, and each is missing with probability 0.14."""
     rng, spec = np.random.default_rng(0), build_spec(direction=direction)
     scores = np.abs((direction == "minimize") - 0.85 * (np.arange(40) >= 4))
-    group_sds = np.full((1, 40), 0.02)
-    prior = CandidatePrior(scores[-1:], np.eye(1) * 0.005**2, 0 * group_sds, group_sds)
+    group_sds = np.full(40, 0.02)
+    prior = CandidatePrior(scores[-1:], np.full(1, 0.005), 0 * group_sds, group_sds)
     is_covered = []
     for cohort in rng.random((200, 40)) > 0.14:
         results = replace(

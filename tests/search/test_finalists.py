@@ -1,9 +1,11 @@
 """When confirmations start, and what follows one that contradicts the search."""
 
 import numpy as np
+import pytest
 
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.study import Outcome
+from blindtune.search.search import Search
 from blindtune.simulation.objectives import Params
 from tests.search.driver import DrivenStudy, build_spec
 from tests.search.test_search import SITE_COUNT, Hill, run_study
@@ -53,3 +55,44 @@ def test_unconfirmed_interval_allows_for_divergence_at_sites_that_never_ran_the_
     result = study.advice.recommendation
     assert result.confirmation_count == 0
     assert result.lower_bound <= study.compute_final_score() < result.estimate - 0.5 / SITE_COUNT
+
+
+@pytest.mark.parametrize("has_budget", [True, False])
+def test_a_better_last_rung_release_during_the_confirmation_decides_the_result(has_budget):
+    study = run_study(Hill(), sampler="random", trial_count=90, rung_epochs=(1, 3))
+    results, confirmed = study.get_results(), study.advice.recommendation
+    is_other = (results.codes != results.codes[confirmed.trial]).any(axis=1)
+    is_partial = ~np.isnan(results.means[:, -1]) & ~results.is_complete[:, -1]
+    trial = np.flatnonzero(is_other & is_partial)[-1]
+    results.means[trial, -1] = confirmed.estimate + 0.036
+    study.precision = np.inf if has_budget else 0
+
+    study.run_step()
+
+    if has_budget:
+        np.testing.assert_equal(study.advice.steps.codes, results.codes[[trial]])
+    else:
+        assert study.advice.recommendation.trial == trial
+
+
+def test_confirmations_that_agree_with_the_search_take_one_stage() -> None:
+    study, stage_sizes = DrivenStudy(Hill(), build_spec(Hill(), trial_count=100)), []
+    while study.run_step():
+        stage_sizes.append(study.advice.steps.is_confirmation.sum())
+    assert sum(stage_sizes) == 2
+
+
+@pytest.mark.parametrize(("lead", "is_replaced"), [(0.0002, False), (0.001, True)])
+def test_a_new_search_replaces_the_logged_recommendation_only_on_a_lead(lead, is_replaced):
+    spec = build_spec(Hill(), sampler="random", rung_epochs=(1,))
+    study = DrivenStudy(Hill(), spec, noise_sds=0.002)
+    study.run_step()
+    study.run_step()
+    means, current = study.get_results().means, study.advice.recommendation.trial
+    other = np.setdiff1d(np.flatnonzero(~np.isnan(means)), current)[0]
+    means[[current, other], 0] = 0.9, 0.9 + lead
+    study.search = Search(spec)
+
+    study.run_step()
+
+    assert study.advice.recommendation.trial == (other if is_replaced else current)

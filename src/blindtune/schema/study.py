@@ -16,6 +16,8 @@ MAX_RUNG_COUNT = 8
 MAX_STUDY_COUNT = 10_000
 MAX_TOTAL_NOISE = 10_000.0
 MAX_WARM_START_COUNT = 16
+# Fewer repeats of a confirmation cannot estimate the variance between training seeds.
+MIN_REPEAT_COUNT, MAX_REPEAT_COUNT = 2, 100
 
 Name = Annotated[str, Meta(min_length=1, max_length=100)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e9)]
@@ -214,3 +216,15 @@ class Recommendation(msgspec.Struct, frozen=True):
     missing_site_indices: tuple[int, ...] = ()
     is_baseline: bool = False
     gain: Estimate | None = None
+
+
+class RepeatRequest(msgspec.Struct, frozen=True):
+    """The configuration of `trial` and the baseline each get `count` + 1 confirmations in total.
+
+    Attributes:
+        end_reason: Why the study's search had ended.
+    """
+
+    trial: int
+    count: int
+    end_reason: EndReason | None

@@ -5,7 +5,7 @@ from dataclasses import dataclass, fields
 import numpy as np
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
-from blindtune.schema.study import EndReason, Recommendation
+from blindtune.schema.study import EndReason, Recommendation, RepeatRequest
 
 NEW_TRIAL = -1
 
@@ -63,6 +63,8 @@ class SearchLimits:
         epochs: What is left of `spec.max_epochs`, confirmations included, or infinity.
         time_fraction: The part of `spec.max_seconds` that has passed, or 0. From 1 on, the leader
             opens only confirmations, so they should start earlier.
+        recommendation: The study's logged one.
+        repeat_request: If set, the search has ended, and only these repeats run.
     """
 
     step_count: int
@@ -74,6 +76,8 @@ class SearchLimits:
     confirmation_precision: float
     epochs: float = np.inf
     time_fraction: float = 0.0
+    recommendation: Recommendation | None = None
+    repeat_request: RepeatRequest | None = None
 
 
 @dataclass(frozen=True)

@@ -1,78 +1,81 @@
 """A study's result, from its confirmations: fresh last-rung releases of the best candidates.
 
-The search's model helps to choose the winner and to fill in missing groups. The winner's score and
-interval otherwise come from its confirmations, which are independent of the releases that made it
-a candidate. journal/confirmation-interval.md compares other intervals.
+The search's model supplies the differences between the candidates, and between the groups. The
+level of the scores comes from the confirmations alone, which are independent of the releases that
+selected the candidates. journal/confirmation-interval.md compares other intervals.
 """
 
 from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
-from scipy.optimize import brentq
-from scipy.special import ndtri
+from scipy.special import softmax
 
 from blindtune.privacy.planner import MAX_USEFUL_NOISE
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Estimate, Recommendation, StudySpec
+from blindtune.search.intervals import build_estimate, estimate_seed_variance
 from blindtune.search.results import StudyResults
 
-COVERAGE = 0.9
 # A confirmation with this multiple of its study's lowest noise had an outage.
 OUTAGE_NOISE_RATIO = 4.0
+# The sites that releases often lack, the slow ones, differ from the others in a common direction.
+# This share of the variance between groups is linear in their participation.
+PARTICIPATION_VARIANCE_SHARE = 1 / 3
 
 
 class CandidatePrior(NamedTuple):
     """What the releases other than confirmations say of some configurations, in the study's units.
 
     Attributes:
-        means: Shape (candidates,): the true scores.
-        covariance: Shape (candidates, candidates): their covariance.
-        group_effects: Shape (candidates, groups): each group's score minus the true score.
-        group_sds: Shape (candidates, groups): the standard deviations of `group_effects`.
+        means: Per candidate, the true score. `sds` has its standard deviation.
+        group_effects: Per group, its score minus the true score. `group_sds` has the same.
     """
 
     means: FloatArray
-    covariance: FloatArray
+    sds: FloatArray
     group_effects: FloatArray
     group_sds: FloatArray
 
 
 def recommend_confirmed(
-    spec: StudySpec, results: StudyResults, predict_prior: Callable[[FloatArray], CandidatePrior]
+    spec: StudySpec,
+    results: StudyResults,
+    predict_prior: Callable[[FloatArray], CandidatePrior],
+    is_eligible: BoolArray | bool = True,
 ) -> Recommendation | None:
-    """Return the best confirmed configuration, or None if no confirmation has been released.
+    """Return the best configuration, or None if no eligible confirmation has been released.
 
-    The baseline wins unless the best other candidate's confirmations are better than its own. The
-    intervals allow for any score at a site that is in none of the study's releases.
+    The baseline wins unless the best other candidate has a better estimate. The intervals allow for
+    any score at a site that is in none of the study's releases.
     """
-    candidates = _list_candidates(spec, results)
+    candidates = _list_candidates(spec, results, is_eligible)
     if not candidates:
         return None
     codes = results.codes[[trials[0] for trials in candidates]]
-    prior = predict_prior(codes)
-    weights = results.population.weights
-    observed_weights = weights * _select_observed_sites(results)
-    unobserved_share = 1 - observed_weights.sum() / weights.sum()
-    scores, variances = _estimate_scores(spec, results, candidates, observed_weights, prior)
-    sign = _get_sign(spec)
-    is_baseline = _match_baseline(spec, codes)
-    utilities = sign * _compute_posterior_means(prior, scores, variances)
-    winner = int(np.where(is_baseline, -np.inf, utilities).argmax())
-    low, high = spec.score_range
-    margins = _compute_margins(len(candidates))
-    gain = None
+    prior, weights = predict_prior(codes), results.population.weights
+    is_observed, participation = _measure_participation(results)
+    unobserved_share = float(np.average(~is_observed, weights=weights))
+    scores, covariance = _estimate_scores(
+        spec, results, candidates, prior, weights * is_observed, participation
+    )
+    variances, sign = covariance.diagonal().copy(), _get_sign(spec)
+    is_baseline = match_codes(codes, encode_baseline(spec))
+    if len(rows := np.flatnonzero(~is_baseline)) > 1:
+        scores[rows], variances[rows] = _shrink_scores(
+            scores[rows], covariance[np.ix_(rows, rows)], prior.means[rows], prior.sds[rows]
+        )
+    winner = int(np.where(is_baseline, -np.inf, sign * scores).argmax())
+    (low, high), gain = spec.score_range, None
     if is_baseline.any():
         baseline = int(is_baseline.argmax())
-        difference = sign * (scores[winner] - scores[baseline])
-        if difference > 0:
-            gains = difference + margins * np.sqrt(variances[winner] + variances[baseline])
-            gain = extend_to_all_sites(gains, unobserved_share, low - high, high - low)
+        if (difference := sign * (scores[winner] - scores[baseline])) > 0:
+            variance = variances[winner] + variances[baseline]
+            gain = build_estimate(difference, variance, (low - high, high - low), unobserved_share)
         else:
             winner, gain = baseline, Estimate(0.0, 0.0, 0.0)
-    values = scores[winner] + sign * margins * np.sqrt(variances[winner])
-    score = extend_to_all_sites(values, unobserved_share, low, high)
+    score = build_estimate(scores[winner], variances[winner], spec.score_range, unobserved_share)
     trials = candidates[winner]
     is_missing = (weights > 0) & ~results.unpack_cohorts(trials, -1).any(axis=0)
     return Recommendation(
@@ -87,8 +90,16 @@ def recommend_confirmed(
     )
 
 
-def _get_sign(spec: StudySpec) -> float:
-    return 1.0 if spec.direction == "maximize" else -1.0
+def encode_baseline(spec: StudySpec) -> FloatArray:
+    """Return one row with the code of `spec.baseline`, or no row."""
+    params = [] if spec.baseline is None else [spec.baseline]
+    return SearchSpace(spec.search_space).encode_params(params)
+
+
+def match_codes(codes: FloatArray, other_codes: FloatArray) -> BoolArray:
+    """Return, per row of `codes`, whether `other_codes` has the same configuration."""
+    keys = {row.tobytes() for row in other_codes}
+    return np.array([row.tobytes() in keys for row in codes], dtype=np.bool_)
 
 
 def select_noisy_confirmations(results: StudyResults, score_span: float) -> BoolArray:
@@ -98,12 +109,18 @@ def select_noisy_confirmations(results: StudyResults, score_span: float) -> Bool
     return np.asarray(results.is_confirmation & (results.noise_sds[:, -1] > limit))
 
 
-def _list_candidates(spec: StudySpec, results: StudyResults) -> list[IntArray]:
+def _get_sign(spec: StudySpec) -> float:
+    return 1.0 if spec.direction == "maximize" else -1.0
+
+
+def _list_candidates(
+    spec: StudySpec, results: StudyResults, is_eligible: BoolArray | bool
+) -> list[IntArray]:
     """Return the released confirmations, as one array of trials per configuration.
 
     Noisy ones count only if there are no others.
     """
-    is_released = results.is_confirmation & ~np.isnan(results.means[:, -1])
+    is_released = results.is_confirmation & is_eligible & ~np.isnan(results.means[:, -1])
     is_precise = is_released & ~select_noisy_confirmations(results, np.ptp(spec.score_range))
     trials_by_code: dict[bytes, list[int]] = {}
     for trial in np.flatnonzero(is_precise if is_precise.any() else is_released).tolist():
@@ -111,100 +128,87 @@ def _list_candidates(spec: StudySpec, results: StudyResults) -> list[IntArray]:
     return [np.array(trials) for trials in trials_by_code.values()]
 
 
-def _match_baseline(spec: StudySpec, codes: FloatArray) -> BoolArray:
-    if spec.baseline is None:
-        return np.zeros(len(codes), dtype=np.bool_)
-    baseline_code = SearchSpace(spec.search_space).encode_params([spec.baseline])[0]
-    return np.array([np.array_equal(code, baseline_code, equal_nan=True) for code in codes])
-
-
-def _select_observed_sites(results: StudyResults) -> BoolArray:
+def _measure_participation(results: StudyResults) -> tuple[BoolArray, FloatArray]:
+    """Return, per site, whether any release has it, and its scaled count of search releases."""
     trials, rungs = np.nonzero(~np.isnan(results.means))
-    return np.asarray(results.unpack_cohorts(trials, rungs).any(axis=0))
+    cohorts = results.unpack_cohorts(trials, rungs) & (results.population.weights > 0)
+    is_observed, counts = cohorts.any(axis=0), cohorts[~results.is_confirmation[trials]].sum(axis=0)
+    return np.asarray(is_observed), counts / max(counts[is_observed].std(), 1.0)
 
 
 def _estimate_scores(
     spec: StudySpec,
     results: StudyResults,
     candidates: list[IntArray],
-    target_weights: FloatArray,
     prior: CandidatePrior,
-) -> FloatArray:
-    """Return the candidates' scores and their variances, with shape (2, candidates).
-
-    The groups' effects are averages over the settings, so at one candidate each is uncertain by
-    its own size. A score below the forecast can mean that some groups fail at this candidate
-    alone. That adds the variance between groups that the shortfall has if it is concentrated in
-    as few of them as the score range allows (Bhatia and Davis, 2000).
-    """
-
-    def pool_candidates(group_variances: FloatArray) -> FloatArray:
-        rows = zip(candidates, prior.group_effects, group_variances, strict=True)
-        return np.transpose([_pool_releases(results, target_weights, *row) for row in rows])
-
-    group_variances = prior.group_sds**2 + prior.group_effects**2
-    scores = pool_candidates(group_variances)[0]
-    sign, worst_score = _get_sign(spec), spec.score_range[spec.direction == "minimize"]
-    shortfalls = np.maximum(sign * (prior.means - scores), 0.0)
-    group_count = len(np.unique(results.population.group_indices[target_weights > 0]))
-    depths = np.minimum(group_count * shortfalls, np.abs(scores - worst_score))
-    return pool_candidates(group_variances + (shortfalls * depths)[:, None])
-
-
-def _pool_releases(
-    results: StudyResults,
     target_weights: FloatArray,
-    trials: IntArray,
-    group_effects: FloatArray,
-    group_variances: FloatArray,
-) -> tuple[float, float]:
-    """Return one configuration's mean score under `target_weights`, and its variance.
+    participation: FloatArray,
+) -> tuple[FloatArray, FloatArray]:
+    """Return the candidates' mean scores under `target_weights`, and their errors' covariance.
 
-    This is generalized least squares: releases that lack the same sites share an error.
+    A candidate's releases are pooled by generalized least squares. Releases that lack the same
+    sites share an error. The groups' effects are averages over the settings, so at a candidate each
+    is uncertain by its own size.
     """
+    trials, groups = np.concatenate(candidates), results.population.group_indices
+    excess = _compute_site_shares(results, trials) - target_weights / target_weights.sum()
+    scores = results.means[trials, -1] - excess @ prior.group_effects[groups]
+    group_sizes = np.bincount(groups, target_weights > 0)
+    site_excess = excess * np.sqrt(group_sizes[groups])
+    group_variances = (prior.group_sds**2 + prior.group_effects**2)[groups]
+    loadings = np.sqrt(PARTICIPATION_VARIANCE_SHARE) * participation
+    common_sds = excess @ loadings * np.sqrt(np.average(group_variances, weights=target_weights))
+    own_variances = (1 - loadings[target_weights > 0].var()) * group_variances
+    covariance = np.outer(common_sds, common_sds) + own_variances * site_excess @ site_excess.T
+    covariance += np.diag(results.noise_sds[trials, -1] ** 2)
+
+    worst_score = spec.score_range[spec.direction == "minimize"]
+    pooling_weights = np.zeros((len(candidates), len(trials)))
+    for index, candidate_trials in enumerate(candidates):
+        rows = np.flatnonzero(np.isin(trials, candidate_trials))
+        block, mean = np.ix_(rows, rows), scores[rows].mean()
+        # Some groups may fail at this candidate alone. This is the variance between groups if its
+        # shortfall is concentrated in as few as the range allows (Bhatia and Davis, 2000).
+        shortfall = max(_get_sign(spec) * (prior.means[index] - mean), 0.0)
+        depth = min(np.count_nonzero(group_sizes) * shortfall, abs(mean - worst_score))
+        covariance[block] += shortfall * depth * site_excess[rows] @ site_excess[rows].T
+        covariance[rows, rows] += estimate_seed_variance(scores[rows], covariance[block])
+        precisions = np.linalg.lstsq(covariance[block], np.ones(len(rows)))[0]
+        pooling_weights[index, rows] = precisions / precisions.sum()
+    return pooling_weights @ scores, pooling_weights @ covariance @ pooling_weights.T
+
+
+def _compute_site_shares(results: StudyResults, trials: IntArray) -> FloatArray:
+    """Return each site's share of the weight in the last-rung releases of `trials`."""
     weights, groups = results.population.weights, results.population.group_indices
-    is_same_group = (groups[:, None] == groups) & (weights > 0)[:, None]
     cohorts = results.unpack_cohorts(trials, -1)
-    is_split = ~cohorts @ is_same_group
+    is_split = ~cohorts @ ((groups[:, None] == groups) & (weights > 0)[:, None])
     shares = cohorts * weights * np.where(is_split, results.split_weights[trials, -1, None], 1.0)
-    excess = shares / shares.sum(axis=1, keepdims=True) - target_weights / target_weights.sum()
-    site_variances = group_variances[groups] * is_same_group.sum(axis=0)
-    covariance = (excess * site_variances) @ excess.T + np.diag(results.noise_sds[trials, -1] ** 2)
-    precisions = np.linalg.solve(covariance, np.ones(len(trials)))
-    scores = results.means[trials, -1] - excess @ group_effects[groups]
-    return precisions @ scores / precisions.sum(), 1 / precisions.sum()
+    return np.asarray(shares / shares.sum(axis=1, keepdims=True))
 
 
-def _compute_posterior_means(
-    prior: CandidatePrior, scores: FloatArray, variances: FloatArray
-) -> FloatArray:
-    """Update the prior, first widened by any variance of `scores` that it does not explain."""
-    residuals = scores - prior.means
-    unexplained_variance = max(
-        float(np.mean(residuals**2 - prior.covariance.diagonal() - variances)), 0.0
-    )
-    covariance = prior.covariance + unexplained_variance * np.eye(len(scores))
-    return prior.means + covariance @ np.linalg.solve(covariance + np.diag(variances), residuals)
+def _shrink_scores(
+    scores: FloatArray, covariance: FloatArray, prior_means: FloatArray, prior_sds: FloatArray
+) -> tuple[FloatArray, FloatArray]:
+    """Return the true scores' posterior means and variances, which allow for choosing the best.
 
-
-def _compute_margins(candidate_count: int) -> FloatArray:
-    """Return (-c, 0, d), where the largest unit normal draw x has its mean in [x - c, x + d].
-
-    That has probability `COVERAGE` both if one mean is far ahead and if all are equal, and no less
-    in between (Fuentes, Casella and Wells, 2018, for equal variances). Up to 2 draws, c = d.
+    The model is hierarchical: a true score is its prior mean, plus a common bias with a flat prior,
+    plus an own term. `prior_sds` give only the ratios of those terms. Their scale s has a density
+    proportional to 1 / sqrt(s), from half of a score's standard error upward.
     """
-    count = max(candidate_count, 2)
-    tail = brentq(lambda p: (p + COVERAGE) ** count - p**count - COVERAGE, 0.0, 1 - COVERAGE)
-    return -ndtri(np.array([tail + COVERAGE, 0.5, tail]))
-
-
-def extend_to_all_sites(
-    values: FloatArray, unobserved_share: float, low: float, high: float
-) -> Estimate:
-    """Widen the observed sites' bounds and estimate for any value in [low, high] at the others."""
-    lower, estimate, upper = np.sort(values.clip(low, high)).tolist()
-    return Estimate(
-        estimate,
-        float(lower + unobserved_share * (low - lower)),
-        float(upper + unobserved_share * (high - upper)),
-    )
+    error_variance = covariance.diagonal().min()
+    own_variances = prior_sds**2 + error_variance
+    own_variances *= error_variance / own_variances.min()
+    scales = np.geomspace(1 / 2, 1024, 12)
+    contrasts = np.diff(np.eye(len(scores)), axis=0)
+    residuals = contrasts @ (scores - prior_means)
+    own_covariances = np.multiply.outer(scales**2, np.diag(own_variances))
+    totals = contrasts @ (covariance + own_covariances) @ contrasts.T
+    precisions = np.linalg.inv(totals)
+    deviances = np.linalg.slogdet(totals)[1] + precisions @ residuals @ residuals
+    probabilities = softmax((np.log(scales) - deviances) / 2)
+    gains = covariance @ contrasts.T @ precisions
+    means = scores - gains @ residuals
+    variances = (covariance - gains @ contrasts @ covariance).diagonal(axis1=1, axis2=2)
+    mean = probabilities @ means
+    return mean, probabilities @ (variances + (means - mean) ** 2)

@@ -3,93 +3,172 @@
 import numpy as np
 from scipy.special import ndtri
 
-from blindtune.schema.arrays import FloatArray, IntArray
-from blindtune.schema.study import Outcome, Recommendation
-from blindtune.search.advice import Steps
-from blindtune.search.confirmation import COVERAGE, select_noisy_confirmations
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.study import Outcome, Recommendation, RepeatRequest, StudySpec
+from blindtune.search.advice import NEW_TRIAL, Advice, SearchLimits, Steps
+from blindtune.search.budget import Budget, plan_confirmations
+from blindtune.search.confirmation import encode_baseline, match_codes, select_noisy_confirmations
 from blindtune.search.history import History
+from blindtune.search.intervals import QUANTILES
+from blindtune.search.model.forecast import TrialModel
 from blindtune.search.ranking import Ranking
+from blindtune.search.recommendation import (
+    recommend_challenger,
+    recommend_finalist,
+    recommend_provisional,
+)
 
 # A study makes at most this many attempts per planned confirmation, so that it always ends.
 ATTEMPTS_PER_CONFIRMATION = 3
 # Confirmations start while the unreleased steps have up to this share of the search's epochs.
 OVERLAP_EPOCH_SHARE = 0.15
-# A challenger that cannot be confirmed must beat the result by this fraction of the score range.
-UNCONFIRMED_LEAD = 0.05
+# A score is assumed to fall by at most this fraction of the range before the last rung.
+OVERFITTING_MARGIN = 0.05
 
 
 class Finalists:
-    """The state of a study's `planned_count` confirmations, the baseline's included.
+    """The state of a study's planned confirmations, the baseline's included.
 
-    Confirmations before the latest other trial do not count, so an extended study confirms anew.
+    They run concurrently. One more follows only if the search's last releases contradict their
+    winner. Those before the latest other trial do not count, so an extended study confirms anew.
 
     Attributes:
         missing_count: The planned confirmations that are still to be started.
-        is_settled: At least one has started, and no planned one is queued or open.
-        may_challenge: None is queued or open, and an attempt is left for a further one.
-        is_challenged: There are more than planned.
     """
 
-    def __init__(self, history: History, queued: Steps, planned_count: int) -> None:
-        self._history = history
+    def __init__(self, spec: StudySpec, history: History, limits: SearchLimits) -> None:
+        self._spec, self._history, self._limits = spec, history, limits
+        planned_count = plan_confirmations(spec)
         first_trial = np.flatnonzero(~history.results.is_confirmation).max(initial=-1) + 1
         trials = np.arange(first_trial, len(history.codes))
-        outcomes = history.results.outcomes[trials, -1]
-        queued_codes = queued.codes[queued.is_confirmation]
-        is_noisy = select_noisy_confirmations(history.results, abs(history.score_span))[trials]
-        valid_codes = history.codes[trials[(outcomes != Outcome.ABANDONED) & ~is_noisy]]
-        failed_codes = history.codes[trials[history.has_failed[trials, -1]]]
-        self._used_keys = {row.tobytes() for row in (*valid_codes, *failed_codes, *queued_codes)}
-        attempt_count = ATTEMPTS_PER_CONFIRMATION * planned_count - len(trials)
-        count = min(planned_count - len(valid_codes), attempt_count) - len(queued_codes)
-        self.missing_count = max(count, 0)
-        is_pending = len(queued_codes) > 0 or Outcome.OPEN in outcomes
-        self.is_challenged = len(valid_codes) + len(queued_codes) > planned_count
-        self.is_settled = len(trials) > 0 and (self.is_challenged or not is_pending)
-        self.may_challenge = attempt_count > 0 and not is_pending
-        self._queued_rungs = queued.rungs[~queued.is_confirmation]
+        queued_codes = limits.queued.codes[limits.queued.is_confirmation]
+        is_valid = _select_valid_confirmations(history, trials)
+        is_used = is_valid | history.has_failed[trials, -1]
+        self._used_codes = np.vstack([history.codes[trials[is_used]], queued_codes])
+        missing_count = planned_count - int(is_valid.sum()) - len(queued_codes)
+        attempt_count = ATTEMPTS_PER_CONFIRMATION * planned_count - len(trials) - len(queued_codes)
+        self.missing_count = max(min(missing_count, attempt_count), 0)
+        is_pending = len(queued_codes) > 0 or Outcome.OPEN in history.results.outcomes[trials, -1]
+        self._is_settled = len(trials) > 0 and (missing_count < 0 or not is_pending)
+        self._may_challenge = attempt_count > 0 and missing_count >= 0
 
-    def is_search_ending(self, new_rungs: IntArray, rung_epochs: tuple[int, ...]) -> bool:
+    def add_confirmations(
+        self, steps: Steps, affordable_count: int, model: TrialModel, ranking: Ranking
+    ) -> tuple[Steps, Recommendation]:
+        """Return the search's `steps` with the confirmations that are due, and the result."""
+        spec, history, limits = self._spec, self._history, self._limits
+        count = min(affordable_count, limits.step_count - len(steps))
+        if count and self._is_search_ending(steps.rungs):
+            steps += _build_confirmations(history, self._select_codes(ranking, count))
+        is_final = self._is_settled and not len(steps)
+        if not is_final or (result := recommend_finalist(spec, history, model)) is None:
+            return steps, recommend_provisional(
+                spec, history, model, ranking, limits.recommendation
+            )
+        trial = self._find_challenger(result, model, ranking) if self._may_challenge else None
+        if trial is not None:
+            budget = Budget(spec, history.results, limits, confirmation_count=1)
+            if budget.confirmation_count and limits.time_fraction < 1:
+                steps = _build_confirmations(history, history.codes[[trial]][: limits.step_count])
+            elif spec.baseline is None:  # A gain needs a confirmation.
+                result = recommend_challenger(spec, history, model, trial, result)
+        return steps, result
+
+    def _is_search_ending(self, new_rungs: IntArray) -> bool:
         """Return whether the unreleased steps, `new_rungs` included, are too few to wait for.
 
         Last-rung promotions always are, because they take about as long as a confirmation.
         """
-        history = self._history
+        history, queued, rung_epochs = self._history, self._limits.queued, self._spec.rung_epochs
         open_rungs = history.release_counts[history.open_trials]
-        rungs = np.r_[open_rungs, self._queued_rungs, new_rungs]
+        rungs = np.r_[open_rungs, queued.rungs[~queued.is_confirmation], new_rungs]
         pending_epochs = np.diff(rung_epochs, prepend=0)[rungs].sum()
         released_epochs = np.r_[0, rung_epochs][history.release_counts].sum()
         is_minor = pending_epochs <= OVERLAP_EPOCH_SHARE * (pending_epochs + released_epochs)
         return bool((rungs >= max(1 if is_minor else history.rung_count - 1, 1)).all())
 
-    def select_codes(self, ranking: Ranking, others: FloatArray, count: int) -> FloatArray:
-        """Return up to `count` codes: the leader, `others`, then the likeliest to beat it."""
+    def _select_codes(self, ranking: Ranking, count: int) -> FloatArray:
+        """Return up to `count` codes: the best, the baseline, then the likeliest to be better."""
         improvements = ranking.forecast.compute_improvements(ranking.incumbent)
         rows = np.r_[0, np.argsort(-improvements, kind="stable")]
         codes = self._history.codes[ranking.trials[rows[ranking.forecast.risks[rows] < 1]]]
-        candidates = {row.tobytes(): row for row in (*codes[:1], *others, *codes[1:])}
-        unused = [row for key, row in candidates.items() if key not in self._used_keys]
-        return np.vstack([codes[:0], *unused[:count]])
+        codes = np.vstack([codes[:1], encode_baseline(self._spec), codes[1:]])
+        unused = {row.tobytes(): row for row in codes[~match_codes(codes, self._used_codes)]}
+        return np.vstack([codes[:0], *unused.values()])[:count]
 
-    def find_challenger(self, winner: Recommendation, is_confirmable: bool) -> int | None:
-        """Return the unconfirmed trial whose latest release beats `winner` by most, if any does.
+    def _find_challenger(
+        self, winner: Recommendation, model: TrialModel, ranking: Ranking
+    ) -> int | None:
+        """Return the unconfirmed trial that exceeds the interval of `winner` by most, if any does.
 
-        The model has no say, because it chose the winner. A release's bound holds for all trials
-        at once (Bonferroni), and gives the worst score to the sites that a partial cohort lacks.
+        Either its forecast or its own release suffices, because the model can be what failed.
         """
-        history, results = self._history, self._history.results
+        history, forecast = self._history, ranking.forecast
         bounds = np.array([winner.lower_bound, winner.upper_bound])
         threshold = ((bounds - history.worst_score) / history.score_span).max()
-        threshold += 0.0 if is_confirmable else UNCONFIRMED_LEAD
-        trials = np.flatnonzero((history.release_counts > 0) & ~history.has_failed.any(axis=1))
-        rungs = history.release_counts[trials] - 1
-        margin = ndtri((1 - COVERAGE) / 2 / max(len(trials), 1))
-        scores = history.scores[trials, rungs] + margin * history.noise_sds[trials, rungs]
-        trials, rungs, scores = (each[scores > threshold] for each in (trials, rungs, scores))
-        weights = results.population.weights
-        shares = results.unpack_cohorts(trials, rungs) @ weights / weights.sum()
-        is_better = results.is_complete[trials, rungs] | (scores * shares > threshold)
-        for trial in trials[is_better][np.argsort(-scores[is_better], kind="stable")].tolist():
-            if history.codes[trial].tobytes() not in self._used_keys:
-                return int(trial)
-        return None
+        is_unfinished = history.release_counts[ranking.trials] < history.rung_count
+        expected = model.convert_to_scores(forecast.means - is_unfinished * forecast.sds)
+        scores = _bound_scores_by_releases(history)
+        np.maximum.at(scores, ranking.trials, (1 - forecast.risks) * expected)
+        trials = np.flatnonzero(scores.clip(max=1) > threshold)
+        is_confirmed = history.results.is_confirmation & ~np.isnan(history.results.means[:, -1])
+        used_codes = np.vstack([self._used_codes, history.codes[is_confirmed]])
+        trials = trials[~match_codes(history.codes[trials], used_codes)]
+        return int(trials[scores[trials].argmax()]) if len(trials) else None
+
+
+def plan_repeats(
+    spec: StudySpec,
+    history: History,
+    model: TrialModel,
+    limits: SearchLimits,
+    request: RepeatRequest,
+) -> Advice:
+    """Confirm the requested configuration and the baseline again, and start nothing else."""
+    results, queued_codes = history.results, limits.queued.codes
+    code, baseline = history.codes[[request.trial]], encode_baseline(spec)
+    codes = np.vstack([code, baseline[~match_codes(baseline, code)]])
+    is_repeated = np.array([match_codes(history.codes, row[None]) for row in codes])
+    is_repeated &= results.is_confirmation
+    missing_counts = []
+    for row, trials in zip(codes, map(np.flatnonzero, is_repeated), strict=True):
+        missing_count = 1 + request.count - _select_valid_confirmations(history, trials).sum()
+        attempt_count = ATTEMPTS_PER_CONFIRMATION * (1 + request.count) - len(trials)
+        queued_count = match_codes(queued_codes, row[None]).sum()
+        missing_counts.append(min(missing_count, attempt_count) - queued_count)
+    # The configuration with fewer confirmations goes first, so an early end leaves equal counts.
+    rows = np.nonzero(np.arange(request.count + 1)[::-1, None] < missing_counts)[1]
+    steps = _build_confirmations(history, codes[rows[: limits.step_count]])
+    result = None
+    if Outcome.OPEN not in results.outcomes[:, -1]:
+        result = recommend_finalist(spec, history, model, np.asarray(is_repeated.any(axis=0)))
+    return Advice(steps, rows[:0], result or limits.recommendation, request.end_reason)
+
+
+def _select_valid_confirmations(history: History, trials: IntArray) -> BoolArray:
+    """Return which of the confirmations `trials` are open or have a usable release."""
+    is_noisy = select_noisy_confirmations(history.results, abs(history.score_span))[trials]
+    return np.asarray((history.results.outcomes[trials, -1] != Outcome.ABANDONED) & ~is_noisy)
+
+
+def _build_confirmations(history: History, codes: FloatArray) -> Steps:
+    rungs, flags = np.full(len(codes), history.rung_count - 1), np.ones(len(codes), dtype=np.bool_)
+    return Steps(np.full(len(codes), NEW_TRIAL), rungs, codes, flags, flags)
+
+
+def _bound_scores_by_releases(history: History) -> FloatArray:
+    """Return a lower bound of each trial's true score, from its latest release alone.
+
+    The bounds hold for all trials at once (Bonferroni), and give the worst score to the sites that
+    a partial cohort lacks.
+    """
+    results, weights = history.results, history.results.population.weights
+    trials = np.flatnonzero((history.release_counts > 0) & ~history.has_failed.any(axis=1))
+    rungs = history.release_counts[trials] - 1
+    margins = ndtri(QUANTILES[0] / max(len(trials), 1)) * history.noise_sds[trials, rungs]
+    margins -= OVERFITTING_MARGIN * (rungs < history.rung_count - 1)
+    shares = results.unpack_cohorts(trials, rungs) @ weights / weights.sum()
+    shares[results.is_complete[trials, rungs]] = 1
+    bounds = np.zeros(len(history.codes))
+    bounds[trials] = (history.scores[trials, rungs] + margins) * shares
+    return bounds

@@ -17,8 +17,6 @@ from blindtune.search.ranking import Ranking
 from blindtune.search.tournaments import MIN_TRIAL_COUNT, Tournaments
 
 MIN_MODELED_TRIAL_COUNT = 20
-# The `exploration` of the search for a configuration that is confirmed without a trial.
-FINAL_EXPLORATION = 0.3
 MAX_ENUMERATED_COUNT = 200_000
 _RANDOM_BATCH_LIMIT = 20
 
@@ -59,16 +57,6 @@ class Proposer:
             preferred = sample_initial_codes(self._space, self._predictors, count, rng)
         planned = np.vstack([limits.queued.codes, enqueued])
         return np.vstack([enqueued, *self._select_untried(history, planned, preferred, count, rng)])
-
-    def predict_optimum(self, history: History, ranking: Ranking) -> FloatArray:
-        """Return one row with the surrogate's best configuration, or none in a small study.
-
-        There it is worse than the second-best trial.
-        """
-        if self._surrogate is None or len(history.codes) < MIN_TRIAL_COUNT:
-            return history.codes[:0]
-        codes, rng = history.codes[ranking.trials], np.random.default_rng(0)
-        return search_candidates(self._space, self._surrogate, codes, 1, rng, FINAL_EXPLORATION)[:1]
 
     def _search_model(
         self,

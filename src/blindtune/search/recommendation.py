@@ -1,48 +1,58 @@
-"""Turns the model's forecasts into a study's recommendation."""
+"""Turns the model's forecasts and the confirmations into a study's recommendation."""
 
 from functools import partial
 
 import numpy as np
 from scipy.special import ndtri
 
-from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray
 from blindtune.schema.study import Recommendation, StudySpec
-from blindtune.search.confirmation import (
-    COVERAGE,
-    CandidatePrior,
-    extend_to_all_sites,
-    recommend_confirmed,
-)
+from blindtune.search.confirmation import CandidatePrior, recommend_confirmed
 from blindtune.search.history import History
-from blindtune.search.model.forecast import Forecast, TrialModel
-from blindtune.search.ranking import Ranking
+from blindtune.search.intervals import QUANTILES, extend_to_all_sites
+from blindtune.search.model.forecast import TrialModel
+from blindtune.search.ranking import LEADER_FAILURE_LOSS, Ranking
 
-_INTERVAL_STANDARD_SCORES = ndtri(0.5 + COVERAGE * np.array([0.0, -0.5, 0.5]))
+# A trial replaces the provisional recommendation if it leads by this many standard deviations.
+MIN_LEAD_SDS = 0.25
 
 
-def recommend_leader(history: History, model: TrialModel, ranking: Ranking) -> Recommendation:
-    """Return the model's leader, unconfirmed."""
-    return _recommend_first(history, model, ranking.trials, ranking.forecast)
+def recommend_provisional(
+    spec: StudySpec,
+    history: History,
+    model: TrialModel,
+    ranking: Ranking,
+    current: Recommendation | None,
+) -> Recommendation:
+    """Return the trial of `current`, unless it has failed or the best of `ranking` leads it."""
+    trial = int(ranking.trials[0])
+    if current and history.release_counts[current.trial]:
+        forecast = model.forecast_trials(np.array([trial, current.trial]))
+        best_value, current_value = forecast.means - LEADER_FAILURE_LOSS * forecast.risks
+        has_failed = history.has_failed[current.trial] | history.has_diverged[current.trial]
+        if best_value - current_value <= MIN_LEAD_SDS * forecast.sds[0] and not has_failed.any():
+            trial = current.trial
+    return _recommend_forecast(spec, history, model, trial)
 
 
 def recommend_finalist(
-    spec: StudySpec, history: History, model: TrialModel
+    spec: StudySpec, history: History, model: TrialModel, is_eligible: BoolArray | bool = True
 ) -> Recommendation | None:
-    """Return the best confirmed configuration, or None if no confirmation has been released."""
-    return recommend_confirmed(spec, history.results, partial(_predict_prior, history, model))
+    """Return the best configuration, or None if no eligible confirmation has been released."""
+    predict_prior = partial(_predict_prior, history, model)
+    return recommend_confirmed(spec, history.results, predict_prior, is_eligible)
 
 
 def recommend_challenger(
-    history: History, model: TrialModel, trial: int, confirmed: Recommendation
+    spec: StudySpec, history: History, model: TrialModel, trial: int, confirmed: Recommendation
 ) -> Recommendation:
     """Return `trial`, unconfirmed, with its latest release as the estimate.
 
     The interval includes that of `confirmed`, because the trial can fall as short of its releases.
     """
-    trials = np.array([trial])
-    forecast = _recommend_first(history, model, trials, model.forecast_trials(trials))
-    score = min(history.scores[trial, history.release_counts[trial] - 1], 1.0)
-    estimate = float(history.worst_score + history.score_span * score)
+    forecast = _recommend_forecast(spec, history, model, trial)
+    mean = history.results.means[trial, history.release_counts[trial] - 1]
+    estimate = float(np.clip(mean, *spec.score_range))
     return Recommendation(
         trial,
         estimate,
@@ -51,23 +61,20 @@ def recommend_challenger(
     )
 
 
-def _recommend_first(
-    history: History, model: TrialModel, trials: IntArray, forecast: Forecast
+def _recommend_forecast(
+    spec: StudySpec, history: History, model: TrialModel, trial: int
 ) -> Recommendation:
-    """Return the first of `trials` with its forecast, widened for the sites that never ran it.
-
-    They can have any score. A trial without a release takes the sites of the next one.
-    """
-    measured = trials[history.release_counts[trials].nonzero()[0][0]]
-    rungs = np.arange(history.release_counts[measured])
-    is_observed = history.results.unpack_cohorts(np.full_like(rungs, measured), rungs).any(axis=0)
-    values = forecast.means[0] + forecast.sds[0] * _INTERVAL_STANDARD_SCORES
+    """Return `trial` with its forecast, widened for any score at the sites that never ran it."""
+    forecast = model.forecast_trials(np.array([trial]))
+    rungs = np.arange(history.release_counts[trial])
+    is_observed = history.results.unpack_cohorts(np.full_like(rungs, trial), rungs).any(axis=0)
+    scores = model.convert_to_scores(forecast.means + forecast.sds * ndtri(QUANTILES))
     score = extend_to_all_sites(
-        history.worst_score + history.score_span * model.convert_to_scores(values),
+        history.worst_score + history.score_span * scores,
+        spec.score_range,
         float(np.average(~is_observed, weights=history.results.population.weights)),
-        *sorted([history.worst_score, history.worst_score + history.score_span]),
     )
-    return Recommendation(int(trials[0]), score.estimate, score.lower_bound, score.upper_bound)
+    return Recommendation(trial, score.estimate, score.lower_bound, score.upper_bound)
 
 
 def _predict_prior(history: History, model: TrialModel, codes: FloatArray) -> CandidatePrior:
@@ -77,9 +84,10 @@ def _predict_prior(history: History, model: TrialModel, codes: FloatArray) -> Ca
     lower, means, upper = model.convert_to_scores(
         forecast.means + np.outer([-1, 0, 1], forecast.sds)
     )
+    span = history.score_span
     return CandidatePrior(
-        history.worst_score + history.score_span * means,
-        np.diag((history.score_span * (upper - lower) / 2) ** 2),
-        np.tile(history.score_span * model.group_offsets, (len(codes), 1)),
-        np.tile(abs(history.score_span) * model.group_sds, (len(codes), 1)),
+        history.worst_score + span * means,
+        abs(span) * (upper - lower) / 2,
+        span * model.group_offsets,
+        abs(span) * model.group_sds,
     )

@@ -4,13 +4,12 @@ from collections.abc import Sequence
 
 import numpy as np
 
-from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
-from blindtune.schema.study import EndReason, Outcome, Recommendation, StudySpec
+from blindtune.schema.study import EndReason, Outcome, StudySpec
 from blindtune.search.advice import NEW_TRIAL, Advice, SearchLimits, Steps
-from blindtune.search.budget import Budget, plan_confirmations
+from blindtune.search.budget import Budget
 from blindtune.search.completeness import select_complete
-from blindtune.search.finalists import Finalists
+from blindtune.search.finalists import Finalists, plan_repeats
 from blindtune.search.history import History
 from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.features import FeatureEncoder
@@ -18,11 +17,6 @@ from blindtune.search.model.forecast import TrialModel
 from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.proposals import MIN_MODELED_TRIAL_COUNT, Proposer
 from blindtune.search.ranking import Promotions, Ranker, Ranking, queue_promotions
-from blindtune.search.recommendation import (
-    recommend_challenger,
-    recommend_finalist,
-    recommend_leader,
-)
 from blindtune.search.results import StudyResults
 from blindtune.search.warm_start import Source, fit_predictors
 
@@ -40,7 +34,6 @@ class Search:
     def __init__(self, spec: StudySpec, sources: Sequence[Source] = ()) -> None:
         self._spec = spec
         self._space = SearchSpace(spec.search_space)
-        self._baseline = self._space.encode_params([] if spec.baseline is None else [spec.baseline])
         self._predictors = fit_predictors(() if spec.sampler == "random" else sources, self._space)
         self._reset_models()
 
@@ -50,9 +43,11 @@ class Search:
         self._seen_means, self._last_key = results.means.copy(), _compute_key(results, None)
         history = History(self._spec, results)
         ranking = self._ranker.rank_trials(history)
+        if limits.repeat_request:
+            return plan_repeats(self._spec, history, self._model, limits, limits.repeat_request)
         waiting = np.setdiff1d(history.find_trials(Outcome.WAITING), limits.queued.trials)
         promotions = queue_promotions(history, ranking, waiting, self._spec.concurrent_trials)
-        finalists = Finalists(history, limits.queued, plan_confirmations(self._spec))
+        finalists = Finalists(self._spec, history, limits)
         budget = Budget(self._spec, results, limits, finalists.missing_count)
 
         end_reason: EndReason | None
@@ -65,38 +60,11 @@ class Search:
         if ranking is None:
             return Advice(steps, waiting, None, end_reason)
 
-        count = min(budget.confirmation_count, limits.step_count - len(steps))
-        if count and finalists.is_search_ending(steps.rungs, self._spec.rung_epochs):
-            others = np.vstack([self._baseline, self._proposer.predict_optimum(history, ranking)])
-            steps += self._build_confirmations(finalists.select_codes(ranking, others, count))
-        result = None
-        if finalists.is_settled and len(steps) == 0:
-            result = recommend_finalist(self._spec, history, self._model)
-        if result and finalists.may_challenge:
-            result, steps = self._challenge_result(result, history, finalists, limits)
-        return Advice(
-            steps,
-            np.setdiff1d(waiting, np.concatenate(promotions.trials)),
-            result or recommend_leader(history, self._model, ranking),
-            end_reason,
+        steps, result = finalists.add_confirmations(
+            steps, budget.confirmation_count, self._model, ranking
         )
-
-    def _challenge_result(
-        self, result: Recommendation, history: History, finalists: Finalists, limits: SearchLimits
-    ) -> tuple[Recommendation, Steps]:
-        """Confirm a trial whose release beats `result`. Without budget or time, recommend it.
-
-        Only a confirmation replaces a result that a challenger or a baseline was compared with.
-        """
-        budget = Budget(self._spec, history.results, limits, confirmation_count=1)
-        is_confirmable = budget.confirmation_count > 0 and limits.time_fraction < 1
-        codes = history.codes[:0]
-        if (trial := finalists.find_challenger(result, is_confirmable)) is not None:
-            if is_confirmable:
-                codes = history.codes[[trial]][: limits.step_count]
-            elif not finalists.is_challenged and self._spec.baseline is None:
-                result = recommend_challenger(history, self._model, trial, result)
-        return result, self._build_confirmations(codes)
+        pruned_trials = np.setdiff1d(waiting, np.concatenate(promotions.trials))
+        return Advice(steps, pruned_trials, result, end_reason)
 
     def _plan_steps(
         self,
@@ -123,11 +91,6 @@ class Search:
         )
         steps = Steps(trials, rungs, codes, is_complete, np.zeros(len(rungs), dtype=np.bool_))
         return steps, EndReason.SPACE_EXHAUSTED if is_exhausted else budget.find_end_reason()
-
-    def _build_confirmations(self, codes: FloatArray) -> Steps:
-        rungs = np.full(len(codes), len(self._spec.rung_epochs) - 1)
-        flags = np.ones(len(codes), dtype=np.bool_)
-        return Steps(np.full(len(codes), NEW_TRIAL), rungs, codes, flags, flags)
 
     def _detect_plateau(self, history: History, ranking: Ranking) -> bool:
         """Return whether `plateau_trials` released trials were proposed after the best results.

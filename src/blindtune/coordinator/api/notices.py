@@ -6,7 +6,7 @@ from blindtune.coordinator.api.context import ReplicaInterface
 from blindtune.coordinator.state.study import Study
 from blindtune.deployment.names import join_names
 from blindtune.schema.api import RecommendedTrial
-from blindtune.schema.study import EndReason, StudyState
+from blindtune.schema.study import MIN_REPEAT_COUNT, EndReason, StudyState
 
 _EXTEND = "`blindtune study extend` continues it."
 _SITE_STATUS = "`blindtune site status` at a site has the details."
@@ -131,6 +131,15 @@ def _describe_confirmation(study: Study, best: RecommendedTrial | None) -> str:
         summary = (
             f"{confirmed} without {join_names(best.missing_sites)}. "
             "The score was measured only at the other sites."
+        )
+    if count > MIN_REPEAT_COUNT:
+        summary += " The intervals include the variance between training seeds."
+    else:
+        models = "that trained model" if count == 1 else "those trained models"
+        summary += (
+            f" The score and any gain describe {models} alone: the same settings can score "
+            "differently with another seed. `blindtune study confirm NAME --repeats N` measures "
+            "the settings."
         )
     if has_ended and study.spec.baseline is not None and best.gain is None:
         summary += " The baseline has no released confirmation, so the gain over it is unknown."

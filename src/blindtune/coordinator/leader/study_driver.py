@@ -248,6 +248,7 @@ class StudyDriver:
             confirmation_precision=study.confirmation_precision,
             epochs=(study.spec.max_epochs or math.inf) - progress.assigned_epochs - queued_epochs,
             time_fraction=self._get_time_fraction(now),
+            recommendation=study.recommendation,
         )
 
     def _send_request(self, limits: SearchLimits, now: float) -> None:
