@@ -39,7 +39,7 @@ def test_study_file_of_the_guide_runs_through_every_state(campaign, run_command)
     assert "running" in run_command("study", "resume", "côte")
     run_command("study", "enqueue", "côte", "trials.toml")
     assert len(campaign.cluster.replicas[-1].state.studies_by_name["côte"].enqueued_codes) == 2
-    assert "0 / 250" in run_command("study", "extend", "côte", "--trial-count", 250)
+    assert "0% of 250 trials" in run_command("study", "extend", "côte", "--trial-count", 250)
     assert "cancelled" in run_command("study", "cancel", "côte")
 
 
@@ -142,6 +142,18 @@ def test_show_says_that_the_baseline_was_not_measured(
     reason = EndReason.TRIAL_COUNT
     cluster.append_event(StudyStateChanged(index, reason.state, "", reason))
     assert "gain over it is unknown" in run_command("study", "show", confirmed_study)
+
+
+def test_confirm_runs_an_ended_study_again(cluster, client, confirmed_study, run_command):
+    command = "study", "confirm", confirmed_study, "--repeats"
+    assert "once it has ended" in run_command(*command, 2, expected_exit_code=2)
+    index = [study.name for study in client.list_studies()].index(confirmed_study)
+    reason = EndReason.TRIAL_COUNT
+    cluster.append_event(StudyStateChanged(index, reason.state, "", reason))
+
+    for repeats in (-1, 1, 101, 10**30):
+        assert "repeats" in run_command(*command, repeats, expected_exit_code=2)
+    assert "running" in run_command(*command, 2)
 
 
 def test_status_lists_the_offers_for_which_create_refuses_a_study(campaign, run_command):

@@ -66,11 +66,14 @@ class ScriptedCampaign:
         if len(ids):
             self.log_event(records.EvaluationsClosed(ids, Outcome.ABANDONED, has_failed=True))
 
+    def compute_scores(self, codes):
+        return 0.9 - 0.5 * (np.clip(codes[:, 0], 0, 1) - 0.3) ** 2
+
     def release_evaluations(self):
         trials, round_id = self.state.trials, self.state.highest_round_id + 1
         if not len(ids := trials.evaluation_ids.copy()):
             return
-        scores = 0.9 - 0.5 * (np.clip(trials.codes[:, 0], 0, 1) - 0.3) ** 2
+        scores = self.compute_scores(trials.codes)
         totals = (scores * SITE_COUNT * SCALE).astype(np.uint64)
         plan = messages.Plan(round_id, b"\xff", True, 0, ids, b"\x03" * len(ids))
         self.log_event(records.RoundOpened(round_id))

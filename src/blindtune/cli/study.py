@@ -47,11 +47,7 @@ def create_study(
 
     spec = load_toml_file(study_file, StudySpec)
     with open_client(kit) as client:
-        study = client.create_study(spec)
-        if watch:
-            _watch_study(client, study.name, as_json)
-        else:
-            _print_study(study, as_json)
+        _report_study(client, client.create_study(spec), watch, as_json)
 
 
 @app.command("list")
@@ -127,10 +123,20 @@ def extend_study(
         study = client.extend_study(
             name, trial_count=trial_count, max_seconds=max_seconds, max_epochs=max_epochs
         )
-        if watch:
-            _watch_study(client, name, as_json)
-        else:
-            _print_study(study, as_json)
+        _report_study(client, study, watch, as_json)
+
+
+@app.command("confirm")
+def confirm_study(
+    name: NameArgument,
+    kit: KitOption,
+    repeats: Annotated[int, typer.Option(help="The total of further trainings, from 2 to 100.")],
+    watch: WatchOption = False,
+    as_json: JsonOption = False,
+) -> None:
+    """Train an ended study's result and baseline again with other seeds, and pool the scores."""
+    with open_client(kit) as client:
+        _report_study(client, client.confirm_study(name, repeats=repeats), watch, as_json)
 
 
 @app.command("enqueue")
@@ -189,6 +195,13 @@ def _choose_export_format(output: Path | None) -> ExportFormat:
     if suffix not in ("", ".csv", ".json"):
         raise InputError(f"--output {output} must end in .csv or .json, unless --format is given")
     return ExportFormat.JSON if suffix == ".json" else ExportFormat.CSV
+
+
+def _report_study(client: "Client", study: "Study", watch: bool, as_json: bool) -> None:
+    if watch:
+        _watch_study(client, study.name, as_json)
+    else:
+        _print_study(study, as_json)
 
 
 def _print_study(study: "Study", as_json: bool) -> None:

@@ -14,6 +14,7 @@ from blindtune.client.log_download import write_log_file
 from blindtune.client.transport import FailoverTransport
 from blindtune.deployment.kits import UserKit, load_user_kit
 from blindtune.schema.api import (
+    ConfirmRequest,
     EnqueueRequest,
     ExtendRequest,
     LogPage,
@@ -118,6 +119,11 @@ class AsyncClient:
         """Raise a study's limits to new totals, and run it again if it has ended."""
         request = ExtendRequest(trial_count, max_seconds, max_epochs)
         return await self._request_json("POST", _build_study_path(name) + "/extend", Study, request)
+
+    async def confirm_study(self, name: str, *, repeats: int) -> Study:
+        """Train an ended study's result and baseline `repeats` more times in total."""
+        path = _build_study_path(name) + "/confirm"
+        return await self._request_json("POST", path, Study, ConfirmRequest(repeats))
 
     async def wait_for_study(self, name: str, poll_interval_seconds: float = 1.0) -> Study:
         """Return the study once it has reached a terminal state."""

@@ -96,6 +96,7 @@ class Client:
     cancel_study = _wrap_method(AsyncClient.cancel_study)
     enqueue_trials = _wrap_method(AsyncClient.enqueue_trials)
     extend_study = _wrap_method(AsyncClient.extend_study)
+    confirm_study = _wrap_method(AsyncClient.confirm_study)
     wait_for_study = _wrap_method(AsyncClient.wait_for_study)
     list_recommendations = _wrap_method(AsyncClient.list_recommendations)
     download_evaluations = _wrap_method(AsyncClient.download_evaluations)

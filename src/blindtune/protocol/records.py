@@ -19,7 +19,14 @@ from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array, UInt64Array
 from blindtune.schema.errors import BlindtuneError
-from blindtune.schema.study import EndReason, Outcome, Recommendation, StudySpec, StudyState
+from blindtune.schema.study import (
+    EndReason,
+    Outcome,
+    Recommendation,
+    RepeatRequest,
+    StudySpec,
+    StudyState,
+)
 
 
 class LogFormatError(BlindtuneError):
@@ -109,7 +116,10 @@ class StudyStateChanged(Event, frozen=True):
 
 
 class StudyExtended(Event, frozen=True):
-    """A study gets these limits and this budget, at the same noise. An ended one runs again."""
+    """A study gets these limits and this budget, at the same noise. An ended one runs again.
+
+    With `repeat_request`, it runs only those confirmations.
+    """
 
     study_index: int
     trial_count: int
@@ -118,6 +128,7 @@ class StudyExtended(Event, frozen=True):
     max_seconds: float | None
     max_epochs: int | None
     plateau_trials: int | None
+    repeat_request: RepeatRequest | None = None
 
 
 class TrialsEnqueued(Event, frozen=True):

@@ -11,6 +11,8 @@ from msgspec import Meta
 from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.evaluations import Evaluation
 from blindtune.schema.study import (
+    MAX_REPEAT_COUNT,
+    MIN_REPEAT_COUNT,
     EndReason,
     Estimate,
     PositiveFloat,
@@ -81,12 +83,19 @@ class ExtendRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise InputError("give at least one of trial_count, max_seconds and max_epochs")
 
 
+class ConfirmRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """How often the result and the baseline are trained again with other seeds, in total."""
+
+    repeats: Annotated[int, Meta(ge=MIN_REPEAT_COUNT, le=MAX_REPEAT_COUNT)]
+
+
 class RecommendedTrial(msgspec.Struct, frozen=True, kw_only=True):
     """A study's best configuration at `time`, with a 90% interval of its true score.
 
     `confirmation_count` fresh trials measured it, at all sites but `missing_sites`. With 0, it is
     a model's estimate. `gain` is the improvement over the baseline, positive when better.
     `metrics` and `baseline_metrics` hold `reported_metrics`, with intervals of the privacy noise.
+    From 3 confirmations on, all intervals include the variance between training seeds.
     `trial` can be a confirmation. `original_trial` is the first trial that released `params`.
     """
 

@@ -138,7 +138,8 @@ def plan_repeats(
         missing_counts.append(min(missing_count, attempt_count) - queued_count)
     # The configuration with fewer confirmations goes first, so an early end leaves equal counts.
     rows = np.nonzero(np.arange(request.count + 1)[::-1, None] < missing_counts)[1]
-    steps = _build_confirmations(history, codes[rows[: limits.step_count]])
+    count = int(min(limits.step_count, limits.precision / limits.confirmation_precision))
+    steps = _build_confirmations(history, codes[rows[:count]])
     result = None
     if Outcome.OPEN not in results.outcomes[:, -1]:
         result = recommend_finalist(spec, history, model, np.asarray(is_repeated.any(axis=0)))

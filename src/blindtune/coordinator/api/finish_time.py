@@ -24,11 +24,15 @@ def estimate_progress(study: Study, now: float) -> float:
     spec, trials = study.spec, study.trials
     is_released = ~np.isnan(trials.means)
     confirmation_epochs = plan_confirmations(spec) * spec.rung_epochs[-1]
-    planned_epochs = study.added_epochs @ compute_evaluation_counts(spec)
+    planned_epochs = float(study.added_epochs @ compute_evaluation_counts(spec))
     planned_epochs = min(planned_epochs, spec.max_epochs or math.inf)
     search_epochs = is_released[~trials.is_confirmation].sum(axis=0) @ study.added_epochs
     # An extended study confirms anew.
     first_trial = np.flatnonzero(~trials.is_confirmation).max(initial=-1) + 1
+    if request := study.repeat_request:
+        repeat_count = max(is_released[first_trial:].sum() - plan_confirmations(spec), 0)
+        planned_count = request.count * (1 + (spec.baseline is not None))
+        return float(min(repeat_count / planned_count, MAX_UNFINISHED_PROGRESS))
     released = [search_epochs, is_released[first_trial:].sum() * spec.rung_epochs[-1]]
     planned = [max(planned_epochs - confirmation_epochs, 1), confirmation_epochs]
     time_fraction = study.progress.get_running_seconds(now) / (spec.max_seconds or math.inf)
@@ -40,12 +44,12 @@ def estimate_end_time(study: Study, history: History, now: float) -> float | Non
     """Return when the remaining evaluations and then a confirmation end, at the recent rate.
 
     An evaluation takes a fixed overhead plus a time per epoch. The result is None without a recent
-    release.
+    release, and during repeats.
     """
     start = max(len(history) - WINDOW_ROW_COUNT, 0)
     rows = start + np.flatnonzero(history.study_index[start:] == study.index)
     rows = rows[history.cohort[rows].any(axis=1)]
-    if history.is_confirmation[rows].all():
+    if study.repeat_request or history.is_confirmation[rows].all():
         return None
     spec, ids = study.spec, history.evaluation_id[rows]
     opened_times, closed_times = history.opened_time[rows], history.closed_time[rows]

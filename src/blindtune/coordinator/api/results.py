@@ -1,7 +1,6 @@
 """Converts a study's recommendations to the API's type."""
 
 from collections.abc import Callable, Sequence
-from statistics import NormalDist
 
 import numpy as np
 
@@ -11,8 +10,7 @@ from blindtune.protocol.roster import Roster
 from blindtune.schema.api import RecommendedTrial
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.study import Estimate, Recommendation
-
-_INTERVAL_FACTORS = NormalDist().inv_cdf(0.95) * np.array([0, -1, 1])
+from blindtune.search.intervals import build_estimate, estimate_seed_variance
 
 
 def capture_recommendations(
@@ -69,7 +67,7 @@ def _pool_metrics(names: Sequence[str], releases: FloatArray) -> dict[str, Estim
     """Average `releases`, of shape (confirmations, metrics, 2): means and their privacy noise."""
     estimates = {}
     for name, (means, noise_sds) in zip(names, releases.transpose(1, 2, 0), strict=True):
-        mean, precision = np.average(means, weights=noise_sds**-2, returned=True)
-        values = mean + _INTERVAL_FACTORS * precision**-0.5
-        estimates[name] = Estimate(*values.clip(*parse_metric(name).score_range).tolist())
+        variances = noise_sds**2 + estimate_seed_variance(means, np.diag(noise_sds**2))
+        mean, precision = np.average(means, weights=1 / variances, returned=True)
+        estimates[name] = build_estimate(mean, 1 / precision, parse_metric(name).score_range)
     return estimates

@@ -9,7 +9,7 @@ from blindtune.coordinator.api.context import ApiContext
 from blindtune.coordinator.api.metrics import METRICS_MEDIA_TYPE, get_metrics
 from blindtune.coordinator.api.openapi import build_openapi_description
 from blindtune.coordinator.api.route import Access, Route, Server
-from blindtune.schema.api import API_PREFIX, EnqueueRequest, ExtendRequest
+from blindtune.schema.api import API_PREFIX, ConfirmRequest, EnqueueRequest, ExtendRequest
 from blindtune.schema.study import StudySpec
 
 _STUDY = f"{API_PREFIX}/studies/{{name}}"
@@ -32,6 +32,7 @@ ROUTES = (
     _declare_write(f"{_STUDY}/resume", studies.resume_study),
     _declare_write(f"{_STUDY}/cancel", studies.cancel_study),
     _declare_write(f"{_STUDY}/extend", studies.extend_study, body_type=ExtendRequest),
+    _declare_write(f"{_STUDY}/confirm", studies.confirm_study, body_type=ConfirmRequest),
     _declare_write(f"{_STUDY}/queue", studies.enqueue_trials, body_type=EnqueueRequest),
     _declare_read(f"{_STUDY}/recommendations", studies.list_recommendations, is_expensive=True),
     _declare_read(f"{_STUDY}/analysis", studies.get_analysis, is_expensive=True),

@@ -13,6 +13,7 @@ from blindtune.coordinator.api.analysis import build_analysis, sample_indices
 from blindtune.coordinator.api.context import ApiContext
 from blindtune.coordinator.api.results import capture_recommendations
 from blindtune.coordinator.leader.commands import (
+    ConfirmStudy,
     CreateStudy,
     EnqueueTrials,
     ExtendStudy,
@@ -21,6 +22,7 @@ from blindtune.coordinator.leader.commands import (
 )
 from blindtune.schema.api import (
     AuthorizationError,
+    ConfirmRequest,
     EnqueueRequest,
     ExtendRequest,
     RecommendedTrial,
@@ -96,6 +98,11 @@ async def extend_study(context: ApiContext, name: str, body: ExtendRequest) -> S
     return await _change_study(context, command)
 
 
+async def confirm_study(context: ApiContext, name: str, body: ConfirmRequest) -> Study:
+    """Repeat the confirmations of an ended study's result and baseline, with other seeds."""
+    return await _change_study(context, ConfirmStudy(name, body.repeats))
+
+
 async def list_recommendations(context: ApiContext, name: str) -> list[RecommendedTrial]:
     """List each recommended trial with the time of its recommendation and its last estimate."""
     async with context.replica.read_state() as state:
@@ -136,7 +143,7 @@ async def download_evaluations(context: ApiContext, name: str) -> bytes:
 
 
 async def _change_study(
-    context: ApiContext, command: SetStudyState | EnqueueTrials | ExtendStudy
+    context: ApiContext, command: SetStudyState | EnqueueTrials | ExtendStudy | ConfirmStudy
 ) -> Study:
     async with context.replica.read_state() as state:
         study = state.studies_by_name.get(command.name)

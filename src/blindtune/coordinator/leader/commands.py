@@ -12,7 +12,15 @@ from blindtune.coordinator.state.study import Study
 from blindtune.protocol import records
 from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
-from blindtune.schema.study import EndReason, Outcome, StudySpec, StudyState
+from blindtune.schema.study import (
+    EndReason,
+    Outcome,
+    Recommendation,
+    RepeatRequest,
+    StudySpec,
+    StudyState,
+)
+from blindtune.search.confirmation import match_codes
 
 
 class NotLeaderError(UnavailableError):
@@ -53,7 +61,15 @@ class ExtendStudy:
     max_epochs: int | None = None
 
 
-Command: TypeAlias = ExtendStudy | CreateStudy | SetStudyState | EnqueueTrials
+@dataclass(frozen=True)
+class ConfirmStudy:
+    """Repeats the confirmations of an ended study's result, to a total of `repeat_count` times."""
+
+    name: str
+    repeat_count: int
+
+
+Command: TypeAlias = ConfirmStudy | ExtendStudy | CreateStudy | SetStudyState | EnqueueTrials
 
 
 def find_study(state: CampaignState, name: str) -> Study:
@@ -70,6 +86,8 @@ def convert_command(state: CampaignState, command: Command, now: float) -> recor
     study = find_study(state, command.name)
     if isinstance(command, ExtendStudy):
         return _extend_study(state, study, command, now)
+    if isinstance(command, ConfirmStudy):
+        return _confirm_study(state, study, command.repeat_count)
     if isinstance(command, SetStudyState) and command.state == study.progress.state:
         return None
     if study.progress.state.is_terminal:
@@ -109,6 +127,45 @@ def _extend_study(
     return plan_extension(state, study, spec)
 
 
+def _confirm_study(
+    state: CampaignState, study: Study, repeat_count: int
+) -> records.StudyExtended | None:
+    name, progress, previous = study.spec.name, study.progress, study.repeat_request
+    if previous and repeat_count == previous.count:
+        return None
+    if previous and repeat_count < previous.count:
+        raise InputError(
+            f"repeats = {repeat_count} is a total, and must be above the {previous.count} that "
+            f"study {name!r} has"
+        )
+    if progress.state == StudyState.CANCELLED:
+        raise StudyConflictError(f"study {name!r} was cancelled; enqueue its result in a new study")
+    if not progress.state.is_terminal:
+        raise StudyConflictError(
+            f"study {name!r} is {progress.state}; confirm it once it has ended"
+        )
+    if (result := study.recommendation) is None:
+        raise StudyConflictError(f"study {name!r} has no recommendation to confirm")
+    trial = previous.trial if previous else _find_best_candidate(study, result)
+    end_reason = previous.end_reason if previous else progress.end_reason
+    request = RepeatRequest(trial, repeat_count, end_reason)
+    try:
+        return plan_extension(state, study, study.spec, request)
+    except StudyConflictError as error:
+        raise StudyConflictError(f"repeats = {repeat_count} is not affordable: {error}") from error
+
+
+def _find_best_candidate(study: Study, result: Recommendation) -> int:
+    """Return the recommended trial or, if that is the baseline, the best other confirmation."""
+    trials = study.trials
+    is_other = ~match_codes(trials.codes, trials.codes[[result.trial]])
+    others = np.flatnonzero(is_other & trials.is_confirmation & ~np.isnan(trials.means[:, -1]))
+    if not result.is_baseline or not len(others):
+        return result.trial
+    means = trials.means[others, -1]
+    return int(others[means.argmax() if study.spec.direction == "maximize" else means.argmin()])
+
+
 def _count_used_trials(study: Study) -> int:
     return study.progress.started_count + len(study.find_unstarted_enqueued_indices())
 
@@ -124,6 +181,11 @@ def _enqueue_trials(
     added = [row for key, row in rows.items() if key not in known]
     if not added:
         return None
+    if study.repeat_request:
+        raise StudyConflictError(
+            f"study {spec.name!r} only repeats its confirmations; "
+            "run more trials with `blindtune study extend`"
+        )
     if spec.max_seconds and study.progress.get_running_seconds(now) >= spec.max_seconds:
         raise StudyConflictError(
             f"study {spec.name!r} has reached max_seconds = {spec.max_seconds:g}; "

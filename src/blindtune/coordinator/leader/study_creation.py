@@ -18,7 +18,7 @@ from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.schema.api import StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
-from blindtune.schema.study import MAX_STUDY_COUNT, StudySpec
+from blindtune.schema.study import MAX_STUDY_COUNT, RepeatRequest, StudySpec
 
 
 def create_study(
@@ -145,16 +145,34 @@ def _require_free_fraction(state: CampaignState, dataset: Dataset, fraction: flo
         )
 
 
-def plan_extension(state: CampaignState, study: Study, spec: StudySpec) -> records.StudyExtended:
-    """Return the event that gives `study` the limits of `spec`, and the budget that they need."""
+def plan_extension(
+    state: CampaignState, study: Study, spec: StudySpec, repeat_request: RepeatRequest | None = None
+) -> records.StudyExtended:
+    """Return the event that gives `study` the limits of `spec` or the repeats, and their budget."""
     precision, fraction = study.precision_budget, study.spec.budget_fraction
     if not precision:
         raise StudyConflictError(f"study {spec.name!r} was planned without any privacy budget")
     if precision < math.inf:
-        remaining_count = max(spec.trial_count - study.progress.started_count, 1)
-        counts = count_planned_values(replace(spec, trial_count=remaining_count, enqueued=()))
-        precision = max(precision, study.spent_precision + float(study.rung_precisions @ counts))
+        if repeat_request:
+            precision = _compute_repeat_budget(study, repeat_request.count)
+        else:
+            remaining_count = max(spec.trial_count - study.progress.started_count, 1)
+            counts = count_planned_values(replace(spec, trial_count=remaining_count, enqueued=()))
+            precision = max(
+                precision, study.spent_precision + float(study.rung_precisions @ counts)
+            )
         fraction *= precision / study.precision_budget
         _require_free_fraction(state, study.dataset, fraction - study.reserved_fraction)
     limits = spec.max_seconds, spec.max_epochs, spec.plateau_trials
-    return records.StudyExtended(study.index, spec.trial_count, fraction, precision, *limits)
+    return records.StudyExtended(
+        study.index, spec.trial_count, fraction, precision, *limits, repeat_request
+    )
+
+
+def _compute_repeat_budget(study: Study, repeat_count: int) -> float:
+    """Return a `precision_budget` for the added repeats, and to replace two abandoned ones."""
+    used_precision, previous_count = study.spent_precision, 0
+    if study.repeat_request:
+        used_precision, previous_count = study.precision_budget, study.repeat_request.count
+    count = (repeat_count - previous_count) * (1 + (study.spec.baseline is not None)) + 2
+    return used_precision + count * study.confirmation_precision

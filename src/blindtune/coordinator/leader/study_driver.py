@@ -249,6 +249,7 @@ class StudyDriver:
             epochs=(study.spec.max_epochs or math.inf) - progress.assigned_epochs - queued_epochs,
             time_fraction=self._get_time_fraction(now),
             recommendation=study.recommendation,
+            repeat_request=study.repeat_request,
         )
 
     def _send_request(self, limits: SearchLimits, now: float) -> None:

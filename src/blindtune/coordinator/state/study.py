@@ -22,7 +22,14 @@ from blindtune.protocol.records import (
 from blindtune.protocol.roster import Roster
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.schema.space import SearchSpace
-from blindtune.schema.study import MAX_RUNG_COUNT, EndReason, Outcome, Recommendation, StudyState
+from blindtune.schema.study import (
+    MAX_RUNG_COUNT,
+    EndReason,
+    Outcome,
+    Recommendation,
+    RepeatRequest,
+    StudyState,
+)
 from blindtune.search.results import Population, StudyResults
 
 
@@ -145,6 +152,10 @@ class Study:
     def recommendation(self) -> Recommendation | None:
         history = self.progress.recommendations
         return history[-1][1] if history else None
+
+    @property
+    def repeat_request(self) -> RepeatRequest | None:
+        return self.progress.extension.repeat_request if self.progress.extension else None
 
     def get_results(self) -> StudyResults:
         """Return views that change with the state."""
