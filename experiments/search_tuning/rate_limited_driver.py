@@ -55,6 +55,8 @@ class RateLimitedStudy:
         self.now = self.trial_count = self.epochs = self.release_count = 0
         self.advice_seconds, self.refit_seconds, self.recommendations = [], [], []
 
+        self.newer_limits = {}
+
     def get_results(self):
         columns = {name: column[: self.trial_count] for name, column in self.columns.items()}
         return StudyResults(**columns, population=Population(np.ones(SITE_COUNT), self.groups))
@@ -82,6 +84,7 @@ class RateLimitedStudy:
             rung_precisions=self.noise_sds**-2,
             confirmation_precision=self.noise_sds[-1] ** -2,
             epochs=(self.spec.max_epochs or np.inf) - self.epochs,
+            **self.newer_limits,
         )
 
     def follow_advice(self, step_count):
@@ -98,6 +101,8 @@ class RateLimitedStudy:
                 break
         if advice.recommendation is not None:
             self.recommendations.append((self.now, self.release_count, advice.recommendation.trial))
+        if hasattr(SearchLimits, "recommendation"):
+            self.newer_limits["recommendation"] = advice.recommendation
         pruned = advice.pruned_trials
         self.columns["outcomes"][pruned, self.open_rungs[pruned]] = Outcome.PRUNED
         self.open_steps(advice.steps)

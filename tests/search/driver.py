@@ -107,10 +107,10 @@ class DrivenStudy:
         params = self.space.decode_columns(self._columns["codes"][trials])
         return compute_site_scores(self.objective, self._members.shape[1], params, epochs)
 
-    def _follow_advice(self) -> None:
+    def build_limits(self) -> SearchLimits:
         results, spec = self.get_results(), self.spec
         is_counted = ~results.is_confirmation & (results.outcomes != Outcome.ABANDONED).all(axis=1)
-        limits = SearchLimits(
+        return SearchLimits(
             step_count=spec.concurrent_trials - len(self._events),
             queued=Steps.create_empty(len(self.space.names)),
             enqueued=self._enqueued[np.count_nonzero(~results.is_confirmation) :],
@@ -122,8 +122,12 @@ class DrivenStudy:
             time_fraction=self.now / (spec.max_seconds or np.inf),
             recommendation=self.advice and self.advice.recommendation,
         )
+
+    def _follow_advice(self) -> None:
+        results, spec, limits = self.get_results(), self.spec, self.build_limits()
         start = time.process_time()
-        self.advice = advice = self.search.advise(results, limits)
+        self.advice = advice = self.search.compute_advice(results, limits)
+        self.search.run_deferred_step()
         self.search_seconds += time.process_time() - start
         if advice.recommendation is not None:
             self.recommended_trials.append((self.now, advice.recommendation.trial))

@@ -1,6 +1,7 @@
 """Studies with hundreds of open trials, whose proposals come from niches."""
 
 from dataclasses import replace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -11,9 +12,11 @@ from blindtune.search.history import History
 from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.features import FeatureEncoder
 from blindtune.search.model.forecast import Forecast
+from blindtune.search.model.rung_model import RungModel
 from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.niches import Niches
 from blindtune.search.ranking import Ranker
+from blindtune.search.search import Search
 from blindtune.simulation.objectives import RidgeAndCliff, SmoothBowl
 from tests.search.driver import DrivenStudy, build_spec
 
@@ -88,6 +91,23 @@ def test_recommendation_avoids_a_cliff_at_which_some_sites_diverge() -> None:
         study.run_step()
     trials = [trial for time, trial in study.recommended_trials if time > 40]
     assert -study.compute_true_scores(trials).min() < 1 - objective.best_accuracy + 0.05
+
+
+def test_new_instance_answers_at_once_and_defers_its_fit(monkeypatch: pytest.MonkeyPatch) -> None:
+    objective = SmoothBowl(SITE_COUNT, 0)
+    study = DrivenStudy(objective, build_spec(objective, trial_count=5000, concurrent_trials=200))
+    while np.isfinite(study.get_results().means).sum() < 1000:
+        study.run_step()
+    fit_releases, search = Mock(side_effect=AssertionError), Search(study.spec)
+    for instance in (study.search, search):
+        with monkeypatch.context() as patch:
+            patch.setattr(RungModel, "fit_releases", fit_releases)
+            advice = instance.compute_advice(study.get_results(), limits := study.build_limits())
+        assert len(advice.steps) == limits.step_count > 0
+    assert advice.recommendation is None and not len(advice.pruned_trials)
+    assert search.run_deferred_step() and not search.run_deferred_step()
+    monkeypatch.setattr(RungModel, "fit_releases", fit_releases)
+    assert search.compute_advice(study.get_results(), limits).recommendation is not None
 
 
 def test_collapsed_trial_is_forecast_by_its_own_release() -> None:

@@ -5,9 +5,9 @@ the highest index: its gain, over its cost, over what its rung has cost so far. 
 hedges the gains, which rest on few releases at the high rungs: a rung cannot be neglected for long.
 """
 
-import copy
 import math
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
+from operator import le, truediv
 
 import numpy as np
 
@@ -71,11 +71,6 @@ class Budget:
         self._trial_count = limits.trial_count
         self._is_late = limits.time_fraction >= LAST_STEP_TIME_FRACTION
 
-    def count_starts(self, gains: Sequence[FloatArray], step_count: int) -> int:
-        """Return the number of new trials that `charge_steps` would choose."""
-        rungs, _ = copy.deepcopy(self).charge_steps(gains, step_count, step_count)
-        return int(np.count_nonzero(rungs == 0))
-
     def charge_steps(
         self, gains: Sequence[FloatArray], step_count: int, start_limit: int
     ) -> tuple[IntArray, IntArray]:
@@ -85,44 +80,47 @@ class Budget:
             gains: For each rung, those of the possible promotions to it, in descending order.
             start_limit: The most new trials.
         """
-        queues = [iter([0.0] * start_limit), *map(iter, gains[1:])]
-        next_gains = np.array([next(queue, np.nan) for queue in queues])
+        queues = [[0.0] * start_limit, *(rung_gains[::-1].tolist() for rung_gains in gains[1:])]
         rungs: list[int] = []
         ordinals = []
         while len(rungs) < step_count and not self._is_late:
+            next_gains = {rung: queue[-1] for rung, queue in enumerate(queues) if queue}
             if (rung := self._choose_rung(next_gains)) is None:
                 break
             rungs.append(rung)
             ordinals.append(self.counts[rung])
             self._charge_step(rung)
-            next_gains[rung] = next(queues[rung], np.nan)
+            queues[rung].pop()
         return np.array(rungs, dtype=np.int64), np.array(ordinals, dtype=np.int64)
 
-    def _choose_rung(self, gains: FloatArray) -> int | None:
-        """Return the next step's rung, if any. The gain of a rung without a candidate is NaN."""
-        has_candidate = ~np.isnan(gains)
-        start_count = max(self._start_count, 0) * has_candidate[0]
-        can_start = start_count and (self._costs[0, :2] <= self._remaining[:2]).all()
-        spare = self._compute_spare(start_count)
-        rungs = 1 + np.flatnonzero((has_candidate & (self._costs <= spare).all(axis=1))[1:])
-        if not len(rungs):
-            return 0 if can_start else None
-        if can_start and self._is_start_due(spare):
+    def _choose_rung(self, gains: Mapping[int, float]) -> int | None:
+        """Return the next step's rung, if any, given the gains of the rungs with a candidate.
+
+        It runs once per step, and uses lists because NumPy's overhead would dominate.
+        """
+        costs, remaining = self._costs.tolist(), self._remaining.tolist()
+        start_count = max(self._start_count, 0) if 0 in gains else 0
+        can_start = start_count and all(map(le, costs[0][:2], remaining))
+        resources = zip(remaining, self._retry_cost.tolist(), costs[0], strict=True)
+        spare = [total - retry - start_count * cost for total, retry, cost in resources]
+        rungs = [rung for rung in gains if rung and all(map(le, costs[rung], spare))]
+        if can_start and (not rungs or self._is_start_due(spare)):
             return 0
-        # A promotion costs its share of whichever resource is scarcest.
-        costs = (self._costs[rungs] / spare).max(axis=1)
-        return int(rungs[(gains[rungs] / (costs**2 * (self.counts[rungs] + 1))).argmax()])
 
-    def _is_start_due(self, spare: FloatArray) -> bool:
-        spent = self.counts[1:] @ self._costs[1:]
-        progress = (spent / (spent + spare)).max() / LAST_START_FRACTION
-        total_count = self.counts[0] + self._start_count
+        def compute_index(rung: int) -> float:
+            """A promotion costs its share of whichever resource is scarcest."""
+            cost = max(map(truediv, costs[rung], spare))
+            return float(gains[rung] / (cost**2 * (self.counts[rung] + 1)))
+
+        return max(rungs, key=compute_index, default=None)
+
+    def _is_start_due(self, spare: Sequence[float]) -> bool:
+        resources = zip((self.counts[1:] @ self._costs[1:]).tolist(), spare, strict=True)
+        progress = max(spent / (spent + left) for spent, left in resources) / LAST_START_FRACTION
+        started_count = int(self.counts[0])
+        total_count = started_count + self._start_count
         initial_count = min(INITIAL_TRIAL_COUNT, total_count / 2)
-        return bool(self.counts[0] <= initial_count + progress * (total_count - initial_count))
-
-    def _compute_spare(self, start_count: int) -> FloatArray:
-        """Return what promotions can spend if `start_count` more trials start."""
-        return np.asarray(self._remaining - self._retry_cost - start_count * self._costs[0])
+        return bool(started_count <= initial_count + progress * (total_count - initial_count))
 
     def _charge_step(self, rung: int) -> None:
         self.counts[rung] += 1

@@ -7,12 +7,13 @@ import numpy as np
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Outcome
-from blindtune.search.acquisition import search_candidates
+from blindtune.search.acquisition import PARENT_COUNT, search_candidates
 from blindtune.search.advice import SearchLimits
 from blindtune.search.history import History
 from blindtune.search.initial_design import sample_initial_codes
 from blindtune.search.model.features import Predictor
 from blindtune.search.model.surrogate import Surrogate
+from blindtune.search.mutation import sample_neighbors
 from blindtune.search.ranking import Ranking
 from blindtune.search.tournaments import MIN_TRIAL_COUNT, Tournaments
 
@@ -58,6 +59,13 @@ class Proposer:
         planned = np.vstack([limits.queued.codes, enqueued])
         return np.vstack([enqueued, *self._select_untried(history, planned, preferred, count, rng)])
 
+    def prepare_codes(self, history: History, ranking: Ranking, limits: SearchLimits) -> None:
+        """Compute a large study's next proposals ahead of the request for them."""
+        trial_count = len(history.codes) + limits.trial_count
+        if self._tournaments is not None and limits.trial_count:
+            ranked_codes = history.codes[np.argsort(-ranking.scores)]
+            self._tournaments.prepare_codes(ranked_codes, len(ranked_codes) / trial_count)
+
     def _search_model(
         self,
         surrogate: Surrogate,
@@ -68,6 +76,9 @@ class Proposer:
         rng: np.random.Generator,
     ) -> FloatArray:
         ranked_codes = history.codes[np.argsort(-ranking.scores)]
+        if not surrogate.version:
+            parents = rng.choice(ranked_codes[:PARENT_COUNT], count)
+            return self._space.convert_from_unit(sample_neighbors(self._space, parents, rng))
         trial_count = len(ranked_codes) + limits.trial_count
         if self._tournaments is not None and trial_count >= MIN_TRIAL_COUNT:
             progress = len(ranked_codes) / trial_count

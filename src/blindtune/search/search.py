@@ -1,5 +1,6 @@
-"""The search's entry point: advises one study on what to start, promote, prune and confirm."""
+"""The search's entry point: decides what one study starts, promotes, prunes and confirms."""
 
+import copy
 from collections.abc import Sequence
 
 import numpy as np
@@ -7,7 +8,7 @@ import numpy as np
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import EndReason, Outcome, StudySpec
 from blindtune.search.advice import NEW_TRIAL, Advice, SearchLimits, Steps
-from blindtune.search.budget import Budget
+from blindtune.search.budget import Budget, plan_confirmations
 from blindtune.search.completeness import select_complete
 from blindtune.search.finalists import Finalists, plan_repeats
 from blindtune.search.history import History
@@ -20,6 +21,9 @@ from blindtune.search.ranking import Promotions, Ranker, Ranking, queue_promotio
 from blindtune.search.results import StudyResults
 from blindtune.search.warm_start import Source, fit_predictors
 
+# A new instance that finds this many releases answers without a surrogate until it has fitted one.
+MIN_COLD_RELEASE_COUNT = 500
+
 
 class Search:
     """Caches fitted models between calls. Any instance can continue a study from its results.
@@ -30,6 +34,8 @@ class Search:
 
     _model: TrialModel
     _has_plateaued: bool
+    _deferred: tuple[History, SearchLimits] | None
+    _first_release_count: float
 
     def __init__(self, spec: StudySpec, sources: Sequence[Source] = ()) -> None:
         self._spec = spec
@@ -37,11 +43,15 @@ class Search:
         self._predictors = fit_predictors(() if spec.sampler == "random" else sources, self._space)
         self._reset_models()
 
-    def advise(self, results: StudyResults, limits: SearchLimits) -> Advice:
+    def compute_advice(self, results: StudyResults, limits: SearchLimits) -> Advice:
+        """With many open trials, it leaves most refits to `run_deferred_step`."""
         if not self._extends_seen_results(results):
             self._reset_models()
         self._seen_means, self._last_key = results.means.copy(), _compute_key(results, None)
         history = History(self._spec, results)
+        self._deferred = history, limits
+        if (steps := self._plan_cold_steps(history, limits)) is not None:
+            return Advice(steps, steps.trials[:0], None)
         ranking = self._ranker.rank_trials(history)
         if limits.repeat_request:
             return plan_repeats(self._spec, history, self._model, limits, limits.repeat_request)
@@ -64,7 +74,37 @@ class Search:
             steps, budget.confirmation_count, self._model, ranking
         )
         pruned_trials = np.setdiff1d(waiting, np.concatenate(promotions.trials))
+        # The deferred refit expects the releases of these promotions too.
+        history.open_trials = np.r_[history.open_trials, steps.trials[steps.trials != NEW_TRIAL]]
         return Advice(steps, pruned_trials, result, end_reason)
+
+    def run_deferred_step(self) -> bool:
+        """Refit the surrogate and prepare the next advice. Return False if nothing was pending."""
+        if self._deferred is None or self._surrogate is None:
+            return False
+        (history, limits), self._deferred = self._deferred, None
+        if history.release_counts.any():
+            self._surrogate.update_model(history, is_deferred=True)
+        if ranking := self._ranker.rank_trials(history):
+            self._proposer.prepare_codes(history, ranking, limits)
+        return True
+
+    def _plan_cold_steps(self, history: History, limits: SearchLimits) -> Steps | None:
+        """Return all requested steps without a surrogate, or None if one must be fitted now."""
+        is_confirming = limits.repeat_request or history.results.is_confirmation[-1:].any()
+        if self._surrogate is None or self._surrogate.version or is_confirming:
+            return None
+        release_count = int(history.release_counts.sum())
+        self._first_release_count = first_count = min(self._first_release_count, release_count)
+        is_overdue = release_count >= first_count + self._spec.concurrent_trials
+        if first_count < MIN_COLD_RELEASE_COUNT or is_overdue:
+            return None
+        ranking = Ranker(Extrapolation()).rank_trials(history)
+        waiting = np.setdiff1d(history.find_trials(Outcome.WAITING), limits.queued.trials)
+        promotions = queue_promotions(history, ranking, waiting, self._spec.concurrent_trials)
+        budget = Budget(self._spec, history.results, limits, plan_confirmations(self._spec))
+        steps, end_reason = self._plan_steps(history, ranking, limits, budget, promotions)
+        return None if end_reason or len(steps) < limits.step_count else steps
 
     def _plan_steps(
         self,
@@ -74,12 +114,14 @@ class Search:
         budget: Budget,
         promotions: Promotions,
     ) -> tuple[Steps, EndReason | None]:
-        start_count = budget.count_starts(promotions.gains, limits.step_count)
+        initial_budget = copy.deepcopy(budget)
+        rungs, ordinals = budget.charge_steps(promotions.gains, *[limits.step_count] * 2)
+        start_count = int(np.count_nonzero(rungs == 0))
         rng = np.random.default_rng([self._spec.seed, len(history.codes), len(limits.queued)])
         new_codes = self._proposer.propose_codes(history, ranking, limits, start_count, rng)
-        is_exhausted = len(new_codes) < start_count
-        start_limit = len(new_codes) if is_exhausted else limits.step_count
-        rungs, ordinals = budget.charge_steps(promotions.gains, limits.step_count, start_limit)
+        if is_exhausted := len(new_codes) < start_count:
+            budget, start_count = initial_budget, len(new_codes)
+            rungs, ordinals = budget.charge_steps(promotions.gains, limits.step_count, start_count)
 
         trials = np.full(len(rungs), NEW_TRIAL)
         for rung in range(1, history.rung_count):
@@ -112,7 +154,8 @@ class Search:
         if self._spec.sampler != "random":
             encoder = FeatureEncoder(self._space, self._predictors)
             surrogate = Surrogate(encoder, self._spec.rung_epochs)
-        self._model = surrogate or Extrapolation()
+        self._surrogate, self._model = surrogate, surrogate or Extrapolation()
+        self._deferred, self._first_release_count = None, np.inf
         self._ranker = Ranker(self._model)
         self._proposer = Proposer(self._space, surrogate, self._predictors)
         self._has_plateaued = False

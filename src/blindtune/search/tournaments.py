@@ -42,21 +42,42 @@ class Tournaments:
     def __init__(self, space: SearchSpace, surrogate: Surrogate) -> None:
         self._space, self._surrogate = space, surrogate
         self._niches = Niches(space, surrogate)
-        self._version = self._trial_count = 0
+        self._version = self._trial_count = self._prepared_count = 0
+        self._prepared: FloatArray = np.zeros((0, len(space.names)))
 
     def propose_codes(
         self, ranked_codes: FloatArray, progress: float, count: int, rng: np.random.Generator
     ) -> FloatArray:
-        """Return `count` codes, often after a new best center: only a trial can be recommended.
+        """Return `count` codes, and one substitute for a repeat.
 
         Args:
             ranked_codes: Those of the study's trials, best first.
             progress: The fraction of the study's trials that have started.
         """
-        if is_stale := self._surrogate.version != self._version:
+        self._rng, self._prepared_count = rng, count + 1
+        self.prepare_codes(ranked_codes, progress)
+        self._prepared_count += count // 3
+        codes, self._prepared = self._prepared[: count + 1], self._prepared[count + 1 :]
+        return codes
+
+    def prepare_codes(self, ranked_codes: FloatArray, progress: float) -> None:
+        """Prepare a third more codes than `propose_codes` returned last, under the latest fit.
+
+        After a refit, the first one is often the best center: only a trial can be recommended.
+        """
+        if not self._prepared_count:
+            return
+        if self._surrogate.version != self._version:
             generation_count = GENERATION_COUNTS[len(ranked_codes) > 1.1 * self._trial_count]
             self._version, self._trial_count = self._surrogate.version, len(ranked_codes)
-            self._niches.update_centers(ranked_codes, generation_count, rng)
+            self._niches.update_centers(ranked_codes, generation_count, self._rng)
+            has_center = self._rng.random() < CENTER_FRACTION * self._prepared_count
+            self._prepared = self._niches.centers[: int(has_center)]
+        if (count := self._prepared_count - len(self._prepared)) > 0:
+            winners = self._run_tournaments(progress, count, self._rng)
+            self._prepared = np.vstack([self._prepared, winners])
+
+    def _run_tournaments(self, progress: float, count: int, rng: np.random.Generator) -> FloatArray:
         centers, niches = self._niches.centers, self._sample_niches(progress, count, rng)
         is_jump = (niches > 0) & (rng.random(count) < JUMP_FRACTION)
         niches[is_jump] = rng.integers(len(centers), size=np.count_nonzero(is_jump))
@@ -78,8 +99,7 @@ class Tournaments:
         bounds = self._surrogate.predict_values(codes, UPPER_BOUND_SDS * (1.0 + is_jump))
         bounds -= ~is_jump * self._niches.compute_penalties(codes, niches)
         winners = bounds.reshape(count, -1).argmax(axis=1) + TOURNAMENT_SIZE * np.arange(count)
-        has_center = is_stale and rng.random() < CENTER_FRACTION * count
-        return np.vstack([centers[: int(has_center)], codes[winners]])
+        return np.asarray(codes[winners])
 
     def _sample_niches(self, progress: float, count: int, rng: np.random.Generator) -> IntArray:
         weights = np.full(len(self._niches.centers), CHOICE_WEIGHT)

@@ -8,7 +8,7 @@ from blindtune.search.search import Search
 
 class _StudySearch:
     def __init__(self, setup: SearchSetup) -> None:
-        self._search = Search(setup.spec, setup.sources)
+        self.search = Search(setup.spec, setup.sources)
         self._population = setup.population
         self._trials = StudyTrials(setup.spec)
         self.log_index = 0
@@ -20,7 +20,7 @@ class _StudySearch:
         for name, rows in request.changed_rows.items():
             trials[name][numbers] = rows
         self.log_index = request.log_index
-        return self._search.advise(trials.get_results(self._population), request.limits)
+        return self.search.compute_advice(trials.get_results(self._population), request.limits)
 
 
 class ProposalWorker:
@@ -39,3 +39,8 @@ class ProposalWorker:
         if search is None or search.log_index != request.base_log_index:
             return ProposalResult(request.study_index, None)
         return ProposalResult(request.study_index, search.answer_request(request))
+
+    def run_deferred_step(self) -> bool:
+        """Refit the study with the oldest request. Return False if no study had work pending."""
+        studies = sorted(self._searches.values(), key=lambda study: study.log_index)
+        return any(study.search.run_deferred_step() for study in studies)

@@ -14,9 +14,11 @@ from blindtune.search.model.kernel import Points, expand_terms
 from blindtune.search.model.offsets import estimate_offsets
 from blindtune.search.model.rung_model import TRIAL_NUGGET_FRACTION, Releases
 
-# New releases affect only their own trials until they are this fraction of all releases, or a
-# quarter of the open evaluations.
-UPDATE_FRACTION = 0.04
+# New releases affect only their own trials until they are this fraction of all releases: the first
+# value for a refit between two advices, and the second for one that delays an advice.
+REFIT_FRACTIONS = (0.05, 0.3)
+# With fewer open evaluations, no refit is deferred.
+MIN_DEFERRING_OPEN_COUNT = 32
 FAILURE_GROWTH_FACTOR = 1.15
 _MIN_VARIANCE = 1e-12
 
@@ -48,23 +50,24 @@ class Surrogate:
         self.group_offsets: FloatArray = np.zeros(1)
         self.cohort_bias = 0.0
 
-    def update_model(self, history: History) -> None:
+    def update_model(self, history: History, is_deferred: bool = False) -> None:
+        """Catch up with `history`. If `is_deferred`, no advice is waiting for the result."""
         self._history, models = history, self._chain.models
         self._add_trials()
         is_new = ~np.isnan(history.scores) & ~history.has_diverged
         if not is_new[:, 0].any():
             is_new[:, 0] = ~np.isnan(history.scores[:, 0])
-        is_due = False
         for rung, model in enumerate(models):
             is_new[model.trials, rung] = False
-            is_due |= bool(not len(model.trials) and is_new[:, rung].any())
-        release_count = int(history.release_counts.sum())
-        is_due |= release_count - self._solved_count >= min(
-            UPDATE_FRACTION * release_count, len(history.open_trials) // 4
-        )
+        release_count, open_count = int(history.release_counts.sum()), len(history.open_trials)
+        due_count = REFIT_FRACTIONS[not is_deferred] * release_count
+        if open_count < MIN_DEFERRING_OPEN_COUNT:
+            due_count = max(min(REFIT_FRACTIONS[0] * release_count, open_count // 4), 1)
+        is_due = release_count - self._solved_count >= due_count
         for rung in range(self._rung_count):
             self._update_rung(rung, np.flatnonzero(is_new[:, rung]), is_due)
-        self._fit_failures()
+        if is_due or is_deferred or open_count < MIN_DEFERRING_OPEN_COUNT:
+            self._fit_failures()
         if not is_due:
             return
         self.version, self._solved_count = self.version + 1, release_count
