@@ -242,3 +242,16 @@ async def test_a_chunk_that_is_trimmed_during_a_read_is_not_replaced_by_the_next
     monkeypatch.setattr(tail, "_assemble_entry", trim_and_assemble)
     with pytest.raises(EtcdRequestError, match="Entry 1 was trimmed"):
         await run_in_store_loop(tail.read_tail(0))
+
+
+async def test_a_call_to_a_peer_fails_once_its_event_loop_stalls(cluster):
+    async def reverse_request(request):
+        return request[::-1] or await asyncio.Future()
+
+    caller, request = cluster.stores[0], os.urandom(5 * 2**20)
+    cluster.stores[1].set_request_handler(reverse_request)
+    await wait_until(lambda: caller.list_responsive_peers() == ["r1", "r2"])
+    assert await caller.call_peer("r1", request) == request[::-1]
+    cluster.stores[1]._liveness_task.cancel()
+    with pytest.raises(ConnectionError, match="r1 does not respond"):
+        await caller.call_peer("r1", b"")

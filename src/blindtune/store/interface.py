@@ -1,9 +1,11 @@
 """The replicated log that the coordinator's state is a fold over."""
 
-from collections.abc import Sequence
-from typing import NamedTuple, Protocol
+from collections.abc import Callable, Coroutine, Sequence
+from typing import NamedTuple, Protocol, TypeAlias
 
 from blindtune.schema.errors import BlindtuneError
+
+RequestHandler: TypeAlias = Callable[[bytes], Coroutine[None, None, bytes]]
 
 
 class LogEntry(NamedTuple):
@@ -77,6 +79,15 @@ class LogStore(Protocol):
 
     def list_peer_times(self) -> list[float]:
         """Return the Unix time on the clock of each other replica that responds."""
+
+    def list_responsive_peers(self) -> list[str]:
+        """Return the names of the other replicas whose event loops have run recently."""
+
+    def set_request_handler(self, handler: RequestHandler) -> None:
+        """Answer the other replicas' `call_peer` with `handler`, on the caller's event loop."""
+
+    async def call_peer(self, name: str, request: bytes) -> bytes:
+        """Return its answer. Raises ConnectionError if it fails, or stops being responsive."""
 
     def describe_problem(self) -> str | None:
         """Return why this replica does not count towards the majority that commits entries."""

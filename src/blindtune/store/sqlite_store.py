@@ -5,7 +5,13 @@ from collections.abc import Sequence
 from pathlib import Path
 
 from blindtune.store.change_signal import ChangeSignal
-from blindtune.store.interface import Leadership, LeadershipLostError, LogEntry, StorageError
+from blindtune.store.interface import (
+    Leadership,
+    LeadershipLostError,
+    LogEntry,
+    RequestHandler,
+    StorageError,
+)
 from blindtune.store.local_log import LocalLog
 from blindtune.store.log_file import TERM_COUNTER, chain_payloads
 
@@ -70,6 +76,15 @@ class SqliteLogStore:
 
     def list_peer_times(self) -> list[float]:
         return []
+
+    def list_responsive_peers(self) -> list[str]:
+        return []
+
+    def set_request_handler(self, handler: RequestHandler) -> None:
+        pass
+
+    async def call_peer(self, name: str, request: bytes) -> bytes:
+        raise ConnectionError(f"a single replica has no peer {name!r}")
 
     def describe_problem(self) -> str | None:
         return None

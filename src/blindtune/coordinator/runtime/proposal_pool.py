@@ -39,11 +39,23 @@ def _answer_request(request: ProposalRequest) -> ProposalResult:
     return _load_worker().answer_request(request)
 
 
+def _run_deferred_step() -> bool:
+    return _load_worker().run_deferred_step()
+
+
 class ProposalPool:
-    """Each study stays with one worker."""
+    """Each study stays with one worker.
+
+    Attributes:
+        log_indices: The `log_index` of the latest request for each active study.
+    """
 
     def __init__(self, worker_count: int) -> None:
-        self._workers = [WorkerProcess(_initialize_worker) for _ in range(worker_count)]
+        self._workers = [
+            WorkerProcess(_initialize_worker, _run_deferred_step) for _ in range(worker_count)
+        ]
+        self._study_workers: dict[int, WorkerProcess] = {}
+        self.log_indices: dict[int, int] = {}
 
     def start_workers(self) -> None:
         """Start the processes ahead of the first request."""
@@ -52,12 +64,17 @@ class ProposalPool:
 
     async def answer_request(self, request: ProposalRequest) -> ProposalResult:
         """Return the result. A failure of the search or its process becomes the `error`."""
-        worker = self._workers[request.study_index % len(self._workers)]
-        description = f"the search of study number {request.study_index + 1}"
+        study_index, workers = request.study_index, self._study_workers
+        for ended_index in workers.keys() - request.active_study_indices:
+            del workers[ended_index], self.log_indices[ended_index]
+        if study_index not in workers:
+            workers[study_index] = min(self._workers, key=list(workers.values()).count)
+        worker, self.log_indices[study_index] = workers[study_index], request.log_index
+        description = f"the search of study number {study_index + 1}"
         try:
             return await worker.call_function(_answer_request, request, description)
         except Exception as error:
-            return ProposalResult(request.study_index, None, repr(error))
+            return ProposalResult(study_index, None, repr(error))
 
     def close(self) -> None:
         """Stop the workers."""

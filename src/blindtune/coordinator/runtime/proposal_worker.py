@@ -9,6 +9,10 @@ from blindtune.search.search import Search
 class _StudySearch:
     def __init__(self, setup: SearchSetup) -> None:
         self.search = Search(setup.spec, setup.sources)
+        self.spec = setup.spec
+
+    def reset_trials(self, setup: SearchSetup) -> None:
+        """Keep the fitted models. The search discards them if the new trials contradict them."""
         self._population = setup.population
         self._trials = StudyTrials(setup.spec)
         self.log_index = 0
@@ -33,9 +37,11 @@ class ProposalWorker:
         """Return the search's advice. Frees the searches of studies that are no longer active."""
         for study_index in self._searches.keys() - request.active_study_indices:
             del self._searches[study_index]
-        if request.setup:
-            self._searches[request.study_index] = _StudySearch(request.setup)
         search = self._searches.get(request.study_index)
+        if request.setup:
+            if search is None or search.spec != request.setup.spec:
+                search = self._searches[request.study_index] = _StudySearch(request.setup)
+            search.reset_trials(request.setup)
         if search is None or search.log_index != request.base_log_index:
             return ProposalResult(request.study_index, None)
         return ProposalResult(request.study_index, search.answer_request(request))

@@ -18,6 +18,8 @@ from blindtune.coordinator.runtime.gateway.hub import SiteGateway
 from blindtune.coordinator.runtime.leader_clock import LeaderClock
 from blindtune.coordinator.runtime.log_writer import LogWriter
 from blindtune.coordinator.runtime.proposal_pool import ProposalPool
+from blindtune.coordinator.runtime.search_router import SearchRouter
+from blindtune.coordinator.runtime.search_service import serve_request
 from blindtune.coordinator.runtime.state_loader import StateLoader
 from blindtune.coordinator.runtime.unmasking_pool import UnmaskingPool
 from blindtune.coordinator.scheduling.config import create_config
@@ -50,6 +52,7 @@ class Replica:
         self.store = store
         self.gateway = SiteGateway(kit, self)
         self._proposals = proposals
+        store.set_request_handler(lambda request: serve_request(proposals, request))
         self._unmasking = UnmaskingPool(kit.roster.active_count)
         self._loader = StateLoader(config.data_directory, config.log_path)
         self._state_lock = asyncio.Lock()
@@ -180,11 +183,11 @@ class Replica:
             adopted_roster = self._loader.state.adopted_roster
             if adopted_roster is not None and adopted_roster.digest != self.kit.roster.digest:
                 validate_successor(adopted_roster, self.kit.roster)
-            if len(self._loader.state.trials):
+            if any(self._loader.state.sessions):
                 self._start_workers()
 
     def _start_workers(self) -> None:
-        """A new leader's first decisions need the workers, whose imports take over a second."""
+        """The first study and a new leader need the workers, whose imports take over a second."""
         self._proposals.start_workers()
         self._unmasking.start_workers()
 
@@ -202,6 +205,7 @@ class Replica:
 
     async def _lead_term(self, term: int) -> None:
         writer = LogWriter(self.store, term, self._loader)
+        self.searches = SearchRouter(self.store, self._proposals, len(self.kit.replicas) - 1)
         try:
             await run_until_first_exit(
                 self._run_steps(term, writer),
@@ -211,6 +215,7 @@ class Replica:
         finally:
             self._core, self._writer, self._is_reloading = None, None, True
             writer.close()
+            self.searches.close()
             while self._tasks:
                 self._tasks.pop().cancel()
             while self._commands:
@@ -252,7 +257,7 @@ class Replica:
         self._tasks[-1].add_done_callback(lambda _: self._has_events.set())
 
     async def _propose_trials(self, core: LeaderCore, request: ProposalRequest) -> None:
-        core.handle_proposals(await self._proposals.answer_request(request))
+        core.handle_proposals(await self.searches.answer_request(request))
 
     async def _remove_masks(self, core: LeaderCore, removal: MaskRemoval) -> None:
         core.handle_totals(removal.round_id, await self._unmasking.compute_totals(removal))

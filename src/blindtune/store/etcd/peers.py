@@ -1,8 +1,9 @@
-"""The service that replicas offer each other on `archive_port`: their status and their archive."""
+"""The service that replicas offer each other on `archive_port`: status, archive and requests."""
 
 import asyncio
+import math
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 from typing import Any, TypeVar
 
 import grpc
@@ -19,6 +20,7 @@ _SERVICE_NAME = "blindtune.store.v1.Replica"
 _STATUS_INTERVAL_SECONDS = 0.1
 _STATUS_TIMEOUT_SECONDS = 1.0
 _ARCHIVE_TIMEOUT_SECONDS = 20.0
+_MAX_STALL_SECONDS = 2.0
 
 T = TypeVar("T")
 
@@ -34,6 +36,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
         known_generations: The highest `MemberState.generation` that it saw of each replica.
         priority: Its priority in elections, or 0 while it cannot lead.
         wall_time: The Unix time on its clock.
+        stall_seconds: The time since the event loop of its store's caller last ran.
     """
 
     archive_head: Head
@@ -43,6 +46,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     known_generations: dict[str, int]
     priority: int = 0
     wall_time: float | None = None
+    stall_seconds: float = math.inf
 
 
 async def start_peer_server(
@@ -50,6 +54,7 @@ async def start_peer_server(
     identity: TlsIdentity,
     archive: LocalLog,
     get_status: Callable[[], ReplicaStatus],
+    answer_request: Callable[[bytes], Awaitable[bytes]],
 ) -> grpc.aio.Server:
     """Serve the holders of a certificate from the replica CA."""
 
@@ -59,18 +64,22 @@ async def start_peer_server(
     async def send_entries(after_index: int, context: object) -> list[LogEntry]:
         return await archive.read_page(after_index)
 
+    async def send_answer(request: bytes, context: object) -> bytes:
+        return await answer_request(request)
+
     encode = msgspec.msgpack.encode
     handlers: dict[str, grpc.RpcMethodHandler[Any, Any]] = {
         "GetStatus": grpc.unary_unary_rpc_method_handler(
             send_status, msgspec.msgpack.Decoder(None).decode, encode
         ),
+        "CallHandler": grpc.unary_unary_rpc_method_handler(send_answer),
         "ReadArchive": grpc.unary_unary_rpc_method_handler(
             send_entries, msgspec.msgpack.Decoder(int).decode, encode
         ),
     }
     server = grpc.aio.server(
         handlers=[grpc.method_handlers_generic_handler(_SERVICE_NAME, handlers)],
-        options=[*MESSAGE_SIZE_OPTIONS[1:], ("grpc.so_reuseport", 0)],
+        options=[*MESSAGE_SIZE_OPTIONS, ("grpc.so_reuseport", 0)],
     )
     port = config.archive_listen_port or config.local_replica.archive_port
     address = format_address(config.bind_host, port)
@@ -99,6 +108,27 @@ class Peer:
         self.status: ReplicaStatus | None = None
         self.status_time = 0.0
         self.last_error = "not contacted yet"
+
+    @property
+    def is_responsive(self) -> bool:
+        status, age = self.status, time.monotonic() - self.status_time
+        is_running = status is not None and status.stall_seconds < _MAX_STALL_SECONDS
+        return is_running and age < _STATUS_TIMEOUT_SECONDS
+
+    async def call_handler(self, request: bytes) -> bytes:
+        """See `LogStore.call_peer`. The handler may take any time while the peer is responsive."""
+        method: grpc.aio.UnaryUnaryMultiCallable[bytes, bytes]
+        method = self.channel.unary_unary(f"/{_SERVICE_NAME}/CallHandler")
+        response = asyncio.ensure_future(method(request))
+        try:
+            while self.is_responsive:
+                if (await asyncio.wait([response], timeout=_STATUS_INTERVAL_SECONDS))[0]:
+                    return response.result()
+        except grpc.aio.AioRpcError as error:
+            raise ConnectionError(f"replica {self.name}: {error.details()}") from error
+        finally:
+            response.cancel()
+        raise ConnectionError(f"replica {self.name} does not respond")
 
     def get_wall_time(self) -> float | None:
         """Return the current Unix time on its clock, if it responds."""

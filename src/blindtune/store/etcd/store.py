@@ -52,6 +52,7 @@ class EtcdStore:
         self._append_lock = asyncio.Lock()
         self.signal = ChangeSignal()
         self.supervisor: MemberSupervisor | None = None
+        self.request_handler: Callable[[bytes], Awaitable[bytes]] | None = None
 
     async def open(self) -> None:
         config = self._config
@@ -75,7 +76,9 @@ class EtcdStore:
             )
             if not config.etcd_endpoints:
                 self.supervisor = MemberSupervisor(config, self.client, self.peers)
-            server = await start_peer_server(config, identity, archive, self._get_status)
+            server = await start_peer_server(
+                config, identity, archive, self._get_status, self._answer_request
+            )
             resources.push_async_callback(server.stop, None)
             self._resources = resources.pop_all()
         self._start_tasks()
@@ -162,7 +165,11 @@ class EtcdStore:
             known_generations,
             priority=self.election.priority if can_lead else 0,
             wall_time=time.time(),
+            stall_seconds=time.monotonic() - self.election.caller_time,
         )
+
+    async def _answer_request(self, request: bytes) -> bytes:
+        return await self.request_handler(request) if self.request_handler else b""
 
     async def _initialize_tail(self) -> None:
         """Continue the longest archive, once every replica responds and every member votes."""

@@ -12,7 +12,7 @@ import uvloop
 from blindtune.store.config import StoreConfig
 from blindtune.store.etcd.election import HEARTBEAT_INTERVAL_SECONDS
 from blindtune.store.etcd.store import EtcdStore
-from blindtune.store.interface import Leadership, LogEntry
+from blindtune.store.interface import Leadership, LogEntry, RequestHandler
 
 T = TypeVar("T")
 
@@ -94,6 +94,19 @@ class ThreadedEtcdStore:
 
     def list_peer_times(self) -> list[float]:
         return [time for peer in self.store.peers if (time := peer.get_wall_time()) is not None]
+
+    def list_responsive_peers(self) -> list[str]:
+        return [peer.name for peer in self.store.peers if peer.is_responsive]
+
+    def set_request_handler(self, handler: RequestHandler) -> None:
+        loop = asyncio.get_running_loop()
+        self.store.request_handler = lambda request: asyncio.wrap_future(
+            asyncio.run_coroutine_threadsafe(handler(request), loop)
+        )
+
+    async def call_peer(self, name: str, request: bytes) -> bytes:
+        peer = next(peer for peer in self.store.peers if peer.name == name)
+        return await run_in_store_loop(peer.call_handler(request))
 
     def describe_problem(self) -> str | None:
         return self.store.describe_problem()
