@@ -25,7 +25,7 @@ class ScriptedCampaign:
         self.outbox = Outbox(self.state)
         self.drivers = StudyDrivers(self.state, self.outbox)
         self.answer_request = ProposalWorker().answer_request
-        self.requests = []
+        self.requests, self.payloads = [], []
         self.now = 1e9
         indices = list(range(site_count))
         keys = [index.to_bytes(2) * 16 for index in indices]
@@ -52,6 +52,7 @@ class ScriptedCampaign:
         self.now += 1
         for driver in self.drivers.list_drivers(self.now):
             driver.drive(driver.count_demand(self.now), np.zeros(SITE_COUNT, int), self.now)
+        self.payloads += self.outbox.effects.payloads
         for request in self.outbox.collect_effects().proposal_requests:
             self.requests.append(request)
             self.drivers.add_result(self.answer_request(request))

@@ -25,7 +25,7 @@ class StudyCatalog:
     def __init__(self) -> None:
         self.terms: list[StudyTerms] = []
         self.digests: list[bytes] = []
-        self.setting_counts: list[int] = []
+        self.setting_counts: IntArray = np.zeros(0, np.int64)
         self.total_noise: FloatArray = np.zeros((0, MAX_RUNG_COUNT))
         self.rung_epochs: IntArray = np.zeros((0, MAX_RUNG_COUNT), np.int64)
         self.rung_counts: IntArray = np.zeros(0, np.int64)
@@ -40,7 +40,7 @@ class StudyCatalog:
         """Append a study. A record cap of 1 stands for none, as it gives equal weights."""
         self.terms.append(terms)
         self.digests.append(compute_digest(encode_terms(terms)))
-        self.setting_counts.append(len(terms.search_space))
+        self.setting_counts = np.append(self.setting_counts, len(terms.search_space))
         padding = (np.nan,) * (MAX_RUNG_COUNT - len(terms.total_noise))
         self.total_noise = np.vstack([self.total_noise, terms.total_noise + padding])
         self.rung_epochs = np.vstack([self.rung_epochs, terms.rung_epochs + (0,) * len(padding)])

@@ -6,7 +6,6 @@ A trial below `trial_limit` that is not in the table has therefore ended for goo
 waits at a roster change continues under a new id, with the same offset in the new version's range.
 """
 
-from collections.abc import Sequence
 from typing import Any, TypeVar
 
 import numpy as np
@@ -173,12 +172,12 @@ class TrialTable:
         evaluation_ids: IntArray,
         study_indices: IntArray,
         codes: FloatArray,
-        setting_counts: Sequence[int],
+        setting_counts: IntArray,
     ) -> None:
         """Append trials from their concatenated `codes`. `setting_counts` is indexed by study."""
         if not len(evaluation_ids):
             return
-        row_widths = np.array(setting_counts)[study_indices]
+        row_widths = np.take(setting_counts, study_indices)
         width = max(self.codes.shape[1], int(row_widths.max()))
         if width > self.codes.shape[1]:
             self.codes = np.pad(self.codes, ((0, 0), (0, width - self.codes.shape[1])))
@@ -191,7 +190,7 @@ class TrialTable:
         for name, column in self._columns.items():
             self._columns[name] = _append_rows(column, start, end, self._defaults[name])
 
-    def concatenate_codes(self, rows: IntArray, setting_counts: Sequence[int]) -> FloatArray:
+    def concatenate_codes(self, rows: IntArray, setting_counts: IntArray) -> FloatArray:
         """Return the settings of `rows` without padding, in the format of `add_trials`."""
-        row_widths = np.array(setting_counts, np.int64)[self.study_indices[rows]]
+        row_widths = np.take(setting_counts, self.study_indices[rows])
         return self.codes.take(rows, axis=0)[_select_codes(row_widths, self.codes.shape[1])]

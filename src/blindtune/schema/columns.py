@@ -71,6 +71,15 @@ class GrowingTable:
             buffer[self._row_count : end] = values.get(column.name, column.default)
         self._row_count = end
 
+    def replace_rows(self, columns: Mapping[str, AnyArray]) -> None:
+        """Take over `columns` without a copy. A column that they lack gets its default."""
+        self._row_count = len(next(iter(columns.values()), ()))
+        for column in list_columns(type(self)):
+            if (values := columns.get(column.name)) is None:
+                shape = (self._row_count, *self._buffers[column.name].shape[1:])
+                values = np.full(shape, column.default, column.dtype)
+            self._buffers[column.name] = values
+
     def widen_column(self, name: str, width: int) -> None:
         """Pad the last axis of a column with zeros."""
         column = self._buffers[name]

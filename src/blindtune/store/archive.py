@@ -39,6 +39,12 @@ def iterate_log_entries(path: Path, after_index: int = 0) -> Iterator[LogEntry]:
             yield from page
 
 
+def find_entry_hash(path: Path, index: int) -> bytes | None:
+    """Return the hash of an entry of a log file or data directory, if it has that entry."""
+    with _open_log_file(path) as log_file:
+        return log_file.find_entry_hash(index)
+
+
 def back_up_log(path: Path, backup_path: Path) -> int:
     """Copy a log file or data directory's log, and return the copy's last index.
 

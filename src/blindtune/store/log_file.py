@@ -84,6 +84,12 @@ class LogFile:
             row = self._connection.execute(query).fetchone()
         return (0, GENESIS_HASH) if row is None else (row[0], row[1])
 
+    def find_entry_hash(self, index: int) -> bytes | None:
+        with self._translate_errors():
+            query = "SELECT entry_hash FROM entries WHERE entry_index = ?"
+            row = self._connection.execute(query, (index,)).fetchone()
+        return None if row is None else bytes(row[0])
+
     def read_page(self, after_index: int) -> list[LogEntry]:
         """Return a bounded page of the entries above `after_index`."""
         query = (

@@ -33,7 +33,7 @@ def build_status(replica: ReplicaInterface, state: CampaignState) -> api.Replica
         unfinished_study_count=sum(study.progress.ended_time is None for study in state.studies),
         open_evaluation_count=len(state.trials),
         waiting_trial_count=len(state.waiting),
-        closed_evaluation_count=len(state.history),
+        closed_evaluation_count=state.count_closed_evaluations(),
         release_count=state.release_count,
         fallback_release_count=state.fallback_release_count,
     )

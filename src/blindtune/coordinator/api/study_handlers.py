@@ -1,8 +1,9 @@
 """The endpoints below `/studies`. Each docstring is a summary in the OpenAPI description."""
 
 import asyncio
+import contextlib
 import time
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Callable
 from typing import Annotated
 
 import msgspec
@@ -20,6 +21,8 @@ from blindtune.coordinator.leader.commands import (
     SetStudyState,
     find_study,
 )
+from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.study import Study as StoredStudy
 from blindtune.schema.api import (
     AuthorizationError,
     ConfirmRequest,
@@ -105,16 +108,14 @@ async def confirm_study(context: ApiContext, name: str, body: ConfirmRequest) ->
 
 async def list_recommendations(context: ApiContext, name: str) -> list[RecommendedTrial]:
     """List each recommended trial with the time of its recommendation and its last estimate."""
-    async with context.replica.read_state() as state:
-        study = find_study(state, name)
+    async with _read_study(context, name) as (state, study):
         convert = capture_recommendations(study, state.roster, list(study.progress.recommendations))
     return await asyncio.to_thread(convert)
 
 
 async def get_analysis(context: ApiContext, name: str) -> StudyAnalysis:
     """Return the importance of settings and a sample of learning curves."""
-    async with context.replica.read_state() as state:
-        study = find_study(state, name)
+    async with _read_study(context, name) as (state, study):
         summary = views.build_study(context.replica, state, study)
         history = study.progress.recommendations
         sample = [history[i] for i in sample_indices(len(history), SAMPLED_RECOMMENDATION_COUNT)]
@@ -161,9 +162,23 @@ async def _change_study(
     return await get_study(context, command.name)
 
 
+@contextlib.asynccontextmanager
+async def _read_study(
+    context: ApiContext, name: str
+) -> AsyncIterator[tuple[CampaignState, StoredStudy]]:
+    """Hold the state. An archived study's trials are read beforehand, in a thread."""
+    async with context.replica.read_state() as state:
+        if not (study := find_study(state, name)).archived:
+            yield state, study
+            return
+    trials = await asyncio.to_thread(lambda: study.trials)
+    async with context.replica.read_state() as state:
+        yield state, find_study(state, name)
+    del trials
+
+
 async def _capture_evaluations(
     context: ApiContext, name: str
 ) -> tuple[StudySpec, Callable[[], EvaluationColumns]]:
-    async with context.replica.read_state() as state:
-        study = find_study(state, name)
+    async with _read_study(context, name) as (state, study):
         return study.spec, views.capture_evaluations(state, study)

@@ -6,6 +6,7 @@ function to run in a thread.
 """
 
 import time
+import weakref
 from collections.abc import Callable
 
 import numpy as np
@@ -14,6 +15,7 @@ from blindtune.coordinator.api.context import ReplicaInterface
 from blindtune.coordinator.api.finish_time import estimate_end_time, estimate_progress
 from blindtune.coordinator.api.notices import build_notice, describe_result
 from blindtune.coordinator.api.results import capture_recommendations
+from blindtune.coordinator.state.archive import ArchivedStudy
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol.trial_table import get_rungs
@@ -22,11 +24,22 @@ from blindtune.schema.arrays import AnyArray
 from blindtune.schema.evaluations import EvaluationColumns
 from blindtune.schema.study import Outcome, StudyState
 
+_archived_views = weakref.WeakKeyDictionary[ArchivedStudy, api.Study]()
+
 
 def build_study(replica: ReplicaInterface, state: CampaignState, study: Study) -> api.Study:
-    progress, spec = study.progress, study.spec
+    """Return the study's view. An archived study's tables are read only the first time."""
+    if not study.archived:
+        return _compute_view(replica, state, study)
+    if study.archived not in _archived_views:
+        _archived_views[study.archived] = _compute_view(replica, state, study)
+    return _archived_views[study.archived]
+
+
+def _compute_view(replica: ReplicaInterface, state: CampaignState, study: Study) -> api.Study:
+    progress, spec, trials = study.progress, study.spec, study.trials
     rungs = []
-    for rung, outcomes in enumerate(study.trials.outcomes.T):
+    for rung, outcomes in enumerate(trials.outcomes.T):
         counts = np.bincount(outcomes, minlength=len(Outcome)).tolist()
         rungs.append(
             api.RungSummary(
@@ -70,7 +83,7 @@ def build_study(replica: ReplicaInterface, state: CampaignState, study: Study) -
 
 def capture_evaluations(state: CampaignState, study: Study) -> Callable[[], EvaluationColumns]:
     """Return a function that joins the study's closed and open evaluations as they are now."""
-    trials, history = study.trials, state.history.get_columns()
+    trials, archived, recent_history = study.trials, study.archived, state.history.get_columns()
     codes, is_confirmation = trials.codes, trials.is_confirmation
     outcomes, means, noise_sds = (
         trials.outcomes.copy(),
@@ -84,12 +97,13 @@ def capture_evaluations(state: CampaignState, study: Study) -> Callable[[], Eval
         "opened_time": state.trials.opened_time[open_rows],
         "deadline": state.trials.deadline[open_rows],
         "closed_time": np.full(len(open_rows), np.nan),
-        "cohort": np.zeros((len(open_rows), history["cohort"].shape[1]), np.uint8),
         "effective_size": np.full(len(open_rows), np.nan),
         "is_fallback": np.zeros(len(open_rows), np.bool_),
     }
 
     def join_evaluations() -> EvaluationColumns:
+        history = state.read_history(archived).get_columns() if archived else recent_history
+        open_columns["cohort"] = np.zeros((len(open_rows), history["cohort"].shape[1]), np.uint8)
         closed_rows = np.flatnonzero(history["study_index"] == study.index)
         columns: dict[str, AnyArray] = {
             name: np.concatenate([history[name][closed_rows], values])

@@ -1,6 +1,7 @@
 """Builds the `Update` and `Sync` messages that keep the sites' ledgers level with the log."""
 
-from collections.abc import Sequence
+import functools
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 from msgspec.structs import replace
@@ -20,7 +21,7 @@ from blindtune.protocol.messages import (
     Update,
 )
 from blindtune.protocol.trial_table import group_indices_by_value
-from blindtune.schema.arrays import IntArray
+from blindtune.schema.arrays import AnyArray, IntArray, UInt8Array
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
 
 _MAX_SYNC_PREFIX_COUNT = 256
@@ -141,6 +142,8 @@ class SyncBuilder:
         self._locked_ids = trials.evaluation_ids[np.isin(trials.round_id, committed_ids)]
         self._new_trials: dict[int, Update] = {}
         self._term_sizes: dict[int, int] = {}
+        self._archived_studies = [study.archived for study in state.studies if study.archived]
+        self._read_history = functools.cache(state.read_history)
 
     def find_study_page(self, hello: Hello) -> list[StudyTerms]:
         """Return the next terms that the site lacks, unless one `Sync` can carry them all."""
@@ -153,9 +156,39 @@ class SyncBuilder:
             size += self._term_sizes[terms.index]
         return []
 
+    def _iterate_charges(self, site_name: str, known_index: int) -> Iterator[tuple[AnyArray, ...]]:
+        """Yield the ids, studies and kinds of what plans above `known_index` charged to a site."""
+        state, trials = self._state, self._state.trials
+        # A site that replaced its key has an earlier roster entry with the same name.
+        indices = [index for index, site in enumerate(state.roster.sites) if site.name == site_name]
+
+        def find_rows(bitmaps: UInt8Array, plan_indices: IntArray) -> IntArray:
+            is_charged = np.any([select_rows_with_member(bitmaps, index) for index in indices], 0)
+            return np.flatnonzero(is_charged & (plan_indices > known_index))
+
+        histories = [
+            self._read_history(archived)
+            for archived in self._archived_studies
+            if archived.last_plan_index > known_index
+            and any(
+                int.from_bytes(archived.charged_sites, "little") >> index & 1 for index in indices
+            )
+        ]
+        for history in (*histories, state.history):
+            # History is in the order of closing, and an evaluation closes after its last plan.
+            start = history.closed_index.searchsorted(known_index)
+            rows = start + find_rows(history.charged[start:], history.plan_index[start:])
+            yield (
+                history.evaluation_id[rows],
+                history.study_index[rows],
+                history.is_confirmation[rows],
+            )
+        rows = find_rows(trials.charged, trials.plan_index)
+        yield trials.evaluation_ids[rows], trials.study_indices[rows], trials.is_confirmation[rows]
+
     def build_sync(self, site_index: int, hello: Hello) -> Sync:
         """Return the unfinished trials, and the charges and locks that the ledger may lack."""
-        state, trials, history = self._state, self._state.trials, self._state.history
+        state, trials = self._state, self._state.trials
         # After a restore from a backup, the ledger's index can refer to entries not in this log.
         newer_rosters = [
             index
@@ -163,25 +196,9 @@ class SyncBuilder:
             if version > hello.ledger_roster_version
         ]
         known_index = min([hello.log_index, *newer_rosters])
-        # History is in the order of closing, and an evaluation closes after its last plan.
-        first_row = history.closed_index.searchsorted(known_index)
-        # A site that replaced its key has an earlier roster entry with the same name.
         site_name = state.roster.sites[site_index].name
-        is_charged = [
-            select_rows_with_member(history.charged[first_row:], index)
-            for index, site in enumerate(state.roster.sites)
-            if site.name == site_name
-        ]
-        closed_rows = first_row + np.flatnonzero(
-            (history.plan_index[first_row:] > known_index) & np.any(is_charged, axis=0)
-        )
-        open_rows = np.flatnonzero(
-            (trials.plan_index > known_index) & select_rows_with_member(trials.charged, site_index)
-        )
-        charged_ids = np.r_[history.evaluation_id[closed_rows], trials.evaluation_ids[open_rows]]
-        is_confirmation = np.r_[
-            history.is_confirmation[closed_rows], trials.is_confirmation[open_rows]
-        ]
+        columns = zip(*self._iterate_charges(site_name, known_index), strict=True)
+        charged_ids, study_indices, is_confirmation = map(np.concatenate, columns)
         if hello.trial_limit not in self._new_trials:
             self._new_trials[hello.trial_limit] = _announce_trials(state, hello.trial_limit)
         update = self._new_trials[hello.trial_limit]
@@ -200,9 +217,7 @@ class SyncBuilder:
             ),
             site_entry_hash=state.get_entry_hash(hello.log_index),
             charged_ids=charged_ids,
-            charged_study_indices=np.concatenate(
-                [history.study_index[closed_rows], trials.study_indices[open_rows]]
-            ),
+            charged_study_indices=study_indices,
             locked_ids=self._locked_ids,
             active_round_ids=list(state.rounds),
             exposure=state.exposure.create_statement(site_index, state.roster, trials),

@@ -16,6 +16,7 @@ from blindtune.coordinator.runtime.snapshot_migration import (
     complete_version_1_state,
     derive_trial_numbers,
 )
+from blindtune.coordinator.state.archive import Archive, ArchivedStudy
 from blindtune.coordinator.state.campaign import CampaignState, LoggedRound
 from blindtune.coordinator.state.exposure import ExposureMirror
 from blindtune.coordinator.state.study import Study, StudyProgress
@@ -25,13 +26,13 @@ from blindtune.protocol.messages import NO_FLOATS, Session, SiteProfile
 from blindtune.protocol.records import StudyCreated
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
+from blindtune.schema.api import UnavailableError
 from blindtune.schema.arrays import AnyArray, FloatArray, IntArray
 from blindtune.schema.columns import GrowingTable, list_columns
-from blindtune.schema.errors import BlindtuneError
 from blindtune.schema.study import StudyState
 
 
-class SnapshotError(BlindtuneError):
+class SnapshotError(UnavailableError):
     """The snapshot is damaged or has another format version. The log can replace it."""
 
 
@@ -41,8 +42,10 @@ class _Header(msgspec.Struct, kw_only=True):
     format_version: Literal[1, 2, 3]
     study_headers: list[tuple[StudyCreated, StudyProgress]]
     trial_limit: int
+    archived_studies: dict[int, ArchivedStudy] = {}
     version_1_rho: FloatArray = msgspec.field(default=NO_FLOATS, name="spent_rho")
     entry_hashes: bytearray
+    first_hash_index: int = 0
     time: float
     adopted_roster: Roster
     roster_indices: list[tuple[int, int]]
@@ -59,7 +62,7 @@ class _Header(msgspec.Struct, kw_only=True):
     study_ends: list[tuple[int, int]] = []
 
 
-_STATE_FIELDS = _Header.__struct_fields__[4:]
+_STATE_FIELDS = _Header.__struct_fields__[5:]
 # Damaged flags make zipfile expect encryption (RuntimeError) or compression (zlib.error).
 _DAMAGE_ERRORS = (
     OSError,
@@ -80,6 +83,7 @@ def capture_snapshot(state: CampaignState) -> dict[str, AnyArray]:
     header = _Header(
         format_version=3,
         study_headers=[(study.definition, study.progress) for study in state.studies],
+        archived_studies={study.index: study.archived for study in state.studies if study.archived},
         trial_limit=state.trials.trial_limit,
         **{name: getattr(state, name) for name in _STATE_FIELDS},
     )
@@ -91,12 +95,10 @@ def capture_snapshot(state: CampaignState) -> dict[str, AnyArray]:
     for study in state.studies:
         if len(study.enqueued_codes):
             arrays[f"enqueued/{study.index}"] = study.enqueued_codes
-        for name, array in study.trials.get_columns().items() if len(study.trials) else ():
-            is_immutable = name == "codes" or (
-                study.progress.state.is_terminal
-                and not study.progress.open_count
-                and not study.progress.waiting_count
-            )
+        if study.archived or not len(study.trials):
+            continue
+        for name, array in study.trials.get_columns().items():
+            is_immutable = name == "codes" or study.is_settled
             arrays[f"{study.index}/{name}"] = array if is_immutable else array.copy()
     return arrays
 
@@ -114,8 +116,16 @@ def write_snapshot(path: Path, arrays: dict[str, AnyArray]) -> None:
         temporary_path.unlink(missing_ok=True)
 
 
-def read_snapshot(path: Path) -> CampaignState:
-    """Return the stored state. The archive's checksums detect damage."""
+def read_snapshot(path: Path, archive: Archive | None = None) -> CampaignState:
+    """Return the stored state."""
+    try:
+        return restore_snapshot(read_arrays(path), archive)
+    except _DAMAGE_ERRORS as error:
+        raise SnapshotError(f"{path} is not a complete snapshot: {error}") from error
+
+
+def read_arrays(path: Path) -> dict[str, AnyArray]:
+    """Return the arrays of `write_snapshot`. The file's checksums detect damage."""
     try:
         with path.open("rb") as file, np.load(file, allow_pickle=False) as archive:
             # NumPy stops reading a member before its checksum if the member's shape is damaged.
@@ -125,12 +135,12 @@ def read_snapshot(path: Path) -> CampaignState:
             file.seek(_MEMBER_COUNT_OFFSET, os.SEEK_END)
             if int.from_bytes(file.read(2), "little") != min(len(archive.files), 0xFFFF):
                 raise ValueError("the archive's directory lacks members")
-            return restore_snapshot({name: archive[name] for name in archive.files})
+            return {name: archive[name] for name in archive.files}
     except _DAMAGE_ERRORS as error:
-        raise SnapshotError(f"cannot read the snapshot {path}: {error}") from error
+        raise SnapshotError(f"cannot read {path}: {error}") from error
 
 
-def restore_snapshot(arrays: dict[str, AnyArray]) -> CampaignState:
+def restore_snapshot(arrays: dict[str, AnyArray], archive: Archive | None = None) -> CampaignState:
     """Return the state of `capture_snapshot`. It takes over `arrays`."""
     header = _decode_header(arrays["header"].tobytes())
     state = CampaignState()
@@ -155,14 +165,18 @@ def restore_snapshot(arrays: dict[str, AnyArray]) -> CampaignState:
         complete_version_1_state(state, arrays["header"].tobytes())
     else:
         _restore_evaluations(state.waiting, "waiting", arrays)
+    if archive:
+        state.archive = archive
+    elif header.archived_studies or header.first_hash_index:
+        raise SnapshotError("the snapshot needs its archive")
+    state.archive_studies(header.archived_studies)
     return state
 
 
 def _restore_table(table: GrowingTable, prefix: str, arrays: dict[str, AnyArray]) -> None:
     """A study without trials has no arrays, and format version 1 lacks some columns."""
     keys = {name: f"{prefix}/{name}" for name in table.get_columns()}
-    if columns := {name: arrays[key] for name, key in keys.items() if key in arrays}:
-        table.append_rows(len(next(iter(columns.values()))), **columns)
+    table.replace_rows({name: arrays[key] for name, key in keys.items() if key in arrays})
 
 
 def _restore_evaluations(table: EvaluationTable, prefix: str, arrays: dict[str, AnyArray]) -> None:

@@ -1,10 +1,11 @@
-"""The coordinator's replicated state: a fold over the log. It does no I/O and runs no search."""
+"""The coordinator's replicated state: a fold over the log. It runs no search."""
 
 import bisect
 
 import msgspec
 import numpy as np
 
+from blindtune.coordinator.state.archive import Archive, ArchivedStudy
 from blindtune.coordinator.state.evaluations import EvaluationFold
 from blindtune.coordinator.state.exposure import ExposureMirror
 from blindtune.coordinator.state.release import Release, decode_release
@@ -55,10 +56,16 @@ class CampaignState:
         study_ends: The log index and the study index of each end of a study.
         roster_indices: The log index at which each roster version came into force.
         spent_rho: By dataset, the log's mirror of each site's charges. Its ledger is the authority.
+        history: The closed evaluations of the studies that are not archived.
+        entry_hashes: Those from the log index `first_hash_index` on.
+        archive: The caller sets it before it archives anything.
     """
+
+    archive: Archive
 
     def __init__(self) -> None:
         self.entry_hashes = bytearray(GENESIS_HASH)
+        self.first_hash_index = 0
         self.time = 0.0
         self.adopted_roster: Roster | None = None
         self.roster_indices: list[tuple[int, int]] = []
@@ -83,7 +90,7 @@ class CampaignState:
 
     @property
     def log_index(self) -> int:
-        return len(self.entry_hashes) // len(GENESIS_HASH) - 1
+        return self.first_hash_index + len(self.entry_hashes) // len(GENESIS_HASH) - 1
 
     @property
     def roster(self) -> Roster:
@@ -93,8 +100,49 @@ class CampaignState:
 
     def get_entry_hash(self, index: int) -> bytes:
         """Return the hash of a log entry, or no bytes past the end of the log."""
-        size = len(GENESIS_HASH)
-        return bytes(self.entry_hashes[index * size : (index + 1) * size])
+        if index < self.first_hash_index:
+            return self.archive.read_entry_hash(index) if index else GENESIS_HASH
+        start = (index - self.first_hash_index) * len(GENESIS_HASH)
+        return bytes(self.entry_hashes[start : start + len(GENESIS_HASH)])
+
+    def count_closed_evaluations(self) -> int:
+        archived = (study.archived.evaluation_count for study in self.studies if study.archived)
+        return len(self.history) + sum(archived)
+
+    def archive_entry_hashes(self, end_index: int) -> None:
+        """Free the hashes below `end_index`, which `archive` must have."""
+        count = max(end_index - self.first_hash_index, 0)
+        self.entry_hashes = self.entry_hashes[count * len(GENESIS_HASH) :]
+        self.first_hash_index += count
+
+    def archive_studies(self, archived_by_index: dict[int, ArchivedStudy]) -> None:
+        """Free the tables of settled studies, which `archive` must have."""
+        for index, archived in archived_by_index.items():
+            self.studies[index].archive_trials(self.archive, archived)
+        if not (is_kept := ~np.isin(self.history.study_index, list(archived_by_index))).all():
+            columns = self.history.get_columns().items()
+            self.history.replace_rows({name: rows.compress(is_kept, 0) for name, rows in columns})
+
+    def _restore_study(self, index: int) -> Study:
+        """Return a study that is about to change, with its tables in memory."""
+        study = self.studies[index]
+        if study.archived:
+            history = self.history
+            stored = self.read_history(study.archived)
+            study.restore_trials()
+            history.append_rows(len(stored), **stored.get_columns())
+            order = history.closed_index.argsort(kind="stable")
+            history.replace_rows(
+                {name: rows[order] for name, rows in history.get_columns().items()}
+            )
+        return study
+
+    def read_history(self, archived: ArchivedStudy) -> History:
+        """Return an archived study's closed evaluations."""
+        history = History()
+        history.replace_rows(self.archive.read_table(archived.key, "history"))
+        history.widen_bitmaps(count_bitmap_bytes(self.roster.site_count))
+        return history
 
     def get_hash_prefixes(self, after_index: int) -> bytes:
         """Return `Update.hash_prefixes` for the entries above `after_index`."""
@@ -138,7 +186,7 @@ class CampaignState:
             case records.StudyStateChanged():
                 self._change_study_state(event)
             case records.StudyExtended():
-                study = self.studies[event.study_index]
+                study = self._restore_study(event.study_index)
                 study.extend_limits(event)
                 if study.progress.state.is_terminal:
                     restart = records.StudyStateChanged(study.index, StudyState.RUNNING)
@@ -172,7 +220,9 @@ class CampaignState:
             case records.EvaluationsClosed():
                 self._create_fold().close_without_release(event)
             case records.RecommendationChanged():
-                self.studies[event.study_index].set_recommendation(self.time, event.recommendation)
+                self._restore_study(event.study_index).set_recommendation(
+                    self.time, event.recommendation
+                )
 
     def add_study(self, study: Study) -> None:
         """Register the study with the next index."""
@@ -203,10 +253,8 @@ class CampaignState:
     def size_bitmaps(self) -> None:
         """Fit the tables to the roster."""
         bitmap_size = count_bitmap_bytes(self.roster.site_count)
-        self.trials.widen_bitmaps(bitmap_size)
-        self.waiting.widen_bitmaps(bitmap_size)
-        for name in ("cohort", "charged"):
-            self.history.widen_column(name, bitmap_size)
+        for table in (self.trials, self.waiting, self.history):
+            table.widen_bitmaps(bitmap_size)
 
     def _change_study_state(self, event: records.StudyStateChanged) -> None:
         self.studies[event.study_index].progress.change_state(event, self.time)

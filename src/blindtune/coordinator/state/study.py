@@ -2,11 +2,13 @@
 
 import copy
 import math
+import weakref
 
 import msgspec
 import numpy as np
 from msgspec.structs import replace
 
+from blindtune.coordinator.state.archive import Archive, ArchivedStudy
 from blindtune.coordinator.state.release import Release
 from blindtune.coordinator.state.tables import StudyTrials
 from blindtune.privacy.planner import compute_evaluation_counts
@@ -28,6 +30,7 @@ from blindtune.schema.study import (
     Outcome,
     Recommendation,
     RepeatRequest,
+    StudySpec,
     StudyState,
 )
 from blindtune.search.results import Population, StudyResults
@@ -84,6 +87,21 @@ class StudyProgress(msgspec.Struct):
         self.state, self.end_reason, self.end_detail = event.state, event.end_reason, event.detail
 
 
+class _ArchivedTrials:
+    def __init__(self, archive: Archive, key: str) -> None:
+        self._archive = archive
+        self._key = key
+        self._reference: weakref.ref[StudyTrials] | None = None
+
+    def read_trials(self, spec: StudySpec, bitmap_size: int) -> StudyTrials:
+        if self._reference is None or (trials := self._reference()) is None:
+            trials = StudyTrials(spec)
+            trials.replace_rows(self._archive.read_table(self._key, "trials"))
+            self._reference = weakref.ref(trials)
+        trials.widen_column("cohorts", bitmap_size)
+        return trials
+
+
 class Study:
     """A study's definition, trials and progress.
 
@@ -91,6 +109,7 @@ class Study:
         spec: The definition's, with the limits of the latest extension.
         precision_budget: The sum of 1 / noise**2 over the values that the study may release.
         search_error: Why the leader's latest request to the search failed. It is not replicated.
+        archived: Set while the study's tables are in the archive. It differs between replicas.
     """
 
     def __init__(
@@ -114,17 +133,39 @@ class Study:
         if definition.max_charged_trials is not None:
             counts = [definition.max_charged_trials, *compute_evaluation_counts(spec)[1:]]
             self.precision_budget = float(self.rung_precisions @ counts)
-        self.trials = StudyTrials(spec)
+        self.archived: ArchivedStudy | None = None
+        self._trials: StudyTrials | _ArchivedTrials = StudyTrials(spec)
         self.adopt_roster(roster)
         if progress.extension:
             self.extend_limits(progress.extension)
+
+    @property
+    def trials(self) -> StudyTrials:
+        """An archived study reads them from the archive, unless a caller still has a reference."""
+        if isinstance(trials := self._trials, _ArchivedTrials):
+            return trials.read_trials(self.spec, self._bitmap_size)
+        return trials
+
+    @property
+    def is_settled(self) -> bool:
+        """Whether only an extension can change the study's tables."""
+        progress = self.progress
+        return progress.state.is_terminal and not progress.open_count + progress.waiting_count
+
+    def archive_trials(self, archive: Archive, archived: ArchivedStudy) -> None:
+        self.archived, self._trials = archived, _ArchivedTrials(archive, archived.key)
+
+    def restore_trials(self) -> None:
+        self.archived, self._trials = None, self.trials
 
     def adopt_roster(self, roster: Roster) -> None:
         """Take the dataset's members and groups from `roster`."""
         self.dataset = dataset = roster.get_dataset(self.terms.dataset)
         weights = compute_usual_weights(self.terms, dataset) * dataset.active_mask
         self.population = Population(weights, dataset.group_indices)
-        self.trials.widen_column("cohorts", count_bitmap_bytes(roster.site_count))
+        self._bitmap_size = count_bitmap_bytes(roster.site_count)
+        if not self.archived:
+            self.trials.widen_column("cohorts", self._bitmap_size)
 
     def extend_limits(self, extension: StudyExtended) -> None:
         """Replace the limits of `spec`, and the budget."""
@@ -172,7 +213,8 @@ class Study:
     def create_end(self) -> StudyEnd:
         """Return the message that names the recommendation, which an end makes final."""
         if winner := self.recommendation:
-            return StudyEnd(self.index, winner.trial, self.trials.codes[winner.trial])
+            codes = self.archived.winner_codes if self.archived else self.trials.codes[winner.trial]
+            return StudyEnd(self.index, winner.trial, codes)
         return StudyEnd(self.index)
 
     def count_epochs(self, rungs: IntArray, is_confirmation: BoolArray) -> IntArray:

@@ -1,6 +1,5 @@
 """The tables of the replicated state. Sets of sites are bitmaps over roster positions."""
 
-from collections.abc import Sequence
 from typing import Any
 
 import numpy as np
@@ -53,7 +52,7 @@ class EvaluationTable(TrialTable):
         evaluation_ids: IntArray,
         study_indices: IntArray,
         codes: FloatArray,
-        setting_counts: Sequence[int],
+        setting_counts: IntArray,
         **values: Any,
     ) -> None:
         """Add rows with the given column values, and keep the table in the order of ids."""
@@ -93,6 +92,10 @@ class History(GrowingTable):
 
     def __init__(self) -> None:
         super().__init__({"cohort": (0,), "charged": (0,)})
+
+    def widen_bitmaps(self, bitmap_size: int) -> None:
+        for name in ("cohort", "charged"):
+            self.widen_column(name, bitmap_size)
 
 
 class StudyTrials(GrowingTable):
