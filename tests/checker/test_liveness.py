@@ -19,12 +19,21 @@ from blindtune.simulation.checker.liveness import UNEXCUSED
 from blindtune.simulation.report.outages import list_majority_outages, list_site_outages
 from blindtune.simulation.report.promise_check import MAX_SILENCE_SECONDS
 from blindtune.simulation.scenario import Scenario, SitesTable, StudiesTable
+from blindtune.simulation.scenario_faults import (
+    KillLeader,
+    PauseLeader,
+    RestartSites,
+)
 from blindtune.simulation.sites.dropouts import DropoutFilter
 from blindtune.simulation.trace.events import Stalled
 from blindtune.simulation.virtual_loop import START_TIME
 from blindtune.site.core.assignments import Assignments
 from tests.checker.support import find_violations, run_checker
-from tests.deterministic.scenario import Fault, FaultKind
+from tests.deterministic.faults import (
+    ChangeRoster,
+    DelayMessages,
+    ResetConnections,
+)
 from tests.virtual.support import build_cluster
 from tests.virtual.test_returning_sites import build_returning_site_cluster
 from tests.virtual.test_share_holders import ExactQuorum
@@ -33,7 +42,9 @@ FAULT_TIME = 0.8
 
 
 def build_silent_leader_cluster():
-    return build_cluster(replica_count=1, faults=(Fault(FaultKind.PAUSE_LEADER, FAULT_TIME, 40.0),))
+    return build_cluster(
+        replica_count=1, faults=(PauseLeader(at_seconds=FAULT_TIME, duration_seconds=40.0),)
+    )
 
 
 def get_excuses(cluster, **evidence_fields):
@@ -49,10 +60,9 @@ def test_a_leader_that_falls_silent_is_reported():
 
 def test_a_missing_election_is_reported():
     cluster = build_cluster(
-        replica_count=3, faults=(Fault(FaultKind.CRASH_LEADER, FAULT_TIME, 99),)
+        replica_count=3, faults=(KillLeader(at_seconds=FAULT_TIME, duration_seconds=99),)
     )
-    elect_leader = cluster._elect_leader
-    cluster._elect_leader = lambda: cluster.loop.call_later(40 * cluster.log.term, elect_leader)
+    cluster.loop.call_later(1.5, setattr, cluster.election, "_election_time", START_TIME + 40)
     assert "P4: still open 10 s after" in find_violations(cluster)
 
 
@@ -67,7 +77,7 @@ def test_a_scheduled_cut_that_no_site_notices_is_an_excuse():
 
 
 def test_an_abandonment_that_sites_learn_by_reconnecting_is_counted():
-    cut = Fault(FaultKind.DISCONNECT_SITES, FAULT_TIME, 25.0, (0, 1, 2, 3))
+    cut = ResetConnections(at_seconds=FAULT_TIME, duration_seconds=25.0, sites=(0, 4))
     assert get_excuses(build_cluster(faults=(cut,))) == {"too_few_sites"}
 
 
@@ -84,9 +94,11 @@ def test_trainings_that_take_longer_than_the_deadline_are_an_excuse():
     assert get_excuses(cluster) == {"too_few_sites"}
 
 
-@pytest.mark.parametrize("kind", [FaultKind.PAUSE_LEADER, FaultKind.DELAY_MESSAGES])
+@pytest.mark.parametrize("kind", [PauseLeader, DelayMessages])
 def test_silence_is_an_excuse_without_a_fault_schedule(kind):
-    cluster = build_cluster(replica_count=1, faults=(Fault(kind, FAULT_TIME, 40.0, (0, 1, 2, 3)),))
+    cluster = build_cluster(
+        replica_count=1, faults=(kind(at_seconds=FAULT_TIME, duration_seconds=40.0),)
+    )
     excuses = get_excuses(
         cluster, site_outages={}, leader_fault_times=(), max_silence=MAX_SILENCE_SECONDS
     )
@@ -97,9 +109,9 @@ def test_silence_is_an_excuse_without_a_fault_schedule(kind):
     "faults",
     [
         (),
-        (Fault(FaultKind.CRASH_LEADER, 12.0),),
-        (Fault(FaultKind.DELAY_MESSAGES, 1.0, 30.0, (0,)),),
-        (Fault(FaultKind.RESTART_SITES, 0.5, 8.0, (0, 1, 2, 3)),),
+        (KillLeader(at_seconds=12.0, duration_seconds=1.0),),
+        (DelayMessages(at_seconds=1.0, duration_seconds=30.0, sites=(0, 1)),),
+        (RestartSites(at_seconds=0.5, duration_seconds=8.0, sites=(0, 4)),),
     ],
 )
 def test_a_leader_that_plans_no_round_is_reported_despite_other_faults(monkeypatch, faults):
@@ -132,7 +144,7 @@ def test_time_in_a_queue_that_the_leader_filled_is_reported(monkeypatch):
 
 
 def test_an_absence_excuses_no_wait_behind_an_empty_queue(monkeypatch):
-    restart = Fault(FaultKind.RESTART_SITES, 0.5, 8.0, (0, 1, 2, 3))
+    restart = RestartSites(at_seconds=0.5, duration_seconds=8.0, sites=(0, 4))
     cluster = build_cluster({"concurrent_trials": 1}, training_slots=(1,) * 4, faults=(restart,))
     add_assignment = Assignments.add_assignment
 
@@ -158,7 +170,7 @@ def test_silence_after_a_known_leader_fault_is_no_excuse():
 
 @pytest.mark.parametrize(("exposure_budget", "is_reported"), [(0.0, False), (1e12, True)])
 def test_k_sites_of_split_groups_count_only_if_they_can_afford_it(exposure_budget, is_reported):
-    cut = Fault(FaultKind.DISCONNECT_SITES, 0.5, 30.0, (0, 3))
+    cut = ResetConnections(at_seconds=0.5, duration_seconds=30.0, sites=(2, 4))
     fields = {"site_count": 6, "minimum_cohort_size": 4, "group_size": 3, "faults": (cut,)}
     profile = build_cluster(exposure_budget=exposure_budget).scenario.build_rules(0).profile
     result = run_checker(build_cluster(exposure_budget=0.0, **fields), profiles=[profile] * 6)
@@ -197,7 +209,7 @@ def test_an_early_abandonment_after_a_restart_on_the_same_disk_is_reported(monke
             and isinstance(message, messages.SealedShares)
             and not cluster.fault_counts
         ):
-            cluster.inject_fault(Fault(FaultKind.RESTART_SITES, 0.0, sites=(0,)))
+            cluster.start_fault(RestartSites(at_seconds=0.0, duration_seconds=1.0, sites=(0, 1)))
             return None
         return message
 
@@ -213,7 +225,7 @@ def test_a_committed_round_that_k_sites_could_finish_is_reported(monkeypatch, mi
     assert UNEXCUSED in find_violations(cluster, site_outages=cuts)
 
 
-@pytest.mark.parametrize("absence_kind", [FaultKind.DISCONNECT_SITES, FaultKind.RESTART_SITES])
+@pytest.mark.parametrize("absence_kind", [ResetConnections, RestartSites])
 def test_a_returned_site_that_the_leader_left_without_shares_is_reported(monkeypatch, absence_kind):
     monkeypatch.setattr(PoolPolicy, "find_first_restart_time", lambda self, unplanned: math.inf)
     monkeypatch.setattr(SubmissionPhase, "_send_missed_shares", lambda self, sites: None)
@@ -221,7 +233,9 @@ def test_a_returned_site_that_the_leader_left_without_shares_is_reported(monkeyp
 
 
 def test_a_roster_change_is_no_excuse():
-    assert UNEXCUSED in find_violations(build_cluster(faults=(Fault(FaultKind.ADD_SITE, 0.6),)))
+    assert UNEXCUSED in find_violations(
+        build_cluster(faults=(ChangeRoster(at_seconds=0.6, duration_seconds=1.0),))
+    )
 
 
 def test_the_schedule_gives_the_times_without_a_majority():

@@ -1,7 +1,5 @@
 """Removes the protection of each promise, and expects the checker to report it."""
 
-import math
-
 import pytest
 
 from blindtune.coordinator.effects import Outbox
@@ -10,17 +8,19 @@ from blindtune.coordinator.state.study import Study
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import costs, messages, records
 from blindtune.protocol.plan import PlanCohorts
+from blindtune.simulation.scenario_faults import WipeSites
 from blindtune.simulation.virtual_loop import START_TIME
 from blindtune.site.core import budgets
 from blindtune.site.ledger.state import LOCKED, LedgerState
 from tests.checker.support import find_violations
-from tests.deterministic.scenario import Fault, FaultKind, VirtualScenario
+from tests.deterministic.faults import ResetConnections
+from tests.deterministic.scenario import build_scenario
 from tests.deterministic.site import VirtualSite
 from tests.virtual.support import build_cluster, silence_sites
 
 SMALL_BUDGETS = (SiteBudget(0.006, 2000, 0.0),) * 4
 # Site 2 is a member of a split group in every release.
-SPLIT_GROUP = {"group_size": 2, "faults": (Fault(FaultKind.DISCONNECT_SITES, 0, math.inf, (3,)),)}
+SPLIT_GROUP = {"group_size": 2, "faults": (ResetConnections(at_seconds=0, sites=(3, 4)),)}
 
 
 def test_p0_an_exposure_charge_that_is_too_low(monkeypatch):
@@ -36,7 +36,7 @@ def test_p0_an_exposure_charge_that_is_too_low(monkeypatch):
 
 
 def test_p0_sites_that_ignore_their_exposure_budget():
-    profiles = [VirtualScenario(exposure_budget=1.0).build_rules(0).profile] * 4
+    profiles = [build_scenario(exposure_budget=1.0).build_rules(0).profile] * 4
     violations = find_violations(build_cluster(**SPLIT_GROUP), profiles=profiles)
     assert "P0: site 2 contributed to evaluations that cost exposure" in violations
 
@@ -102,7 +102,7 @@ def test_p2_a_cost_that_is_too_low(monkeypatch):
 def test_p2_no_restored_charges_after_a_wipe(monkeypatch):
     fields = {
         "budgets": SMALL_BUDGETS,
-        "faults": (Fault(FaultKind.WIPE_SITES, 1.2, 0.1, (0, 1, 2)),),
+        "faults": (WipeSites(at_seconds=1.2, duration_seconds=0.1, sites=(0, 3)),),
     }
     assert find_violations(build_cluster(**fields)) == ""
     monkeypatch.setattr(LedgerState, "_restore_charges", lambda self, entry: None)
@@ -142,7 +142,7 @@ def test_p3_a_log_that_loses_announced_decisions():
 
 def test_p4_a_release_after_the_deadline(monkeypatch):
     monkeypatch.setattr(Study, "compute_deadline_seconds", lambda self, epochs: 1000.0 + epochs)
-    reconnection = Fault(FaultKind.DISCONNECT_SITES, 25.0, 0.1, (0, 1))
+    reconnection = ResetConnections(at_seconds=25.0, duration_seconds=0.1, sites=(0, 2))
     cluster = build_cluster(faults=(reconnection,))
     silence_sites(cluster, {0, 1}, messages.SealedShares, end_seconds=25.0)
     assert "P4: a total was released after its deadline" in find_violations(cluster)

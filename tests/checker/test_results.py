@@ -15,7 +15,9 @@ from blindtune.simulation.layout import RunLayout
 from blindtune.simulation.report import promise_check
 from blindtune.simulation.scenario import load_scenario
 from blindtune.simulation.trace.events import Started
-from tests.deterministic.scenario import Fault, FaultKind
+from tests.deterministic.faults import (
+    PowerOffSites,
+)
 from tests.deterministic.verdict import build_evidence, publish_results
 from tests.simulation.simulation_support import run_simulation, write_scenario
 from tests.virtual.support import build_cluster, run_without_failures
@@ -87,7 +89,7 @@ def test_the_files_of_a_real_simulation_are_checked_in_worker_processes(tmp_path
 
 
 def test_a_trace_that_lost_its_tail_in_a_power_loss_raises_no_false_alarm():
-    restart = Fault(FaultKind.POWER_OFF_SITES, 1.9, 0.1, (0,))
+    restart = PowerOffSites(at_seconds=1.9, duration_seconds=0.1, sites=(0, 1))
     cluster = build_cluster({"trial_count": 12}, site_count=3, faults=(restart,))
     state = run_without_failures(cluster).state
     evidence, results = build_evidence(cluster), publish_results(cluster, state)

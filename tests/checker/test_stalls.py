@@ -12,7 +12,9 @@ from blindtune.simulation.trace.events import Trained
 from blindtune.simulation.virtual_loop import START_TIME
 from blindtune.site.core.assignments import Assignments
 from tests.checker.support import run_checker
-from tests.deterministic.scenario import Fault, FaultKind
+from tests.deterministic.faults import (
+    PauseStudy,
+)
 from tests.deterministic.verdict import build_evidence, publish_results
 from tests.virtual.support import build_cluster, run_without_failures
 
@@ -24,7 +26,7 @@ def collect_evidence(cluster):
 
 
 def test_a_running_study_that_opens_nothing_is_a_stall_and_a_paused_one_is_not():
-    pause = Fault(FaultKind.PAUSE_STUDY, 1.0, 20.0)
+    pause = PauseStudy(at_seconds=1.0, duration_seconds=20.0)
     evidence, results = collect_evidence(build_cluster({"trial_count": 20}, faults=(pause,)))
     evidence = dataclasses.replace(evidence, running_intervals={"study": [(START_TIME, np.inf)]})
     (stall,) = check_promises(evidence, lambda: results).stalls

@@ -7,7 +7,7 @@ from typing import Annotated
 
 import typer
 
-from tests.deterministic.scenario import generate_scenario
+from tests.deterministic.generator import generate_scenario
 from tests.deterministic.seeds import run_seed
 
 _PROGRESS_INTERVAL_SEEDS = 1000

@@ -1,9 +1,11 @@
-"""Assembles a virtual consortium, elects its leaders and injects its faults."""
+"""Assembles a virtual consortium, and applies its faults."""
 
-import functools
+import contextlib
 import random
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import AsyncIterator, Sequence
+
+from msgspec.structs import replace
 
 from blindtune.coordinator.leader.commands import Command, CreateStudy, SetStudyState
 from blindtune.crypto.keys import IdentityKey
@@ -11,39 +13,42 @@ from blindtune.protocol.roster import Roster, build_roster
 from blindtune.protocol.roster_changes import change_roster
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import StudyState
+from blindtune.simulation import scenario_faults as faults
+from blindtune.simulation.fault_injector import FaultInjector
 from blindtune.simulation.virtual_loop import START_TIME, VirtualLoop
+from blindtune.store.etcd.election import HEARTBEAT_INTERVAL_SECONDS
 from tests.deterministic.disks import MemoryTraces, VirtualLog
+from tests.deterministic.election import VirtualElection
+from tests.deterministic.faults import (
+    ChangeRoster,
+    DelayMessages,
+    PauseStudy,
+    PowerOffSites,
+    ResetConnections,
+)
 from tests.deterministic.network import VirtualNetwork
 from tests.deterministic.replica import VirtualReplica
-from tests.deterministic.scenario import Fault, FaultKind, VirtualScenario
+from tests.deterministic.scenario import VirtualScenario
 from tests.deterministic.site import VirtualSite
 
-ELECTION_SECONDS = 0.5
-# A run that has not finished by then has hung. Every generated fault ends within 60 s.
-TIME_LIMIT_SECONDS = 600.0
-_POLL_SECONDS = 0.25
 
-
-class VirtualCluster:
+class VirtualCluster(FaultInjector):
     """Call `run_campaign` once. Tests can alter the parts before that.
 
     Attributes:
         rosters: Every version of the roster.
-        majority_outages: The intervals in which no replica could be elected.
-        leader_fault_times: When each leader was lost.
         fault_counts: How often each kind of fault took effect.
     """
 
     def __init__(self, scenario: VirtualScenario) -> None:
         self.scenario = scenario
         self.loop = VirtualLoop()
+        super().__init__(self.loop, scenario.replica_count)
         self._rng = rng = random.Random(f"schedule {scenario.seed}")
-        self.network = VirtualNetwork(self.loop, rng, scenario.latency)
+        self.network = VirtualNetwork(self.loop, rng, scenario)
         self.log = VirtualLog()
         self.traces = MemoryTraces()
         self.commands: list[Command] = [CreateStudy(spec) for spec in scenario.studies]
-        self.majority_outages: list[tuple[float, float]] = []
-        self.leader_fault_times: list[float] = []
         self.fault_counts: Counter[str] = Counter()
         self.replicas = [
             VirtualReplica(
@@ -55,21 +60,22 @@ class VirtualCluster:
             )
             for index in range(scenario.replica_count)
         ]
-        for replica in self.replicas:
-            replica.on_term_ended = self._request_election
+        self.election = VirtualElection(self.loop, self.log, self.replicas, rng)
+        self.find_leader = self.election.find_leader
+        self.majority_outages = self.election.majority_outages
         self.sites: list[VirtualSite] = []
-        keys = [self._add_site() for _ in range(scenario.site_count)]
+        keys = [self._add_site() for _ in range(scenario.sites.count)]
         self.roster: Roster = build_roster(
             "virtual",
-            [f"site-{index}" for index in range(scenario.site_count)],
+            [f"site-{index}" for index in range(scenario.sites.count)],
             keys,
             minimum_cohort_size=scenario.minimum_cohort_size,
             colluder_count=scenario.colluder_count,
-            group_size=scenario.group_size,
+            group_size=scenario.sites.group_size,
             dataset_groups=scenario.dataset_groups or None,
         )
         self.rosters = {self.roster.version: self.roster}
-        self._is_electing = False
+        self._outage_counts: Counter[VirtualSite | VirtualReplica] = Counter()
 
     def _add_site(self) -> bytes:
         index, key = len(self.sites), IdentityKey.from_private_bytes(self._rng.randbytes(32))
@@ -77,22 +83,15 @@ class VirtualCluster:
         self.sites.append(VirtualSite(self.scenario, index, key, self.network, self.replicas, sink))
         return key.public_key().public_bytes_raw()
 
-    def find_leader(self) -> VirtualReplica | None:
-        """Return the replica that leads the current term and is not paused."""
-        for replica in self.replicas:
-            if replica.core and replica.core.term == self.log.term and not replica.is_paused:
-                return replica
-        return None
-
     def run_campaign(self) -> bool:
         """Return whether every study ended within the time limit."""
-        for site in self.sites:
-            self._start_site(site)
-        self._elect_leader()
+        for process in [*self.replicas, *self.sites]:
+            self._start_process(process)
+        self.election.update_leadership()
         for fault in self.scenario.faults:
-            self.loop.call_at(START_TIME + fault.start, self.inject_fault, fault)
-        while self.loop.now < START_TIME + TIME_LIMIT_SECONDS:
-            self.loop.run_until(self.loop.now + _POLL_SECONDS)
+            self._schedule_fault(fault)
+        while self.loop.now < START_TIME + self.scenario.time_limit_seconds:
+            self.loop.run_until(self.loop.now + HEARTBEAT_INTERVAL_SECONDS)
             if self._is_finished():
                 return True
         return False
@@ -109,135 +108,135 @@ class VirtualCluster:
             and all(study.progress.state.is_terminal for study in state.studies)
         )
 
-    def _request_election(self) -> None:
-        if self.find_leader() is None and not self._is_electing:
-            self._is_electing = True
-            self.leader_fault_times.append(self.loop.now)
-            self.loop.call_later(ELECTION_SECONDS * (0.1 + self._rng.random()), self._elect_leader)
+    def start_fault(self, fault: faults.Fault) -> None:
+        """Add a fault to the running scenario, `fault.at_seconds` from now."""
+        fault = replace(fault, at_seconds=self.loop.get_elapsed_seconds() + fault.at_seconds)
+        scenario = self.network.scenario
+        self.network.scenario = replace(scenario, faults=(*scenario.faults, fault))
+        self._schedule_fault(fault)
 
-    def _elect_leader(self) -> None:
-        candidates = [each for each in self.replicas if each.is_accepting and not each.core]
-        if self.find_leader() is None:
-            if not candidates:
-                self.majority_outages.append((self.loop.now, self.loop.now + ELECTION_SECONDS))
-                self.loop.call_later(ELECTION_SECONDS, self._elect_leader)
-                return
-            self.log.term += 1
-            self._rng.choice(candidates).start_term(self.roster)
-        self._is_electing = False
+    def _schedule_fault(self, fault: faults.Fault) -> None:
+        """Each site of a restart reaches its crash point at a time of its own."""
+        parts = [fault]
+        if isinstance(fault, faults.RestartSites):
+            parts = [
+                replace(fault, sites=(site.index, site.index + 1))
+                for site in self._list_sites(fault)
+            ]
+        for part in parts:
+            self.loop.run_task(self.inject_fault(part))
 
-    def inject_fault(self, fault: Fault) -> None:
-        """Start `fault` now."""
-        kind, leader = fault.kind, self.find_leader()
-        leader_faults = {
-            FaultKind.CRASH_LEADER: self._crash_leader,
-            FaultKind.CRASH_REPLICAS: self._crash_leader,
-            FaultKind.PAUSE_LEADER: self._pause_leader,
-            FaultKind.DEPOSE_LEADER: self._depose_leader,
-        }
-        site_faults = {
-            FaultKind.RESTART_SITES: lambda site: None,
-            FaultKind.POWER_OFF_SITES: lambda site: site.disk.lose_unsynced_writes(),
-            FaultKind.ROLL_BACK_SITES: lambda site: site.disk.roll_back(),
-            FaultKind.WIPE_SITES: lambda site: site.disk.wipe(),
-        }
-        if kind in leader_faults:
-            if leader is not None:
-                crash = functools.partial(leader_faults[kind], leader, fault)
-                leader.crash_point.arm(fault.effect_count, crash)
-        elif kind in site_faults:
-            for index in fault.sites:
-                site = self.sites[index]
-                crash = functools.partial(self._crash_site, site, fault, site_faults[kind])
-                site.crash_point.arm(fault.effect_count, crash)
-        elif kind in (FaultKind.ADD_SITE, FaultKind.REVOKE_SITE):
-            self._change_roster(fault)
-        elif kind in (FaultKind.CANCEL_STUDY, FaultKind.PAUSE_STUDY):
-            self._change_study(fault)
-        else:
-            self._inject_link_fault(fault)
+    def _list_sites(self, fault: faults.SiteFault) -> list[VirtualSite]:
+        return [site for site in self.sites if fault.includes_site(site.index)]
 
-    def _crash_leader(self, leader: VirtualReplica, fault: Fault) -> None:
+    async def list_leaders(self) -> list[int]:
+        return [leader.index] if (leader := self.find_leader()) else []
+
+    async def copy_disks(self, fault: faults.Fault, replicas: Sequence[int]) -> None:
+        """A `LedgerDisk` keeps every earlier version."""
+
+    @contextlib.asynccontextmanager
+    async def apply_fault(
+        self, fault: faults.Fault, replicas: Sequence[int]
+    ) -> AsyncIterator[None]:
+        processes: list[VirtualReplica | VirtualSite] = [self.replicas[index] for index in replicas]
+        leader = self.find_leader()
+        if isinstance(fault, faults.RestartSites):
+            processes += self._list_sites(fault)
+        if processes and (not replicas or leader in processes):
+            crash_point = (leader if replicas and leader else processes[0]).crash_point
+            await crash_point.wait_for_effects(self._rng.choice(self.scenario.effect_counts))
         self.fault_counts[fault.kind] += 1
-        for replica in self.replicas if fault.kind == FaultKind.CRASH_REPLICAS else [leader]:
-            replica.stop_process()
-            self.loop.call_later(fault.duration, setattr, replica, "is_running", True)
+        match fault:
+            case faults.PauseLeader():
+                replica = self.replicas[replicas[0]]
+                replica.is_paused = True
+                yield
+                replica.resume_process()
+                self._end_stale_term(replica)
+            case faults.IsolateLeader():
+                replica = self.replicas[replicas[0]]
+                replica.is_isolated = True
+                yield
+                replica.is_isolated = False
+                self._end_stale_term(replica)
+            case faults.DisconnectLeader():
+                self.network.cut_replicas.update(replicas)
+                self.network.update_links()
+                yield
+                self.network.cut_replicas.difference_update(replicas)
+                self.network.update_links()
+            case _ if processes:
+                self._stop_processes(fault, processes)
+                yield
+                self._outage_counts.subtract(processes)
+                for process in processes:
+                    self._start_process(process)
+            case faults.SiteFault():
+                self._disturb_links(fault)
+                yield
+                self.network.update_links()
+            case PauseStudy():
+                self.commands.append(SetStudyState(fault.study, StudyState.PAUSED))
+                yield
+                self.commands.append(SetStudyState(fault.study, StudyState.RUNNING))
+            case faults.CancelStudy():
+                self.commands.append(SetStudyState(fault.study, StudyState.CANCELLED))
+                yield
+            case ChangeRoster():
+                self._change_roster(fault)
+                yield
 
-    def _pause_leader(self, leader: VirtualReplica, fault: Fault) -> None:
-        self.fault_counts[fault.kind] += 1
-        core, leader.is_paused = leader.core, True
-        self._request_election()
+    def _end_stale_term(self, replica: VirtualReplica) -> None:
+        """A leader that was replaced runs on until it notices."""
+        if replica.core is not None and replica.core.term != self.log.term:
+            self.loop.call_later(self._rng.random(), replica.end_term, replica.core)
 
-        def resume_leader() -> None:
-            leader.resume_process()
-            if core is not None and core.term != self.log.term:
-                self.loop.call_later(self._rng.random(), leader.end_term, core)
+    def _start_process(self, process: VirtualSite | VirtualReplica) -> None:
+        is_revoked = isinstance(process, VirtualSite) and not self.roster.active_mask[process.index]
+        if not (self._outage_counts[process] or is_revoked):
+            process.start_process(self.roster)
 
-        self.loop.call_later(fault.duration, resume_leader)
-
-    def _depose_leader(self, leader: VirtualReplica, fault: Fault) -> None:
-        """As in a partition from the other replicas, the leader runs on until it notices."""
-        self.fault_counts[fault.kind] += 1
-        self.log.term += 1
-        self._request_election()
-        self.loop.call_later(min(fault.duration, 2.0), leader.end_term, leader.core)
-
-    def _start_site(self, site: VirtualSite) -> None:
-        if site.core is None and self.roster.active_mask[site.index]:
-            site.start_process(self.roster)
-
-    def _crash_site(
-        self, site: VirtualSite, fault: Fault, damage_disk: Callable[[VirtualSite], None]
+    def _stop_processes(
+        self, fault: faults.Fault, processes: Sequence[VirtualSite | VirtualReplica]
     ) -> None:
-        self.fault_counts[fault.kind] += 1
-        site.stop_process()
-        damage_disk(site)
-        if fault.kind in (FaultKind.ROLL_BACK_SITES, FaultKind.WIPE_SITES):
-            site.disk_loss_times.append(self.loop.now)
-        self.loop.call_later(fault.duration, self._start_site, site)
+        self._outage_counts.update(processes)
+        for process in processes:
+            process.stop_process()
+        if isinstance(site := processes[0], VirtualSite):
+            if isinstance(fault, PowerOffSites):
+                site.disk.lose_unsynced_writes()
+            elif isinstance(fault, faults.WipeSites | faults.RollbackSites):
+                site.disk_loss_times.append(self.loop.now)
+                (site.disk.wipe if isinstance(fault, faults.WipeSites) else site.disk.roll_back)()
 
-    def _inject_link_fault(self, fault: Fault) -> None:
-        self.fault_counts[fault.kind] += 1
-        end_time = self.loop.now + fault.duration
-        for index in fault.sites:
-            self.sites[index].outages.append((self.loop.now, end_time))
-            if fault.kind == FaultKind.DISCONNECT_SITES:
-                self.network.cut_until[index] = end_time
-                self.sites[index].close_connections()
-            elif fault.kind == FaultKind.DELAY_MESSAGES:
-                self.network.delayed_until[index] = end_time
-            else:
-                self.network.duplicated_until[index] = end_time
+    def _disturb_links(self, fault: faults.SiteFault) -> None:
+        for site in self._list_sites(fault):
+            if isinstance(fault, faults.DisconnectSites | DelayMessages):
+                site.outages.append((self.loop.now, START_TIME + min(fault.end_seconds, 1e9)))
+            if isinstance(fault, ResetConnections):
+                site.close_connections()
+        self.network.update_links()
 
-    def _change_study(self, fault: Fault) -> None:
-        self.fault_counts[fault.kind] += 1
-        name = self._rng.choice(self.scenario.studies).name
-        if fault.kind == FaultKind.CANCEL_STUDY:
-            self.commands.append(SetStudyState(name, StudyState.CANCELLED))
-        else:
-            self.commands.append(SetStudyState(name, StudyState.PAUSED))
-            resumption = SetStudyState(name, StudyState.RUNNING)
-            self.loop.call_later(fault.duration, self.commands.append, resumption)
-
-    def _change_roster(self, fault: Fault) -> None:
+    def _change_roster(self, fault: ChangeRoster) -> None:
         """Restart the replicas with the next roster at once, and each site a little later."""
-        is_added = fault.kind == FaultKind.ADD_SITE
+        revoked = () if fault.revoked_site is None else (fault.revoked_site,)
         try:
             self.roster = change_roster(
                 self.roster,
-                added_keys={f"site-{len(self.sites)}": self._add_site()} if is_added else {},
-                revoked_indices=() if is_added else fault.sites[:1],
+                added_keys={} if revoked else {f"site-{len(self.sites)}": self._add_site()},
+                revoked_indices=revoked,
                 allow_isolation=True,
             )
         except InputError:
             del self.sites[self.roster.site_count :]
             return
-        self.fault_counts[fault.kind] += 1
         self.rosters[self.roster.version] = self.roster
+        self.leader_fault_times.append(self.loop.now)
         for replica in self.replicas:
             replica.stop_process()
-            replica.is_running = True
+            self._start_process(replica)
         for site in self.sites:
-            delay = min(fault.duration, 2.0) * self._rng.random()
+            delay = min(fault.end_seconds - fault.at_seconds, 2.0) * self._rng.random()
             self.loop.call_later(delay, site.stop_process)
-            self.loop.call_later(delay, self._start_site, site)
+            self.loop.call_later(delay, self._start_process, site)

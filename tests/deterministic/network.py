@@ -4,14 +4,28 @@ import math
 import random
 from collections import deque
 from collections.abc import Callable
-from typing import Protocol
+from typing import NamedTuple, Protocol
 
 from blindtune.protocol.messages import SiteMessage
-from blindtune.simulation.virtual_loop import VirtualLoop
+from blindtune.simulation.conditions import (
+    LinkConditions,
+    compute_link_conditions,
+    list_active_faults,
+)
+from blindtune.simulation.scenario import ConsortiumScenario
+from blindtune.simulation.virtual_loop import START_TIME, VirtualLoop
+from blindtune.site.runtime.connection import ConnectionSettings
+from tests.deterministic.faults import DelayMessages, DuplicateMessages
 
 _DUPLICATE_PROBABILITY = 0.15
 _REPLAY_DEPTH = 6
 _JITTER_SECONDS = 0.004
+# The headers of a WebSocket frame and a TLS record.
+_FRAME_BYTES = 30
+# After this much silence, a gateway reports a site as not responsive.
+_UNRESPONSIVE_SECONDS = 3.75
+# A virtual time is a sum, so it can be slightly before the fault time that it stands for.
+_ROUNDING_SECONDS = 1e-9
 
 
 class Endpoint(Protocol):
@@ -23,26 +37,60 @@ class Endpoint(Protocol):
 
 
 class VirtualNetwork:
-    """The conditions that faults impose on each site's links.
+    """Each site has one link. Its connections share one queue in each direction.
 
     Attributes:
+        scenario: Call `update_links` whenever one of its faults starts or ends.
+        cut_replicas: The replicas under a `disconnect_leader` fault.
+        added_delays: For tests: by site, seconds that add to the scenario's one-way delay.
         intercept_message: For tests: sees each message of a site, and may replace or drop it.
     """
 
-    def __init__(self, loop: VirtualLoop, rng: random.Random, latency: float) -> None:
+    def __init__(self, loop: VirtualLoop, rng: random.Random, scenario: ConsortiumScenario) -> None:
         self.loop = loop
         self.rng = rng
-        self.latency = latency
+        self.scenario = scenario
+        self.cut_replicas: set[int] = set()
+        self.connections: list[Connection] = []
         self.added_delays: dict[int, float] = {}
-        self.cut_until: dict[int, float] = {}
-        self.delayed_until: dict[int, float] = {}
-        self.duplicated_until: dict[int, float] = {}
         self.intercept_message: Callable[[int, SiteMessage], SiteMessage | None] = (
             lambda site_index, message: message
         )
+        self._links: dict[int, _Link] = {}
 
-    def is_cut(self, site_index: int) -> bool:
-        return self.loop.now < self.cut_until.get(site_index, -math.inf)
+    def get_link(self, site_index: int) -> "_Link":
+        if site_index not in self._links:
+            self._links[site_index] = self._create_link(site_index, [0.0, 0.0])
+        return self._links[site_index]
+
+    def _create_link(self, site_index: int, idle_times: list[float]) -> "_Link":
+        seconds = self.loop.get_elapsed_seconds() + _ROUNDING_SECONDS
+        faults = list_active_faults(self.scenario, site_index, seconds)
+        delay_ends = [fault.end_seconds for fault in faults if isinstance(fault, DelayMessages)]
+        return _Link(
+            compute_link_conditions(self.scenario, site_index, seconds),
+            START_TIME + max(delay_ends, default=0.0),
+            any(isinstance(fault, DuplicateMessages) for fault in faults),
+            idle_times,
+        )
+
+    def update_links(self) -> None:
+        """Apply the present faults. As in `SiteLink`, a cut is silent, and its end is a reset."""
+        for site_index, link in self._links.items():
+            self._links[site_index] = self._create_link(site_index, link.idle_times)
+        for connection in list(self.connections):
+            connection.set_cut(self.is_cut(connection.site_index, connection.replica_index))
+
+    def is_cut(self, site_index: int, replica_index: int) -> bool:
+        link = self.get_link(site_index).conditions
+        return link.is_cut or (replica_index in self.cut_replicas and not link.is_spared)
+
+
+class _Link(NamedTuple):
+    conditions: LinkConditions
+    delayed_until: float
+    is_duplicating: bool
+    idle_times: list[float]
 
 
 class Connection:
@@ -66,6 +114,20 @@ class Connection:
             deque[bytes](maxlen=_REPLAY_DEPTH),
         )
         self._cut_times = [math.inf, math.inf]
+        self._silence_time = math.inf
+        network.connections.append(self)
+
+    @property
+    def is_responsive(self) -> bool:
+        return self._network.loop.now < self._silence_time + _UNRESPONSIVE_SECONDS
+
+    def set_cut(self, is_cut: bool) -> None:
+        """Lose all messages while `is_cut`, until the keepalive fails."""
+        if not is_cut and self._silence_time < math.inf:
+            self.close()
+        elif is_cut and self._silence_time == math.inf:
+            self._silence_time = self._network.loop.now
+            self._network.loop.call_later(1.5 * ConnectionSettings.keepalive_seconds, self.close)
 
     def send_to_site(self, payload: bytes) -> None:
         self._send_payload(0, payload)
@@ -77,21 +139,22 @@ class Connection:
         if self._cut_times[receiver] < math.inf:
             return
         network = self._network
-        now, rng = network.loop.now, network.rng
-        delay = network.latency + _JITTER_SECONDS * rng.random()
-        delay += network.added_delays.get(self.site_index, 0.0)
-        if (delay_limit := network.delayed_until.get(self.site_index, now) - now) > 0:
-            delay += delay_limit * rng.random() ** 2
+        now, rng, link = network.loop.now, network.rng, network.get_link(self.site_index)
+        transfer_seconds = (len(payload) + _FRAME_BYTES) / link.conditions.bytes_per_second
+        link.idle_times[receiver] = max(link.idle_times[receiver], now) + transfer_seconds
+        delay = link.idle_times[receiver] - now + link.conditions.delay_seconds
+        delay += network.added_delays.get(self.site_index, 0.0) + _JITTER_SECONDS * rng.random()
+        if link.delayed_until > now:
+            delay += (link.delayed_until - now) * rng.random() ** 2
         time = self._arrival_times[receiver] = max(self._arrival_times[receiver], now + delay)
         network.loop.call_at(time, self._deliver_payload, receiver, payload)
         self._recent_payloads[receiver].append(payload)
-        is_duplicating = now < network.duplicated_until.get(self.site_index, now)
-        if is_duplicating and rng.random() < _DUPLICATE_PROBABILITY:
+        if link.is_duplicating and rng.random() < _DUPLICATE_PROBABILITY:
             duplicate = rng.choice((payload, rng.choice(self._recent_payloads[receiver])))
             network.loop.call_at(time, self._deliver_payload, receiver, duplicate)
 
     def _deliver_payload(self, receiver: int, payload: bytes) -> None:
-        if self._network.loop.now < self._cut_times[receiver]:
+        if self._network.loop.now < min(self._cut_times[receiver], self._silence_time):
             self._endpoints[receiver].handle_payload(self, payload)
 
     def close(self) -> None:
@@ -99,8 +162,10 @@ class Connection:
         network = self._network
         if self._cut_times[0] < math.inf:
             return
+        network.connections.remove(self)
+        delay = network.get_link(self.site_index).conditions.delay_seconds
         for receiver, endpoint in enumerate(self._endpoints):
-            cut_time = network.loop.now + 1.5 * network.latency * network.rng.random()
+            cut_time = network.loop.now + 1.5 * delay * network.rng.random()
             self._cut_times[receiver] = cut_time
             notice_time = cut_time + network.rng.choice((0.0, 0.0, 0.5))
             network.loop.call_at(notice_time, endpoint.handle_close, self)

@@ -4,9 +4,12 @@ import contextlib
 from collections.abc import Callable, Iterator
 from typing import Any
 
+import numpy as np
+
 from blindtune.coordinator.effects import LeaderEffects
 from blindtune.coordinator.leader.commands import Command
 from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.leader.resignation import ResignationPolicy, count_reachable_datasets
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
 from blindtune.coordinator.runtime.snapshot import capture_snapshot, restore_snapshot
 from blindtune.coordinator.state.campaign import CampaignState
@@ -14,7 +17,7 @@ from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.messages import decode_site_message, encode_message
 from blindtune.protocol.roster import Roster
 from blindtune.schema.api import StudyConflictError, UnavailableError
-from blindtune.schema.arrays import AnyArray
+from blindtune.schema.arrays import AnyArray, BoolArray
 from tests.deterministic.crash_point import CrashPoint
 from tests.deterministic.disks import VirtualLog
 from tests.deterministic.network import Connection, VirtualNetwork
@@ -32,7 +35,7 @@ class VirtualReplica:
     """One replica's snapshot, and its process while that runs.
 
     Attributes:
-        on_term_ended: Called when the replica stops leading.
+        is_isolated: The other replicas do not reach it, so its appends fail.
     """
 
     def __init__(
@@ -47,9 +50,7 @@ class VirtualReplica:
         self.index = index
         self.core: LeaderCore | None = None
         self.crash_point = CrashPoint()
-        self.is_running = True
-        self.is_paused = False
-        self.on_term_ended: Callable[[], None] = lambda: None
+        self.is_running = self.is_paused = self.is_isolated = False
         self._network = network
         self._loop = network.loop
         self._log = log
@@ -65,6 +66,30 @@ class VirtualReplica:
     def is_accepting(self) -> bool:
         return self.is_running and not self.is_paused
 
+    @property
+    def is_voting(self) -> bool:
+        return self.is_accepting and not self.is_isolated
+
+    def start_process(self, roster: Roster) -> None:
+        self.is_running, self._roster, self._resignation = True, roster, ResignationPolicy()
+
+    def get_responsive_mask(self) -> BoolArray:
+        indices = [index for index, link in self._connections.items() if link.is_responsive]
+        return (
+            np.bincount(indices, minlength=self._roster.site_count)[: self._roster.site_count] > 0
+        )
+
+    def compute_priority(self, state: CampaignState) -> int:
+        return count_reachable_datasets(self._roster, self.get_responsive_mask())
+
+    def resign_if_due(self, is_outranked: bool) -> bool:
+        """Return whether the production policy has ended the term."""
+        assert self.core is not None
+        synchronized = count_reachable_datasets(self._roster, self.core.sites.is_synchronized) > 0
+        if self._resignation.should_resign(is_outranked, synchronized, self._loop.now):
+            self.end_term(self.core)
+        return self.core is None
+
     def load_state(self) -> CampaignState:
         """Return the state from the replica's snapshot and the rest of the log."""
         state = CampaignState()
@@ -74,11 +99,12 @@ class VirtualReplica:
             state.apply_payload(payload)
         return state
 
-    def start_term(self, roster: Roster) -> None:
+    def start_term(self) -> None:
         """Lead the log's current term."""
         state = self.load_state()
         self._clock_offset = max(self._clock_skew, state.time - self._loop.now + 1e-9)
-        self.core = LeaderCore(state, roster, self._log.term, self._get_time())
+        self.core = LeaderCore(state, self._roster, self._log.term, self._get_time())
+        self._resignation.start_term()
         self._worker = ProposalWorker()
         for site_index in self._connections:
             self.core.handle_connect(site_index)
@@ -89,7 +115,6 @@ class VirtualReplica:
         """Stop leading, if `core` still does. The connections stay open."""
         if core is not None and core is self.core and not self._defer_call(self.end_term, core):
             self.core = None
-            self.on_term_ended()
 
     def stop_process(self) -> None:
         self.is_running = self.is_paused = False
@@ -197,7 +222,7 @@ class VirtualReplica:
         """Yield before each effect, where the process can crash or be paused."""
         for index, payload in enumerate(effects.payloads, effects.first_index):
             yield
-            if not self._log.append_payload(core.term, index, payload):
+            if self.is_isolated or not self._log.append_payload(core.term, index, payload):
                 self.end_term(core)
                 return
         if effects.payloads and self._network.rng.random() < _SNAPSHOT_PROBABILITY:

@@ -5,7 +5,7 @@ from collections import Counter
 from dataclasses import dataclass
 
 from tests.deterministic.cluster import VirtualCluster
-from tests.deterministic.scenario import generate_scenario
+from tests.deterministic.generator import generate_scenario
 from tests.deterministic.verdict import verify_campaign
 
 

@@ -13,7 +13,7 @@ from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.messages import decode_coordinator_message, encode_message
 from blindtune.protocol.roster import Roster
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
-from blindtune.simulation.conditions import TrainingConditions
+from blindtune.simulation.conditions import compute_training_conditions
 from blindtune.simulation.sites.dropouts import DropoutFilter
 from blindtune.simulation.sites.traced_core import SiteEnvironment, TracedSiteCore
 from blindtune.simulation.trace.recorder import TraceRecorder, TraceSink
@@ -52,8 +52,8 @@ class VirtualSite:
     Attributes:
         contributions: By round id and evaluation id.
         reported_contributions: The same for the one reported metric that a study may have.
-        compute_scores: The trainer. Tests can replace it.
-        outages: The intervals in which the process was stopped, or its links were disturbed.
+        compute_scores: The trainer. Tests can replace it, and `compute_seconds`, its duration.
+        outages: The intervals in which the process was stopped, or its link was cut.
         disk_loss_times: When the disk was wiped or rolled back.
     """
 
@@ -74,6 +74,9 @@ class VirtualSite:
         self.contributions: dict[tuple[int, int], Contribution] = {}
         self.reported_contributions: dict[tuple[int, int], Contribution] = {}
         self.compute_scores: Callable[[int, TrainingBatch], FloatArray] = compute_scores
+        self.compute_seconds: Callable[[TrainingBatch], float] = lambda batch: (
+            scenario.get_training_seconds(index)
+        )
         self.outages: list[tuple[float, float]] = []
         self.disk_loss_times: list[float] = []
         self._scenario = scenario
@@ -97,14 +100,14 @@ class VirtualSite:
     def start_process(self, roster: Roster) -> None:
         self._end_outages()
         scenario = self._scenario
-        conditions = TrainingConditions(
-            scenario.training_fault_probability / 3, scenario.round_dropout_probability, 1.0
-        )
         self._environment = environment = SiteEnvironment(
             TraceRecorder(self._sink),
             DropoutFilter(self._scenario.seed, self.index),
             self._loop.get_time,
-            lambda: conditions,
+            lambda: compute_training_conditions(
+                self._network.scenario, self.index, self._loop.get_elapsed_seconds()
+            ),
+            self._loop.record_message,
         )
         self.core = TracedSiteCore(
             environment,
@@ -139,11 +142,18 @@ class VirtualSite:
         self._noise_draws.append((noise, sigmas))
         return noise
 
-    def _connect_replica(self, core: TracedSiteCore, replica: VirtualReplica) -> None:
+    def _connect_replica(
+        self, core: TracedSiteCore, replica: VirtualReplica, has_waited: bool = False
+    ) -> None:
         if core is not self.core:
             return
-        if self._network.is_cut(self.index) or not replica.is_accepting:
+        if self._network.is_cut(self.index, replica.index) or not replica.is_accepting:
             self._loop.call_later(_RECONNECT_SECONDS, self._connect_replica, core, replica)
+            return
+        if self._scenario.handshake_round_trips and not has_waited:
+            round_trip = 2 * self._network.get_link(self.index).conditions.delay_seconds
+            delay = self._scenario.handshake_round_trips * round_trip
+            self._loop.call_later(delay, self._connect_replica, core, replica, True)
             return
         connection = Connection(self._network, self.index, replica.index, self, replica)
         self._connections[replica.index] = connection
@@ -207,34 +217,34 @@ class VirtualSite:
                     (self._scores, self.contributions),
                     (self._reported_scores, self.reported_contributions),
                 ):
-                    for each in filter(scores.__contains__, entry.cohort_evaluation_ids.tolist()):
-                        parts[entry.round_id, each] = Contribution(scores[each], *next(draws))
+                    for key in filter(scores.__contains__, entry.cohort_evaluation_ids.tolist()):
+                        parts[entry.round_id, key] = Contribution(scores[key], *next(draws))
 
     def _start_trainings(self, batch: TrainingBatch) -> None:
         scenario, ids = self._scenario, batch.evaluation_ids
         scores = self.compute_scores(self.index, batch)
         draws = np.array([self._rng.random() for _ in ids])
-        # Three equal parts of the probability: a divergence, a failure and a withheld report.
-        parts = draws // max(scenario.training_fault_probability / 3, 1e-300)
+        # Part 0 diverges, and part 1 fails.
+        parts = draws // max(scenario.training_fault_probability, 1e-300)
         scores[parts == 0] = np.nan
         # A repeated training gives the same score, whichever of the two an old disk holds.
         scores = np.array(list(map(self._scores.setdefault, ids.tolist(), scores.tolist())))
         if batch.terms.reported_metrics:
             for evaluation_id in ids[batch.is_confirmation].tolist():
                 self._reported_scores[evaluation_id] = 1 - self._scores[evaluation_id]
-        duration = scenario.get_training_seconds(self.index)
-        duration *= self._rng.lognormvariate(0, scenario.speed_spread)
+        duration = self.compute_seconds(batch) * self._environment.get_conditions().cost_factor
+        duration *= self._rng.lognormvariate(0, scenario.sites.training_time_log_sigma)
         finish_time = self._loop.now + duration
         self._environment.record_trainings(ids, np.full(len(ids), finish_time))
         self._finish_times |= dict.fromkeys(ids.tolist(), finish_time)
-        slot_count = scenario.build_rules(self.index).training_slots
+        slot_count = scenario.sites.get_training_slots(self.index)
         if 0 < slot_count < len(self._finish_times):
             raise AssertionError(f"site {self.index} exceeds training_slots = {slot_count}")
         self._loop.call_at(finish_time, self._finish_trainings, ids, scores, parts == 1)
 
     def _finish_trainings(self, ids: IntArray, scores: FloatArray, has_failed: BoolArray) -> None:
         is_running = np.array(
-            [self._finish_times.get(each) == self._loop.now for each in ids.tolist()]
+            [self._finish_times.get(key) == self._loop.now for key in ids.tolist()]
         )
         if self.core is None or not is_running.any():
             return
@@ -242,7 +252,7 @@ class VirtualSite:
             del self._finish_times[evaluation_id]
         is_scored = is_running & ~has_failed
         reported_ids = filter(self._reported_scores.__contains__, ids[is_scored].tolist())
-        reported = {each: np.array([self._reported_scores[each]]) for each in reported_ids}
+        reported = {key: np.array([self._reported_scores[key]]) for key in reported_ids}
         self.core.handle_results(ids[is_scored], scores[is_scored], reported)
         if len(failed_ids := ids[is_running & has_failed]):
             self.core.handle_failures(failed_ids)

@@ -29,10 +29,10 @@ from blindtune.simulation.checker.evidence import (
 from blindtune.simulation.checker.liveness import LACKS_SHARES, UNEXCUSED
 from blindtune.simulation.checker.promises import check_promises
 from blindtune.simulation.checker.site_audit import compute_site_weight
+from blindtune.simulation.report.outages import compute_round_trip
 from blindtune.simulation.trace.events import Alarm, Received
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
-from tests.deterministic.scenario import FaultKind
 
 # A leader of an earlier term is refused without having lied.
 _EXPECTED_ALARM = "its log ends at index"
@@ -84,7 +84,7 @@ def verify_campaign(cluster: VirtualCluster) -> Verdict:
         for site_events in cluster.traces.events.values()
         for event in site_events
     )
-    if not counts[FaultKind.DUPLICATE_MESSAGES]:
+    if not counts["duplicate_messages"]:
         failures += [
             f"alarm: site {site_index}: {event.text}"
             for site_index, site_events in cluster.traces.events.items()
@@ -121,7 +121,8 @@ def build_evidence(cluster: VirtualCluster) -> Evidence:
         start_time=START_TIME,
         end_time=cluster.loop.now,
         replica_count=scenario.replica_count,
-        round_trip=2 * (scenario.latency + max(cluster.network.added_delays.values(), default=0)),
+        round_trip=compute_round_trip(scenario)
+        + 2 * max(cluster.network.added_delays.values(), default=0),
         majority_outages=cluster.majority_outages,
         leader_fault_times=cluster.leader_fault_times,
         disk_loss_times={site.index: site.disk_loss_times for site in cluster.sites},

@@ -7,13 +7,13 @@ from blindtune.protocol import messages
 from blindtune.protocol.records import decode_record
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
-from tests.deterministic.scenario import VirtualScenario, build_study_spec
+from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.deterministic.verdict import verify_campaign
 
 
 def build_cluster(study=None, **fields):
     """Return a cluster with one study, whose defaults `study` replaces."""
-    return VirtualCluster(VirtualScenario(studies=(build_study_spec(**study or {}),), **fields))
+    return VirtualCluster(build_scenario(studies=(build_study_spec(**study or {}),), **fields))
 
 
 def run_without_failures(cluster):

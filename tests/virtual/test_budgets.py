@@ -9,7 +9,7 @@ from blindtune.protocol import records
 from blindtune.schema.study import StudyState
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
-from tests.deterministic.scenario import VirtualScenario, build_study_spec
+from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.lying_coordinator.campaign import Campaign
 from tests.virtual.support import run_without_failures
 
@@ -22,7 +22,7 @@ def test_a_study_that_sites_declined_completes_once_refunds_free_their_budgets()
     second = build_study_spec("second")
     budgets = (SiteBudget(20.5 * EVALUATION_RHO, 2000, 0.0),) * 4
     cluster = VirtualCluster(
-        VirtualScenario(studies=(first, second), budgets=budgets, training_seconds=(5.0,) * 4)
+        build_scenario(studies=(first, second), budgets=budgets, training_seconds=(5.0,) * 4)
     )
     cluster.commands[:] = [CreateStudy(first)]
     for seconds, command in (

@@ -40,7 +40,7 @@ def test_site_with_a_new_key_and_an_empty_disk_restores_its_charges():
     added_keys = {"site-0": cluster._add_site()}
     cluster.roster = change_roster(cluster.roster, revoked_indices=[0], added_keys=added_keys)
     for replica in cluster.replicas:
-        replica.is_running = True
+        replica.start_process(cluster.roster)
     for site in cluster.sites[1:]:
         site.start_process(cluster.roster)
     cluster.loop.run_until(cluster.loop.now + 30)

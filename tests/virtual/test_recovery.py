@@ -12,27 +12,42 @@ from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, records
 from blindtune.schema.study import Outcome, StudyState
+from blindtune.simulation.scenario_faults import (
+    DegradeLinks,
+    KillLeader,
+    PauseLeader,
+    PowerLossReplicas,
+    RestartSites,
+    RollbackSites,
+    WipeSites,
+)
 from blindtune.simulation.virtual_loop import START_TIME
 from blindtune.store.log_file import LogFile, chain_payloads
-from tests.deterministic.scenario import Fault, FaultKind
+from tests.deterministic.faults import (
+    ResetConnections,
+)
 from tests.deterministic.verdict import compute_state_digest
 from tests.virtual.support import build_cluster, list_events, run_without_failures, silence_sites
 
 
 @pytest.mark.parametrize("effect_count", range(0, 72, 2))
 def test_a_leader_crash_between_any_two_effects_abandons_nothing(effect_count):
-    crash = Fault(FaultKind.CRASH_LEADER, 0.7, effect_count=effect_count)
-    verdict = run_without_failures(build_cluster(site_count=3, faults=(crash,)))
-    assert verdict.counts[FaultKind.CRASH_LEADER] == 1
+    crash = KillLeader(at_seconds=0.7, duration_seconds=1.0)
+    verdict = run_without_failures(
+        build_cluster(site_count=3, faults=(crash,), effect_counts=(effect_count,))
+    )
+    assert verdict.counts["kill_leader"] == 1
     assert (verdict.counts["study_completed"], verdict.counts["abandoned"]) == (1, 0)
 
 
 def test_halving_continues_across_restarts_and_ends_its_last_trials():
-    crashes = tuple(Fault(FaultKind.CRASH_REPLICAS, start, 0.3) for start in (2.0, 4.5, 7.0))
+    crashes = tuple(
+        PowerLossReplicas(at_seconds=start, duration_seconds=0.3) for start in (2.0, 4.5, 7.0)
+    )
     study = {"trial_count": 27, "concurrent_trials": 6, "rung_epochs": (1, 3, 9)}
     verdict = run_without_failures(build_cluster(study, faults=crashes))
     trials = verdict.state.studies[0].trials
-    assert verdict.counts[FaultKind.CRASH_REPLICAS] == 3
+    assert verdict.counts["power_loss_replicas"] == 3
     is_searched = trials["outcomes"][:, 0] > 0  # A confirmation has only the last rung.
     assert is_searched.sum() == len(np.unique(trials["codes"], axis=0)) == 27
     assert not (trials["outcomes"] == Outcome.OPEN).any()
@@ -41,12 +56,12 @@ def test_halving_continues_across_restarts_and_ends_its_last_trials():
     assert 1 <= release_counts[2] <= release_counts[1] <= 14
 
 
-@pytest.mark.parametrize("kind", [FaultKind.WIPE_SITES, FaultKind.ROLL_BACK_SITES])
+@pytest.mark.parametrize("kind", [WipeSites, RollbackSites])
 def test_budgets_run_out_across_failovers_and_lost_disks(kind):
     faults = (
-        Fault(kind, 1.5, 0.2, (0, 1, 2, 3)),
-        Fault(FaultKind.CRASH_LEADER, 2.5),
-        Fault(kind, 4.0, 0.2, (1, 2)),
+        kind(at_seconds=1.5, duration_seconds=0.2, sites=(0, 4)),
+        KillLeader(at_seconds=2.5, duration_seconds=1.0),
+        kind(at_seconds=4.0, duration_seconds=0.2, sites=(1, 3)),
     )
     budgets = tuple(SiteBudget(rho, 2000, 0.0) for rho in (0.004, 0.012, 0.02, 0.03))
     cluster = build_cluster({"trial_count": 40}, budgets=budgets, faults=faults)
@@ -75,9 +90,8 @@ def test_a_site_that_missed_one_step_is_asked_again():
 
 
 def test_a_past_congestion_does_not_block_plans_forever():
-    cluster = build_cluster({"deadline_base_seconds": 5.0})
-    cluster.network.latency = 1.4
-    cluster.loop.call_at(START_TIME + 12, setattr, cluster.network, "latency", 0.05)
+    congestion = DegradeLinks(at_seconds=0, duration_seconds=12, round_trip_ms=2800)
+    cluster = build_cluster({"deadline_base_seconds": 5.0}, faults=(congestion,))
     for site in cluster.sites:
         site.outages.append((START_TIME, START_TIME + 15))
     assert run_without_failures(cluster).counts["study_completed"] == 1
@@ -124,14 +138,16 @@ async def test_a_damaged_snapshot_never_changes_the_state(tmp_path):
 
 
 def test_a_long_pause_of_the_only_replica_costs_no_later_trial():
-    pause = Fault(FaultKind.PAUSE_LEADER, 0.1, 30.0, effect_count=9)
-    cluster = build_cluster(replica_count=1, faults=(pause,))
+    pause = PauseLeader(at_seconds=0.1, duration_seconds=30.0)
+    cluster = build_cluster(replica_count=1, faults=(pause,), effect_counts=(9,))
     run_without_failures(cluster)
     assert cluster.loop.now < START_TIME + 38
 
 
 def test_rounds_whose_requests_were_lost_are_replaced_at_once():
-    cluster = build_cluster(faults=(Fault(FaultKind.DISCONNECT_SITES, 0.14, 0.01, (0, 1, 2, 3)),))
+    cluster = build_cluster(
+        faults=(ResetConnections(at_seconds=0.14, duration_seconds=0.01, sites=(0, 4)),)
+    )
     assert run_without_failures(cluster).state.history["closed_time"][0] < START_TIME + 2.5
 
 
@@ -168,12 +184,12 @@ def test_a_leader_notices_silent_sites_while_they_train():
 
 def test_the_confirmation_completes_after_a_restart():
     study = {"trial_count": 30, "concurrent_trials": 30, "sampler": "gaussian_process"}
-    crash = Fault(FaultKind.CRASH_REPLICAS, 1.0, 0.3)
+    crash = PowerLossReplicas(at_seconds=1.0, duration_seconds=0.3)
     cluster = build_cluster(study | {"rung_epochs": (1, 3, 9)}, faults=(crash,))
     verdict = run_without_failures(cluster)
     outcomes = verdict.state.studies[0].trials["outcomes"]
     recommendation = verdict.state.studies[0].progress.recommendations[-1][1]
-    assert verdict.counts[FaultKind.CRASH_REPLICAS] == 1
+    assert verdict.counts["power_loss_replicas"] == 1
     assert len(list_events(cluster, records.TrialsStarted)[-1].study_indices) == 1
     assert outcomes[[-1, recommendation.trial], -1].tolist() == [Outcome.COMPLETED] * 2
 
@@ -203,7 +219,7 @@ def test_a_round_does_not_await_the_submissions_of_restarted_sites():
     def restart_sites(site_index, message):
         if isinstance(message, messages.Submit) and not restart_times:
             restart_times.append(cluster.loop.now)
-            cluster.inject_fault(Fault(FaultKind.RESTART_SITES, 0.0, 0.1, (0, 1, 2, 3)))
+            cluster.start_fault(RestartSites(at_seconds=0.0, duration_seconds=0.1, sites=(0, 4)))
         return message
 
     cluster.network.intercept_message = restart_sites

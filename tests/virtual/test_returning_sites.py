@@ -4,29 +4,34 @@ import pytest
 
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, records
+from blindtune.simulation.scenario_faults import (
+    KillLeader,
+    RestartSites,
+)
 from blindtune.simulation.trace.events import Received
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
+from tests.deterministic.faults import (
+    ResetConnections,
+)
 from tests.deterministic.scenario import (
     LARGE_BUDGET,
-    Fault,
-    FaultKind,
-    VirtualScenario,
+    build_scenario,
     build_study_spec,
 )
 from tests.virtual.support import build_cluster, list_events, run_without_failures, silence_sites
 
-DROPOUTS = (8, 9, 10, 11)
+DROPOUTS = range(8, 12)
 STUDY_FIELDS = {"trial_count": 1, "rung_epochs": (1,)}
 
 
 def build_returning_site_cluster(absence_kind, has_failover):
     """Site 0 is back for the only trial. One of 12 sites is too few to make a round stale."""
-    scenario = VirtualScenario(
+    scenario = build_scenario(
         site_count=12,
         minimum_cohort_size=8,
         studies=(build_study_spec(**STUDY_FIELDS),),
-        faults=(Fault(absence_kind, 0.85, 0.2, (0,)),),
+        faults=(absence_kind(at_seconds=0.85, duration_seconds=0.2, sites=(0, 1)),),
         latency=0.3,
         training_seconds=(0.01,) * 12,
     )
@@ -37,9 +42,13 @@ def build_returning_site_cluster(absence_kind, has_failover):
         if isinstance(message, messages.Hello) and cluster.fault_counts and site_index == 0:
             cluster.loop.call_later(0.35, create_study)
         if isinstance(message, messages.SealedShares) and not cluster.sites[-1].outages:
-            cluster.inject_fault(Fault(FaultKind.DISCONNECT_SITES, 0.0, 40.0, DROPOUTS))
+            cluster.start_fault(
+                ResetConnections(
+                    at_seconds=0.0, duration_seconds=40.0, sites=(DROPOUTS.start, DROPOUTS.stop)
+                )
+            )
             if has_failover:
-                cluster.inject_fault(Fault(FaultKind.CRASH_LEADER, 0.0))
+                cluster.start_fault(KillLeader(at_seconds=0.0, duration_seconds=1.0))
         return message
 
     def create_study():
@@ -53,7 +62,7 @@ def build_returning_site_cluster(absence_kind, has_failover):
 
 
 @pytest.mark.parametrize("has_failover", [False, True])
-@pytest.mark.parametrize("absence_kind", [FaultKind.DISCONNECT_SITES, FaultKind.RESTART_SITES])
+@pytest.mark.parametrize("absence_kind", [ResetConnections, RestartSites])
 def test_a_site_that_is_back_when_an_evaluation_opens_has_its_shares(absence_kind, has_failover):
     verdict = run_without_failures(build_returning_site_cluster(absence_kind, has_failover))
     assert (verdict.counts["abandoned"], verdict.counts["study_completed"]) == (0, 1)
@@ -65,7 +74,7 @@ def test_a_stale_round_does_not_keep_its_replacements_waiting_for_a_slow_site():
         STUDY_FIELDS | {"deadline_base_seconds": 5.0},
         site_count=6,
         budgets=(LARGE_BUDGET,) * 2 + (SiteBudget(0.0, 2000, 0.0),) * 2,
-        faults=(Fault(FaultKind.DISCONNECT_SITES, 0.01, 0.5, (0, 1)),),
+        faults=(ResetConnections(at_seconds=0.01, duration_seconds=0.5, sites=(0, 2)),),
     )
     cluster.sites[5].outages.append((START_TIME, START_TIME + 60))
 
@@ -84,7 +93,7 @@ def test_a_stale_round_does_not_keep_its_replacements_waiting_for_a_slow_site():
 
 
 def test_a_new_leader_prepares_its_first_rounds_during_the_handshakes():
-    crash = Fault(FaultKind.CRASH_LEADER, 2.0)
+    crash = KillLeader(at_seconds=2.0, duration_seconds=1.0)
     cluster = build_cluster(STUDY_FIELDS, latency=0.3, training_seconds=(1.0,) * 4, faults=(crash,))
     run_without_failures(cluster)
     trace = [event for event in cluster.traces.events[0] if isinstance(event, Received)]
@@ -96,7 +105,7 @@ def test_a_new_leader_prepares_its_first_rounds_during_the_handshakes():
 
 def test_the_kth_site_gets_new_rounds_as_soon_as_it_returns():
     """Site 3 is silent, so a preparation without site 2 is always under way, and times out."""
-    outage = Fault(FaultKind.DISCONNECT_SITES, 0.15, 6.0, (2,))
+    outage = ResetConnections(at_seconds=0.15, duration_seconds=6.0, sites=(2, 3))
     cluster = build_cluster(STUDY_FIELDS, faults=(outage,))
     silence_sites(cluster, {3}, messages.Escrow)
     cluster.sites[3].outages.append((START_TIME, START_TIME + 60))
@@ -114,7 +123,7 @@ def test_an_old_round_that_lacks_few_sites_is_used_until_its_replacement_is_prep
         latency=0.3,
         training_seconds=(6.0,) * 12,
         budgets=(SiteBudget(0.0, 2000, 0.0),),
-        faults=(Fault(FaultKind.DISCONNECT_SITES, 0.85, 5.8, (0,)),),
+        faults=(ResetConnections(at_seconds=0.85, duration_seconds=5.8, sites=(0, 1)),),
     )
     run_without_failures(cluster)
     first_opening = list_events(cluster, records.RoundOpened)[0]

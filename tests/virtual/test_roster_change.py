@@ -10,10 +10,13 @@ from blindtune.protocol import records
 from blindtune.schema.study import Outcome, StudyState
 from blindtune.simulation.trace.events import Alarm
 from blindtune.simulation.virtual_loop import START_TIME
-from tests.deterministic.scenario import Fault, FaultKind
+from tests.deterministic.faults import (
+    ChangeRoster,
+    PauseStudy,
+)
 from tests.virtual.support import build_cluster, list_events, run_without_failures
 
-PAUSE = Fault(FaultKind.PAUSE_STUDY, 1.5, 14.0)
+PAUSE = PauseStudy(at_seconds=1.5, duration_seconds=14.0)
 
 
 def copy_waiting_outcomes(cluster, copies):
@@ -22,12 +25,12 @@ def copy_waiting_outcomes(cluster, copies):
     copies.append(np.nonzero(study.trials.outcomes == Outcome.WAITING))
 
 
-@pytest.mark.parametrize(
-    "kinds",
-    [[FaultKind.ADD_SITE], [FaultKind.REVOKE_SITE], [FaultKind.REVOKE_SITE, FaultKind.ADD_SITE]],
-)
-def test_waiting_trials_continue_under_the_next_roster_without_an_alarm(kinds):
-    changes = [Fault(kind, 6.0 + 4 * index, 2.0, (0,)) for index, kind in enumerate(kinds)]
+@pytest.mark.parametrize("revoked_sites", [[None], [0], [0, None]])
+def test_waiting_trials_continue_under_the_next_roster_without_an_alarm(revoked_sites):
+    changes = [
+        ChangeRoster(at_seconds=6.0 + 4 * index, duration_seconds=2.0, revoked_site=site_index)
+        for index, site_index in enumerate(revoked_sites)
+    ]
     cluster, copies = build_cluster({"trial_count": 30}, site_count=8, faults=(PAUSE, *changes)), []
     for seconds in (5.9, 15.0):
         cluster.loop.call_at(START_TIME + seconds, copy_waiting_outcomes, cluster, copies)
@@ -35,7 +38,7 @@ def test_waiting_trials_continue_under_the_next_roster_without_an_alarm(kinds):
     verdict = run_without_failures(cluster)
 
     (study,), (before, after) = verdict.state.studies, copies
-    assert verdict.state.roster.version == 1 + len(kinds)
+    assert verdict.state.roster.version == 1 + len(changes)
     np.testing.assert_equal(after, before)
     assert Outcome.PROMOTED in study.trials.outcomes[before]
     assert (study.progress.state, verdict.counts["abandoned"]) == (StudyState.COMPLETED, 0)
@@ -62,7 +65,8 @@ def test_trials_that_waited_in_a_restored_log_are_not_released_again():
         cluster.roster = cluster.rosters[2] = replace(cluster.roster, version=2)
         for replica in cluster.replicas:
             replica.stop_process()
-            replica.is_running, replica._snapshot = True, None
+            replica._snapshot = None
+            replica.start_process(cluster.roster)
         for site in cluster.sites:
             site.stop_process()
             site.start_process(cluster.roster)

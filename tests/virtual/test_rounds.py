@@ -8,7 +8,9 @@ import pytest
 from blindtune.protocol import messages, records
 from blindtune.schema.study import StudyState
 from blindtune.simulation.virtual_loop import START_TIME
-from tests.deterministic.scenario import Fault, FaultKind
+from tests.deterministic.faults import (
+    ResetConnections,
+)
 from tests.virtual.support import (
     build_cluster,
     corrupt_field,
@@ -65,7 +67,7 @@ def test_low_k_survives_the_loss_of_most_sites(step):
 
 @pytest.mark.parametrize("step", STEPS[1:])
 def test_k_minus_one_sites_release_nothing_until_the_others_return(step):
-    reconnection = Fault(FaultKind.DISCONNECT_SITES, 40.0, 0.1, (0, 1))
+    reconnection = ResetConnections(at_seconds=40.0, duration_seconds=0.1, sites=(0, 2))
     cluster = build_cluster(faults=(reconnection,))
     silence_sites(cluster, {0, 1}, step, end_seconds=40.0)
     verdict = run_without_failures(cluster)

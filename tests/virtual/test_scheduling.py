@@ -13,14 +13,16 @@ from blindtune.protocol import messages, records
 from blindtune.protocol.plan import PlanCohorts
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, get_trial_ids
 from blindtune.schema.study import StudyState
+from blindtune.simulation.scenario_faults import (
+    KillLeader,
+    WipeSites,
+)
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.scenario import (
     LARGE_BUDGET,
     TOTAL_NOISE,
-    Fault,
-    FaultKind,
-    VirtualScenario,
+    build_scenario,
     build_study_spec,
 )
 from tests.virtual.support import (
@@ -50,7 +52,7 @@ def build_two_study_cluster(declining_sites, group_size):
         "deadline_base_seconds": 5.0,
     }
     strict_budget = msgspec.structs.replace(LARGE_BUDGET, minimum_total_noise=2 * TOTAL_NOISE)
-    scenario = VirtualScenario(
+    scenario = build_scenario(
         site_count=12,
         minimum_cohort_size=6,
         group_size=group_size,
@@ -103,7 +105,7 @@ def test_a_new_leader_plans_without_waiting_for_a_second_escrow():
     cluster = build_cluster(
         {"trial_count": 300, "concurrent_trials": 150, "rung_epochs": (1,)},
         latency=latency,
-        faults=(Fault(FaultKind.CRASH_LEADER, 9.0),),
+        faults=(KillLeader(at_seconds=9.0, duration_seconds=1.0),),
     )
     run_without_failures(cluster)
     election_time = cluster.leader_fault_times[0]
@@ -180,10 +182,8 @@ def test_a_site_with_an_empty_disk_gets_the_study_terms_in_pages(monkeypatch):
 
     monkeypatch.setattr(announcements.SyncBuilder, "build_sync", record_sync)
     studies = tuple(build_study_spec(f"study-{index}", trial_count=2) for index in range(9))
-    wipe = Fault(FaultKind.WIPE_SITES, 0.6, 0.5, (0,))
-    cluster = VirtualCluster(
-        VirtualScenario(minimum_cohort_size=4, studies=studies, faults=(wipe,))
-    )
+    wipe = WipeSites(at_seconds=0.6, duration_seconds=0.5, sites=(0, 1))
+    cluster = VirtualCluster(build_scenario(minimum_cohort_size=4, studies=studies, faults=(wipe,)))
     assert run_without_failures(cluster).counts["study_completed"] == len(studies)
     assert 0 < max(synchronized_counts) <= 3
 

@@ -10,7 +10,13 @@ from blindtune.crypto.fixed_point import SCALE
 from blindtune.privacy.effective_size import MIN_SPLIT_WEIGHT
 from blindtune.privacy.exposure import BASE_SPLIT_WEIGHT
 from blindtune.protocol import mask_removal, messages, site_round
-from tests.deterministic.scenario import Fault, FaultKind
+from blindtune.simulation.scenario_faults import (
+    KillLeader,
+    WipeSites,
+)
+from tests.deterministic.faults import (
+    ResetConnections,
+)
 from tests.deterministic.verdict import compute_plaintext
 from tests.virtual.support import build_cluster, run_without_failures
 
@@ -21,11 +27,11 @@ def find_exposed_scores(is_split):
         site_count=6,
         minimum_cohort_size=5 if is_split else 4,
         group_size=2,
-        round_dropout_probability=0.1,
+        dropout_probability=0.1,
         faults=(
-            Fault(FaultKind.DISCONNECT_SITES, 0.0, 100.0, (0,) if is_split else ()),
-            Fault(FaultKind.CRASH_LEADER, 1.2),
-            Fault(FaultKind.WIPE_SITES, 1.0, 0.2, (5,)),
+            ResetConnections(at_seconds=0.0, duration_seconds=100.0, sites=(0, int(is_split))),
+            KillLeader(at_seconds=1.2, duration_seconds=1.0),
+            WipeSites(at_seconds=1.0, duration_seconds=0.2, sites=(5, 6)),
         ),
     )
     received = []

@@ -7,7 +7,7 @@ from collections import Counter
 
 import pytest
 
-from tests.deterministic.scenario import FaultKind
+from tests.deterministic.generator import FAULT_WEIGHTS
 from tests.deterministic.seeds import run_seed
 
 SEEDS_PER_TEST = 100
@@ -19,7 +19,7 @@ def test_promises_hold_under_seeded_faults(first_seed):
     assert {result.seed: result.failures for result in results if result.failures} == {}
     counts = sum((result.counts for result in results), Counter())
     expected = {
-        *FaultKind,
+        *(kind.__struct_config__.tag for kind in FAULT_WEIGHTS),
         "grouped_total",
         "fallback_total",
         "confirmation",

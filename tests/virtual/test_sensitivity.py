@@ -3,10 +3,20 @@
 import pytest
 
 from blindtune.coordinator.runtime import snapshot
+from blindtune.simulation.scenario_faults import (
+    IsolateLeader,
+    PauseLeader,
+    RestartSites,
+    RollbackSites,
+    WipeSites,
+)
 from blindtune.site.ledger.state import LedgerState
 from tests.deterministic import replica
 from tests.deterministic.disks import VirtualLog
-from tests.deterministic.scenario import FaultKind, generate_scenario
+from tests.deterministic.faults import (
+    PowerOffSites,
+)
+from tests.deterministic.generator import FAULT_WEIGHTS, generate_scenario
 from tests.deterministic.seeds import run_seed
 
 SEED_LIMIT = 400
@@ -44,20 +54,20 @@ def drop_snapshot_charges(monkeypatch):
 @pytest.mark.parametrize(
     ("inject_bug", "exposing_faults"),
     [
-        (remove_fencing, {FaultKind.PAUSE_LEADER, FaultKind.DEPOSE_LEADER}),
-        (ignore_restored_charges, {FaultKind.WIPE_SITES, FaultKind.ROLL_BACK_SITES}),
-        (drop_snapshot_charges, set(FaultKind)),
-        (drop_checkpoint_spending, {FaultKind.RESTART_SITES, FaultKind.POWER_OFF_SITES}),
+        (remove_fencing, {PauseLeader, IsolateLeader}),
+        (ignore_restored_charges, {WipeSites, RollbackSites}),
+        (drop_snapshot_charges, set(FAULT_WEIGHTS)),
+        (drop_checkpoint_spending, {RestartSites, PowerOffSites}),
     ],
 )
 def test_seeds_find_an_injected_bug(monkeypatch, inject_bug, exposing_faults):
     seeds = (
         seed
         for seed in range(SEED_LIMIT)
-        if any(fault.kind in exposing_faults for fault in generate_scenario(seed).faults)
+        if any(type(fault) in exposing_faults for fault in generate_scenario(seed).faults)
     )
     inject_bug(monkeypatch)
-    result = next((each for each in map(run_seed, seeds) if each.failures), None)
+    result = next((result for result in map(run_seed, seeds) if result.failures), None)
     assert result is not None
     monkeypatch.undo()
     assert run_seed(result.seed).failures == []

@@ -2,18 +2,23 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from blindtune.coordinator.leader.commands import SetStudyState
 from blindtune.protocol import messages, records
 from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.schema.study import Outcome, StudyState
+from blindtune.simulation.scenario_faults import (
+    KillLeader,
+    RestartSites,
+    WipeSites,
+)
 from blindtune.simulation.trace.events import Received
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
+from tests.deterministic.faults import ResetConnections
 from tests.deterministic.scenario import (
-    Fault,
-    FaultKind,
-    VirtualScenario,
+    build_scenario,
     build_study_spec,
 )
 from tests.virtual.support import list_cohorts, list_events, run_without_failures
@@ -32,7 +37,7 @@ class ExactQuorum:
     def __init__(self, missed_step, dropout_step, on_dropout=lambda cluster: None, **fields):
         fields.setdefault("studies", (build_study_spec(**STUDY_FIELDS),))
         self.cluster = VirtualCluster(
-            VirtualScenario(site_count=6, minimum_cohort_size=4, colluder_count=1, **fields)
+            build_scenario(site_count=6, minimum_cohort_size=4, colluder_count=1, **fields)
         )
         self._missed_step, self._dropout_step = missed_step, dropout_step
         self._on_dropout = on_dropout
@@ -48,7 +53,8 @@ class ExactQuorum:
         if site_index in DROPOUT_SITES:
             if isinstance(message, self._dropout_step) and not self._has_dropped_out:
                 self._has_dropped_out = True
-                network.cut_until.pop(HOLDER, None)
+                network.scenario = self.cluster.scenario  # Ends the holder's cut.
+                network.update_links()
                 self._on_dropout(self.cluster)
             return None if self._has_dropped_out else message
         if site_index != HOLDER or self._has_dropped_out:
@@ -56,11 +62,15 @@ class ExactQuorum:
         last_message = {messages.Open: messages.Hello, messages.Plan: messages.Ready}
         if isinstance(message, last_message.get(self._missed_step, ())):
             # The leader has read the message when the connection closes.
-            self.cluster.loop.call_later(network.latency + 0.005, self._cut_holder)
+            self.cluster.loop.call_later(
+                network.scenario.links.round_trip_ms / 2000 + 0.005, self._cut_holder
+            )
         return None if isinstance(message, self._missed_step) else message
 
     def _cut_holder(self):
-        self.cluster.network.cut_until[HOLDER] = np.inf
+        network, cut = self.cluster.network, ResetConnections(at_seconds=0, sites=(HOLDER, 1))
+        network.scenario = replace(network.scenario, faults=(cut,))
+        network.update_links()
         self.cluster.sites[HOLDER].close_connections()
 
     def check_first_round_is_released(self):
@@ -94,10 +104,10 @@ def test_a_site_that_missed_a_step_completes_the_quorum(missed_step, dropout_ste
 @pytest.mark.parametrize("missed_step", [messages.Escrow, messages.Acknowledge, messages.Plan])
 def test_a_holder_completes_the_quorum_of_a_new_leader(missed_step):
     def crash_leader(cluster):
-        cluster.inject_fault(Fault(FaultKind.CRASH_LEADER, 0.0))
+        cluster.start_fault(KillLeader(at_seconds=0.0, duration_seconds=1.0))
 
     quorum = ExactQuorum(missed_step, messages.SealedShares, crash_leader)
-    assert quorum.check_first_round_is_released().counts[FaultKind.CRASH_LEADER] == 1
+    assert quorum.check_first_round_is_released().counts["kill_leader"] == 1
 
 
 def test_a_holder_completes_a_round_with_closed_evaluations():
@@ -118,21 +128,23 @@ def test_a_holder_completes_a_round_with_closed_evaluations():
 @pytest.mark.parametrize("failover_seconds", [None, 0.0, 0.35])
 def test_restarted_sites_finish_the_round(dropout_step, downtime_seconds, failover_seconds):
     def restart_sites(cluster):
-        cluster.inject_fault(Fault(FaultKind.RESTART_SITES, 0.0, downtime_seconds, (HOLDER, 1, 2)))
+        cluster.start_fault(
+            RestartSites(at_seconds=0.0, duration_seconds=downtime_seconds, sites=(HOLDER, 3))
+        )
         if failover_seconds is not None:
-            crash = Fault(FaultKind.CRASH_LEADER, 0.0)
-            cluster.loop.call_later(failover_seconds, cluster.inject_fault, crash)
+            crash = KillLeader(at_seconds=0.0, duration_seconds=1.0)
+            cluster.loop.call_later(failover_seconds, cluster.start_fault, crash)
 
     quorum = ExactQuorum(messages.Escrow, dropout_step, restart_sites)
-    assert quorum.check_first_round_is_released().counts[FaultKind.RESTART_SITES] > 0
+    assert quorum.check_first_round_is_released().counts["restart_sites"] > 0
 
 
 @pytest.mark.parametrize("has_failover", [False, True])
 def test_holders_with_empty_disks_end_the_round_at_once_and_raise_no_alarm(has_failover):
     def restart_sites(cluster):
-        cluster.inject_fault(Fault(FaultKind.WIPE_SITES, 0.0, 0.1, (HOLDER, 1, 2)))
+        cluster.start_fault(WipeSites(at_seconds=0.0, duration_seconds=0.1, sites=(HOLDER, 3)))
         if has_failover:
-            cluster.inject_fault(Fault(FaultKind.CRASH_LEADER, 0.0))
+            cluster.start_fault(KillLeader(at_seconds=0.0, duration_seconds=1.0))
 
     quorum = ExactQuorum(messages.Escrow, messages.SealedShares, restart_sites)
     history = run_without_failures(quorum.cluster).state.history

@@ -4,12 +4,16 @@ import pytest
 
 from blindtune.protocol import messages
 from blindtune.schema.study import EndReason, StudyState
+from blindtune.simulation.scenario_faults import (
+    RestartSites,
+)
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
+from tests.deterministic.faults import (
+    ResetConnections,
+)
 from tests.deterministic.scenario import (
-    Fault,
-    FaultKind,
-    VirtualScenario,
+    build_scenario,
     build_study_spec,
 )
 from tests.virtual.support import build_cluster, run_without_failures, silence_sites
@@ -55,12 +59,12 @@ def test_a_deadline_that_leaves_no_time_for_training_and_a_round_ends_the_study(
 
 @pytest.mark.parametrize(
     ("slow_sites", "absent_sites", "minimum_cohort_size"),
-    [((0, 1), (), 3), ((0, 1), (2, 3), 2)],
+    [((0, 1), (0, 0), 3), ((0, 1), (2, 4), 2)],
 )
 def test_overdue_trainings_end_the_study_after_three_deadlines(
     slow_sites, absent_sites, minimum_cohort_size
 ):
-    outage = Fault(FaultKind.DISCONNECT_SITES, 0.0, 1000.0, absent_sites)
+    outage = ResetConnections(at_seconds=0.0, duration_seconds=1000.0, sites=absent_sites)
     cluster = build_cluster(STUDY, minimum_cohort_size=minimum_cohort_size, faults=(outage,))
     withhold_results(cluster, slow_sites)
     progress = run_without_failures(cluster).state.studies[0].progress
@@ -74,7 +78,7 @@ def test_a_study_with_a_release_outlasts_a_slow_period():
 
 
 def test_one_slow_site_among_exactly_k_does_not_end_the_study():
-    outage = Fault(FaultKind.DISCONNECT_SITES, 0.0, RECOVERY_SECONDS, (3,))
+    outage = ResetConnections(at_seconds=0.0, duration_seconds=RECOVERY_SECONDS, sites=(3, 4))
     cluster = build_cluster(STUDY, faults=(outage,))
     withhold_results(cluster, {0})
     check_completion(cluster)
@@ -82,7 +86,8 @@ def test_one_slow_site_among_exactly_k_does_not_end_the_study():
 
 def test_sites_that_keep_restarting_do_not_end_the_study():
     restarts = tuple(
-        Fault(FaultKind.RESTART_SITES, start, 0.1, (0, 1)) for start in range(1, 30, 2)
+        RestartSites(at_seconds=start, duration_seconds=0.1, sites=(0, 2))
+        for start in range(1, 30, 2)
     )
     cluster = build_cluster(STUDY, faults=restarts)
     withhold_results(cluster, {0, 1}, end_seconds=RECOVERY_SECONDS)
@@ -99,6 +104,6 @@ def test_a_silent_outage_before_the_first_release_does_not_end_the_study():
 def test_a_study_that_waits_for_the_slots_of_another_does_not_end():
     slow_fields = {"trial_count": 10, "deadline_base_seconds": RECOVERY_SECONDS}
     studies = build_study_spec("slow", **STUDY | slow_fields), build_study_spec("queued", **STUDY)
-    cluster = VirtualCluster(VirtualScenario(studies=studies, training_slots=(10,) * 4))
+    cluster = VirtualCluster(build_scenario(studies=studies, training_slots=(10,) * 4))
     withhold_results(cluster, range(4), end_seconds=RECOVERY_SECONDS)
     check_completion(cluster)

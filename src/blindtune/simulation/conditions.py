@@ -7,9 +7,10 @@ state from the harness. `elapsed_seconds` is negative infinity until the campaig
 from collections.abc import Mapping
 from dataclasses import dataclass
 
-from blindtune.simulation.scenario import LinkOverride, Scenario
+from blindtune.simulation.scenario import ConsortiumScenario, LinkOverride
 from blindtune.simulation.scenario_faults import (
     DegradeLinks,
+    DisconnectLeader,
     DisconnectSites,
     SetDropoutProbability,
     SiteFault,
@@ -19,11 +20,16 @@ from blindtune.simulation.scenario_faults import (
 
 @dataclass(frozen=True)
 class LinkConditions:
-    """The conditions of each direction of one link."""
+    """The conditions of each direction of one link.
+
+    Attributes:
+        is_spared: The last `disconnect_leader` fault does not include the site.
+    """
 
     bytes_per_second: float
     delay_seconds: float
     is_cut: bool = False
+    is_spared: bool = False
 
 
 @dataclass(frozen=True)
@@ -36,7 +42,7 @@ class TrainingConditions:
 
 
 def compute_link_conditions(
-    scenario: Scenario,
+    scenario: ConsortiumScenario,
     site_index: int,
     elapsed_seconds: float,
     step_seconds: Mapping[str, float] | None = None,
@@ -45,7 +51,7 @@ def compute_link_conditions(
 
     Without `step_seconds`, from `CampaignClock`, no cut waits for its `at_message`.
     """
-    faults = _list_active_faults(scenario, site_index, elapsed_seconds)
+    faults = list_active_faults(scenario, site_index, elapsed_seconds)
     changes: list[LinkOverride | DegradeLinks] = [
         override for override in scenario.links.overrides if site_index in range(*override.sites)
     ]
@@ -55,7 +61,13 @@ def compute_link_conditions(
     for change in changes:
         megabits_per_second = change.megabits_per_second or megabits_per_second
         round_trip_ms = round_trip_ms if change.round_trip_ms is None else change.round_trip_ms
+    leader_cuts = [
+        (fault.at_seconds, fault.sites is not None and site_index not in range(*fault.sites))
+        for fault in scenario.faults
+        if isinstance(fault, DisconnectLeader) and fault.at_seconds <= elapsed_seconds
+    ]
     return LinkConditions(
+        is_spared=max(leader_cuts, default=(0.0, False))[1],
         bytes_per_second=megabits_per_second * 1e6 / 8,
         delay_seconds=round_trip_ms / 2000,
         is_cut=any(
@@ -67,11 +79,11 @@ def compute_link_conditions(
 
 
 def compute_training_conditions(
-    scenario: Scenario, site_index: int, elapsed_seconds: float
+    scenario: ConsortiumScenario, site_index: int, elapsed_seconds: float
 ) -> TrainingConditions:
     """Overlapping cost factors multiply. Of overlapping probabilities, the latest applies."""
     probability, cost_factor = scenario.sites.dropout_probability, 1.0
-    for fault in _list_active_faults(scenario, site_index, elapsed_seconds):
+    for fault in list_active_faults(scenario, site_index, elapsed_seconds):
         if isinstance(fault, SetDropoutProbability):
             probability = fault.dropout_probability
         elif isinstance(fault, SlowTraining):
@@ -80,9 +92,10 @@ def compute_training_conditions(
     return TrainingConditions(probability * (1 - fraction), probability * fraction, cost_factor)
 
 
-def _list_active_faults(
-    scenario: Scenario, site_index: int, elapsed_seconds: float
+def list_active_faults(
+    scenario: ConsortiumScenario, site_index: int, elapsed_seconds: float
 ) -> list[SiteFault]:
+    """Return the faults of a site, in the order of their starts."""
     faults = [
         fault
         for fault in scenario.faults

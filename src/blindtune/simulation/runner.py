@@ -18,7 +18,7 @@ from blindtune.schema.errors import BlindtuneError
 from blindtune.simulation.campaign import SimulatedStudy, measure_site_speeds
 from blindtune.simulation.campaign_record import save_campaign
 from blindtune.simulation.clock import CampaignClock
-from blindtune.simulation.cluster.faults import FaultInjector
+from blindtune.simulation.cluster.faults import ProcessFaultInjector
 from blindtune.simulation.cluster.network import SimulatedNetwork
 from blindtune.simulation.cluster.replicas import ReplicaProcesses, reserve_addresses
 from blindtune.simulation.cluster.resources import ResourceMonitor
@@ -29,6 +29,7 @@ from blindtune.simulation.layout import USER_NAME, RunLayout
 from blindtune.simulation.progress import ProgressDisplay, open_progress_display
 from blindtune.simulation.provisioning import provision_scenario
 from blindtune.simulation.scenario import Scenario
+from blindtune.simulation.scenario_faults import CancelStudy
 from blindtune.simulation.sites.process import STATUS_INTERVAL_SECONDS
 from blindtune.store.etcd.process import find_etcd_program
 
@@ -166,7 +167,9 @@ class _LocalCluster:
     ) -> None:
         layout, clock = self._layout, self._clock
         driver = CampaignDriver(self._scenario, studies, layout, client, clock, display)
-        injector = FaultInjector(layout, clock, client, self.replicas, self.sites, self.network)
+        injector = ProcessFaultInjector(
+            self._scenario, layout, clock, client, self.replicas, self.sites, self.network
+        )
         # Sites that found no replica would start with a backoff.
         await driver.wait_for_leader()
         for sites in self.sites.site_ranges:
@@ -175,8 +178,9 @@ class _LocalCluster:
         await driver.wait_for_sites()
         async with asyncio.TaskGroup() as group:
             fault_tasks = [
-                group.create_task(injector.inject_fault(index, fault))
-                for index, fault in enumerate(self._scenario.faults)
+                group.create_task(injector.inject_fault(fault))
+                for fault in self._scenario.faults
+                if not isinstance(fault, CancelStudy)
             ]
             await driver.run_studies()
             for task in fault_tasks:

@@ -132,28 +132,18 @@ class StudiesTable(_Table, frozen=True, kw_only=True):
         return [f"{self.name}-{number}" for number in range(self.count)]
 
 
-class Scenario(_Table, frozen=True, kw_only=True):
-    """A validated scenario. `load_scenario` makes `objective_directory` absolute."""
+class ConsortiumScenario(_Table, frozen=True, kw_only=True):
+    """The part of a scenario that all simulators share: everything but the studies."""
 
     name: str = "scenario"
     seed: Seed = 0
     time_limit_seconds: PositiveFloat = 900.0
     replica_count: Literal[1, 3, 5] = 1
-    target_regret: Annotated[float, Meta(gt=0, le=1)] = 0.02
-    objective_directory: str = "."
     sites: SitesTable
     links: LinksTable = LinksTable()
     aggregation: AggregationTable = AggregationTable()
     privacy: PrivacyTable = PrivacyTable()
-    studies: Annotated[tuple[StudiesTable, ...], Meta(min_length=1)]
     faults: Annotated[tuple[AnyFault, ...], Meta(max_length=1000)] = ()
-
-    def __post_init__(self) -> None:
-        self._validate_aggregation()
-        self._validate_site_ranges()
-        self._validate_offline_sites()
-        self._validate_studies()
-        self._validate_faults()
 
     @property
     def minimum_cohort_size(self) -> int:
@@ -173,6 +163,21 @@ class Scenario(_Table, frozen=True, kw_only=True):
         candidates = [index for index in range(self.sites.count) if index not in offline_range]
         rng = random.Random(f"offline sites {self.seed}")
         return sorted(rng.sample(candidates, len(candidates) - self.sites.offline_count))
+
+
+class Scenario(ConsortiumScenario, frozen=True, kw_only=True):
+    """A validated scenario. `load_scenario` makes `objective_directory` absolute."""
+
+    target_regret: Annotated[float, Meta(gt=0, le=1)] = 0.02
+    objective_directory: str = "."
+    studies: Annotated[tuple[StudiesTable, ...], Meta(min_length=1)]
+
+    def __post_init__(self) -> None:
+        self._validate_aggregation()
+        self._validate_site_ranges()
+        self._validate_offline_sites()
+        self._validate_studies()
+        self._validate_faults()
 
     def _validate_offline_sites(self) -> None:
         sites = self.sites
@@ -218,7 +223,7 @@ class Scenario(_Table, frozen=True, kw_only=True):
         for index, table in enumerate(self.studies):
             yield f"studies[{index}].enrolled_sites", table.enrolled_sites
         for index, fault in enumerate(self.faults):
-            if isinstance(fault, SiteFault):
+            if isinstance(fault, SiteFault | DisconnectLeader):
                 yield f"faults[{index}].sites", fault.sites
 
     def _validate_site_ranges(self) -> None:

@@ -64,7 +64,9 @@ class IsolateLeader(LeaderFault, frozen=True, kw_only=True, tag="isolate_leader"
 
 
 class DisconnectLeader(LeaderFault, frozen=True, kw_only=True, tag="disconnect_leader"):
-    """The leader loses its links to all sites, and keeps those to the other replicas."""
+    """The leader loses its links to `sites`, by default all. All other links stay."""
+
+    sites: SiteRange | None = None
 
 
 class KillReplicas(LeaderFault, frozen=True, kw_only=True, tag="kill_replicas"):

@@ -4,10 +4,10 @@ Links and sites apply their own faults (see `conditions`), and the driver cancel
 """
 
 import asyncio
-import logging
+import contextlib
 import shutil
 import signal
-import time
+from collections.abc import AsyncIterator, Sequence
 from pathlib import Path
 
 from blindtune.client import AsyncClient
@@ -16,23 +16,17 @@ from blindtune.simulation.clock import CampaignClock
 from blindtune.simulation.cluster.network import SimulatedNetwork
 from blindtune.simulation.cluster.replicas import ReplicaProcesses
 from blindtune.simulation.cluster.site_fleet import SiteFleet
+from blindtune.simulation.fault_injector import FaultInjector
 from blindtune.simulation.layout import RunLayout, get_replica_name, get_site_name
-
-logger = logging.getLogger(__name__)
-
-LEADER_POLL_SECONDS = 0.1
-MESSAGE_POLL_SECONDS = 0.02
+from blindtune.simulation.scenario import Scenario
 
 
-class FaultInjector:
-    """Runs each fault from its start until it is undone.
-
-    Attributes:
-        leader_fault_times: The Unix time at which each leader fault took effect.
-    """
+class ProcessFaultInjector(FaultInjector):
+    """Sends signals to real processes, and replaces their disks."""
 
     def __init__(
         self,
+        scenario: Scenario,
         layout: RunLayout,
         clock: CampaignClock,
         client: AsyncClient,
@@ -40,131 +34,78 @@ class FaultInjector:
         sites: SiteFleet,
         network: SimulatedNetwork,
     ) -> None:
-        self.leader_fault_times: list[float] = []
+        super().__init__(clock, scenario.replica_count)
+        self._fault_indices = {id(fault): index for index, fault in enumerate(scenario.faults)}
         self._layout = layout
-        self._clock = clock
         self._client = client
         self._replicas = replicas
         self._sites = sites
         self._network = network
-        self._paused_replicas: set[int] = set()
 
-    async def inject_fault(self, fault_index: int, fault: faults.Fault) -> None:
-        """Wait for the fault's time, apply it, and undo it. A permanent fault never returns."""
-        if isinstance(fault, faults.LeaderFault):
-            await self._inject_leader_fault(fault)
-        elif isinstance(fault, faults.RestartReplica):
-            await self._replace_replica_disk(fault_index, fault)
-        elif isinstance(fault, faults.RestartSites):
-            await self._restart_sites(fault_index, fault)
-        elif isinstance(fault, faults.SiteFault):
-            await self._clock.sleep_until(fault.at_seconds)
-            await self._hold_fault(fault, _describe_sites(fault))
+    async def list_leaders(self) -> list[int]:
+        healths = enumerate(await self._client.check_replicas())
+        return [index for index, health in healths if health.status and health.status.is_leader]
 
-    async def _hold_fault(self, fault: faults.Fault, target: str) -> None:
-        """Wait for the fault's duration, which starts now if the fault had to wait for a leader."""
-        start_seconds = self._clock.get_elapsed_seconds()
-        if isinstance(fault, faults.LeaderFault):
-            self.leader_fault_times.append(time.time())
-        logger.info("%.1f s: %s: %s", start_seconds, fault.kind, target)
-        await self._clock.sleep_until(start_seconds + fault.end_seconds - fault.at_seconds)
-        logger.info("%.1f s: %s ends", self._clock.get_elapsed_seconds(), fault.kind)
-
-    async def _find_leader(self) -> int:
-        """Wait until a replica that no fault affects leads, and return its index."""
-        while True:
-            for index, health in enumerate(await self._client.check_replicas()):
-                if health.status and health.status.is_leader and self._is_unaffected(index):
-                    return index
-            await asyncio.sleep(LEADER_POLL_SECONDS)
-
-    def _is_unaffected(self, index: int) -> bool:
-        is_affected = index in self._paused_replicas or self._network.is_isolated(index)
-        is_affected |= bool(self._network.is_cut_from_sites[index])
-        return bool(self._replicas.get_process_id(index)) and not is_affected
-
-    async def _list_leader_first(self) -> list[int]:
-        """Return the leader, then the unaffected followers, then the other replicas."""
-        leader = await self._find_leader()
-        return sorted(
-            self._replicas.indices,
-            key=lambda index: (index != leader, not self._is_unaffected(index)),
-        )
-
-    async def _inject_leader_fault(self, fault: faults.LeaderFault) -> None:
-        await self._clock.sleep_until(fault.at_seconds)
-        if isinstance(fault, faults.PowerLossReplicas):
-            indices = list(self._replicas.indices)
-        else:
-            replica_count = fault.replica_count if isinstance(fault, faults.KillReplicas) else 1
-            indices = (await self._list_leader_first())[:replica_count]
-        if fault.at_message:
-            while self._clock.get_step_seconds()[fault.at_message] < fault.at_seconds:
-                await asyncio.sleep(MESSAGE_POLL_SECONDS)
-        leader, names = indices[0], ", ".join(map(get_replica_name, indices))
-        if isinstance(fault, faults.PauseLeader):
-            self._paused_replicas.add(leader)
-            self._replicas.send_signal(leader, signal.SIGSTOP)
-            await self._hold_fault(fault, names)
-            self._replicas.send_signal(leader, signal.SIGCONT)
-            self._paused_replicas.discard(leader)
-        elif isinstance(fault, faults.IsolateLeader):
-            await self._network.set_isolation(leader, self._replicas.get_process_id(leader))
-            await self._hold_fault(fault, names)
-            await self._network.set_isolation(leader, 0)
-        elif isinstance(fault, faults.DisconnectLeader):
-            self._network.is_cut_from_sites[leader] = True
-            await self._hold_fault(fault, names)
-            self._network.is_cut_from_sites[leader] = False
-        else:
-            self._replicas.begin_outage(indices)
-            await self._hold_fault(fault, names)
-            self._replicas.end_outage(indices)
-
-    async def _replace_replica_disk(self, fault_index: int, fault: faults.RestartReplica) -> None:
-        is_rollback = isinstance(fault, faults.RollbackReplica)
-        await self._clock.sleep_until(fault.at_seconds / 2 if is_rollback else fault.at_seconds)
-        index = (await self._list_leader_first())[:2][-1]
-        name = get_replica_name(index)
-        if is_rollback:
+    async def copy_disks(self, fault: faults.Fault, replicas: Sequence[int]) -> None:
+        for index in replicas:
             self._replicas.send_signal(index, signal.SIGSTOP)
-            await asyncio.to_thread(self._copy_disk, fault_index, name)
+            await asyncio.to_thread(self._copy_disk, fault, get_replica_name(index))
             self._replicas.send_signal(index, signal.SIGCONT)
-            await self._clock.sleep_until(fault.at_seconds)
-        self._replicas.begin_outage([index])
-        await asyncio.to_thread(self._replace_disk, fault_index, name)
-        await self._hold_fault(fault, name)
-        self._replicas.end_outage([index])
+        for sites in (
+            self._sites.select_ranges(fault) if isinstance(fault, faults.SiteFault) else ()
+        ):
+            self._sites.send_signal(sites, signal.SIGSTOP)
+            for index in sites:
+                await asyncio.to_thread(self._copy_disk, fault, get_site_name(index))
+            self._sites.send_signal(sites, signal.SIGCONT)
 
-    async def _restart_sites(self, fault_index: int, fault: faults.RestartSites) -> None:
-        site_ranges = self._sites.select_ranges(fault)
-        if isinstance(fault, faults.RollbackSites):
-            await self._clock.sleep_until(fault.at_seconds / 2)
-            for sites in site_ranges:
-                self._sites.send_signal(sites, signal.SIGSTOP)
-                for index in sites:
-                    await asyncio.to_thread(self._copy_disk, fault_index, get_site_name(index))
-                self._sites.send_signal(sites, signal.SIGCONT)
-        await self._clock.sleep_until(fault.at_seconds)
-        self._sites.begin_outage(site_ranges)
-        if isinstance(fault, faults.WipeSites | faults.RollbackSites):
-            for index in (index for sites in site_ranges for index in sites):
-                await asyncio.to_thread(self._replace_disk, fault_index, get_site_name(index))
-        await self._hold_fault(fault, _describe_sites(fault))
-        for sites in site_ranges:
-            self._sites.end_outage(sites)
-            await asyncio.sleep(0)
+    @contextlib.asynccontextmanager
+    async def apply_fault(
+        self, fault: faults.Fault, replicas: Sequence[int]
+    ) -> AsyncIterator[None]:
+        match fault:
+            case faults.PauseLeader():
+                self._replicas.send_signal(replicas[0], signal.SIGSTOP)
+                yield
+                self._replicas.send_signal(replicas[0], signal.SIGCONT)
+            case faults.IsolateLeader():
+                process_id = self._replicas.get_process_id(replicas[0])
+                await self._network.set_isolation(replicas[0], process_id)
+                yield
+                await self._network.set_isolation(replicas[0], 0)
+            case faults.DisconnectLeader():
+                self._network.is_cut_from_sites[replicas[0]] = True
+                yield
+                self._network.is_cut_from_sites[replicas[0]] = False
+            case faults.RestartSites():
+                site_ranges = self._sites.select_ranges(fault)
+                self._sites.begin_outage(site_ranges)
+                if isinstance(fault, faults.WipeSites | faults.RollbackSites):
+                    for index in (index for sites in site_ranges for index in sites):
+                        await asyncio.to_thread(self._replace_disk, fault, get_site_name(index))
+                yield
+                for sites in site_ranges:
+                    self._sites.end_outage(sites)
+                    await asyncio.sleep(0)
+            case _:
+                self._replicas.begin_outage(replicas)
+                if isinstance(fault, faults.RestartReplica):
+                    await asyncio.to_thread(
+                        self._replace_disk, fault, get_replica_name(replicas[0])
+                    )
+                yield
+                self._replicas.end_outage(replicas)
 
-    def _copy_disk(self, fault_index: int, name: str) -> None:
+    def _copy_disk(self, fault: faults.Fault, name: str) -> None:
         data_directory = self._layout.get_data_directory(name)
         if data_directory.exists():
-            copy_directory = self._layout.get_copy_directory(fault_index, name)
+            copy_directory = self._layout.get_copy_directory(self._fault_indices[id(fault)], name)
             shutil.copytree(data_directory, copy_directory, copy_function=_copy_existing_file)
 
-    def _replace_disk(self, fault_index: int, name: str) -> None:
+    def _replace_disk(self, fault: faults.Fault, name: str) -> None:
         """Delete a disk, and put the fault's copy in its place if there is one."""
         data_directory = self._layout.get_data_directory(name)
-        copy_directory = self._layout.get_copy_directory(fault_index, name)
+        copy_directory = self._layout.get_copy_directory(self._fault_indices[id(fault)], name)
         if data_directory.exists():
             shutil.rmtree(data_directory)
         if copy_directory.exists():

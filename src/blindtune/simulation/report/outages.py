@@ -8,7 +8,7 @@ from blindtune.simulation import scenario_faults as faults
 from blindtune.simulation.campaign_record import CampaignRecord
 from blindtune.simulation.checker.evidence import Interval
 from blindtune.simulation.conditions import compute_link_conditions
-from blindtune.simulation.scenario import Scenario
+from blindtune.simulation.scenario import ConsortiumScenario, Scenario
 
 # The most from the end of a replica's fault until it votes again, which can need a new disk.
 REJOIN_SECONDS = 20.0
@@ -53,7 +53,7 @@ def _list_replica_absences(scenario: Scenario, record: CampaignRecord) -> list[I
     return absences
 
 
-def compute_round_trip(scenario: Scenario) -> float:
+def compute_round_trip(scenario: ConsortiumScenario) -> float:
     """Return the round trip of the slowest link without a fault, in seconds."""
     return 2 * max(
         compute_link_conditions(scenario, index, -math.inf).delay_seconds

@@ -1,0 +1,29 @@
+"""The faults that scenario files lack, because only virtual processes and links can have them."""
+
+from blindtune.simulation.scenario_faults import DisconnectSites, Fault, RestartSites, SiteFault
+
+
+class PowerOffSites(RestartSites, frozen=True, kw_only=True, tag="power_off_sites"):
+    """The disks lose the writes that were not synced."""
+
+
+class ResetConnections(DisconnectSites, frozen=True, kw_only=True, tag="reset_connections"):
+    """A cut that both ends notice at once."""
+
+
+class DelayMessages(SiteFault, frozen=True, kw_only=True, tag="delay_messages"):
+    """Each message may wait until the end of the fault."""
+
+
+class DuplicateMessages(SiteFault, frozen=True, kw_only=True, tag="duplicate_messages"):
+    """Some messages arrive again, also after later ones."""
+
+
+class PauseStudy(Fault, frozen=True, kw_only=True, tag="pause_study"):
+    study: str = "study"
+
+
+class ChangeRoster(Fault, frozen=True, kw_only=True, tag="change_roster"):
+    """Adds a site, or revokes one. The sites restart within `duration_seconds`, and at most 2 s."""
+
+    revoked_site: int | None = None
