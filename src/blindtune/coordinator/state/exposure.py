@@ -101,7 +101,7 @@ class ExposureMirror(msgspec.Struct, eq=False):
             unpaid = charges[rows, None] - has_paid * attempt.charges[positions, None]
             increases[rows] = np.clip(unpaid, 0, increases[rows])
         self.spent[plan.dataset] = self.spent.get(plan.dataset, 0) + increases.sum(axis=0)
-        self.attempts.append(_Attempt(ids, plan.split_members, charges))
+        self.attempts.append(_Attempt(ids, bytes(plan.split_members), charges))
 
     def get_site_spending(self, site_index: int) -> dict[str, float]:
         """Return a site's sums of charges, by dataset."""
