@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from blindtune.protocol.records import EvaluationKind
 from blindtune.simulation.model import ModelCampaign
 from blindtune.simulation.scenario import load_scenario
-from tests.scheduling.support import build_campaign, get_cohorts, run_campaign
+from tests.scheduling.support import get_cohorts, run_campaign
 
 
 def test_groups_train_in_proportion_to_their_speed():

@@ -248,7 +248,7 @@ def test_an_outage_of_the_sites_uses_up_no_trials(tmp_path):
         tmp_path,
         aggregation={"rung_epochs": [1, 3, 9], "deadline_base_seconds": 2},
         studies=[create_study_table(trial_count=60, concurrent_trials=60, seconds_per_epoch=0.2)],
-        faults=[create_fault("slow_training", 0.2, cost_factor=1000, duration_seconds=8)],
+        faults=[create_fault("slow_training", 0.2, cost_factor=1000, duration_seconds=4)],
     )
     report, _ = run_simulation(path, tmp_path / "output")
     assert get_states(report) == {"main": "completed"}

@@ -19,7 +19,7 @@ def build_cluster(study=None, **fields):
 def run_without_failures(cluster):
     """Run `cluster`. The verdict includes the comparison of each total with its plaintext sum."""
     verdict = verify_campaign(cluster)
-    assert verdict.failures == []
+    assert verdict.failures == [], verdict.failures
     return verdict
 
 

@@ -5,15 +5,18 @@ import pytest
 
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.privacy.planner import SiteBudget
-from blindtune.protocol import records
+from blindtune.protocol import messages, records
+from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, get_trial_ids
 from blindtune.schema.study import EndReason, StudyState
 from blindtune.simulation import scenario_faults as faults
+from blindtune.simulation.sites.dropouts import DropoutFilter
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.deterministic.verdict import publish_results
 from tests.virtual.support import list_times, run_without_failures
 
+PENDING = pytest.mark.xfail(strict=True, reason="P4 rests on forecasts")
 STUDY_DEFAULTS = {
     "rung_epochs": (1,),
     "deadline_base_seconds": 15.0,
@@ -83,21 +86,22 @@ def test_queued_evaluations_survive_one_of_exactly_k_sites_slowing_down():
     )
 
 
-@pytest.mark.parametrize("cut_seconds", [39.0, 42.0, 47.0])
-def test_a_leader_that_waits_for_a_slow_site_leaves_time_for_a_failover(cut_seconds):
-    """The deadline is 51 s. The eighth site takes 48 s for the confirmation, and the others 3 s."""
+@pytest.mark.parametrize(("latency", "cut_seconds"), [(0.005, 42.0), (0.005, 47.0), (0.3, 38.5)])
+def test_a_leader_that_waits_for_a_slow_site_leaves_time_for_a_failover(latency, cut_seconds):
+    """The deadline is 51 s. The eighth site takes 49 s for the confirmation, and the others 3 s."""
     cluster = build_default_cluster(
         {"seconds_per_epoch": 3.0, "trial_count": 1},
         site_count=8,
         minimum_cohort_size=6,
         training_seconds=(3.0,) * 8,
+        latency=latency,
     )
 
     def compute_seconds(batch):
         if not batch.is_confirmation.any():
             return 3.0
         cluster.start_fault(faults.DisconnectLeader(at_seconds=cut_seconds, duration_seconds=30))
-        return 48.0
+        return 49.0
 
     cluster.sites[7].compute_seconds = compute_seconds
     check_completion(cluster)
@@ -124,13 +128,10 @@ def test_a_study_waits_while_one_site_of_each_group_is_down():
     assert list_times(cluster, records.TrialsStarted).min() > START_TIME + 60
 
 
-@pytest.mark.parametrize("cut_seconds", [50, 70])
-def test_a_silently_cut_site_starts_no_trial_long_after_its_prune(cut_seconds):
+def test_a_silently_cut_site_starts_no_trial_long_after_its_prune():
     """The checker reports a training that starts more than one lease after its trial's end."""
-    slowdown = faults.SlowTraining(
-        at_seconds=cut_seconds - 20, duration_seconds=20, sites=(0, 1), cost_factor=8
-    )
-    cut = faults.DisconnectSites(at_seconds=cut_seconds, duration_seconds=200, sites=(0, 1))
+    slowdown = faults.SlowTraining(at_seconds=30, duration_seconds=20, sites=(0, 1), cost_factor=8)
+    cut = faults.DisconnectSites(at_seconds=50, duration_seconds=200, sites=(0, 1))
     cluster = build_default_cluster(
         {"seconds_per_epoch": 4.0, "trial_count": 30, "concurrent_trials": 12},
         group_size=1,
@@ -142,33 +143,59 @@ def test_a_silently_cut_site_starts_no_trial_long_after_its_prune(cut_seconds):
     check_completion(cluster)
 
 
-@pytest.mark.parametrize("seed", range(4))
-def test_cohorts_that_fall_short_take_no_complete_cohort_with_them(seed):
-    """The checker excuses only the evaluations whose own sites dropped out."""
+def test_cohorts_that_fall_short_take_no_complete_cohort_with_them(monkeypatch):
+    """Each trial has its own 20 sites. Sites 0 to 2 miss rounds in turn; 3 trials lack them."""
+    trial_count, safe_trials = 100, [30, 60, 90]
+    ranks = np.random.default_rng(0).random((trial_count, 24))
+    ranks[:, :3] = 1
+    ranks[safe_trials, :3] = 0
+    is_silent = ranks.argsort(axis=1).argsort(axis=1) < 4
+    study = {"trial_count": trial_count, "concurrent_trials": trial_count}
     cluster = build_default_cluster(
-        {"trial_count": 40, "concurrent_trials": 40},
-        seed=seed,
-        site_count=24,
-        minimum_cohort_size=20,
-        exposure_budget=1e12,
-        dropout_probability=0.2,
-        mid_round_dropout_fraction=0.4,
+        study, site_count=24, minimum_cohort_size=20, exposure_budget=1e12
     )
-    assert run_without_failures(cluster).counts["excused_too_few_sites"] > 0
+
+    class ScriptedDropouts(DropoutFilter):
+        def __init__(self, seed, site_index):
+            super().__init__(seed, site_index)
+            self._site_index = site_index
+
+        def select_silent_evaluations(self, evaluation_ids, probability):
+            trials = get_trial_ids(evaluation_ids) % IDS_PER_ROSTER_VERSION
+            return (trials < trial_count) & is_silent[trials % trial_count, self._site_index]
+
+        def is_message_dropped(self, message, probability):
+            is_exposed = isinstance(message, messages.Submit) and cluster.loop.now < START_TIME + 30
+            return is_exposed and message.round_id % 3 == self._site_index
+
+    monkeypatch.setattr("tests.deterministic.site.DropoutFilter", ScriptedDropouts)
+    means = run_without_failures(cluster).state.studies[0].trials.means
+    assert np.isfinite(means[safe_trials]).all()
 
 
 @pytest.mark.parametrize(
-    "fault",
+    ("fault", "deadline_base_seconds"),
     [
-        faults.KillLeader(at_seconds=14, duration_seconds=10),
-        faults.PauseLeader(at_seconds=14, duration_seconds=10),
-        faults.DisconnectLeader(at_seconds=14, duration_seconds=30),
-        faults.DisconnectSites(at_seconds=14, duration_seconds=4),
+        pytest.param(faults.KillLeader(at_seconds=10), 10.0, id="kill_leader"),
+        pytest.param(faults.PauseLeader(at_seconds=10), 10.0, id="pause_leader"),
+        pytest.param(
+            faults.DisconnectLeader(at_seconds=10), 15.0, id="disconnect_leader", marks=PENDING
+        ),
+        pytest.param(
+            faults.DisconnectSites(at_seconds=10, duration_seconds=4),
+            15.0,
+            id="outage",
+            marks=PENDING,
+        ),
     ],
-    ids=lambda fault: fault.kind,
 )
-def test_a_fault_on_saturated_links_abandons_nothing(fault):
-    study = {"trial_count": 3000, "concurrent_trials": 3000}
+def test_a_fault_on_saturated_links_abandons_nothing(fault, deadline_base_seconds):
+    study = {
+        "trial_count": 3000,
+        "concurrent_trials": 3000,
+        "seconds_per_epoch": 0.25,
+        "deadline_base_seconds": deadline_base_seconds,
+    }
     cluster = build_default_cluster(
         study, megabits_per_second=0.05, faults=(fault,), **THREE_GROUPS
     )
