@@ -140,10 +140,10 @@ def _add_datasets(scenario: VirtualScenario, rng: random.Random) -> VirtualScena
     """Run one study on each of two datasets, which differ in their sites and their groups."""
     dataset_groups = {}
     for name in ("first", "second"):
-        member_count = rng.randint(scenario.minimum_cohort_size, scenario.site_count)
-        members = rng.sample(range(scenario.site_count), scenario.site_count)
+        member_count = rng.randint(scenario.minimum_cohort_size, scenario.sites.count)
+        members = rng.sample(range(scenario.sites.count), scenario.sites.count)
         members = members[:member_count] if name == "second" else members
-        group_count = max(len(members) // scenario.group_size, 1)
+        group_count = max(len(members) // scenario.sites.group_size, 1)
         dataset_groups[name] = [sorted(members[index::group_count]) for index in range(group_count)]
     studies = tuple(
         replace(_generate_study(rng, index), dataset=name)

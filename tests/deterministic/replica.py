@@ -235,6 +235,7 @@ class VirtualReplica:
         ]
         for request in effects.proposal_requests:
             result = self._worker.answer_request(request)
+            self._worker.run_deferred_step()
             self._loop.call_later(_PROPOSAL_SECONDS, core.handle_proposals, result)
         for removal in effects.mask_removals:
             totals = removal.compute_totals()
