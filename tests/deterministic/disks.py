@@ -55,7 +55,8 @@ class LedgerDisk:
         return state
 
     def lose_unsynced_writes(self) -> None:
-        del self._transactions[self._rng.randint(self._synced_count, len(self._transactions)) :]
+        count = len(self._transactions)
+        del self._transactions[self._rng.randint(min(self._synced_count, count), count) :]
 
     def roll_back(self) -> None:
         """Install a copy from any earlier time, also from before an earlier rollback or wipe.
