@@ -1,16 +1,58 @@
 #!/bin/sh
-# Runs one training as a Slurm job; the arguments are those of sbatch. The job inherits the
-# BLINDTUNE_ variables, so the compute nodes must see the agent's data directory at the same path.
-job_name="blindtune-$(basename "$(dirname "$BLINDTUNE_SCORE_FILE")")"
+# Usage: submit.sh SHARED_DIRECTORY [SBATCH_OPTION...] job.sh COMMAND [ARGUMENT...]
+#
+# Runs one training as a Slurm job. The job's files are in a private subdirectory of
+# SHARED_DIRECTORY, which the compute nodes must see at the same path. Keep the agent's data
+# directory on a local disk, because it has the ledger and the round secrets.
+set -eu
+umask 077
 
-# The agent sends SIGTERM when the training is no longer needed. The job must have ended before the
-# script exits, because the trial's next training uses the same checkpoint directory.
-cancel_job() {
-    scancel --name="$job_name"
-    while [ -n "$(squeue --noheader --name="$job_name")" ]; do sleep 1; done
-    exit 143
+# The name is the same at every rung of a trial, and so is the checkpoint's path in the job.
+job_name=blindtune-$(echo "$(uname -n) $BLINDTUNE_CHECKPOINT_DIRECTORY" | sha256sum | cut -c-16)
+job_directory=$(realpath -e "$1")/$job_name
+shift
+
+list_job_states() {
+    squeue --me --all --noheader --states=all --format=%T --name="$job_name"
 }
-trap cancel_job TERM
 
-sbatch --wait --export=ALL --job-name="$job_name" "$@" &
-wait $!
+# A failure of squeue does not mean that the job has ended.
+has_job_ended() {
+    states=$(list_job_states) || return 1
+    for state in $states; do
+        case $state in
+        COMPLETED | FAILED | CANCELLED | TIMEOUT | DEADLINE | PREEMPTED) ;;
+        OUT_OF_MEMORY | NODE_FAIL | BOOT_FAIL) ;;
+        *) return 1 ;;
+        esac
+    done
+}
+
+remove_job() {
+    until has_job_ended; do
+        scancel --user="$(id -u)" --name="$job_name" || true
+        sleep 1
+    done
+    # The agent keeps the end of this script's output if the training fails.
+    if [ -e "$job_directory/output" ]; then tail -c 65536 "$job_directory/output"; fi
+    rm -rf "$job_directory"
+}
+
+list_job_states >/dev/null # Fail if Slurm is unreachable.
+remove_job                 # The trial's last script may have been killed before its job ended.
+trap remove_job EXIT
+trap 'remove_job; exit 143' TERM # The agent no longer needs the training.
+
+mkdir -m 700 "$job_directory"
+cp -a "$BLINDTUNE_CHECKPOINT_DIRECTORY" "$job_directory/initial-checkpoint"
+cp "$BLINDTUNE_PARAMS_FILE" "$job_directory/params.json"
+BLINDTUNE_JOB_DIRECTORY=$job_directory sbatch --export=ALL --job-name="$job_name" \
+    --output="$job_directory/output" --error="$job_directory/output" "$@"
+
+# `sbatch --wait` polls at intervals of up to 32 s.
+until has_job_ended; do sleep 1; done
+
+test -e "$job_directory/succeeded"
+rm -rf "$BLINDTUNE_CHECKPOINT_DIRECTORY"
+mv "$job_directory/checkpoint" "$BLINDTUNE_CHECKPOINT_DIRECTORY"
+mv "$job_directory"/score* "$(dirname "$BLINDTUNE_SCORE_FILE")"

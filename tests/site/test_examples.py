@@ -1,19 +1,29 @@
 """The example policies, and the Slurm wrapper against stand-ins for Slurm's commands."""
 
 import os
+import sys
 from pathlib import Path
 
 import numpy as np
+import pytest
 
 from blindtune.site.policy import load_policy
+from tests.site.backend_driver import FAILURE
 from tests.support.waiting import wait_until
 
 EXAMPLES = Path(__file__).parents[2] / "examples"
+# A job that does not hang is requeued once, and runs after one failure of `squeue`.
 MOCK_COMMANDS = {
-    "sbatch": 'grep -q hang "$BLINDTUNE_PARAMS_FILE" && echo "$3" >submitted && sleep 60\n'
-    'echo 0.5 >"$BLINDTUNE_SCORE_FILE"',
-    "scancel": 'echo "$1" >cancelled',
-    "squeue": "",
+    "sbatch": """
+        grep -q hang "$BLINDTUNE_PARAMS_FILE" && exec touch running
+        output=${3#*=}; shift 4
+        { export -p; echo "$* >$output; $* >$output"; } >pending""",
+    "scancel": 'echo "$2" >cancelled; rm running',
+    "squeue": """
+        if [ -e pending ]; then mv pending started; exit 1; fi
+        if [ -e started ]; then sh started; rm started; fi
+        if [ -e running ]; then echo RUNNING; fi""",
+    "sleep": "",
 }
 
 
@@ -21,17 +31,36 @@ def test_example_policies_are_valid():
     assert all(load_policy(path).list_trainers() for path in EXAMPLES.glob("*/policy.toml"))
 
 
-async def test_pruning_cancels_the_slurm_job(open_backend, tmp_path):
+@pytest.fixture
+async def slurm_driver(open_backend, tmp_path):
     for name, script in MOCK_COMMANDS.items():
         (tmp_path / name).write_text(f"#!/bin/sh\n{script}\n")
         (tmp_path / name).chmod(0o700)
-    driver = await open_backend(
-        command=(str(EXAMPLES / "slurm/submit.sh"),),
+    (tmp_path / "shared").mkdir()
+    submit, job = (str(EXAMPLES / "slurm" / name) for name in ("submit.sh", "job.sh"))
+    return await open_backend(
+        command=(submit, "shared", job, sys.executable, "sample_trainer.py", "--fixed-option"),
         environment={"PATH": f"{tmp_path}:{os.environ['PATH']}"},
     )
-    driver.start_trial("hang")
-    await wait_until((tmp_path / "submitted").exists)
-    driver.backend.end_trials(np.array([0]))
-    assert await driver.train_trial(trial_id=1) == 0.5
-    job_name = (tmp_path / "submitted").read_text().removeprefix("--job-name=")
-    assert (tmp_path / "cancelled").read_text() == f"--name={job_name}"
+
+
+async def test_slurm_job_survives_a_requeue_and_a_failed_squeue(slurm_driver, tmp_path):
+    assert [await slurm_driver.train_trial(rung=rung) for rung in range(2)] == [0.01, 0.03]
+    assert slurm_driver.charged_failures == list((tmp_path / "shared").iterdir()) == []
+
+
+async def test_output_of_a_failed_slurm_job_is_kept_in_the_data_directory(slurm_driver, tmp_path):
+    assert await slurm_driver.train_trial("raise") == FAILURE
+    (path,) = (tmp_path / "data/failed-trainings").iterdir()
+    assert "0.731592" in path.read_text().splitlines()
+
+
+async def test_pruning_cancels_the_slurm_job(slurm_driver, tmp_path):
+    slurm_driver.start_trial("hang")
+    await wait_until((tmp_path / "running").exists)
+    (job_directory,) = (tmp_path / "shared").iterdir()
+    assert job_directory.stat().st_mode & 0o777 == 0o700
+    slurm_driver.backend.end_trials(np.array([0]))
+    assert await slurm_driver.train_trial(trial_id=1) == 0.01
+    assert (tmp_path / "cancelled").read_text() == f"--name={job_directory.name}\n"
+    assert not job_directory.exists()

@@ -1,0 +1,13 @@
+#!/bin/sh
+# The batch script of submit.sh. Its arguments are the trainer's command.
+set -eu
+umask 077
+export BLINDTUNE_CHECKPOINT_DIRECTORY="$BLINDTUNE_JOB_DIRECTORY/checkpoint"
+export BLINDTUNE_PARAMS_FILE="$BLINDTUNE_JOB_DIRECTORY/params.json"
+export BLINDTUNE_SCORE_FILE="$BLINDTUNE_JOB_DIRECTORY/score"
+
+# A requeued job runs this script again, and must start from BLINDTUNE_COMPLETED_EPOCHS again.
+rm -rf "$BLINDTUNE_JOB_DIRECTORY/succeeded" "$BLINDTUNE_CHECKPOINT_DIRECTORY" "$BLINDTUNE_SCORE_FILE"*
+cp -a "$BLINDTUNE_JOB_DIRECTORY/initial-checkpoint" "$BLINDTUNE_CHECKPOINT_DIRECTORY"
+"$@"
+touch "$BLINDTUNE_JOB_DIRECTORY/succeeded"
