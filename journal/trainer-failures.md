@@ -75,6 +75,67 @@ coordinator about one record, and infinite predictions did not count. Now more t
 
 `Scores.problem` is one of four fixed texts with values from the policy. It reaches the log and `site status`, and no message.
 
+## Diverged runs were then late
+
+By that table, the high quantile was later than about 99% of the true times, which marks a diverged run just as well. The time is now
+the regression's prediction plus a draw from its residuals. The ridge penalty is chosen by leave-one-out error, so that irrelevant
+settings do not widen the distribution. A run that has already taken a plausible time gets no delay: the maximum of two draws has its
+median at the 71st percentile. With 60 successes and 11 settings, the distribution function of the reported times is within 0.07 of the
+successes' at seven levels from 1% to 99%, for runs that stop at 5%, 50% and 100% of their time.
+
+The delay now also precedes the checkpoint's commit. Otherwise a coordinator could cancel during the delay, promote the trial, and see
+that the next rung was shorter.
+
+## A failure during its retry
+
+A close during the retry freed the charge and hid the failure from the diagnosis: 16 trainings located a value to 6e-5. The first attempt
+now charges and records. It calls the core directly, because a close could overtake a batched report. A training can also outlive its
+evaluation and its charge; its failure is charged again if the budget has room, since P2 allows no more.
+
+## Everything that a trainer receives
+
+| Input | Option chosen | Rejected on paper |
+|---|---|---|
+| `trial_number` | Sent once with the trial, stored in the ledger, never changed, and hashed in plans of version 3 | Hashing the assignment's number: a restart lets the coordinator replace it after the training. Dropping the argument: it breaks trainers. |
+| Whether it is a confirmation | Hashed too | |
+| `completed_epochs` | A site makes one call per rung that it missed, and never resumes from another checkpoint. The calls then follow from the hashed values. | Hashing it: a replacement site differs from its mates for honest reasons. |
+
+The price is one more start of the trainer per missed rung, and a training from epoch 0 if an agent dies between a checkpoint and its score.
+
+## Checks only in idle slots
+
+A diagnosis held all of a trainer's slots, so one crashing configuration made healthy trials expire. Local trainings now wait for a slot
+that has been idle for 0.5 s, and an evaluation preempts them. Only the preempted training is repeated. An extra slot was rejected, because
+`training_slots` often counts GPUs. A diagnosis can now last long enough to meet an outage, so it ends with another health check.
+A rehearsal with 4 slots, 8 settings, 1 s trainings, 8 s deadlines and one crash among 16 enqueued configurations abandoned 31 trials, and
+now abandons that one (one run each).
+
+The hold had also ended a bisection at its first failure. Options, with the computed share of random trainings that wait, for 2 and 12 settings:
+
+| While failures await a diagnosis, defer | After one failure | After two | Bisection |
+|---|---|---|---|
+| Everything | 100% | 100% | One failure |
+| Nothing | 0 | 0 | Unbounded while slots are busy |
+| Trainings in a failure's grid cell of any setting | 12%; 54% | 23%; 79% | One failure per cell |
+| The same, from the second failure on (chosen) | 0 | 23%; 79% | Two failures |
+
+In the test, a bisection that leaves no slot idle ends 0.013 from the value, and one that does 0.044.
+
+## The search proposed failures
+
+With the optimum in a failing region, the feasible candidates' expected improvements fall below any survival probability, so the factor
+`1 - risk` excluded nothing. One of four rehearsals ended as `insufficient_sites`, and another abandoned 303 trials. Candidates above a risk
+limit now have no value. The most failures in 12 studies of 100 trials, in virtual time:
+
+| Objective | No limit | 0.5 | 0.9 (chosen) |
+|---|---|---|---|
+| A slope into a failing region, 1 setting | 311 | 6 | 7 |
+| The same, 3 settings | 73 | 15 | 15 |
+| An optimum behind a cliff | 12 | 12 | 12 |
+| 15% of the trainings fail anywhere | 35 | 45 | 36 |
+
+Mean final scores differ by at most 0.003. Twelve of twelve rehearsals now complete, with 2 to 4 abandoned trials.
+
 ## The charges in the log
 
 A wiped site forgot what its failures had cost. Logging each (evaluation, site) does not work, because most sites fail after
@@ -87,6 +148,8 @@ restores the difference. A rolled-back site that repeats a failed training pays 
   such value, with an alarm.
 - A failure that depends on the seed is charged, but the site cannot reproduce it, and so never blocks it.
 - A region's shape reveals the outcomes of the probes.
-- A diverged run is usually late, which is visible too. A trainer whose duration depends on a record in other ways still leaks.
+- A diverged run's time is only as plausible as the regression. Before the first long success, it scales the start-up time with the
+  epochs, and is late. A trainer whose duration depends on a record in other ways still leaks, without a charge if it hangs.
+- A coordinator that keeps every slot busy gets two failures per region instead of one.
 
 The remedy for all of these is a trainer whose failures and duration do not depend on validation records.

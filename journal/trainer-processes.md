@@ -47,8 +47,29 @@ training, and then a tenth epoch:
 | Function, 2 DataLoader workers | 0.774, 0.873, 0.959 | 200 of 200 | 3 | 0 | 0.1 s |
 | `torchrun`, 2 ranks with 2 workers each | 0.726, 0.827, 0.924 | 100 of 100 | 7 | 0 | 1.0 s |
 
-A module with parallel tensor work at import ran three trainings, with three different `torch.rand` values. The Slurm example has
-run only against stand-ins for `sbatch`, `scancel` and `squeue`.
+A module with parallel tensor work at import ran three trainings, with three different `torch.rand` values.
+
+## Imports during a training
+
+An optimizer imports `torch._dynamo` when it is created, after the trainer's import had been listed. The list is now written after the
+training. One epoch of `examples/pytorch` with PyTorch 2.13.0 took 1.59 to 2.55 s (median 1.77), and takes 0.51 to 1.30 s (median 0.61), with
+equal scores, in three alternating runs of four trainings on shared cores. PyTorch's other lazy modules stay excluded as a precaution, since
+those of `torch.compile` manage a pool of processes; for an Adam step they took under 6 ms.
+
+## Slurm
+
+The example had only met mocks, and Slurm 22.05 showed five faults. The script now stages each job in a private shared directory.
+
+| Fault | Fix | On Slurm 22.05.8, one node |
+|---|---|---|
+| A requeued job resumed from its own partial checkpoint | The batch script restores the checkpoint at each start | 3 epochs after `scontrol requeue` |
+| The output was in the policy directory, readable by all | It is in the job's directory, and then goes to the agent | Mode 600, and no file left |
+| A failed `squeue` counted as an end | Only a successful listing does | With the controller down for 25 s, one job finished and another was cancelled afterwards |
+| `sbatch --wait` turned 11 s into 42 | A poll each second | 14.4 s |
+| The ledger and secrets were on the shared file system | Only the job's files are | |
+
+`--no-requeue` would save a copy, but makes each preemption a charged failure. A policy key for a second directory would save two copies
+of the checkpoint, but adds an option, and moves across file systems in the agent. The test had no real network file system.
 
 ## A 500 MB checkpoint
 

@@ -21,6 +21,7 @@ from blindtune.site.runtime.agent import QUIET_PING_COUNT
 from blindtune.site.runtime.connection import ConnectionSettings
 from blindtune.site.runtime.service import create_agent_with_backend
 from blindtune.site.runtime.status import read_status
+from blindtune.site.training.trainer_health import TrainerHealth
 from tests.site.builders import REPLICA_HOST, create_policy, read_trainer_events
 from tests.site.mock_leader import MockLeader
 from tests.site.network_mocks import LOOPBACK, MockLink, MockReplica
@@ -73,6 +74,17 @@ async def test_training_survives_a_reset_and_a_502_and_is_charged_once(
     await wait_until(leader.get_reported_ids)
     assert leader.get_reported_ids() == get_charged_ids(tmp_path) == [evaluation_id]
     assert len(read_trainer_events(tmp_path)) == 1
+
+
+async def test_deferred_evaluation_holds_no_slot(leader, start_agent, monkeypatch):
+    monkeypatch.setattr(TrainerHealth, "may_defer", True)
+    monkeypatch.setattr(
+        TrainerHealth, "is_deferred", lambda _, params: params["behavior"] == "hang"
+    )
+    start_agent()
+    _, evaluation_id = leader.add_trial("hang"), leader.add_trial()
+    await leader.synchronize()
+    await wait_until(lambda: leader.get_reported_ids() == [evaluation_id])
 
 
 async def test_close_during_a_retry_keeps_the_charge(leader, start_agent, tmp_path):

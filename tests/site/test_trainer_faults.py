@@ -2,6 +2,7 @@
 
 import os
 import signal
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -85,6 +86,41 @@ async def test_libraries_are_preloaded_unless_the_module_configures_them(
     """
     driver = await open_backend(source, environment={"OMP_NUM_THREADS": "1"})
     assert await driver.train_trial() == expected
+
+
+@pytest.mark.parametrize(("setup", "expected"), [("", 1), ("os.environ['THREADS'] = '1'", 0)])
+async def test_modules_that_a_training_imports_are_preloaded_too(
+    open_backend, tmp_path, setup, expected
+):
+    (tmp_path / "torch").mkdir()
+    (tmp_path / "torch/__init__.py").write_text("import random as default_generator")
+    for name in ("_dynamo", "_inductor"):
+        (tmp_path / f"torch/{name}.py").touch()
+    driver = await open_backend(f"""
+        import os, sys, torch
+        def train(**_):
+            preloaded_count = len(sys.modules.keys() & ["torch._dynamo", "torch._inductor"])
+            {setup}
+            import torch._dynamo, torch._inductor
+            return preloaded_count
+    """)
+    assert await driver.train_trial() == expected
+
+
+async def test_every_new_directory_above_a_checkpoint_or_model_is_synced(
+    open_backend, tmp_path, monkeypatch
+):
+    synced_paths = set()
+    monkeypatch.setattr(
+        os,
+        "fsync",
+        lambda descriptor: synced_paths.add(Path(f"/proc/self/fd/{descriptor}").resolve()),
+    )
+    driver = await open_backend()
+    await driver.train_trial()
+    await driver.train_trial(trial_id=1, rung=2, is_confirmation=True)
+    checkpoint, model = sorted((tmp_path / "data").rglob("epochs"))
+    assert {*checkpoint.parents[1:5], *model.parents[1:5]} <= synced_paths
 
 
 async def test_pruning_sends_sigterm_and_then_kills_every_descendant(open_backend, tmp_path):

@@ -7,6 +7,7 @@ import time
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from blindtune.privacy.planner import SiteBudget
 from blindtune.site.trainer_policy import TrainerPolicy
@@ -15,8 +16,8 @@ from blindtune.site.training.durations import sample_delay_seconds
 from blindtune.site.training.failure_regions import Observation, locate_region
 from blindtune.site.training.health_check import list_corners, list_probe_values
 from blindtune.site.training.score_file import read_scores
-from tests.site.backend_driver import FAILURE
-from tests.site.builders import read_trainer_events
+from tests.site.backend_driver import FAILURE, BackendDriver
+from tests.site.builders import create_policy, read_trainer_events
 from tests.support.waiting import wait_until
 
 UNIT_RANGE = {"type": "float", "low": 0, "high": 1}
@@ -107,6 +108,7 @@ async def test_failures_of_long_trainings_block_no_training_that_worked(
             return 0.5
     """
     driver = await open_backend(source, settings={"x": UNIT_RANGE})
+    driver.terms = replace(driver.terms, rung_epochs=(1, 3), total_noise=(0.5, 0.5))
     assert await driver.train_trial({"x": 0.8}) == 0.5
     for value in (0.3, 0.9, 0.9, 0.9, 0.9):
         await driver.train_trial({"x": value}, rung=1, is_confirmation=True)
@@ -176,6 +178,17 @@ async def test_diagnosis_is_preempted_by_other_configurations_and_then_resumes(
     (tmp_path / "proceed").touch()
     await driver.wait_for_checks()
     assert get_problems(driver) == "not served with behavior = 'raise'"
+
+
+@pytest.mark.parametrize(
+    ("failure_count", "expected"), [(1, [False, False]), (2, [True, False]), (13, [True, True])]
+)
+def test_only_repeated_failures_defer_trainings(tmp_path, failure_count, expected):
+    driver = BackendDriver(create_policy(tmp_path, settings=SETTINGS), tmp_path)
+    for index in range(failure_count):
+        driver.health.record_failure(Observation({"x": 0.7 + index / 1000, "unused": 0.5}, 0, 1))
+    codes = np.array([[0.69, 0.5], [0.68, 0.5]])
+    assert driver.backend.select_deferred(driver.terms, codes).tolist() == expected
 
 
 async def test_outage_that_starts_during_a_diagnosis_blocks_nothing(open_backend):

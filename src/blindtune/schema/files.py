@@ -118,6 +118,14 @@ def write_file_atomically(path: Path, data: bytes, mode: int = 0o600) -> None:
     sync_path(path.parent)
 
 
+def create_private_directory(path: Path) -> None:
+    """Durably create `path` and its missing parents."""
+    missing_paths = [item for item in (path, *path.parents) if not item.exists()]
+    path.mkdir(mode=0o700, parents=True, exist_ok=True)
+    for missing_path in missing_paths:
+        sync_path(missing_path.parent)
+
+
 def sync_path(path: Path | str) -> None:
     """Flush a file's content, or a directory's entries, to disk."""
     if sys.platform == "win32":  # It cannot open a directory, or flush a read-only descriptor.

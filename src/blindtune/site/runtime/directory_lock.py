@@ -7,6 +7,7 @@ from collections.abc import AsyncIterator
 from pathlib import Path
 from typing import IO
 
+from blindtune.schema.files import create_private_directory
 from blindtune.site.ledger.file import LedgerError
 
 LOCK_FILE_NAME = "agent.lock"
@@ -19,7 +20,7 @@ LOCK_RETRY_SECONDS = 0.05
 async def lock_directory(data_directory: Path) -> AsyncIterator[None]:
     """Create `data_directory` if needed, and hold its lock."""
     try:
-        data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_private_directory(data_directory)
         file = (data_directory / LOCK_FILE_NAME).open("ab")
     except OSError as error:
         raise LedgerError(f"cannot write to {data_directory}: {error.strerror}") from error

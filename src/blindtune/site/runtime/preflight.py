@@ -21,6 +21,7 @@ from blindtune.privacy.accounting import compute_evaluation_rho
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.version import SUBPROTOCOL
 from blindtune.schema.errors import BlindtuneError
+from blindtune.schema.files import create_private_directory
 from blindtune.site.ledger.file import LEDGER_FILE_NAME, LedgerFile
 from blindtune.site.ledger.store import create_ledger_owner, restore_ledger_state
 from blindtune.site.policy import SitePolicy
@@ -121,7 +122,7 @@ def check_budget(kit: SiteKit, policy: SitePolicy, dataset_name: str) -> CheckRe
 def check_data_directory(kit: SiteKit, data_directory: Path) -> CheckResult:
     subject, ledger_path = "data directory", data_directory / LEDGER_FILE_NAME
     try:
-        data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_private_directory(data_directory)
         tempfile.TemporaryFile(dir=data_directory).close()
         if ledger_path.exists():
             with LedgerFile(ledger_path) as file:

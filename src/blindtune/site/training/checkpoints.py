@@ -14,7 +14,7 @@ from typing import Any
 import msgspec
 
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, convert_trial_ids
-from blindtune.schema.files import sync_path
+from blindtune.schema.files import create_private_directory, sync_path
 
 _FICLONE = 0x40049409
 
@@ -64,7 +64,7 @@ class TrialCheckpoint:
         return max((epochs for epochs in saved_epochs if epochs <= max_epochs), default=0)
 
     def restore_working_copy(self, completed_epochs: int) -> None:
-        self._directory.mkdir(parents=True, exist_ok=True)
+        create_private_directory(self._directory)
         with self.lock_path.open("ab") as lock:  # A killed agent's training may still be stopping.
             fcntl.flock(lock, fcntl.LOCK_EX)
         self.discard_working_copy()
@@ -102,7 +102,7 @@ class CheckpointStore:
         for path in (self._scratch_root, *self._root.glob("*/checkpoint")):
             shutil.rmtree(path, ignore_errors=True)
         for directory in (self._root, self._scratch_root):
-            directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+            create_private_directory(directory)
         for path in list(self._root.iterdir()):  # Up to 0.2.0, a name had the roster version.
             if path.name.isdecimal() and int(path.name) >= 2 * IDS_PER_ROSTER_VERSION:
                 with contextlib.suppress(OSError):  # An ended trial can still have the new name.

@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from blindtune.schema.errors import InputError
-from blindtune.schema.files import sync_path, write_file_atomically
+from blindtune.schema.files import create_private_directory, sync_path, write_file_atomically
 from blindtune.site.training.checkpoints import compute_path_key, copy_directory
 from blindtune.site.training.training import Training
 
@@ -83,7 +83,7 @@ class StudyStore:
         path = self.get_model_path(model)
         if path in map(self.get_model_path, record.models):
             return
-        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_private_directory(path.parent)
         shutil.rmtree(path, ignore_errors=True)
         checkpoint_path.rename(path)
         sync_path(path.parent)
@@ -129,7 +129,7 @@ class StudyStore:
 
     def _write_record(self, record: StudyRecord) -> None:
         path = self._get_record_path(record.name)
-        path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_private_directory(path.parent)
         write_file_atomically(path, msgspec.json.encode(record))
 
 

@@ -17,7 +17,7 @@ import msgspec
 import numpy as np
 from msgspec.structs import replace
 
-from blindtune.schema.files import write_file_atomically
+from blindtune.schema.files import create_private_directory, write_file_atomically
 from blindtune.site.policy import SitePolicy
 from blindtune.site.training.checkpoints import compute_path_key
 from blindtune.site.training.durations import sample_delay_seconds
@@ -205,7 +205,7 @@ class TrainerHealth:
 
     def save_record(self) -> None:
         with contextlib.suppress(OSError):  # The ledger reports a full disk.
-            self._path.parent.mkdir(mode=0o700, exist_ok=True)
+            create_private_directory(self._path.parent)
             write_file_atomically(self._path, msgspec.json.encode(self._record))
 
     def _list_successes(self) -> list[Observation]:

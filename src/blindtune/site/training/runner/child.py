@@ -8,7 +8,7 @@ import math
 import os
 import signal
 import sys
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -32,10 +32,15 @@ def run_training(request: dict[str, Any]) -> None:
         os.execvp(request["command"][0], request["command"])
     preloading.reseed_libraries()
     module_name, function_name = request["function"].split(":")
-    function = getattr(preloading.import_trainer(module_name, request), function_name)
+    with preloading.import_trainer(module_name, request) as module:
+        result = _call_function(getattr(module, function_name), request)
+    _write_result(result, Path(request["score_file"]))
+
+
+def _call_function(function: Callable[..., Any], request: dict[str, Any]) -> Any:
     parameter_names = inspect.signature(function).parameters
     try:
-        result = function(
+        return function(
             params=request["params"],
             epochs=request["epochs"],
             completed_epochs=request["completed_epochs"],
@@ -43,8 +48,7 @@ def run_training(request: dict[str, Any]) -> None:
             **{name: request[name] for name in OPTIONAL_ARGUMENTS if name in parameter_names},
         )
     except (FloatingPointError, OverflowError):
-        result = math.nan  # A failure is visible to the coordinator; a diverged run must not be.
-    _write_result(result, Path(request["score_file"]))
+        return math.nan  # A failure is visible to the coordinator; a diverged run must not be.
 
 
 def _write_result(result: Any, path: Path) -> None:

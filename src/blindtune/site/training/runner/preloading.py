@@ -12,6 +12,7 @@ import gc
 import importlib.machinery
 import os
 import sys
+from collections.abc import Iterator
 from pathlib import Path
 from types import ModuleType
 from typing import Any
@@ -25,17 +26,30 @@ _VARIABLES_SET_BY_LIBRARIES = (
 )
 
 
-def import_trainer(module_name: str, request: dict[str, Any]) -> ModuleType:
-    """Import the trainer in the child, and list the modules that the runner may import for it."""
-    earlier_names, earlier_configuration = set(sys.modules), _get_import_configuration()
-    module = importlib.import_module(module_name)
-    names = [module_name] if request["preload"] else []
-    # A module that sets OMP_NUM_THREADS, for example, needs to do so before a library's import.
-    if not names and _get_import_configuration() == earlier_configuration:
+@contextlib.contextmanager
+def import_trainer(module_name: str, request: dict[str, Any]) -> Iterator[ModuleType]:
+    """Yield the trainer in the child, and list the modules that the runner may import for it."""
+    earlier_names, configuration = set(sys.modules), _get_import_configuration()
+
+    def list_new_modules() -> list[str]:
+        # A trainer that sets OMP_NUM_THREADS, for example, must do so before a library's import.
+        if _get_import_configuration() != configuration:
+            return []
         new_names = sorted(set(sys.modules) - earlier_names)
-        names = [name for name in new_names if name.partition(".")[0] in FORK_SAFE_LIBRARIES]
-    Path(request["module_list_file"]).write_text("\n".join(names))
-    return module
+        return [name for name in new_names if name.partition(".")[0] in FORK_SAFE_LIBRARIES]
+
+    module = importlib.import_module(module_name)
+    names = [module_name] if request["preload"] else list_new_modules()
+    try:
+        yield module
+    finally:
+        # An optimizer imports `torch._dynamo`. The modules of `torch.compile` can start processes.
+        names += [
+            name
+            for name in list_new_modules()
+            if name == "torch._dynamo" or not name.startswith("torch.")
+        ]
+        Path(request["module_list_file"]).write_text("\n".join(names))
 
 
 def _get_import_configuration() -> tuple[dict[str, str], list[str | None]]:
