@@ -2,7 +2,22 @@
 
 import contextlib
 import socket
+import struct
 import sys
+
+# A replica echoes it. A connection that has never carried this much would be in slow start when its
+# replica becomes the leader. BBR keeps its estimate of the bandwidth while a connection is idle.
+WARM_UP_FRAME = b"warm-up".ljust(100_000)
+_WARM_UP_ROUND_TRIP_MICROSECONDS = 100_000
+_TCP_INFO_ROUND_TRIP = struct.Struct("68xI")  # `tcpi_rtt` of Linux's `struct tcp_info`.
+
+
+def needs_warm_up(tcp_socket: socket.socket) -> bool:
+    """Return whether the kernel has measured a round trip at which slow start matters."""
+    if sys.platform != "linux":
+        return False
+    info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_ROUND_TRIP.size)
+    return bool(_TCP_INFO_ROUND_TRIP.unpack(info)[0] >= _WARM_UP_ROUND_TRIP_MICROSECONDS)
 
 
 def configure_connection(tcp_socket: socket.socket) -> None:

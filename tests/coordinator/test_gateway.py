@@ -3,20 +3,24 @@
 import asyncio
 import contextlib
 import ssl
+from unittest import mock
 
 import aiohttp
 import msgspec
 import numpy as np
 import pytest
 
+from blindtune import tcp
+from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.runtime.gateway.worker import CONNECTION_LIMIT
 from blindtune.deployment.kits import load_site_kit, load_user_kit
 from blindtune.deployment.provisioning import provision_consortium
 from blindtune.protocol import messages, version
 from blindtune.protocol.handshake import DISPLACED_CLOSE_CODE
 from blindtune.site.runtime import preflight
-from blindtune.site.runtime.connection import ConnectionSettings, get_endpoints
+from blindtune.site.runtime.connection import ConnectionSettings, ReplicaConnection, get_endpoints
 from tests.coordinator.replicas import SITE_NAMES, RunningReplicas, wait_until_closed
+from tests.support.waiting import wait_until
 
 
 @pytest.fixture
@@ -141,3 +145,19 @@ async def test_a_site_of_another_release_learns_who_must_upgrade(running, caplog
     assert (close.type, close.data) == (aiohttp.WSMsgType.CLOSE, version.VERSION_CLOSE_CODE)
     assert "the site must upgrade" in close.extra
     assert not running.replicas[0].gateway.get_connected_mask().any()
+
+
+async def test_a_warm_up_frame_is_echoed_and_reaches_neither_core(running, monkeypatch):
+    monkeypatch.setattr(tcp, "_WARM_UP_ROUND_TRIP_MICROSECONDS", 1)
+    kit, listener = running.site_kits[0], mock.Mock()
+    settings = ConnectionSettings(warm_up_delay_seconds=0)
+    connection = ReplicaConnection(
+        0, get_endpoints(kit)[0], kit.create_ssl_context(), settings, listener
+    )
+
+    async def wait_for_echo():
+        await wait_until(lambda: connection.bytes_received >= len(tcp.WARM_UP_FRAME))
+        assert not listener.handle_disconnect.called
+
+    await run_until_first_exit(connection.maintain_connection(), wait_for_echo())
+    assert mock.call(0, tcp.WARM_UP_FRAME) not in listener.handle_payload.mock_calls

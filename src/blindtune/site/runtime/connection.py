@@ -25,7 +25,7 @@ from blindtune.site.runtime.network_errors import (
     DisplacedError,
     describe_network_error,
 )
-from blindtune.tcp import configure_connection
+from blindtune.tcp import WARM_UP_FRAME, configure_connection, needs_warm_up
 
 logger = logging.getLogger(__name__)
 
@@ -68,6 +68,7 @@ class ConnectionSettings:
         stall_timeout_seconds: The agent reconnects when its data stays unacknowledged, or a
             follower does not answer a ping, for this long.
         ping_interval_seconds: The interval of the pings of a site that has recent traffic.
+        warm_up_delay_seconds: The latest time, after connecting, of a `WARM_UP_FRAME`.
         max_backlog_bytes: The agent reconnects when this much waits for a replica to read it.
     """
 
@@ -75,6 +76,7 @@ class ConnectionSettings:
     keepalive_seconds: float = 20.0
     stall_timeout_seconds: float = 8.0
     ping_interval_seconds: float = 2.0
+    warm_up_delay_seconds: float = 30.0
     tcp_timeout_seconds: float = 5.0
     handshake_timeout_seconds: float = 20.0
     min_backoff_seconds: float = 0.25
@@ -243,6 +245,7 @@ class ReplicaConnection:
                     self._receive_payloads(websocket),
                     self._send_payloads(websocket, self.outbox),
                     self.outbox.raise_on_overflow(),
+                    self._warm_up_connection(websocket, self.outbox),
                 )
             finally:
                 self.outbox = None
@@ -251,12 +254,25 @@ class ReplicaConnection:
                     async with asyncio.timeout(CLOSE_TIMEOUT_SECONDS):
                         await websocket.close()
 
+    async def _warm_up_connection(
+        self, websocket: aiohttp.ClientWebSocketResponse, outbox: Outbox
+    ) -> None:
+        """The random delay separates the frame from the handshake and from other sites' frames."""
+        initial_byte_count, seconds = self.bytes_sent, self._settings.warm_up_delay_seconds
+        await asyncio.sleep(seconds * (0.25 + 0.75 * random.random()))
+        is_cold = self.bytes_sent < initial_byte_count + len(WARM_UP_FRAME)
+        tcp_socket = websocket.get_extra_info("socket")
+        if is_cold and tcp_socket and needs_warm_up(tcp_socket):
+            outbox.put_payload(WARM_UP_FRAME)
+        await asyncio.Event().wait()
+
     async def _receive_payloads(self, websocket: aiohttp.ClientWebSocketResponse) -> None:
         while True:
             message = await self._receive_frame(websocket)
             if message.type is aiohttp.WSMsgType.BINARY:
                 self.bytes_received += len(message.data)
-                self._listener.handle_payload(self._replica, message.data)
+                if message.data != WARM_UP_FRAME:
+                    self._listener.handle_payload(self._replica, message.data)
             elif message.type is aiohttp.WSMsgType.PING:
                 await websocket.pong(message.data)
             elif message.type is not aiohttp.WSMsgType.PONG:

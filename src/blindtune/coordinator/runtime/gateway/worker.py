@@ -21,7 +21,7 @@ from blindtune.protocol import version
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.handshake import parse_clock_header
 from blindtune.protocol.messages import MAX_SITE_MESSAGE_BYTES
-from blindtune.tcp import configure_connection
+from blindtune.tcp import WARM_UP_FRAME, configure_connection
 
 logger = logging.getLogger(__name__)
 
@@ -161,7 +161,9 @@ class _Worker:
             connection.record_frame()
             message_bucket.take_tokens(1)
             byte_bucket.take_tokens(len(frame.data))
-            if frame.type == WSMsgType.BINARY:
+            if frame.data == WARM_UP_FRAME:
+                connection.enqueue_frame(WARM_UP_FRAME, time.monotonic())
+            elif frame.type == WSMsgType.BINARY:
                 event = channel.Received(connection_id, memoryview(frame.data), time.monotonic())
                 self._hub.send_item(event, len(frame.data))
                 await self._hub.wait_for_capacity()
