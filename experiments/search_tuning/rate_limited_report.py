@@ -49,8 +49,10 @@ def print_effects(runs):
     keys = [f"{run['problem']} {run['landscape'] * is_blocked}" for run in runs]
     blocks = np.unique(keys, return_inverse=True)[1]
     design = [[run["levels"][name][0] == level for name, level, _ in terms] for run in runs]
-    data = np.hstack([design, [run["figures"] for run in runs]])
+    data = np.hstack([design, [[*run["figures"], run["regrets"][-1]] for run in runs]])
     for block in range(blocks.max() + 1):
+        # The last column is the effect on the arithmetic mean of the final regret.
+        data[blocks == block, -1] /= data[blocks == block, -1].mean() + REGRET_FLOOR
         data[blocks == block] -= data[blocks == block].mean(axis=0)
     design, figures = np.hsplit(data, [len(terms)])
     effects = np.linalg.lstsq(design, figures)[0]

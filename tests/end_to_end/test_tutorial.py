@@ -8,8 +8,10 @@ import shutil
 import signal
 import subprocess
 import sys
+import tomllib
 from pathlib import Path
 
+from blindtune.search.proposals import MIN_MODELED_TRIAL_COUNT
 from tests.support.ports import find_free_ports
 
 REPOSITORY = Path(__file__).parents[2]
@@ -48,6 +50,8 @@ def test_tuned_classifier_beats_its_defaults(tmp_path):
     output = run_tutorial("digits", tmp_path)
     accuracies = dict(re.findall(r"(\w+) settings, 27 epochs: ([\d.]+)", output))
     assert float(accuracies["tuned"]) > float(accuracies["default"]) + 0.1
+    study = tomllib.loads((tmp_path / "output/digits/study.toml").read_text())
+    assert study["trial_count"] - study["concurrent_trials"] > MIN_MODELED_TRIAL_COUNT
     assert "passed    hash chain, P0, P1, P2 and P3" in output
     logs = list((tmp_path / "output/digits").glob("**/*.log"))
     assert len(logs) >= 3 + 8
@@ -57,8 +61,7 @@ def test_tuned_classifier_beats_its_defaults(tmp_path):
 def test_auc_study_has_little_noise_and_leaves_every_hospital_its_model(tmp_path):
     output = run_tutorial("screening", tmp_path)
     scores = dict(re.findall(r"AUC of the (\w+), mean of 12 hospitals: ([\d.]+)", output))
-    # In about one run of 15, no trial beats the baseline, and the baseline is the winner.
-    assert float(scores["winner"]) > float(scores["baseline"]) - 0.02 > 0.8
+    assert float(scores["winner"]) > float(scores["baseline"]) + 0.1 > 0.8
     with (tmp_path / "output/screening/releases.csv").open() as file:
         last_rung_rows = [row for row in csv.DictReader(file) if row["epochs"] == "9"]
     assert max(float(row["noise_sd"]) for row in last_rung_rows if row["noise_sd"]) <= 0.03

@@ -4,11 +4,16 @@ import numpy as np
 import pytest
 from scipy.optimize import approx_fprime
 
+from blindtune.search.history import History
+from blindtune.search.model.features import FeatureEncoder
 from blindtune.search.model.kernel import KernelColumns, Points, expand_terms
 from blindtune.search.model.likelihood import KernelFitter, Sample
 from blindtune.search.model.offsets import estimate_offsets, extract_evidence
 from blindtune.search.model.posterior import Posterior
+from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.model.warp import ScoreWarp
+from blindtune.simulation.objectives import SmoothBowl
+from tests.search.driver import DrivenStudy, build_spec
 
 POINT_COUNT = 40
 NUMERIC_COUNT = 2
@@ -39,7 +44,8 @@ def test_incremental_posterior_matches_the_dense_one() -> None:
     rng = np.random.default_rng(1)
     fitter, (points, cohorts) = create_fitter(), sample_points(rng)
     kernel = fitter.build_kernel(fitter.deviations, 0.7)
-    targets, noise = rng.normal(size=POINT_COUNT), np.full(POINT_COUNT, 0.05)
+    targets, noise = rng.normal(size=POINT_COUNT), rng.uniform(0.01, 0.3, POINT_COUNT)
+    noise[20:30] = 0.05
     regressors = rng.normal(size=(POINT_COUNT, 2))
     released, pending, known, new = slice(20), slice(20, 30), slice(30), slice(30, None)
     candidates = KernelColumns(kernel, points.select_rows(known), cohorts[known])
@@ -62,6 +68,23 @@ def test_incremental_posterior_matches_the_dense_one() -> None:
     assert posterior.predict_means(*arguments) == pytest.approx(means[new])
     assert posterior.compute_fitted_values(regressors[5:20]) == pytest.approx(means[5:20])
     assert prediction.compute_variances() == pytest.approx((prior[new, new] - explained).diagonal())
+    reduction = prediction.basis @ prediction.basis.T - prediction.spreads @ prediction.spreads.T
+    assert reduction + regressors[new] @ regressors[new].T == pytest.approx(explained)
+
+
+def test_relative_variances_match_the_covariance_with_the_reference() -> None:
+    objective = SmoothBowl(8, 0)
+    study = DrivenStudy(objective, build_spec(objective, trial_count=40, concurrent_trials=20))
+    surrogate = Surrogate(FeatureEncoder(study.space), study.spec.rung_epochs)
+    surrogate.update_model(History(study.spec, study.run_study().get_results()))
+    rng = np.random.default_rng(3)
+    offsets = np.linspace(0, 0.3, 10)[:, None] * rng.normal(size=(10, len(study.space.names)))
+    codes = study.space.convert_from_unit(0.4 + offsets)
+    surrogate.set_reference(codes[0])
+    forecast = surrogate.forecast_codes(codes)
+    expected = surrogate.predict_joint_covariance(codes).diagonal()
+    assert forecast.relative_sds[1:] ** 2 == pytest.approx(expected[1:], rel=1e-3)
+    assert forecast.relative_sds[0] < 0.01 * forecast.sds[0]
 
 
 def test_offset_evidence_of_two_rungs_gives_the_joint_posterior() -> None:
