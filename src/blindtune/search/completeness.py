@@ -16,11 +16,14 @@ MAX_GROWTH = 10.0
 def select_complete(
     rungs: IntArray, ordinals: IntArray, rung_epochs: tuple[int, ...], cohort_bias: float
 ) -> BoolArray:
-    """Return whether each step is complete, given the number of earlier steps at its rung."""
+    """Return whether each step is complete, given the number of earlier steps at its rung.
+
+    A rung's first step always is, so that even a small study measures every group at every rung.
+    """
     epochs = np.array(rung_epochs)
     fractions = (
         COMPLETE_FRACTION
         * min(1 + (cohort_bias / DOUBLING_BIAS) ** 2, MAX_GROWTH)
         * (epochs[rungs] / epochs[0]) ** -COMPLETE_POWER
     )
-    return np.asarray(np.floor((ordinals + 1) * fractions) > np.floor(ordinals * fractions))
+    return np.asarray(np.ceil((ordinals + 1) * fractions) > np.ceil(ordinals * fractions))
