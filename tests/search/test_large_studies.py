@@ -110,6 +110,26 @@ def test_new_instance_answers_at_once_and_defers_its_fit(monkeypatch: pytest.Mon
     assert search.compute_advice(study.get_results(), limits).recommendation is not None
 
 
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+def test_release_with_extreme_noise_does_not_affect_the_ranking(sampler: str) -> None:
+    objective = SmoothBowl(SITE_COUNT, 0)
+    spec = build_spec(objective, trial_count=100, concurrent_trials=25, sampler=sampler)
+    results = DrivenStudy(objective, spec).run_study().get_results()
+
+    def compute_best_scores() -> np.ndarray:
+        surrogate = Surrogate(FeatureEncoder(SearchSpace(spec.search_space)), spec.rung_epochs)
+        model = Extrapolation() if sampler == "random" else surrogate
+        is_early = np.arange(len(results.codes))[:, None] < 60
+        model.update_model(
+            History(spec, replace(results, means=np.where(is_early, results.means, np.nan)))
+        )
+        return np.sort(Ranker(model).rank_trials(History(spec, results)).scores)[-5:]
+
+    expected, trial = compute_best_scores(), 60 + np.nanargmin(results.means[60:, 0])
+    results.means[trial, 0], results.noise_sds[trial, 0] = 60.0, 30.0
+    assert compute_best_scores() == pytest.approx(expected, abs=0.02)
+
+
 def test_collapsed_trial_is_forecast_by_its_own_release() -> None:
     objective = SmoothBowl(SITE_COUNT, 0)
     spec = build_spec(objective, trial_count=100, concurrent_trials=50, rung_epochs=(1,))

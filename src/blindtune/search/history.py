@@ -10,6 +10,8 @@ from blindtune.search.results import StudyResults
 
 # A release has diverged if it is within this many standard deviations of the worst score.
 DIVERGENCE_SDS = 3.0
+# A release is precise if it has at most this multiple of the first rung's lowest noise.
+MAX_NOISE_RATIO = 8.0
 
 
 class History:
@@ -38,6 +40,16 @@ class History:
     def find_trials(self, outcome: Outcome) -> IntArray:
         """Return the trials that have an evaluation with `outcome`."""
         return np.flatnonzero(self.results.outcomes == outcome.value) // self.rung_count
+
+    @cached_property
+    def is_precise(self) -> BoolArray:
+        """Marks the releases that may set a scale. An outage can give one any noise and mean."""
+        lowest_noise = np.fmin.reduce(
+            self.noise_sds[~self.results.is_confirmation, 0], initial=np.inf
+        )
+        return np.asarray(
+            ~np.isnan(self.scores) & (self.noise_sds <= MAX_NOISE_RATIO * lowest_noise)
+        )
 
     @cached_property
     def has_diverged(self) -> BoolArray:

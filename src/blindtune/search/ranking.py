@@ -93,7 +93,9 @@ def queue_promotions(
     if ranking is None:
         return Promotions([waiting[:0]] * history.rung_count, [np.zeros(0)] * history.rung_count)
     forecast = ranking.forecast
-    gains = compute_gains(forecast, ranking.incumbent)
+    # Relative to itself the incumbent is certain, so without its own variance it would never run.
+    sds = np.hypot(forecast.relative_sds, forecast.sds)
+    gains = compute_gains(forecast._replace(relative_sds=sds), ranking.incumbent)
     is_kept = forecast.means + PRUNING_SDS * forecast.relative_sds >= ranking.incumbent
     is_kept &= (forecast.risks < 1) & np.isin(ranking.trials, waiting)
     rows = np.flatnonzero(is_kept)[np.argsort(-gains[is_kept], kind="stable")]

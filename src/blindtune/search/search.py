@@ -143,7 +143,7 @@ class Search:
         spec = self._spec
         if spec.plateau_trials is None:
             return False
-        best_trials = np.nan_to_num(history.scores, nan=-np.inf).argmax(axis=0)
+        best_trials = np.where(history.is_precise, history.scores, -np.inf).argmax(axis=0)
         design_count = 0 if spec.sampler == "random" else MIN_MODELED_TRIAL_COUNT
         last_trial = max(ranking.trials[0], best_trials.max(), design_count - 1)
         later_counts = history.release_counts[last_trial + spec.concurrent_trials :]

@@ -17,11 +17,12 @@ class Extrapolation:
         self._history = history
         self.group_offsets: FloatArray = np.zeros(len(history.population_shares))
         self.group_sds: FloatArray = self.group_offsets + np.sqrt(OFFSET_VARIANCE_PRIOR[0])
-        gains = np.diff(history.scores, axis=1)
+        self._scores = np.where(history.is_precise, history.scores, np.nan)
+        gains = np.diff(self._scores, axis=1)
         counts = np.count_nonzero(~np.isnan(gains), axis=0)
         means = np.nansum(gains, axis=0) / np.maximum(counts, 1)
         # The first rung's variance counts as one observation of each gain's variance.
-        squares = np.nansum((gains - means) ** 2, axis=0) + np.nanvar(history.scores[:, 0])
+        squares = np.nansum((gains - means) ** 2, axis=0) + np.nanvar(self._scores[:, 0])
         is_remaining = np.triu(np.ones((history.rung_count, len(counts))))
         self._gains = is_remaining @ means
         self._variances = is_remaining @ (squares / (counts + 1))
@@ -34,8 +35,8 @@ class Extrapolation:
         rungs = history.release_counts[trials] - 1
         sds = np.sqrt(history.noise_sds[trials, rungs] ** 2 + self._variances[rungs])
         # A trial without a release can have any score of the range, and is expected to be average.
-        average = float(np.nanmean(history.scores[:, 0]))
-        scores = np.nan_to_num(history.scores[trials, rungs], nan=average)
+        average = float(np.nanmean(self._scores[:, 0]))
+        scores = np.nan_to_num(self._scores[trials, rungs], nan=average)
         sds = np.maximum(np.nan_to_num(sds, nan=0.5), 1e-12)
         return Forecast(
             scores + self._gains[np.maximum(rungs, 0)],

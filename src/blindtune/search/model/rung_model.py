@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.search.model.cohorts import CohortEmbedding
 from blindtune.search.model.features import FeatureEncoder
 from blindtune.search.model.kernel import KernelColumns, Points
@@ -53,6 +53,7 @@ class Releases(NamedTuple):
     points: Points
     scores: FloatArray
     noise_sds: FloatArray
+    is_precise: BoolArray
     inputs: FloatArray
 
     def select_rows(self, rows: IntArray | slice) -> "Releases":
@@ -61,6 +62,7 @@ class Releases(NamedTuple):
             self.points.select_rows(rows),
             self.scores[rows],
             self.noise_sds[rows],
+            self.is_precise[rows],
             self.inputs[rows],
         )
 
@@ -233,7 +235,7 @@ class RungModel:
     def _rebuild_posterior(self, releases: Releases, default: Points, offsets: FloatArray) -> None:
         deficits = self._measure_outliers(releases, len(self.trials))
         self._rebuilt_count = len(deficits)
-        regular = releases.select_rows(np.flatnonzero(deficits == 0))
+        regular = releases.select_rows(np.flatnonzero((deficits == 0) & releases.is_precise))
         if not len(regular.trials) and not self._lower:
             regular = releases
         self._fit_warp(regular)

@@ -184,7 +184,8 @@ class Surrogate:
         points = self._get_points(trials)._replace(shares=shares)
         scores = history.scores[trials, rung] - shares @ self.group_offsets
         inputs = self._chain.predict_inputs(points, self._deviations[trials], rung)
-        return Releases(trials, points, scores, history.noise_sds[trials, rung], inputs)
+        noise_sds, is_precise = history.noise_sds[trials, rung], history.is_precise[trials, rung]
+        return Releases(trials, points, scores, noise_sds, is_precise, inputs)
 
     def _fit_failures(self) -> None:
         history = self._history
