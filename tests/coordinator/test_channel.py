@@ -3,6 +3,7 @@ import random
 import socket
 
 from blindtune.coordinator.runtime.gateway import channel
+from blindtune.protocol.messages import Confirm
 
 
 async def test_items_of_any_size_arrive_in_order_through_a_small_buffer(monkeypatch):
@@ -17,7 +18,7 @@ async def test_items_of_any_size_arrive_in_order_through_a_small_buffer(monkeypa
     async def send_frames():
         writer = asyncio.create_task(sender.write_batches())
         for frame in expected:
-            sender.send_item(channel.Received(1, memoryview(frame), 0.0), len(frame) + 1)
+            sender.send_item(channel.Received(1, Confirm(1, frame), 0.0), len(frame) + 1)
             if rng.random() < 0.5:
                 await asyncio.sleep(0)
         await asyncio.sleep(0)
@@ -28,6 +29,6 @@ async def test_items_of_any_size_arrive_in_order_through_a_small_buffer(monkeypa
     sending, frames = asyncio.create_task(send_frames()), []
     with sockets[1]:
         while items := await receiver.receive_items():
-            frames += [bytes(item.frame) for item in items]
+            frames += [item.message.macs for item in items]
     await sending
     assert frames == expected

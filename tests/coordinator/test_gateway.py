@@ -16,7 +16,10 @@ from blindtune.coordinator.runtime.gateway.worker import CONNECTION_LIMIT
 from blindtune.deployment.kits import load_site_kit, load_user_kit
 from blindtune.deployment.provisioning import provision_consortium
 from blindtune.protocol import messages, version
+from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.handshake import DISPLACED_CLOSE_CODE
+from blindtune.protocol.plan import compute_submission_statement
+from blindtune.protocol.round_submissions import VerifiedSubmit, verify_submission
 from blindtune.site.runtime import preflight
 from blindtune.site.runtime.connection import ConnectionSettings, ReplicaConnection, get_endpoints
 from tests.coordinator.replicas import SITE_NAMES, RunningReplicas, wait_until_closed
@@ -43,6 +46,7 @@ async def assert_only_offender_is_disconnected(running, offender):
 @pytest.mark.parametrize(
     "frames",
     [
+        [messages.encode_message(VerifiedSubmit(1, np.zeros(1, np.uint64), bytes(64), b"", b""))],
         [b""],
         [b"\xc1"],
         [b"\x91" * 100_000],
@@ -54,6 +58,7 @@ async def assert_only_offender_is_disconnected(running, offender):
         [messages.encode_message(messages.Ready(messages.NO_IDS))] * 50_000,
     ],
     ids=[
+        "forged verification",
         "empty",
         "invalid",
         "nested",
@@ -161,3 +166,24 @@ async def test_a_warm_up_frame_is_echoed_and_reaches_neither_core(running, monke
 
     await run_until_first_exit(connection.maintain_connection(), wait_for_echo())
     assert mock.call(0, tcp.WARM_UP_FRAME) not in listener.handle_payload.mock_calls
+
+
+async def test_a_worker_verifies_a_submission_for_its_own_site_and_plan(running, monkeypatch):
+    replica, kit, digest = running.replicas[0], running.site_kits[0], b"d" * 32
+    connections = [await running.join(index) for index in range(2)]
+    monkeypatch.setattr(replica, "handle_message", handle_message := mock.Mock())
+    plan = messages.Plan(7, b"\x0f", True, 0, np.arange(1), b"\x01", digest)
+    replica.gateway.send_frames(replica.gateway.encode_messages([([0, 1], plan)]))
+    signature = kit.identity_key.sign(compute_submission_statement(digest))
+    submission = messages.Submit(7, np.ones(1, np.uint64), signature, b"")
+    for connection in connections:
+        while not isinstance(await running.receive_message(connection), messages.Plan):
+            pass
+        await connection.send_bytes(messages.encode_message(submission))
+    await wait_until_closed(connections[1])
+    await wait_until(lambda: handle_message.called)
+
+    ((site_index, verified, _),) = [call.args for call in handle_message.mock_calls]
+    assert (site_index, verified.plan_digest, verified.masked_values.tolist()) == (0, digest, [1])
+    with pytest.raises(RemoteProtocolError, match="invalid signature"):
+        verify_submission(kit.roster, 0, verified, b"e" * 32)

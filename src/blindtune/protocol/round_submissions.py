@@ -1,6 +1,7 @@
 """The coordinator's side of a round from its plan to its commit."""
 
 import numpy as np
+from msgspec.structs import asdict
 
 from blindtune.crypto.keys import verify_signature
 from blindtune.crypto.shamir import (
@@ -19,6 +20,28 @@ from blindtune.protocol.share_holder import (
     SELF_MASK_SECRET,
 )
 from blindtune.schema.arrays import BoolArray
+
+
+class VerifiedSubmit(messages.Submit, frozen=True):
+    """A submission that signs `plan_digest`. It is no `SiteMessage`, so no site can send one."""
+
+    plan_digest: bytes
+
+
+def verify_submission(
+    roster: Roster, site_index: int, submission: messages.Submit, plan_digest: bytes
+) -> VerifiedSubmit:
+    """Check the signature, unless another process of the replica has done that."""
+    if isinstance(submission, VerifiedSubmit) and submission.plan_digest == plan_digest:
+        return submission
+    public_key = roster.sites[site_index].identity_key
+    if not verify_signature(
+        public_key, submission.signature, compute_submission_statement(plan_digest)
+    ):
+        raise RemoteProtocolError("a submission has an invalid signature of the plan digest")
+    fields = asdict(submission)
+    fields["plan_digest"] = plan_digest
+    return VerifiedSubmit(**fields)
 
 
 class RoundSubmissions:
@@ -43,10 +66,7 @@ class RoundSubmissions:
                 f"expected {self.plan.value_count}"
             )
         split_rows(submission.pads, self._participant_count, SHARE_SIZE)
-        public_key = self._roster.sites[site_index].identity_key
-        statement = compute_submission_statement(self.plan.digest)
-        if not verify_signature(public_key, submission.signature, statement):
-            raise RemoteProtocolError("a submission has an invalid signature of the plan digest")
+        verify_submission(self._roster, site_index, submission, self.plan.digest)
         self._submissions[site_index] = submission
         self.has_submitted[site_index] = True
 

@@ -7,6 +7,10 @@ from collections import deque
 from typing import Any, Generic, TypeAlias, TypeVar
 
 import msgspec
+import numpy as np
+
+from blindtune.protocol.messages import SiteMessage
+from blindtune.protocol.round_submissions import VerifiedSubmit
 
 Incoming = TypeVar("Incoming")
 Outgoing = TypeVar("Outgoing")
@@ -38,10 +42,10 @@ class LivenessChanged(_Item, frozen=True):
 
 
 class Received(_Item, frozen=True):
-    """A frame from a site, within the size and rate limits. The time is `time.monotonic()`."""
+    """A valid message from a site, within its limits. The time is `time.monotonic()`."""
 
     connection_id: int
-    frame: memoryview
+    message: SiteMessage | VerifiedSubmit
     arrival_time: float
 
 
@@ -56,6 +60,13 @@ class Send(_Item, frozen=True):
 
     connection_ids: list[int]
     frame: bytes
+
+
+class ExpectSubmissions(_Item, frozen=True):
+    """Lets the worker verify the signatures of a round's submissions."""
+
+    round_id: int
+    plan_digest: bytes
 
 
 class Abort(_Item, frozen=True):
@@ -79,7 +90,12 @@ class Barrier(_Item, frozen=True):
 
 
 WorkerEvent: TypeAlias = Connected | Received | LivenessChanged | Disconnected | Barrier
-HubRequest: TypeAlias = Send | Abort | Close | Barrier
+HubRequest: TypeAlias = Send | ExpectSubmissions | Abort | Close | Barrier
+
+
+def _decode_array(annotation: Any, data: bytes) -> object:
+    """Arrays travel uncompressed, in the element type of their annotation."""
+    return np.frombuffer(data, annotation.__args__[1].__args__[0])
 
 
 class Channel(Generic[Incoming, Outgoing]):
@@ -93,7 +109,7 @@ class Channel(Generic[Incoming, Outgoing]):
         stream_socket.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, _BUFFER_BYTES)
         self._socket = stream_socket
         self._loop = asyncio.get_running_loop()
-        self._decoder = msgspec.msgpack.Decoder(list[incoming_type])
+        self._decoder = msgspec.msgpack.Decoder(list[incoming_type], dec_hook=_decode_array)
         self._buffer = memoryview(bytearray(_BUFFER_BYTES))
         self._start = self._end = 0
         self._queue: deque[tuple[Outgoing, int]] = deque()
@@ -111,7 +127,7 @@ class Channel(Generic[Incoming, Outgoing]):
 
     async def write_batches(self) -> None:
         """Send the queued items, until cancelled or until the other end has closed."""
-        encoder, buffer = msgspec.msgpack.Encoder(), bytearray()
+        encoder, buffer = msgspec.msgpack.Encoder(enc_hook=np.ndarray.tobytes), bytearray()
         with contextlib.suppress(ConnectionError):
             while await self._has_items.wait():
                 while item_count := min(len(self._queue), _MAX_BATCH_ITEMS):
@@ -128,10 +144,7 @@ class Channel(Generic[Incoming, Outgoing]):
         await self._has_capacity.wait()
 
     async def receive_items(self) -> list[Incoming]:
-        """Return the items of all complete batches, or none once the other end has closed.
-
-        The next call overwrites their `memoryview` fields.
-        """
+        """Return the items of all complete batches, or none once the other end has closed."""
         items: list[Incoming] = []
         while not items and await self._fill_buffer():
             while self._start + (size := self._get_batch_size()) <= self._end:

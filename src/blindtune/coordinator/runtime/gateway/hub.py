@@ -1,7 +1,7 @@
-"""The replica's end of the gateway: it maps sites to connections, and decodes their messages.
+"""The replica's end of the gateway: it maps sites to connections, and encodes its messages.
 
-TLS and WebSocket framing cost more than the round engine, and a broadcast to every site would
-stall it. So a large roster's connections are in worker processes.
+TLS, framing, decompression and signatures cost more than the round engine, and a broadcast to
+every site would stall it. So a large roster's connections are in worker processes.
 """
 
 import asyncio
@@ -19,7 +19,6 @@ import numpy as np
 
 from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.runtime.gateway import channel
-from blindtune.coordinator.runtime.gateway.rate_limit import TokenBucket
 from blindtune.coordinator.runtime.gateway.worker import run_worker_process, serve_worker
 from blindtune.deployment.kits import ReplicaKit
 from blindtune.protocol import messages
@@ -31,8 +30,6 @@ from blindtune.schema.errors import BlindtuneError
 
 logger = logging.getLogger(__name__)
 
-# Per site: (rate per second, burst). Compressed ids cost far more to process than to receive.
-REPORTED_ID_LIMIT = (100_000.0, 8.0 * messages.MAX_OPEN_EVALUATIONS)
 _SITES_PER_WORKER = 100
 _MAX_WORKER_COUNT = 4
 _BARRIER_TIMEOUT_SECONDS = 1.0
@@ -55,7 +52,7 @@ class _Connection(NamedTuple):
     connection_id: int
 
 
-AddressedFrames: TypeAlias = list[tuple[_Channel, channel.Send]]
+AddressedFrames: TypeAlias = list[tuple[_Channel, channel.HubRequest]]
 
 
 def count_gateway_processes(site_count: int) -> int:
@@ -88,7 +85,6 @@ class SiteGateway:
         self._workers: list[_Channel] = []
         self._barrier_number = 0
         self._barrier_returns = asyncio.Semaphore(0)
-        self._id_buckets = [TokenBucket("reports", *REPORTED_ID_LIMIT) for _ in kit.roster.sites]
 
     def get_connected_mask(self) -> BoolArray:
         """Return which sites have a connection to this replica."""
@@ -116,6 +112,9 @@ class SiteGateway:
             for worker, connection_id in filter(None, map(self._connections.get, site_indices)):
                 ids_by_worker.setdefault(worker, []).append(connection_id)
             for worker, connection_ids in ids_by_worker.items():
+                if isinstance(message, messages.Plan):
+                    request = channel.ExpectSubmissions(message.round_id, message.digest)
+                    frames.append((worker, request))
                 frames.append((worker, channel.Send(connection_ids, frame)))
         return frames
 
@@ -187,7 +186,7 @@ class SiteGateway:
                 if self._connections.get(site_index) != connection:
                     continue
                 if isinstance(event, channel.Received):
-                    self._deliver_frame(site_index, bytes(event.frame), event.arrival_time)
+                    self._deliver_message(site_index, event)
                 elif isinstance(event, channel.LivenessChanged):
                     self._is_responsive[site_index] = event.is_responsive
                 else:
@@ -217,12 +216,9 @@ class SiteGateway:
         self._listener.handle_disconnect(site_index)
         return self._connections.pop(site_index)
 
-    def _deliver_frame(self, site_index: int, frame: bytes, arrival_time: float) -> None:
+    def _deliver_message(self, site_index: int, event: channel.Received) -> None:
         try:
-            message = messages.decode_site_message(frame)
-            if isinstance(message, messages.Ready | messages.Decline | messages.Abstain):
-                self._id_buckets[site_index].take_tokens(len(message.evaluation_ids))
-            self._listener.handle_message(site_index, message, arrival_time)
+            self._listener.handle_message(site_index, event.message, event.arrival_time)
         except RemoteProtocolError as error:
             name = self._kit.roster.sites[site_index].name
             logger.warning("closed the connection of site %r: %s", name, error)

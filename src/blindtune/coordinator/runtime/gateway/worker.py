@@ -17,10 +17,10 @@ from blindtune.coordinator.runtime.gateway import channel
 from blindtune.coordinator.runtime.gateway.connection import TICK_SECONDS, SiteConnection
 from blindtune.coordinator.runtime.gateway.rate_limit import TokenBucket
 from blindtune.deployment.kits import ReplicaKit, load_replica_kit
-from blindtune.protocol import version
+from blindtune.protocol import messages, version
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.handshake import parse_clock_header
-from blindtune.protocol.messages import MAX_SITE_MESSAGE_BYTES
+from blindtune.protocol.round_submissions import verify_submission
 from blindtune.tcp import WARM_UP_FRAME, configure_connection
 
 logger = logging.getLogger(__name__)
@@ -31,6 +31,9 @@ LISTEN_BACKLOG = 4096
 CONNECTION_LIMIT = (1.0, 20.0)
 MESSAGE_LIMIT = (1000.0, 4000.0)
 BYTE_LIMIT = (4.0 * 2**20, 32.0 * 2**20)
+# Compressed ids cost far more to process than to receive.
+REPORTED_ID_LIMIT = (100_000.0, 8.0 * messages.MAX_OPEN_EVALUATIONS)
+_KEPT_PLAN_COUNT = 256
 
 
 class _Worker:
@@ -44,11 +47,13 @@ class _Worker:
         self._connections: dict[int, SiteConnection] = {}
         self._connection_ids = itertools.count()
         self._version_problems: dict[int, str] = {}
+        self._plan_digests: dict[int, bytes] = {}
         self._buckets = [
             (
                 TokenBucket("connections", *CONNECTION_LIMIT),
                 TokenBucket("messages", *MESSAGE_LIMIT),
                 TokenBucket("bytes", *BYTE_LIMIT),
+                TokenBucket("reports", *REPORTED_ID_LIMIT),
             )
             for _ in kit.roster.sites
         ]
@@ -63,6 +68,10 @@ class _Worker:
                         for connection_id in request.connection_ids:
                             if connection := self._connections.get(connection_id):
                                 connection.enqueue_frame(request.frame, now)
+                    elif isinstance(request, channel.ExpectSubmissions):
+                        self._plan_digests[request.round_id] = request.plan_digest
+                        if len(self._plan_digests) > _KEPT_PLAN_COUNT:
+                            del self._plan_digests[min(self._plan_digests)]
                     elif isinstance(request, channel.Barrier):
                         # The readers that this iteration of the event loop has woken run first.
                         asyncio.get_running_loop().call_soon(self._hub.send_item, request)
@@ -114,7 +123,7 @@ class _Worker:
             autoping=False,
             heartbeat=HEARTBEAT_SECONDS,
             compress=False,
-            max_msg_size=MAX_SITE_MESSAGE_BYTES + 1,  # The bound is exclusive.
+            max_msg_size=messages.MAX_SITE_MESSAGE_BYTES + 1,  # The bound is exclusive.
         )
         await websocket.prepare(request)
         connection_id = next(self._connection_ids)
@@ -152,7 +161,7 @@ class _Worker:
     async def _forward_frames(
         self, site_index: int, connection_id: int, websocket: web.WebSocketResponse
     ) -> None:
-        _, message_bucket, byte_bucket = self._buckets[site_index]
+        _, message_bucket, byte_bucket, _ = self._buckets[site_index]
         connection = self._connections[connection_id]
         async for frame in websocket:
             if frame.type not in (WSMsgType.BINARY, WSMsgType.PING, WSMsgType.PONG):
@@ -164,11 +173,21 @@ class _Worker:
             if frame.data == WARM_UP_FRAME:
                 connection.enqueue_frame(WARM_UP_FRAME, time.monotonic())
             elif frame.type == WSMsgType.BINARY:
-                event = channel.Received(connection_id, memoryview(frame.data), time.monotonic())
+                message = self._decode_message(site_index, frame.data)
+                event = channel.Received(connection_id, message, time.monotonic())
                 self._hub.send_item(event, len(frame.data))
                 await self._hub.wait_for_capacity()
             elif frame.type == WSMsgType.PING:
                 await websocket.pong(frame.data)
+
+    def _decode_message(self, site_index: int, frame: bytes) -> messages.SiteMessage:
+        message = messages.decode_site_message(frame)
+        if isinstance(message, messages.Ready | messages.Decline | messages.Abstain):
+            self._buckets[site_index][-1].take_tokens(len(message.evaluation_ids))
+        elif isinstance(message, messages.Submit) and message.round_id in self._plan_digests:
+            digest = self._plan_digests[message.round_id]
+            return verify_submission(self._kit.roster, site_index, message, digest)
+        return message
 
 
 async def serve_worker(kit: ReplicaKit, listener: socket.socket, hub_socket: socket.socket) -> None:
