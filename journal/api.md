@@ -123,4 +123,4 @@ strings, so the policy can require Trusted Types and allow none. The server redu
 most about 380 trials, 600 releases and 200 recommendations, so drawing does not grow with the
 study. Samples have a power-of-two stride, which keeps the same lines on screen between refreshes.
 
-`docs/images/dashboard.png` shows a study with a synthetic trainer on 9 of 12 real site agents.
+`docs/images/dashboard.png` shows `scenarios/quickstart.toml`, with a slower second study.

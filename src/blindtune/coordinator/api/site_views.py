@@ -59,7 +59,9 @@ def build_sites(replica: ReplicaInterface, state: CampaignState) -> list[api.Sit
                 index=index,
                 name=site.name,
                 region=site.region or None,
-                group=next((each.group for each in datasets if each.group is not None), None),
+                group=next(
+                    (dataset.group for dataset in datasets if dataset.group is not None), None
+                ),
                 is_active=bool(roster.active_mask[index]),
                 is_connected=is_connected[index],
                 release_count=int(state.site_release_counts[index]) if profile else 0,
