@@ -1,8 +1,10 @@
 """What sites enforce across datasets, and after their policy or roster has changed."""
 
+import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import force_setattr, replace
 
+from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.roster import build_roster
 from blindtune.protocol.roster_changes import change_roster
 from blindtune.protocol.roster_groups import form_groups
@@ -81,3 +83,29 @@ def test_a_non_splitting_site_submits_only_with_its_whole_group(monkeypatch):
     for split_sites, first_submitter in (([], 0), ([0, 1], 1)):
         plan = coordinator.run_round(coordinator.start_trials(), split_sites=split_sites)
         assert sorted(coordinator.signatures[plan.digest]) == list(range(first_submitter, 6))
+
+
+@pytest.mark.parametrize("rung_epochs", [(3, 1, 9), (1, 9, 3), (1, 3, 3)])
+def test_sites_refuse_rungs_that_do_not_increase(rung_epochs):
+    """With (3, 1, 9), a site that missed two rungs would train 0-3-9, and its mates 0-1-3-9."""
+    coordinator = LyingCoordinator()
+    terms = replace(create_terms(1), rung_epochs=(1, 3, 9), total_noise=(0.2,) * 3)
+    force_setattr(terms, "rung_epochs", rung_epochs)
+    with pytest.raises(RemoteProtocolError, match="rung_epochs"):
+        coordinator.start_trials(1, 1, studies=[terms])
+
+
+def test_a_rung_that_is_released_again_under_a_new_roster_is_charged_again():
+    coordinator, spending = LyingCoordinator(8, 6, 0, group_size=4), []
+    for _ in range(2):
+        plan = coordinator.run_round(coordinator.start_trials(), split_sites=range(4))
+        assert len(coordinator.signatures[plan.digest]) == 8
+        ledger = coordinator.sites[0].core.ledger
+        spending.append([float(ledger.spent_units), float(ledger.exposure_units.total())])
+        roster = coordinator.roster = change_roster(coordinator.roster)
+        coordinator.trial_limit = coordinator.round_id = roster.version * IDS_PER_ROSTER_VERSION
+        for site in coordinator.sites.values():
+            site.roster = roster
+            site.restart()
+        coordinator.synchronize(update=coordinator.create_update(studies=[create_terms(0)]))
+    assert np.divide(spending[1], spending[0]).tolist() == [2, 2]

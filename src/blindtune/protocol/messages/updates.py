@@ -77,6 +77,8 @@ class StudyTerms(msgspec.Struct, frozen=True):
             raise ValueError("reported_noise and reported_metrics must have equal lengths")
         if len(self.total_noise) != len(self.rung_epochs):
             raise ValueError("total_noise and rung_epochs must have equal lengths")
+        if list(self.rung_epochs) != sorted(set(self.rung_epochs)):
+            raise ValueError(f"rung_epochs = {self.rung_epochs} must be strictly increasing")
         if not self.score_range[0] < self.score_range[1]:
             raise ValueError(f"score_range = {self.score_range} must have low < high")
 
