@@ -71,6 +71,12 @@ def test_one_small_group_lowers_the_effective_group_size(groups, expected_size):
     assert compute_effective_group_size(create_roster(len(groups), groups=groups)) == expected_size
 
 
+def test_disjoint_groups_of_non_splitting_sites_count_towards_the_mean_group_size():
+    roster = create_roster(31, group_size=3)
+    names = tuple(site.name for site in roster.sites if site.group)
+    assert compute_effective_group_size(replace(roster, non_splitting_sites=names)) == 3
+
+
 def test_groups_hold_sites_of_adjacent_speeds():
     roster = create_roster(7, group_size=3, relative_speeds=[9, 1, 8, 2, 7, 3, 4])
     assert sorted(roster.datasets[0].list_groups()) == [(0, 2, 4), (1, 3, 5, 6)]

@@ -7,6 +7,7 @@ members. Releases that spend every budget B have a Fisher information of at most
 that change, so the standard error is at least 1 / (sqrt(2 B) max(P, N)). A linear program finds v.
 """
 
+import contextlib
 import itertools
 import math
 
@@ -15,6 +16,7 @@ import pytest
 from msgspec.structs import replace
 from scipy.optimize import linprog
 
+from blindtune.protocol.roster import RosterSite
 from blindtune.protocol.roster_changes import change_roster, validate_successor
 from blindtune.schema.errors import InputError
 from blindtune.site.core.budgets import SiteBudgets
@@ -121,6 +123,55 @@ def test_no_accepted_sequence_of_changes_estimates_a_score_below_the_bound(seed)
         while history.is_stated_exception(target, colluders):
             colluders.pop()
         assert history.compute_standard_error(target, colluders) >= BOUND, (target, colluders)
+
+
+def forge_change(roster, rng):
+    """Form any one group of the sites from index 8 on, as a signer without `change_roster` can."""
+    added_count = min(rng.integers(4), 19 - roster.site_count) * (rng.random() < 0.3)
+    keys = create_keys(*(f"new-{roster.site_count + index}" for index in range(added_count)))
+    sites = [*roster.sites, *(RosterSite(name, key, group=2) for name, key in keys.items())]
+    standby_fraction = rng.choice([0.2, 0.5, 1])
+    sites = [
+        replace(site, standby=index >= 8 and bool(rng.random() < standby_fraction))
+        for index, site in enumerate(sites)
+    ]
+    toggled = {site.name for site in sites[8:] if rng.random() < 0.12}
+    former_groups = [group for group in roster.list_all_groups() if rng.random() < 0.9]
+    return replace(
+        roster,
+        version=roster.version + 1,
+        sites=tuple(sites),
+        former_groups=tuple(former_groups),
+        non_splitting_sites=tuple(sorted({*roster.non_splitting_sites, *keys} ^ toggled)),
+        minimum_cohort_size=sum(site.is_grouped for site in sites),
+    )
+
+
+def forge_roster_without_groups(roster):
+    """All sites then take part, so those with an exposure budget can be split members."""
+    return replace(
+        roster,
+        sites=tuple(replace(site, standby=True) for site in roster.sites),
+        minimum_cohort_size=roster.site_count,
+    )
+
+
+@pytest.mark.parametrize("seed", range(12))
+def test_no_accepted_sequence_of_forged_rosters_estimates_a_score_below_the_bound(seed):
+    rng, history = np.random.default_rng(seed), History(create_roster(12))
+    for _ in range(600):
+        roster = forge_change(history.roster, rng)
+        with contextlib.suppress(InputError):
+            history.accept_roster(
+                forge_roster_without_groups(roster) if rng.random() < 0.3 else roster
+            )
+    first_names = {f"site-{index}" for index in range(8, 12)}
+    new_names = {name for name in history.list_names() if name.startswith("new")}
+    for target in first_names | new_names:
+        # A new site can be one of 3 founders, which 2 colluders expose.
+        for colluders in itertools.combinations(new_names - {target}, 1 + (target in first_names)):
+            assert history.compute_standard_error(target, colluders) >= BOUND, (target, colluders)
+    assert len(history.groups) > 3
 
 
 def replace_site(history, new_names):

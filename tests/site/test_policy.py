@@ -213,3 +213,9 @@ def test_a_required_mate_must_be_in_exactly_the_sites_groups(load_text):
     for name in ("a", "unknown"):
         with pytest.raises(InputError, match="no other site of the roster"):
             msgspec.structs.replace(policy, required_mates=(name,)).check_roster(roster, "a")
+
+
+def test_a_name_in_another_letter_case_does_not_replace_a_required_mate(load_text):
+    roster = build_roster("c", list("bcdeaBfg"), [bytes([index]) * 32 for index in range(8)])
+    with pytest.raises(InputError, match="separates it"):
+        msgspec.structs.replace(load_text(), required_mates=("b",)).check_roster(roster, "a")

@@ -31,11 +31,12 @@ def name_groups(sites: Sequence[RosterSite], groups: Iterable[Group]) -> set[Nam
 def select_base_groups(
     groups: set[NamedGroup], non_splitting_sites: Collection[str]
 ) -> set[NamedGroup]:
-    """Return the groups that must be disjoint: those without enough non-splitting founders."""
+    """Return the groups that must be disjoint: all but those that may take earlier members."""
     while True:
         counts = Counter(name for group in groups for name in group)
         founders = {name for name in non_splitting_sites if counts[name] == 1}
-        latest = {group for group in groups if len(group & founders) >= SUFFICIENT_MEMBER_COUNT}
+        shared = (group for group in groups if any(counts[name] > 1 for name in group))
+        latest = {group for group in shared if len(group & founders) >= SUFFICIENT_MEMBER_COUNT}
         if not latest:
             return groups
         groups = groups - latest

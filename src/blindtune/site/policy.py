@@ -192,14 +192,14 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
         self._check_mates(roster, site_name)
 
     def _check_mates(self, roster: Roster, site_name: str) -> None:
-        names = {site.name.casefold(): site.name for site in roster.sites if site.name != site_name}
+        other_names = {site.name for site in roster.sites} - {site_name}
         for mate in self.required_mates:
-            if mate.casefold() not in names:
+            if not (names := [name for name in other_names if name.casefold() == mate.casefold()]):
                 raise InputError(
                     f"required_mates has {mate!r}, which is no other site of the roster"
                 )
             for group in name_groups(roster.sites, roster.list_all_groups()):
-                if (site_name in group) != (names[mate.casefold()] in group):
+                if any((site_name in group) != (name in group) for name in names):
                     raise InputError(
                         f"required_mates has {mate!r}, but the group {sorted(group)} separates it "
                         "from this site; ask the operator to give both the same group"
