@@ -12,8 +12,8 @@ record's contribution. A failure caused by a value would tell the coordinator ab
 | Fail the training on invalid values | Rejected: a noiseless answer about one record |
 | Shapes select the interpretation. An invalid record gets the worst value, and the first health check refuses the trainer | Chosen |
 | Rank two columns by their floating-point difference | Right for logits and probabilities, but ties all probabilities below 1e-16. The exact difference does not |
-| Refuse every mask array with four axes | Never wrong, but breaks every trainer of volumes |
-| Refuse short outer axes, and labels that never overlap along one | Chosen. Five or more overlapping channels are still read as a volume |
+| Refuse every mask array with four axes | Chosen in the [review](privacy-review.md). It is never wrong, and trainers of volumes must add an axis of size 1 |
+| Refuse short outer axes, and labels that never overlap along one | Chosen at first, but five or more overlapping channels were read as a volume |
 
 More predictions than `validation_records` are refused, since the count is the only evidence of a repeated record.
 

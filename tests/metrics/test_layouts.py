@@ -50,7 +50,7 @@ def score_predictions(tmp_path):
         ("log_loss", 1.004 * COLUMNS, LABELS, metrics.log_loss(LABELS, COLUMNS)),
         ("dice", 1.000001 * (CLASS_MASKS > 3), MASKS, 2 / 3),
         ("dice", MASKS[..., None], MASKS[..., None], 1),
-        ("dice", VOLUMES, VOLUMES, 1),
+        ("dice", VOLUMES[:, None], VOLUMES[:, None], 1),
         ("dice", VOLUMES[:, None, :2], VOLUMES[:, None, :2], 1),
     ],
 )
@@ -65,6 +65,10 @@ def test_unambiguous_layout_is_scored(score_predictions, metric, predictions, la
         ("dice", *[np.stack([1 - MASKS, MASKS], axis=1)] * 2, r"\(40, 2, 8, 8\).*channels"),
         ("dice", *[np.stack([MASKS] * 3, axis=-1)] * 2, r"\(40, 8, 8, 3\).*channels"),
         ("dice", *[np.stack([VOLUMES] * 6, axis=1)] * 2, r"\(40, 6, 6, 8, 8\).*channels"),
+        ("dice", VOLUMES, VOLUMES, r"\(40, 6, 8, 8\).*channels"),
+        ("dice", *[VOLUMES[..., None]] * 2, r"\(40, 6, 8, 8, 1\).*channels"),
+        ("dice", *[VOLUMES[:, :3].reshape(40, 3, 64)] * 2, r"\(40, 3, 64\).*channels"),
+        ("dice", ONE_HOT_MASKS, ONE_HOT_MASKS, r"\(40, 8, 8, 7\).*channels"),
         ("dice", VOLUMES, MASKS[:, None], "equal shapes"),
         ("dice", PROBABILITIES, LABELS, "needs masks"),
         ("accuracy", COLUMNS, np.eye(2)[LABELS], r"labels \(40, 2\).*class indices"),
@@ -90,7 +94,6 @@ def test_site_level_privacy_accepts_any_record_count(score_predictions):
         ("dice", MASKS, np.where(np.arange(8) == 7, -1, MASKS), 0, "labels must be 0 or 1"),
         ("dice", CLASS_MASKS, MASKS, 0, "not probabilities"),
         ("dice", 8 * MASKS - 4, MASKS, 0, "not probabilities"),
-        ("dice", ONE_HOT_MASKS, ONE_HOT_MASKS, 0, "axis 3 of the labels is one-hot"),
         ("log_loss", np.full((40, 2), 0.99), LABELS, 5, "do not sum to 1"),
         ("log_loss", 8 * LABELS - 4, LABELS, 5, "not probabilities"),
         ("accuracy", 8 * LABELS - 4, LABELS, 0, "not probabilities"),
@@ -108,7 +111,7 @@ def test_invalid_values_get_the_worst_score_and_a_local_problem_but_no_failure(
 @pytest.mark.parametrize(
     ("metric", "predictions", "labels", "message"),
     [
-        ("dice", *[np.moveaxis(ONE_HOT_MASKS[..., 1:], 3, 1)] * 2, "axis 1 of the labels has one"),
+        ("dice", *[ONE_HOT_MASKS.reshape(40, 64, 7).mT[:, 1:]] * 2, "axis 1 of the labels has one"),
         ("dice", *[ONE_HOT_MASKS.reshape(40, 64, 7)] * 2, "axis 2 of the labels has one"),
         ("auc", COLUMNS * [0.5, 1], LABELS, "do not sum to 1"),
         ("auc", LOGITS, 2 * LABELS - 1, "class indices from 0 to 1"),
