@@ -116,10 +116,10 @@ The hold had also ended a bisection at its first failure. Options, with the comp
 |---|---|---|---|
 | Everything | 100% | 100% | One failure |
 | Nothing | 0 | 0 | Unbounded while slots are busy |
-| Trainings in a failure's grid cell of any setting | 12%; 54% | 23%; 79% | One failure per cell |
-| The same, from the second failure on (chosen) | 0 | 23%; 79% | Two failures |
+| Trainings in a failure's grid cell of any setting (chosen in the [review](privacy-review.md)) | 12%; 54% | 23%; 79% | One failure per cell |
+| The same, from the second failure on (chosen at first) | 0 | 23%; 79% | Two failures |
 
-In the test, a bisection that leaves no slot idle ends 0.013 from the value, and one that does 0.044.
+With the last option, a bisection that left no slot idle ended 0.013 from the value. It now ends 0.044 from it, as with the hold.
 
 ## The search proposed failures
 
@@ -150,6 +150,5 @@ restores the difference. A rolled-back site that repeats a failed training pays 
 - A region's shape reveals the outcomes of the probes.
 - A diverged run's time is only as plausible as the regression. Before the first long success, it scales the start-up time with the
   epochs, and is late. A trainer whose duration depends on a record in other ways still leaks, without a charge if it hangs.
-- A coordinator that keeps every slot busy gets two failures per region instead of one.
 
 The remedy for all of these is a trainer whose failures and duration do not depend on validation records.

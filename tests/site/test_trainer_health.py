@@ -54,17 +54,6 @@ async def test_threshold_of_one_setting_is_blocked_before_any_query(open_backend
     assert [alarm.split(" with ")[1] for alarm in driver.alarms] == ["x > 0.6875"]
 
 
-async def test_bisection_that_keeps_the_slots_busy_ends_at_its_second_failure(open_backend):
-    driver = await open_backend(CONDITIONAL_SOURCE, settings=CONDITIONAL_SETTINGS)
-    bounds, rng = [0.0, 1.0], np.random.default_rng(0)
-    for _ in range(12):
-        params = {"x": sum(bounds) / 2, "unused": rng.random(), "kind": "b"}
-        bounds[await driver.train_trial(params) == FAILURE] = params["x"]
-    assert 1 <= len(driver.charged_failures) <= 2
-    assert SECRET_VALUE - bounds[1] > 0.01
-    assert len(driver.alarms) == 1
-
-
 async def test_bisection_of_a_record_ends_at_its_first_failure(open_backend, tmp_path):
     source, settings = CONDITIONAL_SOURCE, CONDITIONAL_SETTINGS
     driver, rng = await open_backend(source, settings=settings), np.random.default_rng(0)
@@ -72,7 +61,7 @@ async def test_bisection_of_a_record_ends_at_its_first_failure(open_backend, tmp
     for _ in range(24):
         params = {"x": sum(bounds) / 2, "unused": rng.random(), "kind": "b"}
         bounds[await driver.train_trial(params) == FAILURE] = params["x"]
-        await driver.wait_for_checks()
+    assert len(driver.charged_failures) == 1
     assert bounds == pytest.approx([0.6875] * 2, abs=1e-6)
     assert [alarm.split(" with ")[1] for alarm in driver.alarms] == ["kind = 'b' and x > 0.6875"]
 
@@ -181,9 +170,11 @@ async def test_diagnosis_is_preempted_by_other_configurations_and_then_resumes(
 
 
 @pytest.mark.parametrize(
-    ("failure_count", "expected"), [(1, [False, False]), (2, [True, False]), (13, [True, True])]
+    ("failure_count", "expected"), [(0, [False, False]), (1, [True, False]), (13, [True, True])]
 )
-def test_only_repeated_failures_defer_trainings(tmp_path, failure_count, expected):
+def test_failures_defer_only_the_trainings_in_their_probe_intervals(
+    tmp_path, failure_count, expected
+):
     driver = BackendDriver(create_policy(tmp_path, settings=SETTINGS), tmp_path)
     for index in range(failure_count):
         driver.health.record_failure(Observation({"x": 0.7 + index / 1000, "unused": 0.5}, 0, 1))
@@ -353,6 +344,35 @@ def test_diverged_runs_have_the_time_distribution_of_successful_runs(
     levels = [0.01, 0.1, 0.3, 0.5, 0.7, 0.9, 0.99]
     quantiles = np.quantile(rng.lognormal(sigma=0.05, size=10_000), levels)
     assert np.less.outer(ratios, quantiles).mean(axis=0) == pytest.approx(levels, abs=0.07)
+
+
+@pytest.mark.parametrize("scale", ["1e-3 if params['x'] < 0.9 else 4", "4 * (params['x'] == 0.5)"])
+async def test_logits_that_resemble_probabilities_at_some_settings_are_refused(open_backend, scale):
+    source = f"""
+        def train(params, **_):
+            scale = {scale}
+            return dict(predictions=[-scale, scale] * 50, labels=[0, 1] * 50)
+    """
+    settings = {"x": {"type": "float", "low": 0, "high": 1}}
+    driver = await open_backend(source, settings=settings, metrics=("log_loss",))
+    assert not driver.health.is_offered
+    assert "not probabilities" in driver.health.error
+
+
+def test_diverged_runs_are_no_outliers_if_the_time_is_no_power_of_the_settings():
+    rng, log_ratios = np.random.default_rng(0), []
+
+    def observe_training(fraction=1):
+        width = 2 ** rng.uniform(3, 9)
+        seconds = fraction * (50 + width) * rng.lognormal(sigma=0.02)
+        return Observation({"width": width, "rate": rng.random()}, 0, 1, seconds)
+
+    for _ in range(10):
+        successes = [observe_training() for _ in range(100)]
+        for diverged in (observe_training(0.01) for _ in range(30)):
+            seconds = diverged.seconds + sample_delay_seconds(diverged, successes, rng)
+            log_ratios.append(np.log(seconds / (50 + diverged.params["width"])))
+    assert (np.abs(log_ratios) > 2.33 * 0.02).mean() < 0.15
 
 
 async def test_problems_and_logs_quote_no_score(open_backend, caplog):

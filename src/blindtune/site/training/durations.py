@@ -9,6 +9,7 @@ from blindtune.site.training.failure_regions import Observation, is_number
 
 _RIDGE_PENALTIES = np.logspace(-2, 4, 7)
 _MIN_SECONDS = 1e-3
+_MIN_QUADRATIC_FIT_COUNT = 16
 
 
 def sample_delay_seconds(
@@ -24,13 +25,22 @@ def sample_delay_seconds(
     epochs = np.array([max(item.epochs - item.completed_epochs, 1) for item in observations])
     log_seconds = np.log([max(item.seconds, _MIN_SECONDS) for item in successes])
     features = np.column_stack([*_encode_settings(observations), np.log(epochs)])
-    features -= features[1:].mean(axis=0)
     targets = log_seconds + np.log(epochs[0] / epochs[1:])
-    fitted = targets.mean() + features @ _fit_slopes(features[1:], targets - targets.mean())
+    fitted = _fit_log_seconds(features, targets)
+    if len(successes) >= _MIN_QUADRATIC_FIT_COUNT:
+        # A constant start-up time makes the log time convex in the first fit.
+        fitted = _fit_log_seconds(np.c_[features, (fitted - targets.mean()) ** 2], targets)
     lowest, drawn = np.quantile(fitted[0] + targets - fitted[1:], [0, rng.random()])
     observed = np.r_[log_seconds, targets]
     lowest, drawn = np.exp(np.clip([lowest, drawn], observed.min(), observed.max()))
     return float(drawn - diverged.seconds) if diverged.seconds < lowest else 0.0
+
+
+def _fit_log_seconds(features: FloatArray, targets: FloatArray) -> FloatArray:
+    """Return a value for each row of `features`. The first row has no target."""
+    features = features - features[1:].mean(axis=0)
+    slopes = _fit_slopes(features[1:], targets - targets.mean())
+    return np.asarray(targets.mean() + features @ slopes)
 
 
 def _fit_slopes(design: FloatArray, targets: FloatArray) -> FloatArray:

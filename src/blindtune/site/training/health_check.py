@@ -49,10 +49,10 @@ async def run_local_training(
 
 async def probe_training(
     executor: Executor, trainer_id: TrainerId, request: Observation
-) -> Observation | None:
-    """Return `request` with its duration, or None if it fails."""
+) -> Scores | None:
+    """Return None if the training fails."""
     with contextlib.suppress(TrainingError):
-        return (await run_local_training(executor, trainer_id, request))[0]
+        return (await run_local_training(executor, trainer_id, request))[1]
     return None
 
 
@@ -70,6 +70,7 @@ async def check_new_trainer(executor: Executor, trainer_id: TrainerId) -> Observ
         except TrainingError as error:
             errors.append(str(error))
             continue
+        _check_predictions(trainer, params, scores)
         if scores.problem:
             errors.append(f"with {params}: {scores.problem}")
         elif scores.has_diverged:
@@ -81,22 +82,31 @@ async def check_new_trainer(executor: Executor, trainer_id: TrainerId) -> Observ
     return diverged[0]
 
 
+def _check_predictions(trainer: TrainerPolicy, params: Params, scores: Scores) -> None:
+    """Valid values at other settings prove nothing, as small logits look like probabilities."""
+    if trainer.metrics and scores.problem:
+        raise TrainingError(f"with {params}: {scores.problem}")
+
+
 async def probe_bounds(
     executor: Executor, trainer_id: TrainerId, reference: Params
 ) -> tuple[list[Observation], list[Observation]]:
     """Move the numeric settings of `reference` to their bounds. Return successes and failures.
 
-    They move all together, and one at a time only if that fails.
+    They move all together, and one at a time only if that fails. Invalid predictions raise
+    TrainingError.
     """
-    space = SearchSpace(executor.policy.get_trainer(*trainer_id).settings)
+    trainer = executor.policy.get_trainer(*trainer_id)
+    space = SearchSpace(trainer.settings)
     center = np.nan_to_num(space.convert_to_unit(space.encode_params([reference])), nan=0.5)
     is_numeric, successes, failures = space.choice_counts == 0, [], []
     for bound in (_PROBE_MARGIN, 1 - _PROBE_MARGIN) if is_numeric.any() else ():
         is_moved = np.vstack([is_numeric, np.diag(is_numeric)[is_numeric]])
         points = np.where(is_moved, bound, center)
         for index, params in enumerate(space.decode_params(space.convert_from_unit(points))):
-            if success := await probe_training(executor, trainer_id, Observation(params, 0, 1)):
-                successes.append(success)
+            if scores := await probe_training(executor, trainer_id, Observation(params, 0, 1)):
+                _check_predictions(trainer, params, scores)
+                successes.append(Observation(params, 0, 1, scores.seconds))
                 if not index:
                     break
             elif index:

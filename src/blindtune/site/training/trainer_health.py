@@ -104,8 +104,7 @@ class TrainerHealth:
 
     @property
     def may_defer(self) -> bool:
-        failures = self._record.failures
-        return any(failure.params != failures[0].params for failure in failures)
+        return bool(self._record.failures)
 
     def list_blocked_regions(self) -> list[Region]:
         """Return what the trainer does not serve now."""
@@ -122,15 +121,12 @@ class TrainerHealth:
     def is_deferred(self, params: Params) -> bool:
         """Return whether `params` must wait until an idle slot has diagnosed some failures.
 
-        One failure defers nothing. Further ones defer the trainings that could locate a failure
-        more precisely than its region will, so a coordinator cannot bisect by keeping slots busy.
+        Only trainings that could locate a failure more precisely than its region will are deferred,
+        so a coordinator cannot bisect by keeping slots busy.
         """
         failures = self._record.failures
-        return self.may_defer and (
-            len(failures) > MAX_REGION_COUNT
-            or any(
-                shares_probe_interval(params, item.params, self._probe_values) for item in failures
-            )
+        return len(failures) > MAX_REGION_COUNT or any(
+            shares_probe_interval(params, item.params, self._probe_values) for item in failures
         )
 
     def list_problems(self) -> list[str]:
