@@ -3,7 +3,6 @@
 import zlib
 from collections.abc import Callable
 from dataclasses import replace
-from functools import partial
 from typing import Any
 
 import msgspec
@@ -12,9 +11,7 @@ import numpy as np
 from benchmarks.search.results import Incumbent, StudySummary, StudyTrace
 from benchmarks.search.settings import RUNG_EPOCHS, RunSettings
 from blindtune.coordinator.effects import ProposalRequest, ProposalResult
-from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
-from blindtune.coordinator.scheduling.config import SchedulerConfig
 from blindtune.schema.errors import InputError
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import StudySpec
@@ -35,7 +32,6 @@ def run_production(
     settings: RunSettings,
     objective: Objective,
     answer_request: Callable[[ProposalRequest], ProposalResult] | None = None,
-    config: SchedulerConfig | None = None,
     **spec_fields: Any,
 ) -> StudyTrace:
     spec = StudySpec(
@@ -59,7 +55,6 @@ def run_production(
         _build_scenario(settings),
         [study],
         tick_seconds=settings.seconds_per_epoch / TICKS_PER_EPOCH,
-        create_leader=partial(LeaderCore, config=config),
         answer_request=answer_request,
     )
     return _trace_study(campaign.run_campaign())
@@ -68,7 +63,7 @@ def run_production(
 def run_waiting_for_all(settings: RunSettings, objective: Objective) -> StudyTrace:
     """Run the product with every site in every release.
 
-    Every evaluation is complete, no site is ever overdue, and no site has a queue.
+    Every evaluation is complete, and no site has a queue.
     """
     if settings.dropout_probability:
         raise InputError(
@@ -89,7 +84,6 @@ def run_waiting_for_all(settings: RunSettings, objective: Objective) -> StudyTra
         msgspec.structs.replace(settings, concurrent_trials=open_count, training_slots=0),
         objective,
         answer_request,
-        SchedulerConfig(overdue_deviations=20),
         deadline_cost_factor=WAITING_DEADLINE_COST_FACTOR,
     )
 

@@ -52,7 +52,7 @@ class MockReplica:
     def get_slot_utilization(self):
         return np.where(self.cluster.connected_mask, 0.75, np.nan)
 
-    def get_awaited_sites(self, dataset_name):
+    def get_awaited_sites(self, study):
         return self.cluster.awaited_sites
 
     def apply_entries(self):

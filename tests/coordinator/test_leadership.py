@@ -8,6 +8,8 @@ import pytest
 from blindtune.coordinator.leader.commands import CreateStudy, NotLeaderError, SetStudyState
 from blindtune.coordinator.leader.resignation import ResignationPolicy
 from blindtune.coordinator.runtime.gateway import worker
+from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.protocol.roster import build_roster
 from blindtune.schema.study import StudyState
 from blindtune.store.etcd.tail import LeaderRecord
 from blindtune.store.etcd.threaded_store import run_in_store_loop
@@ -88,17 +90,26 @@ async def test_a_deposed_leader_acknowledges_nothing(running, monkeypatch):
         )
 
 
-def measure_term(policy, outranked_time, has_quorum):
-    policy.start_term()
+ROSTER = build_roster("test", list("abcd"), [bytes([index]) * 32 for index in range(4)])
+
+
+def measure_term(policy, outranked_time, count_sites=lambda now: 0):
+    policy.start_term(0.0)
     for now in np.arange(0, 1000, 0.5):
-        if policy.should_resign(now >= outranked_time, has_quorum and now < outranked_time, now):
+        sites = np.arange(4) < count_sites(now)
+        policy.compute_priority(CampaignState(), sites)
+        if policy.should_resign(now >= outranked_time, sites, now):
             return now
     return None
 
 
 def test_a_leader_resigns_at_once_unless_the_sites_refuse_every_leader():
-    policy = ResignationPolicy()
-    assert measure_term(policy, np.inf, has_quorum=False) is None
-    terms = [measure_term(policy, 0, has_quorum=False) for _ in range(9)]
-    assert terms == [0.5, 1, 2, 4, 8, 16, 32, 60, 60]
-    assert measure_term(policy, 100, has_quorum=True) == 100.5
+    policy = ResignationPolicy(ROSTER)
+    assert measure_term(policy, np.inf) is None
+    assert [measure_term(policy, 0) for _ in range(9)] == [0.5, 1, 2, 4, 8, 16, 32, 60, 60]
+    assert measure_term(policy, 100) == 100.5
+
+
+def test_a_leader_waits_while_sites_return_and_while_it_has_k():
+    assert measure_term(ResignationPolicy(ROSTER), 0, lambda now: min(2 * now, 2)) == 1.5
+    assert measure_term(ResignationPolicy(ROSTER), 0, lambda now: 3) == 3.5

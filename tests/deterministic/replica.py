@@ -9,7 +9,7 @@ import numpy as np
 from blindtune.coordinator.effects import LeaderEffects
 from blindtune.coordinator.leader.commands import Command
 from blindtune.coordinator.leader.core import LeaderCore
-from blindtune.coordinator.leader.resignation import ResignationPolicy, count_reachable_datasets
+from blindtune.coordinator.leader.resignation import ResignationPolicy
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
 from blindtune.coordinator.runtime.snapshot import capture_snapshot, restore_snapshot
 from blindtune.coordinator.state.campaign import CampaignState
@@ -71,7 +71,7 @@ class VirtualReplica:
         return self.is_accepting and not self.is_isolated
 
     def start_process(self, roster: Roster) -> None:
-        self.is_running, self._roster, self._resignation = True, roster, ResignationPolicy()
+        self.is_running, self._roster, self._resignation = True, roster, ResignationPolicy(roster)
 
     def get_responsive_mask(self) -> BoolArray:
         indices = [index for index, link in self._connections.items() if link.is_responsive]
@@ -80,12 +80,12 @@ class VirtualReplica:
         )
 
     def compute_priority(self, state: CampaignState) -> int:
-        return count_reachable_datasets(self._roster, self.get_responsive_mask())
+        return self._resignation.compute_priority(state, self.get_responsive_mask())
 
     def resign_if_due(self, is_outranked: bool) -> bool:
         """Return whether the production policy has ended the term."""
         assert self.core is not None
-        synchronized = count_reachable_datasets(self._roster, self.core.sites.is_synchronized) > 0
+        synchronized = self.core.sites.is_synchronized
         if self._resignation.should_resign(is_outranked, synchronized, self._loop.now):
             self.end_term(self.core)
         return self.core is None
@@ -104,7 +104,7 @@ class VirtualReplica:
         state = self.load_state()
         self._clock_offset = max(self._clock_skew, state.time - self._loop.now + 1e-9)
         self.core = LeaderCore(state, self._roster, self._log.term, self._get_time())
-        self._resignation.start_term()
+        self._resignation.start_term(self._loop.now)
         self._worker = ProposalWorker()
         for site_index in self._connections:
             self.core.handle_connect(site_index)

@@ -86,7 +86,7 @@ class LyingCoordinator:
         fields |= {"outcomes": np.zeros(0, np.uint8), "codes": np.zeros(0), "ended_round_ids": []}
         if len(ids := changes.get("opened_ids", ())):
             everyone = self.encode_sites(self.everyone)
-            fields["assignments"] = [messages.Assignment(ids, everyone, 0.0)]
+            fields["assignments"] = [messages.Assignment(ids, everyone)]
         fields["trial_numbers"] = np.arange(len(changes.get("study_indices", ())))
         return messages.Update(**fields | changes)
 

@@ -115,6 +115,7 @@ class ObservedSite:
             replay_ledger(self.entries),
             self._rng.randbytes,
             self._sample_noise,
+            get_time=lambda: 0.0,
         )
 
     def get_session(self):

@@ -7,8 +7,6 @@ import msgspec
 import numpy as np
 
 from blindtune.coordinator.effects import ProposalResult
-from blindtune.coordinator.leader.core import LeaderCore
-from blindtune.coordinator.scheduling.config import SchedulerConfig
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import decode_bitmap, unpack_rows
 from blindtune.protocol.records import EvaluationKind
@@ -56,7 +54,6 @@ def build_campaign(
     studies=({},),
     kinds=(EvaluationKind.PARTIAL,),
     cost_base=1.0,
-    config=None,
     faults=(),
     total_noise=1.0,
     **site_fields,
@@ -81,7 +78,6 @@ def build_campaign(
     return ModelCampaign(
         scenario,
         [dataclasses.replace(study, objective=objective) for study in build_studies(scenario)],
-        create_leader=functools.partial(LeaderCore, config=SchedulerConfig(**config or {})),
         answer_request=functools.partial(_propose_trials, kinds, np.random.default_rng(0)),
     )
 

@@ -1,12 +1,8 @@
 """When an evaluation stops waiting, and which sites its cohort has."""
 
-import numpy as np
 import pytest
 
-from blindtune.coordinator.rounds.interface import RoundDurations
-from blindtune.coordinator.scheduling import closing
 from blindtune.protocol.records import EvaluationKind
-from blindtune.simulation.model.rounds import IdealRoundEngine
 from tests.scheduling.support import (
     build_campaign,
     build_fault,
@@ -27,10 +23,9 @@ def test_a_partial_evaluation_waits_only_for_the_groups_that_keep_up():
 
 @pytest.mark.parametrize("cost_base", [1.0, 1.6])
 def test_a_complete_evaluation_waits_for_slow_groups(cost_base):
-    """Each of the two slow sites seems silent with probability 0.6%, at `overdue_deviations`."""
     fields = {"studies": [{"concurrent_trials": 100}], "kinds": COMPLETE, "cost_base": cost_base}
     result = run_campaign(ONE_SLOW_GROUP, 4, 200, **fields)
-    assert get_cohorts(result).all(axis=1).mean() > 0.95
+    assert get_cohorts(result).all()
 
 
 def test_a_complete_evaluation_stops_waiting_for_a_group_that_cannot_meet_the_deadline():
@@ -66,16 +61,6 @@ def test_a_brief_disconnection_splits_no_group():
         [0.5] + [1] * 7, 6, 20, group_size=4, faults=[fault], training_time_log_sigma=0
     )
     assert get_cohorts(result).all()
-
-
-def test_the_timing_model_learns_site_speeds_and_configuration_costs():
-    site_costs = np.linspace(1, 3, 8)
-    campaign = build_campaign(site_costs, 4, 200, kinds=COMPLETE, cost_base=3.0)
-    campaign.run_campaign()
-    timing, codes = campaign.leader.scheduler.progress.timing, np.array([[-0.8], [0.8]])
-    log_costs = timing.costs[0].predict_costs(np.array([-1, -1]), codes)
-    predicted = timing.predict_seconds(0, log_costs, np.ones((2, 8)))
-    assert predicted == pytest.approx(10 * site_costs * 3.0**codes, rel=0.25)
 
 
 def test_with_few_slots_a_partial_evaluation_waits_for_its_margin_groups_too():
@@ -120,12 +105,6 @@ def test_a_partial_evaluation_with_a_safe_cohort_waits_no_longer_after_a_reconne
     assert state.trials.opened_time.min() > state.history.opened_time.max()
 
 
-def test_an_evaluation_is_planned_although_recent_rounds_took_longer_than_it_has(monkeypatch):
-    durations = RoundDurations(preparation=0.2, submission=40.0, unmasking=0.1, queueing_delay=0.0)
-    monkeypatch.setattr(IdealRoundEngine, "get_durations", lambda engine: durations)
-    run_campaign([7] * 4, 4, 140, studies=[{"concurrent_trials": 1}])
-
-
 def test_a_small_study_beside_a_large_one_does_not_await_silent_sites_until_the_reserve():
     studies = [{"concurrent_trials": count, "seconds_per_epoch": 1.0} for count in (1500, 2)]
     result = run_campaign(
@@ -143,11 +122,7 @@ def test_a_small_study_beside_a_large_one_does_not_await_silent_sites_until_the_
 
 
 @pytest.mark.parametrize(("site_cost", "has_margin"), [(1, False), (12.7, True)])
-def test_a_cohort_of_k_gets_split_members_only_if_a_retry_would_be_in_the_reserve(
-    monkeypatch, site_cost, has_margin
-):
-    durations = RoundDurations(preparation=0.0, submission=1.0, unmasking=0.5, queueing_delay=0.0)
-    monkeypatch.setattr(IdealRoundEngine, "get_durations", lambda engine: durations)
+def test_a_cohort_of_k_gets_split_members_only_in_the_closing_window(site_cost, has_margin):
     faults = [build_fault("disconnect_sites", 0, sites=[each, each + 1]) for each in (0, 4)]
     fields = {"group_size": 4, "faults": faults, "training_time_log_sigma": 0}
     fields |= {"dropout_probability": 0.01, "mid_round_dropout_fraction": 1.0}
@@ -156,18 +131,8 @@ def test_a_cohort_of_k_gets_split_members_only_if_a_retry_would_be_in_the_reserv
     assert (get_cohorts(result).sum() > 8) == has_margin
 
 
-def test_the_batch_size_does_not_change_when_evaluations_close(monkeypatch):
-    kinds = [EvaluationKind.PARTIAL, EvaluationKind.COMPLETE]
-    expected = get_durations(run_campaign(ONE_SLOW_GROUP, 4, 80, kinds=kinds))
-    monkeypatch.setattr(closing, "_BATCH_CELL_COUNT", 3 * len(ONE_SLOW_GROUP))
-    durations = get_durations(run_campaign(ONE_SLOW_GROUP, 4, 80, kinds=kinds))
-    assert expected.min() < 20 < expected.max()
-    np.testing.assert_array_equal(durations, expected)
-
-
-def test_no_evaluation_waits_for_a_reconnection_without_time_for_a_failover(monkeypatch):
-    durations = RoundDurations(preparation=50.0, submission=0.1, unmasking=0.1, queueing_delay=0.0)
-    monkeypatch.setattr(IdealRoundEngine, "get_durations", lambda engine: durations)
-    fields = {"group_size": 4, "faults": [build_fault("disconnect_sites", 9, sites=[0, 1])]}
-    result = run_campaign([0.5] + [1] * 7, 6, 20, training_time_log_sigma=0, **fields)
-    assert get_durations(result).max() < 15
+def test_no_evaluation_waits_for_a_reconnection_in_its_closing_window():
+    """The results arrive after 125 s. The silent site is expected for 2 s more."""
+    fields = {"group_size": 4, "faults": [build_fault("disconnect_sites", 125, sites=[0, 1])]}
+    result = run_campaign([0.5] + [12.5] * 7, 6, 134, training_time_log_sigma=0, **fields)
+    assert get_durations(result).max() < 127

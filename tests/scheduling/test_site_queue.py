@@ -7,6 +7,7 @@ from blindtune.crypto.keys import IdentityKey
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages
 from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.protocol.deadlines import LEASE_SECONDS
 from blindtune.protocol.roster import build_roster
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
@@ -23,8 +24,8 @@ ROSTER = build_roster(
 OTHER_SITES = b"\x06"
 
 
-def build_assignment(evaluation_id, deadline=0.0, sites=b"\x07"):
-    return messages.Assignment(np.array([evaluation_id]), sites, deadline)
+def build_assignment(evaluation_id, sites=b"\x07"):
+    return messages.Assignment(np.array([evaluation_id]), sites)
 
 
 def build_update(assignments=(), outcomes=(), studies=(), codes=(), **ids):
@@ -47,7 +48,10 @@ class Site:
 
     def __init__(self, *assignments, ledger=None):
         rules = SiteRules(SiteBudget(1.0, 100, 0.2), 1, lambda terms: None)
-        self.core = SiteCore(ROSTER, 0, KEYS[0], rules, ledger or LedgerState())
+        self.now = 0.0
+        self.core = SiteCore(
+            ROSTER, 0, KEYS[0], rules, ledger or LedgerState(), get_time=lambda: self.now
+        )
         self.started_ids, self.cancelled_ids, self.reports = [], [], []
         trials = {"studies": [create_terms()], "study_indices": [0] * 3, "codes": [0.5] * 3}
         update = build_update(assignments, opened_ids=IDS, **{} if ledger else trials)
@@ -71,11 +75,11 @@ class Site:
         self.collect_effects()
 
 
-def test_a_site_trains_and_is_charged_for_only_its_assignments_earliest_deadline_first():
+def test_a_site_trains_and_is_charged_for_only_its_assignments_in_the_order_of_their_offers():
     site = Site(
-        build_assignment(FIRST, 9),
-        build_assignment(SECOND, 1, OTHER_SITES),
-        build_assignment(THIRD, 5),
+        build_assignment(THIRD),
+        build_assignment(SECOND, OTHER_SITES),
+        build_assignment(FIRST),
     )
     site.finish_training()
     (ready,) = site.reports
@@ -83,6 +87,31 @@ def test_a_site_trains_and_is_charged_for_only_its_assignments_earliest_deadline
     site.finish_training()
     assert site.started_ids == [THIRD, FIRST]
     assert (site.core.ledger.trials.cost > 0).tolist() == [True, False, True]
+
+
+def test_a_replacement_precedes_later_offers():
+    site = Site(
+        build_assignment(FIRST), build_assignment(SECOND, OTHER_SITES), build_assignment(THIRD)
+    )
+    site.apply_update(assignments=[build_assignment(SECOND)])
+    site.finish_training()
+    assert site.started_ids == [FIRST, SECOND]
+
+
+@pytest.mark.parametrize("grant_delay", [1, LEASE_SECONDS])
+def test_a_queued_training_starts_only_within_a_lease_of_the_request(grant_delay):
+    site = Site(*map(build_assignment, IDS))
+    site.now = LEASE_SECONDS
+    site.core.handle_message(0, messages.Barrier(7, np.array(IDS)))
+    site.finish_training()
+    assert site.started_ids == [FIRST]
+    ready, answer = site.reports
+    assert ready.evaluation_ids == [FIRST]
+    assert (answer.barrier_index, answer.pending, answer.requests_lease) == (7, b"\x06", True)
+    site.now += grant_delay
+    site.core.handle_message(0, messages.Lease(7))
+    site.collect_effects()
+    assert (SECOND in site.started_ids) == (grant_delay < LEASE_SECONDS)
 
 
 def test_no_queued_training_starts_without_a_leader():
@@ -94,7 +123,7 @@ def test_no_queued_training_starts_without_a_leader():
 
 def test_a_withdrawn_assignment_is_cancelled_or_dequeued():
     site = Site(*map(build_assignment, IDS))
-    site.apply_update(assignments=[build_assignment(each, 0, OTHER_SITES) for each in IDS[:2]])
+    site.apply_update(assignments=[build_assignment(each, OTHER_SITES) for each in IDS[:2]])
     assert (site.started_ids, site.cancelled_ids) == ([FIRST, THIRD], [FIRST])
 
 

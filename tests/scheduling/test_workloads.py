@@ -14,7 +14,6 @@ from tests.scheduling.support import get_cohorts, run_campaign
 PENDING = pytest.mark.xfail(strict=True, reason="The scheduler rests on forecasts")
 
 
-@PENDING
 def test_groups_train_in_proportion_to_their_speed():
     result = run_campaign([1] * 6 + [2] * 6, 4, 300, training_slots=1)
     counts = get_cohorts(result).sum(axis=0)
@@ -22,14 +21,13 @@ def test_groups_train_in_proportion_to_their_speed():
     assert result.useful_slot_share > 0.7
 
 
-@pytest.mark.parametrize("cost_base", [1.0, pytest.param(1.6, marks=PENDING)])
+@pytest.mark.parametrize("cost_base", [1.0, 1.6])
 def test_complete_evaluations_of_a_small_study_wait_for_slow_groups(cost_base):
     kinds = [EvaluationKind.COMPLETE]
     result = run_campaign([1] * 10 + [6] * 2, 4, 200, kinds=kinds, cost_base=cost_base)
     assert get_cohorts(result).all(axis=1).mean() > 0.95
 
 
-@PENDING
 def test_a_later_study_gets_its_share_of_the_offers_at_once():
     studies = [{"seconds_per_epoch": 20.0, "priority": 2}, {"arrival_seconds": 150}]
     result = run_campaign([1] * 6, 4, 450, studies=studies, training_slots=2)
@@ -38,8 +36,9 @@ def test_a_later_study_gets_its_share_of_the_offers_at_once():
     assert counts[0] == pytest.approx(counts[1], rel=0.25)
 
 
-@pytest.mark.parametrize("name", ["scarce_slots", "scarce_slots_slow_tail"])
-@PENDING
+@pytest.mark.parametrize(
+    "name", ["scarce_slots", pytest.param("scarce_slots_slow_tail", marks=PENDING)]
+)
 def test_most_slot_time_of_a_whole_campaign_goes_into_released_scores(name):
     scenario = load_scenario(Path(__file__).parents[2] / "scenarios" / f"{name}.toml")
     studies = tuple(replace(table, sampler="random") for table in scenario.studies)

@@ -24,27 +24,27 @@ def run_model(scenario):
     return result
 
 
-def create_queues(deadlines):
-    """One site with one slot and epochs of 10 s. Trial i has `deadlines[i]` at its first rung."""
+def create_queues(offer_times):
+    """One site with one slot and epochs of 10 s. Trial i has `offer_times[i]` at its first rung."""
     queues = TrainingQueues(np.array([1]), 0.0, np.random.default_rng(0))
     queues.has_leader[:] = True
-    queues.add_trials(8 * np.arange(len(deadlines)), (1, 3), np.full((len(deadlines), 1), 10.0))
-    for trial_id, deadline in enumerate(deadlines):
-        assign_evaluation(queues, 8 * trial_id, deadline)
+    queues.add_trials(8 * np.arange(len(offer_times)), (1, 3), np.full((len(offer_times), 1), 10.0))
+    for trial_id, offer_time in enumerate(offer_times):
+        assign_evaluation(queues, 8 * trial_id, offer_time)
     queues.fill_slots(0.0)
     return queues
 
 
-def assign_evaluation(queues, evaluation_id, deadline):
-    queues.open_evaluations(np.array([evaluation_id]), ~ONE_SITE)
-    queues.assign_evaluations(np.array([evaluation_id]), ONE_SITE, deadline, 0.0)
+def assign_evaluation(queues, evaluation_id, offer_time):
+    queues.open_evaluations(np.array([evaluation_id]))
+    queues.assign_evaluations(np.array([evaluation_id]), ONE_SITE, offer_time)
 
 
 def list_finished_ids(queues, time):
     return queues.finish_trainings(time).evaluation_ids.tolist()
 
 
-def test_a_slot_serves_the_earliest_deadline_without_a_gap():
+def test_a_slot_serves_the_oldest_offer_without_a_gap():
     queues = create_queues([300, 100, 200])
     assert list_finished_ids(queues, 29.9) == [8, 16]
     assert list_finished_ids(queues, 30) == [0]

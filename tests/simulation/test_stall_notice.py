@@ -4,7 +4,6 @@ import asyncio
 from pathlib import Path
 
 import aiohttp
-import pytest
 
 from blindtune.deployment.kits import load_user_kit
 from blindtune.schema.api import ALLOW_STALE_HEADER, API_PREFIX
@@ -26,7 +25,6 @@ async def fetch_first_notice(kit, replica):
             await asyncio.sleep(0.2)
 
 
-@pytest.mark.xfail(strict=True, reason="Followers do not know the awaited sites")
 async def test_every_replica_names_the_sites_that_a_study_waits_for(tmp_path):
     path, layout = tmp_path / "scenario.toml", RunLayout(tmp_path / "output")
     path.write_text(SCENARIO_PATH.read_text().replace("replica_count = 1", "replica_count = 3"))

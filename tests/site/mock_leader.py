@@ -61,7 +61,7 @@ class MockLeader:
             study_indices=np.zeros(len(new_codes), np.int64),
             codes=np.array(new_codes, np.float64),
             ended_round_ids=[],
-            assignments=[messages.Assignment(opened_ids, sites, 0.0)],
+            assignments=[messages.Assignment(opened_ids, sites)],
             trial_numbers=np.arange(len(opened_ids)),
         )
         sync = messages.Sync(update, GENESIS_HASH, NO_IDS, NO_IDS, NO_IDS, [])

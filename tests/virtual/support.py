@@ -3,6 +3,7 @@
 import numpy as np
 from msgspec.structs import replace
 
+from blindtune.coordinator.scheduling.admission import Admission
 from blindtune.protocol import messages
 from blindtune.protocol.records import decode_record
 from blindtune.simulation.virtual_loop import START_TIME
@@ -62,3 +63,16 @@ def silence_sites(cluster, site_indices, message_type, end_seconds=np.inf):
 
     cluster.network.intercept_message = intercept_message
     return silent_sites
+
+
+def limit_offer_rate(monkeypatch, offers_per_second):
+    """Start trials evenly, so that every plan has work."""
+    offer_steps = Admission.offer_steps
+
+    def offer_evenly(admission, now):
+        total = int(offers_per_second * (now - START_TIME))
+        count = total - getattr(admission, "offered_total", total)
+        admission.offered_total, admission.window.count_free = total, lambda *_: count
+        return offer_steps(admission, now)
+
+    monkeypatch.setattr(Admission, "offer_steps", offer_evenly)

@@ -16,7 +16,6 @@ from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.deterministic.verdict import publish_results
 from tests.virtual.support import list_times, run_without_failures
 
-PENDING = pytest.mark.xfail(strict=True, reason="P4 rests on forecasts")
 STUDY_DEFAULTS = {
     "rung_epochs": (1,),
     "deadline_base_seconds": 15.0,
@@ -54,7 +53,7 @@ def compute_longest_gap(cluster):
     return np.diff(list_times(cluster, records.RoundReleased)).max()
 
 
-@pytest.mark.parametrize("slow_trial", [pytest.param(3, marks=PENDING), 5])
+@pytest.mark.parametrize("slow_trial", [(3), 5])
 def test_short_rungs_do_not_expire_behind_a_slow_configuration_of_another_study(slow_trial):
     cluster = build_default_cluster(
         {"seconds_per_epoch": 8.0, "trial_count": 6},
@@ -74,7 +73,6 @@ def test_short_rungs_do_not_expire_behind_a_slow_configuration_of_another_study(
     check_completion(cluster)
 
 
-@PENDING
 def test_queued_evaluations_survive_one_of_exactly_k_sites_slowing_down():
     check_completion(
         build_default_cluster(
@@ -89,7 +87,7 @@ def test_queued_evaluations_survive_one_of_exactly_k_sites_slowing_down():
 
 @pytest.mark.parametrize(
     ("latency", "cut_seconds"),
-    [(0.005, 42.0), pytest.param(0.005, 47.0, marks=PENDING), (0.3, 38.5)],
+    [(0.005, 42.0), (0.005, 47.0), (0.3, 38.5)],
 )
 def test_a_leader_that_waits_for_a_slow_site_leaves_time_for_a_failover(latency, cut_seconds):
     """The deadline is 51 s. The eighth site takes 49 s for the confirmation, and the others 3 s."""
@@ -111,7 +109,6 @@ def test_a_leader_that_waits_for_a_slow_site_leaves_time_for_a_failover(latency,
     check_completion(cluster)
 
 
-@PENDING
 def test_a_leader_that_lacks_one_site_of_each_group_hands_over():
     cluster = build_default_cluster(
         {"trial_count": 60},
@@ -133,7 +130,6 @@ def test_a_study_waits_while_one_site_of_each_group_is_down():
     assert list_times(cluster, records.TrialsStarted).min() > START_TIME + 60
 
 
-@PENDING
 def test_a_silently_cut_site_starts_no_trial_long_after_its_prune():
     """The checker reports a training that starts more than one lease after its trial's end."""
     slowdown = faults.SlowTraining(at_seconds=30, duration_seconds=20, sites=(0, 1), cost_factor=8)
@@ -149,7 +145,6 @@ def test_a_silently_cut_site_starts_no_trial_long_after_its_prune():
     check_completion(cluster)
 
 
-@PENDING
 def test_cohorts_that_fall_short_take_no_complete_cohort_with_them(monkeypatch):
     """Each trial has its own 20 sites. Sites 0 to 2 miss rounds in turn; 3 trials lack them."""
     trial_count, safe_trials = 100, [30, 60, 90]
@@ -185,14 +180,11 @@ def test_cohorts_that_fall_short_take_no_complete_cohort_with_them(monkeypatch):
     [
         pytest.param(faults.KillLeader(at_seconds=10), 10.0, id="kill_leader"),
         pytest.param(faults.PauseLeader(at_seconds=10), 10.0, id="pause_leader"),
-        pytest.param(
-            faults.DisconnectLeader(at_seconds=10), 15.0, id="disconnect_leader", marks=PENDING
-        ),
+        pytest.param(faults.DisconnectLeader(at_seconds=10), 15.0, id="disconnect_leader"),
         pytest.param(
             faults.DisconnectSites(at_seconds=10, duration_seconds=4),
             15.0,
             id="outage",
-            marks=PENDING,
         ),
     ],
 )
@@ -214,7 +206,6 @@ def build_budgets(evaluation_counts):
     return tuple(SiteBudget(count * EVALUATION_RHO, 2000, 0.2) for count in evaluation_counts)
 
 
-@PENDING
 def test_a_study_without_a_whole_group_that_has_a_budget_ends_and_releases_nothing():
     budgets = build_budgets([0, 1e4, 1e4, 1e4] * 3)
     cluster = build_default_cluster(
@@ -232,7 +223,6 @@ def test_a_study_without_a_whole_group_that_has_a_budget_ends_and_releases_nothi
         ([30] + [1e4] * 7, 0.0),
     ],
 )
-@PENDING
 def test_a_study_ends_with_its_best_result_when_unequal_budgets_run_out(
     evaluation_counts, exposure_budget
 ):

@@ -174,7 +174,7 @@ def test_a_leader_notices_silent_sites_while_they_train():
     observations = []
 
     def observe_leader():
-        observations.append(cluster.find_leader().core.sites.select_responding().sum() < 3)
+        observations.append(cluster.find_leader().core.sites.is_responding.sum() < 3)
 
     for seconds in (3, 15):
         cluster.loop.call_at(START_TIME + seconds, observe_leader)

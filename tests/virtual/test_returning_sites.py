@@ -80,7 +80,7 @@ def test_a_stale_round_does_not_keep_its_replacements_waiting_for_a_slow_site():
 
     def report_slow_site():
         core = cluster.find_leader().core
-        core.sites.timing.lags[5] = 5.0
+        core.sites.barriers.lags[5] = 5.0
         old_escrow = messages.Escrow(0, b"", b"", b"")
         core.handle_message(5, old_escrow, cluster.loop.now)
         cluster.loop.call_later(0.05, report_slow_site)

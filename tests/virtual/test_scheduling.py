@@ -6,9 +6,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from blindtune.coordinator.leader import announcements, core
-from blindtune.coordinator.scheduling import planner
-from blindtune.coordinator.scheduling.config import SchedulerConfig
+from blindtune.coordinator.leader import announcements
+from blindtune.coordinator.scheduling import cohorts, context, planner
 from blindtune.protocol import messages, records
 from blindtune.protocol.plan import PlanCohorts
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, get_trial_ids
@@ -27,6 +26,7 @@ from tests.deterministic.scenario import (
 )
 from tests.virtual.support import (
     build_cluster,
+    limit_offer_rate,
     list_cohorts,
     list_events,
     list_times,
@@ -37,10 +37,8 @@ from tests.virtual.support import (
 @pytest.fixture
 def steady_load(monkeypatch):
     """Plan as often as for 240 sites, and start trials evenly, so that every plan has work."""
-    config = SchedulerConfig(
-        initial_rate=20.0, rate_growth=0.0, window_safety=0.1, interval_per_site=0.04
-    )
-    monkeypatch.setattr(core, "SchedulerConfig", lambda: config)
+    monkeypatch.setattr(context, "_INTERVAL_PER_SITE", 0.04)
+    limit_offer_rate(monkeypatch, 20)
 
 
 def build_two_study_cluster(declining_sites, group_size):
@@ -120,7 +118,7 @@ def test_a_new_leader_plans_without_waiting_for_a_second_escrow():
 
 
 def test_only_the_last_retry_lowers_the_survivor_floor_to_k(monkeypatch):
-    monkeypatch.setattr(core, "SchedulerConfig", lambda: SchedulerConfig(retry_count=2))
+    monkeypatch.setattr(cohorts, "RETRY_COUNT", 1)
     cluster = build_cluster(
         {"trial_count": 1, "rung_epochs": (1,)}, site_count=12, minimum_cohort_size=3
     )
@@ -139,7 +137,7 @@ def test_only_the_last_retry_lowers_the_survivor_floor_to_k(monkeypatch):
 
 
 def test_cohorts_with_a_spare_site_are_not_retried_with_those_without(monkeypatch):
-    monkeypatch.setattr(planner, "_EXTRA_ROUND_RANGE", (1, 4))
+    monkeypatch.setattr(planner, "_BURST_RANGE", (2, 5))
     trial_count, site_count, minimum_size = 80, 20, 14
     cluster = build_cluster(
         {
@@ -222,7 +220,7 @@ def test_a_last_attempt_needs_only_k_survivors_of_any_groups():
 
 
 def test_an_aborted_round_is_planned_again_at_once(monkeypatch):
-    monkeypatch.setattr(core, "SchedulerConfig", lambda: SchedulerConfig(interval_per_site=1.0))
+    monkeypatch.setattr(context, "_INTERVAL_PER_SITE", 1.0)
     cluster, lost_ids = build_cluster(ONE_TRIAL, minimum_cohort_size=4), []
 
     def drop_first_submission(site_index, message):

@@ -13,7 +13,6 @@ from tests.deterministic.seeds import run_seed
 SEEDS_PER_TEST = 100
 
 
-@pytest.mark.xfail(strict=False, reason="P4 rests on forecasts")
 @pytest.mark.parametrize("first_seed", range(0, 200, SEEDS_PER_TEST))
 def test_promises_hold_under_seeded_faults(first_seed):
     results = [run_seed(seed) for seed in range(first_seed, first_seed + SEEDS_PER_TEST)]

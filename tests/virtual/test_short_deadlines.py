@@ -1,6 +1,7 @@
 """A study whose training outlasts its deadlines ends. One whose sites are unavailable waits."""
 
 import pytest
+from msgspec.structs import replace
 
 from blindtune.protocol import messages
 from blindtune.schema.study import EndReason, StudyState
@@ -32,13 +33,16 @@ RECOVERY_SECONDS = 30.0
 def withhold_results(cluster, site_indices, start_seconds=0.0, end_seconds=float("inf")):
     """The sites answer every request, but none of their trainings finishes."""
     # The traces show the withheld results as sent, so the checker needs their deadlines' interval.
-    end_time = START_TIME + end_seconds + DEADLINE_SECONDS
+    base_seconds = max(spec.deadline_base_seconds for spec in cluster.scenario.studies)
+    end_time = START_TIME + end_seconds + base_seconds + 1
     cluster.majority_outages.append((START_TIME + start_seconds, end_time))
 
     def intercept_message(site_index, message):
         is_slow = start_seconds <= cluster.loop.now - START_TIME < end_seconds
-        is_result = site_index in site_indices and isinstance(message, messages.Ready)
-        return None if is_slow and is_result else message
+        is_slow &= site_index in site_indices
+        if is_slow and isinstance(message, messages.BarrierAnswer):
+            return replace(message, pending=b"\xff" * len(message.pending))
+        return None if is_slow and isinstance(message, messages.Ready) else message
 
     cluster.network.intercept_message = intercept_message
 

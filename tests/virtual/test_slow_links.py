@@ -3,17 +3,14 @@
 import numpy as np
 import pytest
 
-from blindtune.coordinator.leader import core
-from blindtune.coordinator.scheduling.config import SchedulerConfig
 from blindtune.protocol import records
 from blindtune.simulation.virtual_loop import START_TIME
-from tests.virtual.support import build_cluster, list_times, run_without_failures
+from tests.virtual.support import build_cluster, limit_offer_rate, list_times, run_without_failures
 
 
 @pytest.mark.parametrize("slow_sites", [(0, 1), (0, 2, 4, 6)])
 def test_plans_continue_while_links_degrade(monkeypatch, slow_sites):
-    config = SchedulerConfig(initial_rate=10.0, rate_growth=0.0, window_safety=0.1)
-    monkeypatch.setattr(core, "SchedulerConfig", lambda: config)
+    limit_offer_rate(monkeypatch, 10)
     cluster = build_cluster(
         {
             "trial_count": 200,

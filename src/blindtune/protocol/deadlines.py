@@ -1,7 +1,9 @@
 """The fixed durations on which P3 and P4 rest, in seconds. None of them is an estimate."""
 
-# A site starts a queued training only this long after it sent a report that the leader has read.
-LEASE_SECONDS = 10.0
+# A site starts a queued training only this long after it requested a lease that was granted.
+LEASE_SECONDS = 15.0
+# The longest interval of barriers. Their answers carry the requests.
+HEARTBEAT_SECONDS = 2.0
 # Detecting a silently cut leader, an election, and the new leader's first steps.
 _FAILOVER_SECONDS = 8.0
 # A handshake, a preparation and a round.

@@ -205,15 +205,3 @@ def estimate_release(
     return ReleaseEstimate(
         factor * total_noise / total_weight, factor * usual_total / total_weight, exposures
     )
-
-
-def estimate_noise_ratio(
-    dataset: Dataset,
-    responding: BoolArray,
-    minimum_cohort_size: int,
-    total_noise: float,
-    balances: ExposureBalances,
-) -> float:
-    """Return `ReleaseEstimate.noise_ratio` at equal weights, or infinity without a cohort."""
-    estimate = estimate_release(dataset, responding, minimum_cohort_size, total_noise, balances)
-    return estimate.noise_ratio if estimate else np.inf

@@ -7,6 +7,7 @@ from typing import Protocol
 from blindtune.coordinator.api.peers import PeerClient
 from blindtune.coordinator.leader.commands import Command
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.study import Study
 from blindtune.deployment.kits import ReplicaKit, User
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.store.interface import LogStore
@@ -42,7 +43,7 @@ class ReplicaInterface(Protocol):
     def get_slot_utilization(self) -> FloatArray:
         """Return each site's busy fraction of its slots, or NaN if it is unknown."""
 
-    def get_awaited_sites(self, dataset_name: str) -> IntArray:
+    def get_awaited_sites(self, study: Study) -> IntArray:
         """Return the absent sites without which the leader starts no trial on the dataset."""
 
     def read_state(self) -> AbstractAsyncContextManager[CampaignState]:

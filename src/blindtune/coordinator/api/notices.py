@@ -65,7 +65,7 @@ def build_notice(replica: ReplicaInterface, study: Study, abandoned_count: int) 
 
 
 def _describe_stall(replica: ReplicaInterface, study: Study, abandoned_count: int) -> str | None:
-    roster, dataset_name = replica.kit.roster, study.dataset.name
+    roster = replica.kit.roster
     is_member = study.dataset.active_mask[: roster.site_count]
     connected_count = int(replica.get_connected_mask()[: len(is_member)][is_member].sum())
     if connected_count < roster.minimum_cohort_size:
@@ -73,7 +73,7 @@ def _describe_stall(replica: ReplicaInterface, study: Study, abandoned_count: in
             f"Waiting for sites: {connected_count} are connected to {replica.name}, and a release "
             f"needs {roster.minimum_cohort_size}. See `blindtune status --sites`."
         )
-    if awaited := [roster.sites[index].name for index in replica.get_awaited_sites(dataset_name)]:
+    if awaited := [roster.sites[index].name for index in replica.get_awaited_sites(study)]:
         return (
             f"Waiting for {join_names(awaited)}: without them too few groups are whole, and "
             "releases would be too noisy."

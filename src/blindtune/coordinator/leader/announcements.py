@@ -30,16 +30,17 @@ MAX_STUDY_PAGE_BYTES = 2**20
 
 
 def _list_assignments(trials: EvaluationTable, rows: IntArray) -> list[Assignment]:
-    deadlines, bitmaps = trials.deadline[rows], trials.assigned[rows]
-    keys = np.hstack([deadlines[:, None].view(np.uint8), bitmaps])
-    batches = np.unique(keys.view(f"V{keys.shape[1]}").ravel(), return_inverse=True)[1]
+    """List the evaluations in the order of their offers, as far as their sites are equal."""
+    rows = rows[np.argsort(trials.opened_time[rows], kind="stable")]
+    bitmaps = trials.assigned[rows]
+    keys = bitmaps.view(f"V{bitmaps.shape[1]}").ravel()
+    _, first_positions, batches = np.unique(keys, return_index=True, return_inverse=True)
     return [
         Assignment(
             evaluation_ids=trials.evaluation_ids[rows[positions]],
             sites=bitmaps[positions[0]].tobytes(),
-            deadline=float(deadlines[positions[0]]),
         )
-        for _, positions in group_indices_by_value(batches)
+        for _, positions in group_indices_by_value(first_positions[batches])
     ]
 
 

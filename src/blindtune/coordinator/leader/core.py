@@ -11,14 +11,14 @@ from blindtune.coordinator.leader.drivers import StudyDrivers
 from blindtune.coordinator.rounds.engine import SecureRoundEngine
 from blindtune.coordinator.rounds.interface import RoundEngineFactory
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
-from blindtune.coordinator.scheduling.config import SchedulerConfig
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.scheduler import Scheduler
+from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import messages, records
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_changes import validate_successor
-from blindtune.schema.arrays import FloatArray, IntArray, UInt64Array
+from blindtune.schema.arrays import FloatArray, UInt64Array
 from blindtune.schema.study import Outcome
 
 ACTIVE_STEP_SECONDS = 0.02
@@ -39,7 +39,6 @@ class LeaderCore:
         term: int,
         now: float,
         create_round_engine: RoundEngineFactory = SecureRoundEngine,
-        config: SchedulerConfig | None = None,
     ) -> None:
         validate_successor(state.adopted_roster or roster, roster)
         self.state = state
@@ -53,7 +52,7 @@ class LeaderCore:
         self.sites = sites = SiteDirectory(roster)
         self._engine = create_round_engine(state, sites, outbox, now)
         self._drivers = StudyDrivers(state, outbox)
-        context = SchedulerContext(state, sites, self._engine, outbox, config or SchedulerConfig())
+        context = SchedulerContext(state, sites, self._engine, outbox, Serving(state))
         self.scheduler = Scheduler(context, self._drivers)
         self.scheduler.cancel_evaluations(now)
 
@@ -68,23 +67,14 @@ class LeaderCore:
 
     def get_step_interval(self) -> float:
         """Return the longest time until the next `run_step`, in seconds."""
-        return (
-            ACTIVE_STEP_SECONDS if self._engine.is_active else float(self.scheduler.step_interval)
-        )
+        return ACTIVE_STEP_SECONDS if self._engine.is_active else self.scheduler.get_step_interval()
 
     def get_slot_utilization(self) -> FloatArray:
         """Return the fraction of each site's slots that is busy, or NaN if that is unknown."""
-        progress = self.scheduler.progress
-        is_known = self.sites.is_synchronized & np.isfinite(progress.slot_counts)
-        fractions = np.minimum(progress.running_counts / progress.slot_counts, 1)
+        slots = self.scheduler.slots
+        is_known = self.sites.is_synchronized & np.isfinite(slots.counts)
+        fractions = np.minimum(slots.count_running() / slots.counts, 1)
         return np.where(is_known, fractions, np.nan)
-
-    def get_awaited_sites(self, dataset_name: str) -> IntArray:
-        """Return the missing sites, if no trial starts because releases would be too noisy."""
-        for study_index, sites in self.scheduler.admission.awaited_sites.items():
-            if self.state.studies[study_index].terms.dataset == dataset_name:
-                return sites
-        return messages.NO_IDS
 
     def handle_connect(self, site_index: int) -> None:
         """Start a connection with an authenticated site. It replaces any earlier one."""
@@ -96,29 +86,28 @@ class LeaderCore:
 
     def handle_message(self, site_index: int, message: messages.SiteMessage, now: float) -> None:
         """Process a message. On `RemoteProtocolError` the caller closes that site's connection."""
-        sites, progress = self.sites, self.scheduler.progress
-        sites.record_message(site_index, now)
+        sites = self.sites
+        sites.last_message_times[site_index] = now
         if isinstance(message, messages.Hello):
             if message.term == self.term:
                 sites.accept_hello(site_index, message, now)
-        elif not isinstance(message, messages.Ready | messages.Decline):
-            self._engine.handle_response(site_index, message, now)
+        elif not isinstance(message, messages.Ready | messages.Decline | messages.BarrierAnswer):
+            self._engine.handle_response(site_index, message)
         if not sites.is_synchronized[site_index]:
             return
-        if isinstance(message, messages.Ready):
-            progress.add_ready(site_index, message, now)
+        self.scheduler.handle_message(site_index, message, now)
+        if isinstance(message, messages.BarrierAnswer):
+            sites.barriers.record_answer(site_index, message.barrier_index, now)
+            if message.requests_lease:
+                sites.lease_requests[site_index] = message.barrier_index
         elif isinstance(message, messages.Decline):
-            progress.add_report(site_index, message.evaluation_ids, message.reason.value)
             for name in sorted(message.failure_rho.keys() & self.state.spent_rho.keys()):
                 self._failure_rho.setdefault(site_index, {})[name] = message.failure_rho[name]
-        elif isinstance(message, messages.Abstain):
-            reason = messages.DeclineReason.TRAINER_FAILURE.value
-            progress.add_report(site_index, message.evaluation_ids, reason)
 
     def handle_proposals(self, result: ProposalResult) -> None:
         """Take the result of a `ProposalRequest` of this term."""
         self._drivers.add_result(result)
-        self.scheduler.has_changes = True
+        self.scheduler.record_change()
 
     def handle_totals(self, round_id: int, totals: UInt64Array) -> None:
         """Take the result of a `MaskRemoval` of this term."""
@@ -132,28 +121,24 @@ class LeaderCore:
 
     def run_step(self, now: float) -> LeaderEffects:
         """Act on the events since the last step, and on the time."""
-        self._start_handshakes(now)
+        self.sites.classify_sites(now)
+        self._start_handshakes()
         prune_after_restore(self.state, self._outbox, self.sites.pending_hellos.values(), now)
         if self._failure_rho:
             self._outbox.log_event(records.FailuresCharged(self._failure_rho), now)
             self._failure_rho = {}
         self.scheduler.close_evaluations(now)
-        release_count = self.state.release_count
-        if self._engine.advance_rounds(now):
-            self.scheduler.planner.expedite_retry()
-        # A release is logged and announced ahead of the settings of new trials.
-        if self.state.release_count == release_count:
-            self.scheduler.assign_evaluations(now)
+        self.scheduler.assign_evaluations(now)
         self._announce_changes()
         self._synchronize_sites(now)
+        self._grant_leases()
         # Plans follow the update, so that a site at an update's position has every earlier plan.
         self.scheduler.plan_rounds(now)
-        self._engine.open_rounds(now)
         return self._outbox.collect_effects()
 
-    def _start_handshakes(self, now: float) -> None:
+    def _start_handshakes(self) -> None:
         if self.sites.needs_lead.any():
-            sites, roster = self.sites.start_handshakes(now), self.state.roster
+            sites, roster = self.sites.start_handshakes(), self.state.roster
             lead = messages.Lead(self.term, self.state.log_index, roster.version, roster.digest)
             pages, self._study_pages = self._study_pages, {}
             has_page = np.isin(np.arange(len(sites)), list(pages))
@@ -164,6 +149,13 @@ class LeaderCore:
                 if sites[index]
             )
             self._engine.handle_handshakes(sites)
+
+    def _grant_leases(self) -> None:
+        """A grant follows every decision that preceded its request (P3)."""
+        requests = self.sites.lease_requests
+        for barrier_index in sorted(set(requests.tolist()) - {0}):
+            self._outbox.broadcast_message(requests == barrier_index, messages.Lease(barrier_index))
+        requests[:] = 0
 
     def _announce_changes(self) -> None:
         events, self._outbox.unannounced_events = self._outbox.unannounced_events, []
@@ -201,7 +193,7 @@ class LeaderCore:
         self._outbox.send_messages(
             (index, builder.build_sync(index, hello)) for index, hello in hellos.items()
         )
-        self.scheduler.progress.reset_sites(joined, now)
+        self.scheduler.reset_sites(joined)
         sites.is_synchronized |= joined
-        sites.joined_times[joined] = now
         self._engine.handle_synchronized(joined, restarted)
+        sites.record_synchronized(joined, restarted, now)

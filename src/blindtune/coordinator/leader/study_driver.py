@@ -9,7 +9,6 @@ from blindtune.coordinator.leader.decisions import find_waiting_ids, prune_waiti
 from blindtune.coordinator.leader.study_end import (
     Ending,
     OverdueStreak,
-    find_site_shortage,
     find_trainer_fault,
 )
 from blindtune.coordinator.state.campaign import CampaignState
@@ -150,18 +149,13 @@ class StudyDriver:
         counts = progress.release_count, unreleased_count, len(study.enqueued_codes)
         return *counts, progress.open_count == 0, progress.extension, time_percent
 
-    def drive(self, demand: int, declines: IntArray, now: float) -> None:
-        """Log the study's progress, and ask for the steps that `demand` evaluations need.
-
-        `declines` has, per site, the `DeclineReason` for which it serves no more of the study.
-        """
-        study, cohort_size = self.study, self._state.roster.minimum_cohort_size
+    def advance_study(self, demand: int, site_shortage: Ending | None, now: float) -> None:
+        """Log the study's progress, and ask for the steps that `demand` evaluations need."""
+        study = self.study
         if study.progress.state.is_terminal:
             return
         self._blocking_ending = (
-            find_site_shortage(study, declines, cohort_size)
-            or find_trainer_fault(study)
-            or self._overdue_streak.find_ending()
+            site_shortage or find_trainer_fault(study) or self._overdue_streak.find_ending()
         )
         is_current = self._get_version(now) == self._requested_version
         is_settled = (is_current or study.search_error) and not self.is_requesting

@@ -1,13 +1,14 @@
 """Detects what keeps a study from ever making progress, as opposed to an outage that will pass."""
 
 import math
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
 
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol.messages import DeclineReason
-from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import EndReason
 
 # Some settings fail or train longer than others, so fewer such trials in a row prove nothing.
@@ -27,17 +28,23 @@ class Ending(NamedTuple):
     detail: str = ""
 
 
-def find_site_shortage(study: Study, declines: IntArray, cohort_size: int) -> Ending | None:
-    """Return an ending if fewer than `cohort_size` sites are left that have not declined."""
-    spare_count = study.dataset.active_count - cohort_size
-    policy_count = np.count_nonzero(declines == DeclineReason.POLICY.value)
-    budget_count = np.count_nonzero(declines == DeclineReason.BUDGET.value)
-    if policy_count + budget_count <= spare_count:
+def find_site_shortage(
+    study: Study, declines: IntArray, can_serve: Callable[[Study, BoolArray], bool], size: int
+) -> Ending | None:
+    """Return an ending if the sites that have not declined cannot serve the study. `size` is K."""
+    by_policy, by_budget = declines == DeclineReason.POLICY, declines == DeclineReason.BUDGET
+    remaining = study.dataset.active_mask & ~by_policy & ~by_budget
+    if can_serve(study, remaining):
         return None
-    shortage = f"which leaves fewer than K = {cohort_size}"
-    if policy_count > spare_count:
+    policy_count, budget_count = int(by_policy.sum()), int(by_budget.sum())
+    shortage = f"which leaves fewer than K = {size}"
+    if remaining.sum() >= size:
+        shortage += " in whole groups; the exposure budgets allow no useful release from the others"
+    if not policy_count + budget_count:
+        return Ending(EndReason.SITE_BUDGETS, f"the roster has incomplete groups, {shortage}")
+    if not budget_count or not can_serve(study, remaining | by_budget):
         causes = f"the policies of {policy_count} sites"
-    elif budget_count <= spare_count and not study.progress.release_count:
+    elif can_serve(study, remaining | by_policy) and not study.progress.release_count:
         # The declines that arrive first end the study, so more policies may decline it.
         causes = f"the policies of {policy_count} sites and the budgets of {budget_count}"
     else:

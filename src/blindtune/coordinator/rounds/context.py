@@ -3,21 +3,40 @@
 from dataclasses import dataclass
 
 from blindtune.coordinator.effects import Outbox
-from blindtune.coordinator.rounds.estimates import RoundEstimates
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.coordinator.state.campaign import CampaignState
 
+_MAX_DROPOUT_RATE = 0.2
+_OUTLIER_MARGIN = 0.02
+# The dropout rate is an average over this many requests, and over at least this many rounds.
+_DROPOUT_WINDOW_REQUESTS, _DROPOUT_WINDOW_ROUNDS = 5000, 10
 
-@dataclass(frozen=True)
+
+@dataclass
 class RoundContext:
-    """The leader's state, its sites, its outbox and its estimates."""
+    """The leader's state, its sites and its outbox.
+
+    Attributes:
+        is_stalled: A preparation timed out without K sites, and none has succeeded since.
+        has_overdue_plans: Plans have waited too long, so no preparation waits for slow sites.
+        dropout_rate: The recent fraction of cohort members that did not submit.
+    """
 
     state: CampaignState
     sites: SiteDirectory
     outbox: Outbox
-    estimates: RoundEstimates
+    is_stalled: bool = False
+    has_overdue_plans: bool = False
+    dropout_rate: float = 0.01
 
     @property
     def threshold(self) -> int:
         """K: the number of sites that each phase needs."""
         return self.state.roster.minimum_cohort_size
+
+    def record_dropouts(self, dropout_count: int, member_count: int) -> None:
+        """Learn from one round. Links that fail together say little about independent dropouts."""
+        limit = _OUTLIER_MARGIN + 2 * self.dropout_rate + 1 / member_count
+        sample = min(dropout_count / member_count, limit, _MAX_DROPOUT_RATE)
+        weight = min(member_count / _DROPOUT_WINDOW_REQUESTS, 1 / _DROPOUT_WINDOW_ROUNDS)
+        self.dropout_rate += weight * (sample - self.dropout_rate)

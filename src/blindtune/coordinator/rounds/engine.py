@@ -6,8 +6,7 @@ import numpy as np
 
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.rounds.context import RoundContext
-from blindtune.coordinator.rounds.estimates import RoundEstimates
-from blindtune.coordinator.rounds.interface import PreparedRound, RoundDurations
+from blindtune.coordinator.rounds.interface import FailedPlan, PreparedRound
 from blindtune.coordinator.rounds.log_events import log_plan
 from blindtune.coordinator.rounds.phase_handler import RoundData
 from blindtune.coordinator.rounds.phases import (
@@ -27,13 +26,7 @@ from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.sessions import compute_table_digest
 from blindtune.schema.arrays import BoolArray, UInt64Array
 
-# The responses before the commit, and the type under which `LinkTiming` has the timer of each.
-_TIMER_TYPES: dict[type, type] = {
-    messages.Escrow: messages.Escrow,
-    messages.Acknowledge: messages.Acknowledge,
-    messages.Submit: messages.Submit,
-    messages.Abstain: messages.Submit,
-}
+_UNCOMMITTED_RESPONSES = (messages.Escrow, messages.Acknowledge, messages.Submit, messages.Abstain)
 # A new leader takes about 2 ms per site to build `Sync`. It does that while its first reveal
 # requests travel, unless they are not sent within this time from the first `Hello`.
 _MAX_SYNC_DEFERRAL_SECONDS = 0.4
@@ -46,8 +39,7 @@ class SecureRoundEngine:
         self, state: CampaignState, sites: SiteDirectory, outbox: Outbox, now: float
     ) -> None:
         self._state, self._sites, self._outbox = state, sites, outbox
-        self._estimates = RoundEstimates(sites.timing)
-        self._context = RoundContext(state, sites, outbox, self._estimates)
+        self._context = RoundContext(state, sites, outbox)
         self._pool_policy = PoolPolicy(self._context)
         self._rounds: dict[int, Round] = {}
         self._suspended_sessions: dict[int, messages.Session | None] = {}
@@ -63,24 +55,13 @@ class SecureRoundEngine:
 
     @property
     def dropout_probability(self) -> float:
-        return self._estimates.dropout_probability
+        return self._context.dropout_rate
 
     @property
     def is_active(self) -> bool:
         return self._pool_policy.is_deferring or any(
-            each.phase is not Phase.PREPARED for each in self._rounds.values()
+            round_.phase is not Phase.PREPARED for round_ in self._rounds.values()
         )
-
-    @property
-    def is_stalled(self) -> bool:
-        return self._estimates.is_stalled
-
-    @property
-    def planned_round_count(self) -> int:
-        return len(self._list_rounds(Phase.SUBMISSION, *COMMITTED_PHASES))
-
-    def get_durations(self) -> RoundDurations:
-        return self._estimates.get_durations()
 
     def get_next_round(self) -> PreparedRound | None:
         prepared = self._pool_policy.select_next_round(self._list_rounds(Phase.PREPARED))
@@ -93,50 +74,39 @@ class SecureRoundEngine:
     def start_round(self, plan: messages.Plan, max_lag: float, now: float) -> None:
         # Sites accept plans only in the order of their round ids.
         pool = self._list_rounds(*UNPLANNED_PHASES)
-        self._fail_rounds((each for each in pool if each.data.round_id < plan.round_id), now)
+        self._fail_rounds((round_ for round_ in pool if round_.data.round_id < plan.round_id), now)
         prepared = self._rounds[plan.round_id]
         data = prepared.data
         data.plan = log_plan(self._state, self._outbox, plan, data.preparation.table_digest, now)
+        deadlines = self._state.trials.deadline[self._state.trials.find_rows(plan.evaluation_ids)]
         data.max_lag = max_lag
+        data.commit_time = float(deadlines.min()) - self._sites.barriers.hard_timeout
         prepared.apply_event(RoundEvent.COMPLETED, now)
         self._pool_policy.record_plan(now)
 
     def request_rounds(self, missing_count: int, now: float) -> None:
         self._pool_policy.record_shortage(missing_count, now)
 
-    def probe_sites(self, max_idle_seconds: float, now: float) -> None:
-        is_idle = now >= self._pool_policy.last_open_time + max_idle_seconds
-        if is_idle and not (self._pool_policy.is_deferring or self._list_rounds(*PREPARING_PHASES)):
-            self._fail_rounds(self._list_rounds(Phase.PREPARED)[:1], now)
-
-    def handle_response(self, site_index: int, message: messages.RoundResponse, now: float) -> None:
-        sites, timer_type = self._sites, _TIMER_TYPES.get(type(message))
-        if timer_type and not (sites.is_synchronized[site_index] or sites.is_inherited[site_index]):
-            return
-        if addressed := self._rounds.get(message.round_id):
+    def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
+        sites, addressed = self._sites, self._rounds.get(message.round_id)
+        is_reachable = sites.is_synchronized[site_index] or sites.is_inherited[site_index]
+        if addressed and (is_reachable or not isinstance(message, _UNCOMMITTED_RESPONSES)):
             addressed.handler.handle_response(site_index, message)
-        if timer_type:
-            sites.timing.record_response((message.round_id, timer_type), site_index, now)
-            if timer_type is not messages.Submit:
-                self._pool_policy.clear_backlog(site_index)
 
     def handle_totals(self, round_id: int, totals: UInt64Array) -> None:
         if addressed := self._rounds.get(round_id):
             addressed.data.totals = totals
 
     def handle_handshakes(self, sites: BoolArray) -> None:
-        for each in self._rounds.values():
-            each.handler.handle_handshakes(sites)
+        for round_ in self._rounds.values():
+            round_.handler.handle_handshakes(sites)
 
     def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
         self._has_table &= ~sites | self._sites.is_inherited
-        self._sites.record_synchronized(sites, restarted)
-        self._pool_policy.clear_backlog(sites)
-        for each in self._rounds.values():
-            each.handler.handle_synchronized(sites, restarted)
+        for round_ in self._rounds.values():
+            round_.handler.handle_synchronized(sites, restarted)
 
-    def advance_rounds(self, now: float) -> bool:
-        self._sites.timing.apply_handshakes()
+    def advance_rounds(self, now: float) -> list[FailedPlan]:
         if self._sites.defers_hellos and self._may_synchronize_sites(now):
             self._sites.release_hellos()
         # An invalid escrow in a committed round must keep its owner out of this step's commits.
@@ -153,8 +123,11 @@ class SecureRoundEngine:
             uncommitted.advance_phases(now)
         prepared = self._list_rounds(Phase.PREPARED)
         self._fail_rounds(self._pool_policy.review_rounds(prepared, now), now)
-        self._estimates.count_dropouts(now)
-        return any(each.phase is Phase.ABORTED for each in submitting)
+        return [
+            FailedPlan(round_.data.plan.evaluation_ids, round_.data.missing_members)
+            for round_ in submitting
+            if round_.data.missing_members is not None
+        ]
 
     def open_rounds(self, now: float) -> None:
         if self._is_first_step:
@@ -164,8 +137,8 @@ class SecureRoundEngine:
         for invited in self._pool_policy.plan_openings(self._list_rounds(*UNPLANNED_PHASES), now):
             self._open_round(invited, now)
 
-    def find_unfinishable_round_ids(self, now: float) -> list[int]:
-        return [each.data.round_id for each in self._list_rounds(Phase.UNFINISHABLE)]
+    def find_unfinishable_round_ids(self) -> list[int]:
+        return [round_.data.round_id for round_ in self._list_rounds(Phase.UNFINISHABLE)]
 
     def abort_closed_rounds(self, now: float) -> None:
         for planned in self._list_rounds(Phase.SUBMISSION, *COMMITTED_PHASES):
@@ -177,11 +150,11 @@ class SecureRoundEngine:
         self._remove_ended_rounds(now)
 
     def _list_rounds(self, *phases: Phase) -> list[Round]:
-        return [each for each in self._rounds.values() if each.phase in phases]
+        return [round_ for round_ in self._rounds.values() if round_.phase in phases]
 
     def _may_synchronize_sites(self, now: float) -> bool:
         return now >= self._sites.first_hello_time + _MAX_SYNC_DEFERRAL_SECONDS or all(
-            each.data.exchange.has_requested_reveals for each in self._list_rounds(Phase.REVEAL)
+            round_.data.exchange.has_requested_reveals for round_ in self._list_rounds(Phase.REVEAL)
         )
 
     def _open_round(self, invited: BoolArray, now: float) -> None:
@@ -208,12 +181,12 @@ class SecureRoundEngine:
         self._rounds[plan.round_id] = Round(self._context, data, Phase.REVEAL, now)
 
     def _fail_rounds(self, uncommitted: Iterable[Round], now: float) -> None:
-        for each in uncommitted:
-            each.apply_event(RoundEvent.FAILED, now)
+        for round_ in uncommitted:
+            round_.apply_event(RoundEvent.FAILED, now)
         self._remove_ended_rounds(now)
 
     def _remove_ended_rounds(self, now: float) -> None:
-        self._log_aborts([each.data.round_id for each in self._list_rounds(Phase.ABORTED)], now)
+        self._log_aborts([round_.data.round_id for round_ in self._list_rounds(Phase.ABORTED)], now)
         for ended in self._list_rounds(Phase.ABORTED, Phase.RELEASED):
             del self._rounds[ended.data.round_id]
 
@@ -228,9 +201,9 @@ class SecureRoundEngine:
         self._sites.is_synchronized &= ~sites
         self._fail_rounds(
             (
-                each
-                for each in self._list_rounds(Phase.SUBMISSION)
-                if (each.data.submissions.cohorts.participants & sites).any()
+                round_
+                for round_ in self._list_rounds(Phase.SUBMISSION)
+                if (round_.data.submissions.cohorts.participants & sites).any()
             ),
             now,
         )
@@ -239,5 +212,7 @@ class SecureRoundEngine:
         """A site keeps its connection while a committed round may need its seeds."""
         for site_index in list(self._suspended_sessions):
             committed = self._list_rounds(*COMMITTED_PHASES)
-            if not any(each.data.exchange.unmasking.participants[site_index] for each in committed):
+            if not any(
+                round_.data.exchange.unmasking.participants[site_index] for round_ in committed
+            ):
                 self._sites.reject_session(site_index, self._suspended_sessions.pop(site_index))

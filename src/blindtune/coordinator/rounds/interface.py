@@ -3,13 +3,13 @@
 import math
 from collections.abc import Callable
 from dataclasses import dataclass
-from typing import Protocol, TypeAlias
+from typing import NamedTuple, Protocol, TypeAlias
 
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import messages
-from blindtune.schema.arrays import BoolArray, UInt64Array
+from blindtune.schema.arrays import BoolArray, IntArray, UInt64Array
 
 
 @dataclass(frozen=True)
@@ -26,31 +26,11 @@ class PreparedRound:
     opened_before: float = math.inf
 
 
-@dataclass(frozen=True)
-class RoundDurations:
-    """The expected duration of each part of a round.
+class FailedPlan(NamedTuple):
+    """A plan that fell below a floor, because `missing_members` did not submit."""
 
-    Attributes:
-        preparation: From the opening until the round can be planned.
-        submission: From the plan to the commit or the abort.
-        unmasking: From the commit to the release.
-        queueing_delay: How much of each round trip is spent in queues, of links or processors.
-    """
-
-    preparation: float
-    submission: float
-    unmasking: float
-    queueing_delay: float
-
-    @property
-    def release(self) -> float:
-        """From the plan to the release."""
-        return self.submission + self.unmasking
-
-    @property
-    def retry(self) -> float:
-        """From the opening to the release."""
-        return self.preparation + self.release
+    evaluation_ids: IntArray
+    missing_members: BoolArray
 
 
 class RoundEngine(Protocol):
@@ -67,36 +47,19 @@ class RoundEngine(Protocol):
     def is_active(self) -> bool:
         """Whether a timer runs, so that `advance_rounds` must be called at short intervals."""
 
-    @property
-    def is_stalled(self) -> bool:
-        """Whether a preparation lacked K sites, and none has succeeded since."""
-
-    @property
-    def planned_round_count(self) -> int:
-        """The number of rounds between their plan and their end."""
-
-    def get_durations(self) -> RoundDurations:
-        """Return the current estimate."""
-
     def get_next_round(self) -> PreparedRound | None:
         """Return the prepared round for the next plan."""
 
     def start_round(self, plan: messages.Plan, max_lag: float, now: float) -> None:
         """Add the digests to a plan for the next round, log it and send it.
 
-        The round waits at most `max_lag` for a submission that is later than the median one.
+        The round waits at most `max_lag` for a submission that is later than the K-th one.
         """
 
     def request_rounds(self, missing_count: int, now: float) -> None:
         """Prepare `missing_count` more rounds, and replace those that lack a responding site."""
 
-    def probe_sites(self, max_idle_seconds: float, now: float) -> None:
-        """Exchange messages with the sites, unless a round did within `max_idle_seconds`.
-
-        The responses clear suspected sites and update the estimates. Silent sites are suspected.
-        """
-
-    def handle_response(self, site_index: int, message: messages.RoundResponse, now: float) -> None:
+    def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
         """Pass a response to its round. One for a phase that has ended is ignored."""
 
     def handle_totals(self, round_id: int, totals: UInt64Array) -> None:
@@ -106,15 +69,15 @@ class RoundEngine(Protocol):
         """Repeat the requests of committed rounds for `sites`, which have been sent `Lead`."""
 
     def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
-        """Include `sites`, which have been sent `Sync`. Those in `restarted` have new sessions."""
+        """Include `sites`, which are being sent `Sync`. Those in `restarted` have new sessions."""
 
-    def advance_rounds(self, now: float) -> bool:
-        """End each phase that is complete or has timed out. Return whether a plan was aborted."""
+    def advance_rounds(self, now: float) -> list[FailedPlan]:
+        """End each phase that is complete or has timed out."""
 
     def open_rounds(self, now: float) -> None:
         """Open enough rounds for the plans that are expected while the new ones are prepared."""
 
-    def find_unfinishable_round_ids(self, now: float) -> list[int]:
+    def find_unfinishable_round_ids(self) -> list[int]:
         """Return the committed rounds that can never be unmasked."""
 
     def abort_closed_rounds(self, now: float) -> None:

@@ -18,7 +18,9 @@ class RoundData:
 
     Attributes:
         invited: The sites that were sent `Open`.
-        max_lag: The longest wait for a submission that is later than the median one, in seconds.
+        max_lag: The longest wait for a submission after the K-th one, in seconds.
+        commit_time: From then on, the round waits for no submission that its floors do not need.
+        missing_members: The cohort members that had not submitted when the round was aborted.
         invalid_escrows: The participants whose escrow prevents the unmasking.
     """
 
@@ -28,10 +30,12 @@ class RoundData:
     preparation: RoundPreparation = field(init=False)
     plan: messages.Plan = field(init=False)
     max_lag: float = field(init=False)
+    commit_time: float = field(init=False)
     submissions: RoundSubmissions = field(init=False)
     exchange: RevealExchange = field(init=False)
     invalid_escrows: BoolArray = field(init=False)
     mask_removal: MaskRemoval = field(init=False)
+    missing_members: BoolArray | None = None
     totals: UInt64Array | None = None
 
 
@@ -45,6 +49,11 @@ class PhaseHandler:
         self._context = context
         self._data = data
         self._start_time = now
+        self._barrier_index = context.sites.barriers.sent_index + 1
+
+    def _select_finished(self) -> BoolArray:
+        """Return the sites that have sent, or omitted, their response to the phase's request."""
+        return self._context.sites.barriers.select_answered(self._barrier_index)
 
     def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
         """Keep a response, if it belongs to this phase."""

@@ -4,8 +4,6 @@ import math
 from collections import deque
 from collections.abc import Sequence
 
-import numpy as np
-
 from blindtune.coordinator.rounds.context import RoundContext
 from blindtune.coordinator.rounds.phases import Phase
 from blindtune.coordinator.rounds.round import Round
@@ -25,7 +23,8 @@ _MAX_JOIN_WAIT_SECONDS = 1.0
 _STALE_SITE_FRACTION = 0.1
 # Plans wait for a round with every responding site for two round trips and this long.
 _SHORTAGE_MARGIN_SECONDS = 1.0
-_BACKLOGGED_REQUEST_INTERVAL_SECONDS = 10.0
+# Above this queueing delay, each further spare round would slow the others.
+_CONGESTION_SECONDS = 1.0
 
 
 class PoolPolicy:
@@ -44,9 +43,7 @@ class PoolPolicy:
         self._shortage_count = 0
         self._shortage_start_time = math.inf
         self._stale_rounds: list[Round] = []
-        self._last_demand_time = self._last_plan_time = self.last_open_time = -math.inf
-        self._first_unanswered_times = np.full(site_count, np.inf)
-        self._invitation_times = np.zeros(site_count)
+        self._last_demand_time = self._last_plan_time = self._last_open_time = -math.inf
         self._deferral_start_time = math.inf
 
     @property
@@ -65,40 +62,40 @@ class PoolPolicy:
         self._shortage_count, self._last_demand_time = missing_count, now
         self._shortage_start_time = min(self._shortage_start_time, now)
 
-    def clear_backlog(self, sites: BoolArray | int) -> None:
-        """Record that `sites` have answered, or have a new connection."""
-        self._first_unanswered_times[sites] = np.inf
-
     def select_next_round(self, prepared: Sequence[Round]) -> Round | None:
         """Return the round for the next plan."""
-        responding = self._context.sites.select_responding()
-        is_overdue = self._context.estimates.has_overdue_plans
+        responding = self._context.sites.is_responding
+        is_overdue = self._context.has_overdue_plans
         counts = {
-            each: int((each.data.preparation.has_acknowledged & responding).sum())
-            for each in prepared
+            round_: int((round_.data.preparation.has_acknowledged & responding).sum())
+            for round_ in prepared
         }
         if not is_overdue:
-            fresh = {each: counts[each] for each in prepared if each not in self._stale_rounds}
+            fresh = {
+                round_: counts[round_] for round_ in prepared if round_ not in self._stale_rounds
+            }
             least_count = (1 - _STALE_SITE_FRACTION) * responding.sum()
-            counts = fresh or {each: counts[each] for each in counts if counts[each] >= least_count}
+            counts = fresh or {
+                round_: counts[round_] for round_ in counts if counts[round_] >= least_count
+            }
         # A plan aborts the earlier rounds, so usually only many more sites justify a later one.
         limit = max(counts.values(), default=0) * (1 - _STALE_SITE_FRACTION * (not is_overdue))
         return max(
             counts,
-            key=lambda each: (self.find_first_restart_time(each), counts[each] >= limit),
+            key=lambda round_: (self.find_first_restart_time(round_), counts[round_] >= limit),
             default=None,
         )
 
     def review_rounds(self, prepared: Sequence[Round], now: float) -> list[Round]:
         """Find the stale rounds, and return those that are not worth keeping."""
-        self._stale_rounds = stale = [each for each in prepared if self._is_stale(each, now)]
+        self._stale_rounds = stale = [round_ for round_ in prepared if self._is_stale(round_, now)]
         if len(stale) < len(prepared):
             self._shortage_start_time = math.inf
-        timeout = 2 * self._context.sites.timing.round_trip + _SHORTAGE_MARGIN_SECONDS
+        timeout = 2 * self._context.sites.barriers.round_trip + _SHORTAGE_MARGIN_SECONDS
         is_overdue = now >= self._shortage_start_time + timeout * bool(prepared)
         # While plans flow, an empty pool would delay the next one.
         is_overdue |= not prepared and len(self._plan_times) > self._spare_count
-        self._context.estimates.has_overdue_plans = is_overdue
+        self._context.has_overdue_plans = is_overdue
         return stale[: -self._spare_count]
 
     def find_first_restart_time(self, unplanned: Round) -> float:
@@ -110,12 +107,12 @@ class PoolPolicy:
 
     def _is_stale(self, prepared: Round, now: float) -> bool:
         sites, opened_time = self._context.sites, prepared.start_times[Phase.ESCROW]
-        responding = sites.select_responding()
+        responding = sites.is_responding
         missing = responding & ~prepared.data.preparation.has_acknowledged
         if not missing.any():
             return False
         joined_count = (sites.reachable_times[missing] > opened_time).sum()
-        expiry_time = now - sites.timing.hard_timeout
+        expiry_time = now - sites.barriers.hard_timeout
         # While plans consume the pool, they replace its rounds anyway.
         is_blocking = self._last_plan_time < expiry_time < self._last_demand_time
         return bool(
@@ -125,8 +122,11 @@ class PoolPolicy:
 
     def plan_openings(self, pool: Sequence[Round], now: float) -> list[BoolArray]:
         """Return the sites to invite, for each round that the caller must open now."""
-        sites, pool = self._context.sites, [each for each in pool if each not in self._stale_rounds]
-        round_count, invited = self._count_missing_rounds(pool, now), self._select_invitees(now)
+        sites, pool = (
+            self._context.sites,
+            [round_ for round_ in pool if round_ not in self._stale_rounds],
+        )
+        round_count, invited = self._count_missing_rounds(pool, now), sites.select_reachable()
         if round_count <= 0 or invited.sum() < self._context.threshold:
             self._deferral_start_time = math.inf
             return []
@@ -138,17 +138,16 @@ class PoolPolicy:
         ):
             return []
         self._deferral_start_time = math.inf
-        self._first_unanswered_times[invited & (self._first_unanswered_times > now)] = now
-        self._invitation_times[invited] = self.last_open_time = now
+        self._last_open_time = now
         return [invited] * round_count
 
     def _count_missing_rounds(self, pool: Sequence[Round], now: float) -> int:
-        prepared_count = sum(each.phase is Phase.PREPARED for each in pool)
+        prepared_count = sum(round_.phase is Phase.PREPARED for round_ in pool)
         target_size = self._compute_target_size(pool, now)
-        if self._context.estimates.is_stalled:
+        if self._context.is_stalled:
             sites = self._context.sites
-            has_quorum = sites.select_responding().sum() >= self._context.threshold
-            if has_quorum and sites.reachable_times.max() > self.last_open_time:
+            has_quorum = sites.is_responding.sum() >= self._context.threshold
+            if has_quorum and sites.reachable_times.max() > self._last_open_time:
                 return self._spare_count  # The pool's rounds lack the sites that end the stall.
             # Sites that are overloaded would never catch up with a full pool after each timeout.
             target_size = prepared_count + 1
@@ -158,30 +157,30 @@ class PoolPolicy:
         if len(pool) < _MIN_SPARE_ROUNDS:
             return missing_count
         interval = _OPEN_INTERVAL_SECONDS_PER_SITE * self._context.state.roster.active_count
-        interval = max(interval, self._context.sites.timing.queueing_delay)
+        interval = max(interval, self._context.sites.barriers.queueing_delay)
         if prepared_count < _MIN_SPARE_ROUNDS:
             interval /= 2
-        return min(missing_count, int(now >= self.last_open_time + interval))
+        return min(missing_count, int(now >= self._last_open_time + interval))
 
     def _compute_target_size(self, pool: Sequence[Round], now: float) -> int:
         """Expect as many plans during the next preparation as there were during the last one."""
-        timing = self._context.sites.timing
+        barriers = self._context.sites.barriers
         # A preparation takes two round trips, or longer if it waits for slow links.
         start_time = min(
-            [now - 2 * timing.round_trip]
-            + [each.start_times[Phase.ESCROW] for each in pool if each.phase is not Phase.PREPARED]
+            [now - 2 * barriers.round_trip]
+            + [
+                round_.start_times[Phase.ESCROW]
+                for round_ in pool
+                if round_.phase is not Phase.PREPARED
+            ]
         )
         while self._plan_times and self._plan_times[0] < start_time - _DEMAND_MARGIN_SECONDS:
             self._plan_times.popleft()
         if self._last_demand_time < start_time:
             self._shortage_count = 0
-        max_size = _MIN_SPARE_ROUNDS + 1 if timing.is_congested else _MAX_POOL_SIZE
+        max_size = (
+            _MIN_SPARE_ROUNDS + 1
+            if barriers.queueing_delay > _CONGESTION_SECONDS
+            else _MAX_POOL_SIZE
+        )
         return min(self._spare_count + len(self._plan_times) + self._shortage_count, max_size)
-
-    def _select_invitees(self, now: float) -> BoolArray:
-        """A site that is behind on its link gets only an occasional request, unless K need it."""
-        sites = self._context.sites
-        is_backlogged = self._first_unanswered_times < now - sites.timing.hard_timeout
-        is_due = self._invitation_times < now - _BACKLOGGED_REQUEST_INTERVAL_SECONDS
-        invited: BoolArray = sites.select_reachable() & (~is_backlogged | is_due)
-        return invited if invited.sum() >= self._context.threshold else sites.select_reachable()

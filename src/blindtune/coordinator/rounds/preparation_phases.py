@@ -1,7 +1,8 @@
 """The phases before a round's plan. They run ahead of time, and so add no release latency."""
 
+import math
+
 from blindtune.coordinator.rounds.context import RoundContext
-from blindtune.coordinator.rounds.link_timing import StepTimer
 from blindtune.coordinator.rounds.phase_handler import PhaseHandler, RoundData
 from blindtune.coordinator.rounds.phases import RoundEvent
 from blindtune.protocol import messages
@@ -10,12 +11,13 @@ from blindtune.schema.arrays import BoolArray
 # A site that misses the preparation can be in no cohort of the round, and its group is split.
 # Waiting for it adds no latency, because rounds are prepared ahead of time.
 _MAX_LAG_SECONDS = 5.0
-_TIMEOUT_MARGIN_SECONDS = 1.0
 _MAX_TIMEOUT_COUNT = 4
 
 
 class UnplannedPhase(PhaseHandler):
     """A round without a plan. It excludes the sites that restart."""
+
+    _quorum_time = math.inf
 
     def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
         if isinstance(message, messages.Acknowledge):
@@ -26,42 +28,34 @@ class UnplannedPhase(PhaseHandler):
     def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
         self._data.preparation.remove_sites(sites & restarted)
 
-    def _check_quorum(self, timer: StepTimer, answered: BoolArray, now: float) -> RoundEvent | None:
+    def _check_quorum(self, asked: BoolArray, answered: BoolArray, now: float) -> RoundEvent | None:
         """Complete with K answers once all others are overdue, and fail without K in time."""
-        sites, threshold = self._context.sites, self._context.threshold
+        context, sites = self._context, self._context.sites
         # A request is lost with the connection that carried it.
-        can_answer = timer.asked & (sites.reachable_times <= timer.sent_time)
-        if answered.sum() >= threshold:
-            awaited = can_answer & sites.select_reachable() & ~sites.is_suspected
-            max_lag = 0.0 if self._context.estimates.has_overdue_plans else _MAX_LAG_SECONDS
-            margin = _TIMEOUT_MARGIN_SECONDS + sites.timing.queueing_delay
-            awaited &= sites.timing.lags < max_lag + margin
-            if not sites.timing.has_timed_out(timer, awaited, now, max_lag, margin):
-                return None
-            sites.suspect_silent_sites(timer)
-            return RoundEvent.COMPLETED
-        if (answered | can_answer).sum() < threshold:
+        has_request = asked & (sites.reachable_times <= self._start_time)
+        awaited = has_request & ~answered & ~self._select_finished()
+        if answered.sum() >= context.threshold:
+            self._quorum_time = min(self._quorum_time, now)
+            lags = sites.barriers.lags[awaited & (sites.is_responding | sites.is_inherited)]
+            lags = lags[lags < _MAX_LAG_SECONDS] * (not context.has_overdue_plans)
+            is_waiting = len(lags) and now < self._quorum_time + lags.max() + 2 * sites.max_lag
+            return None if is_waiting else RoundEvent.COMPLETED
+        if (answered | awaited).sum() < context.threshold:
             return RoundEvent.FAILED
-        if now < timer.sent_time + sites.timing.hard_timeout:
+        timeout_count = (now - self._start_time) / sites.barriers.hard_timeout
+        if timeout_count < 1:
             return None
-        sites.suspect_silent_sites(timer)
-        self._context.estimates.is_stalled = True
+        context.is_stalled = True
         # Requests are answered in order, so a new round is faster only if it has other sites.
-        is_expired = now >= timer.sent_time + _MAX_TIMEOUT_COUNT * sites.timing.hard_timeout
-        has_other_sites = (sites.is_synchronized & ~can_answer).any()
-        return RoundEvent.FAILED if is_expired or has_other_sites else None
+        has_other_sites = (sites.is_synchronized & ~has_request).any()
+        return RoundEvent.FAILED if timeout_count >= _MAX_TIMEOUT_COUNT or has_other_sites else None
 
 
 class EscrowPhase(UnplannedPhase):
     """Collects the answers to `Open`."""
 
-    def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
-        super().__init__(context, data, now)
-        key = data.round_id, messages.Escrow
-        self._timer = context.sites.timing.start_timer(key, now, data.invited)
-
     def advance_phase(self, now: float) -> RoundEvent | None:
-        return self._check_quorum(self._timer, self._data.preparation.has_escrowed, now)
+        return self._check_quorum(self._data.invited, self._data.preparation.has_escrowed, now)
 
 
 class AcknowledgementPhase(UnplannedPhase):
@@ -74,12 +68,10 @@ class AcknowledgementPhase(UnplannedPhase):
         context.outbox.send_messages(
             pair for pair in data.preparation.route_shares() if recipients[pair[0]]
         )
-        self._timer = context.sites.timing.start_timer(
-            (data.round_id, messages.Acknowledge), now, recipients & data.preparation.has_escrowed
-        )
+        self._asked = recipients & data.preparation.has_escrowed
 
     def advance_phase(self, now: float) -> RoundEvent | None:
-        return self._check_quorum(self._timer, self._data.preparation.has_acknowledged, now)
+        return self._check_quorum(self._asked, self._data.preparation.has_acknowledged, now)
 
 
 class PreparedPhase(UnplannedPhase):
@@ -87,5 +79,5 @@ class PreparedPhase(UnplannedPhase):
 
     def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
         super().__init__(context, data, now)
-        context.estimates.is_stalled = False
+        context.is_stalled = False
         data.preparation.free_share_matrix()

@@ -106,7 +106,7 @@ class RevealExchange:
 
     def send_due_requests(self, now: float) -> None:
         """Send reveal requests, late plans and retransmissions."""
-        if now >= self._request_time + self._context.sites.timing.hard_timeout:
+        if now >= self._request_time + self._context.sites.barriers.hard_timeout:
             self.is_retransmitting = True
             self._has_reveal_request &= self.unmasking.has_revealed
             self._request_confirmations(now)
@@ -148,7 +148,7 @@ class RevealExchange:
             return
         self._quorum_time = min(self._quorum_time, now)
         unconfirmed_count = (unmasking.survivors & ~unmasking.has_confirmed).sum()
-        wait_seconds = _CONFIRMATION_WAIT_SECONDS + sites.timing.queueing_delay / 2
+        wait_seconds = _CONFIRMATION_WAIT_SECONDS + sites.barriers.queueing_delay / 2
         if (
             unconfirmed_count <= max(_UNCONFIRMED_FRACTION * len(receivers), _UNCONFIRMED_COUNT)
             or now >= self._quorum_time + wait_seconds
@@ -167,5 +167,5 @@ class RevealExchange:
         if (unmasking.participants & sites.is_connected).sum() < threshold:
             return True
         request_count = 1 if unmasking.has_confirmed.sum() < threshold else 2
-        seconds = request_count * _OVERDUE_ROUND_TRIPS * sites.timing.round_trip
+        seconds = request_count * _OVERDUE_ROUND_TRIPS * sites.barriers.round_trip
         return now >= self._start_time + seconds + _OVERDUE_MARGIN_SECONDS

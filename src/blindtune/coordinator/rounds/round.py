@@ -51,5 +51,4 @@ class Round:
 
     def _enter_phase(self, phase: Phase, now: float) -> None:
         self.phase, self.start_times[phase] = phase, now
-        self._context.estimates.record_transition(phase, self.start_times)
         self.handler = _HANDLER_TYPES.get(phase, PhaseHandler)(self._context, self.data, now)

@@ -1,16 +1,20 @@
-"""The leader's volatile knowledge of the sites: connections, handshakes and link timing."""
+"""The leader's volatile knowledge of the sites: connections, handshakes and responsiveness."""
 
 import math
 
 import numpy as np
 
-from blindtune.coordinator.rounds.link_timing import LinkTiming, StepTimer
+from blindtune.coordinator.rounds.barriers import QUEUE_SECONDS, Barriers
 from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.protocol.deadlines import HEARTBEAT_SECONDS
 from blindtune.protocol.messages import Hello, Session
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.sessions import verify_session
-from blindtune.schema.arrays import BoolArray, FloatArray
+from blindtune.schema.arrays import BoolArray
 from blindtune.schema.study import MAX_TOTAL_NOISE
+
+# A site that is this many hard timeouts behind the others gets nothing more until it has caught up.
+_MAX_BACKLOG_TIMEOUTS = 2
 
 
 class SiteDirectory:
@@ -18,7 +22,9 @@ class SiteDirectory:
 
     Attributes:
         is_synchronized: The site has been sent `Sync` on its current connection.
-        is_suspected: The site missed a step of a round, and has sent nothing since.
+        is_expected: The site has not been silent for a hard timeout. It may be reconnecting.
+        is_responding: It is synchronized, and has not been silent for longer than its link needs.
+        is_prompt: It responds, and at most `max_lag` later than the K-th site.
         joined_times: When each site was last synchronized.
         is_inherited: The site was connected when the term began, and awaits `Sync`. It can help
             to prepare rounds, unless its `Hello` shows a new session.
@@ -26,6 +32,7 @@ class SiteDirectory:
         has_corrupt_seal: The site's sealed shares were probably why a round's did not decrypt.
         has_wrong_pads: The site's `Submit.pads` probably spoiled the shares of its self mask.
         rejected_macs: By receiver, the senders whose confirmations it could not verify.
+        lease_requests: The barrier index of each request that awaits its grant, or 0.
         pending_hellos: The handshakes that the next step answers with `Sync`.
         defers_hellos: Handshakes wait for `release_hellos` before they become pending.
     """
@@ -33,10 +40,11 @@ class SiteDirectory:
     def __init__(self, roster: Roster) -> None:
         self._roster = roster
         site_count = roster.site_count
-        self.timing = LinkTiming(site_count, roster.minimum_cohort_size)
+        self.barriers = Barriers(site_count, roster.minimum_cohort_size)
         self.is_connected = np.zeros(site_count, np.bool_)
         self.is_synchronized = np.zeros(site_count, np.bool_)
-        self.is_suspected = np.zeros(site_count, np.bool_)
+        self.is_expected, self.is_responding, self.is_prompt = np.zeros((3, site_count), np.bool_)
+        self.max_lag = QUEUE_SECONDS
         self.joined_times = np.full(site_count, -np.inf)
         self.is_inherited = np.zeros(site_count, np.bool_)
         self.reachable_times = np.full(site_count, -np.inf)
@@ -44,18 +52,35 @@ class SiteDirectory:
         self.has_wrong_pads = np.zeros(site_count, np.bool_)
         self.rejected_macs: dict[int, BoolArray] = {}
         self.needs_lead = np.zeros(site_count, np.bool_)
+        self.lease_requests = np.zeros(site_count, np.int64)
         self.pending_hellos: dict[int, Hello] = {}
         self._deferred_hellos: dict[int, Hello] = {}
         self.defers_hellos = False
         self.first_hello_time = math.inf
         self._rejected_sessions: dict[int, Session | None] = {}
         self._held_round_ids: dict[int, frozenset[int]] = {}
-        self._lead_times: dict[int, float] = {}
-        self._last_message_times = np.zeros(site_count)
+        self._awaits_hello = np.zeros(site_count, np.bool_)
+        self.last_message_times = np.zeros(site_count)
 
-    def select_responding(self) -> BoolArray:
-        """Return the sites that are expected to answer a request."""
-        return self.is_synchronized & ~self.is_suspected
+    def classify_sites(self, now: float) -> None:
+        """Decide, once per step, which sites are expected, responding and prompt."""
+        barriers = self.barriers
+        barriers.advance_quorum(now)
+        backlogs, timeout = now - barriers.overdue_times, barriers.hard_timeout
+        is_behind = self.is_synchronized & (backlogs > _MAX_BACKLOG_TIMEOUTS * timeout)
+        for site_index in np.flatnonzero(is_behind).tolist():
+            self.set_connected(site_index, True)
+        due_times = barriers.overdue_times
+        if now > barriers.unanswered_time + timeout:  # No quorum shows who is late.
+            due_times = np.minimum(due_times, self.last_message_times + HEARTBEAT_SECONDS)
+        silent_seconds = now - np.maximum(due_times, self.last_message_times)
+        lags = np.sort(barriers.lags[self.is_responding])
+        self.max_lag = QUEUE_SECONDS + barriers.queueing_delay
+        self.max_lag += float(lags[len(lags) // 2]) if len(lags) else 0.0
+        self.is_expected = silent_seconds <= timeout + barriers.lags
+        self.is_responding = self.is_synchronized & (silent_seconds <= self.max_lag + barriers.lags)
+        self.is_responding &= self.is_expected
+        self.is_prompt = self.is_responding & (np.maximum(backlogs, barriers.lags) <= self.max_lag)
 
     def select_reachable(self) -> BoolArray:
         """Return the sites that accept the requests of a preparation."""
@@ -66,17 +91,12 @@ class SiteDirectory:
         self.is_inherited = self.is_connected & has_session
         self.reachable_times[self.is_inherited] = now
 
-    def record_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
-        """End the inheritance of `sites`."""
-        is_new = sites & (restarted | ~self.is_inherited)
-        self.reachable_times[is_new] = self.joined_times[is_new]
+    def record_synchronized(self, sites: BoolArray, restarted: BoolArray, now: float) -> None:
+        """Record that `sites` have been sent `Sync`, which ends their inheritance."""
+        self.is_expected, self.is_responding = self.is_expected | sites, self.is_responding | sites
+        self.joined_times[sites], self.barriers.overdue_times[sites] = now, np.inf
+        self.reachable_times[sites & (restarted | ~self.is_inherited)] = now
         self.is_inherited &= ~sites
-
-    def select_available(self, joined_before: FloatArray, active_after: FloatArray) -> BoolArray:
-        """Return, per row of the two columns of times, which sites have stayed responsive."""
-        is_available: BoolArray = self.joined_times <= joined_before
-        is_available &= self._last_message_times >= active_after
-        return is_available & self.select_responding()
 
     def set_connected(self, site_index: int, is_connected: bool) -> None:
         """Start or end a connection. A new one needs a new handshake."""
@@ -84,7 +104,7 @@ class SiteDirectory:
         self.is_synchronized[site_index] = self.is_inherited[site_index] = False
         self.pending_hellos.pop(site_index, None)
         self._deferred_hellos.pop(site_index, None)
-        self._lead_times.pop(site_index, None)
+        self._awaits_hello[site_index], self.lease_requests[site_index] = False, 0
         self.has_corrupt_seal[site_index] = self.has_wrong_pads[site_index] = False
         self.rejected_macs.pop(site_index, None)
         for senders in self.rejected_macs.values():
@@ -99,15 +119,15 @@ class SiteDirectory:
         self._rejected_sessions[site_index] = session
         self.set_connected(site_index, bool(self.is_connected[site_index]))
 
-    def start_handshakes(self, now: float) -> BoolArray:
+    def start_handshakes(self) -> BoolArray:
         """Return the sites to which `Lead` must be sent."""
         sites, self.needs_lead = self.needs_lead, np.zeros_like(self.needs_lead)
-        self._lead_times.update(dict.fromkeys(np.flatnonzero(sites).tolist(), now))
+        self._awaits_hello |= sites
         return sites
 
     def accept_hello(self, site_index: int, hello: Hello, now: float) -> None:
         """Validate the one `Hello` that answers a `Lead`. Repetitions are ignored."""
-        if site_index not in self._lead_times:
+        if not self._awaits_hello[site_index]:
             return
         verify_session(self._roster, site_index, hello.session)
         if hello.session == self._rejected_sessions.get(site_index):
@@ -119,7 +139,7 @@ class SiteDirectory:
                 and 0 <= budget.minimum_total_noise <= MAX_TOTAL_NOISE
             ):
                 raise RemoteProtocolError(f"the site declared an invalid budget: {budget}")
-        self.timing.record_handshake(site_index, now - self._lead_times.pop(site_index))
+        self._awaits_hello[site_index] = False
         hellos = self._deferred_hellos if self.defers_hellos else self.pending_hellos
         hellos[site_index] = hello
         self.first_hello_time = min(self.first_hello_time, now)
@@ -134,15 +154,3 @@ class SiteDirectory:
         """Return whether a site that restarted during a round has reported that it lacks it."""
         held_round_ids = self._held_round_ids.get(site_index)
         return held_round_ids is not None and round_id not in held_round_ids
-
-    def record_message(self, site_index: int, now: float) -> None:
-        """Any message shows that the site is alive."""
-        self._last_message_times[site_index] = now
-        self.is_suspected[site_index] = False
-
-    def suspect_silent_sites(self, timer: StepTimer) -> None:
-        """Suspect the sites that have sent nothing since a request could have reached them."""
-        reached_time = timer.sent_time + self.timing.round_trip / 2
-        self.is_suspected |= (
-            timer.asked & ~timer.has_responded & (self._last_message_times < reached_time)
-        )

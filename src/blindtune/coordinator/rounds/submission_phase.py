@@ -1,5 +1,7 @@
 """The phase from a round's plan to its commit."""
 
+import math
+
 from blindtune.coordinator.rounds.context import RoundContext
 from blindtune.coordinator.rounds.phase_handler import PhaseHandler, RoundData
 from blindtune.coordinator.rounds.phases import RoundEvent
@@ -7,9 +9,6 @@ from blindtune.coordinator.rounds.reveal_exchange import RevealExchange
 from blindtune.protocol import messages
 from blindtune.protocol.round_submissions import RoundSubmissions
 from blindtune.schema.arrays import BoolArray
-
-# A round that is below its floors waits for as long as submissions arrive at this interval.
-_IDLE_TIMEOUT_SECONDS = 0.15
 
 
 class SubmissionPhase(PhaseHandler):
@@ -21,8 +20,8 @@ class SubmissionPhase(PhaseHandler):
         participants = data.submissions.cohorts.participants
         context.outbox.broadcast_message(participants, data.plan)
         self._members = data.submissions.cohorts.select_any_members()
-        key = data.round_id, messages.Submit
-        self._timer = context.sites.timing.start_timer(key, now, participants)
+        self._quorum_time = self._progress_time = math.inf
+        self._answer_count = 0
         self._send_missed_shares(context.sites.reachable_times > data.opened_time)
 
     def _send_missed_shares(self, sites: BoolArray) -> None:
@@ -43,42 +42,43 @@ class SubmissionPhase(PhaseHandler):
 
     def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
         self._members = self._members & ~restarted  # A new session cannot submit.
-        awaited = self._timer.asked & ~self._timer.has_responded & ~restarted
+        submissions = self._data.submissions
+        awaited = submissions.cohorts.participants & ~submissions.has_submitted & ~restarted
         self._context.outbox.broadcast_message(sites & awaited, self._data.plan)
         self._send_missed_shares(sites)
 
     def advance_phase(self, now: float) -> RoundEvent | None:
-        sites, timer, submissions = self._context.sites, self._timer, self._data.submissions
-        awaited, max_lag = self._members & sites.is_connected, self._data.max_lag
-        is_expired = now >= self._start_time + sites.timing.hard_timeout + max_lag
-        if not is_expired and not sites.timing.has_timed_out(timer, awaited, now, max_lag):
+        """Until K sites have answered, no other round could do better, so no timeout runs."""
+        context, submissions, max_lag = self._context, self._data.submissions, self._data.max_lag
+        cohorts, has_submitted = submissions.cohorts, submissions.has_submitted
+        has_answered = has_submitted | self._select_finished()
+        if (answer_count := int(has_answered.sum())) < context.threshold:
             return None
-        survivors = submissions.cohorts.select_survivors(submissions.has_submitted)
-        meets_floors = submissions.cohorts.meets_floors(survivors)
-        if not meets_floors and not is_expired and self._may_meet_floors(awaited, now):
+        if answer_count > self._answer_count:
+            self._answer_count, self._progress_time = answer_count, now
+            self._quorum_time = min(self._quorum_time, now)
+        awaited = self._members & ~has_answered
+        if awaited.any() and now < min(self._quorum_time + max_lag, self._data.commit_time):
             return None
-        sites.suspect_silent_sites(timer)
-        self._context.estimates.record_submissions(timer, awaited, now)
-        if not meets_floors:
-            return RoundEvent.FAILED
-        self._log_commit(survivors, now)
-        return RoundEvent.COMPLETED
-
-    def _may_meet_floors(self, awaited: BoolArray, now: float) -> bool:
-        """Late submissions are cheaper than a retry, so wait for as long as some still arrive."""
-        timer, submissions = self._timer, self._data.submissions
-        timeout = _IDLE_TIMEOUT_SECONDS + self._context.sites.timing.queueing_delay
-        if timer.reference_time is not None and now >= timer.last_response_time + timeout:
-            return False
-        possible = submissions.has_submitted | awaited & ~timer.has_responded
-        return submissions.cohorts.meets_floors(submissions.cohorts.select_survivors(possible))
+        missing = self._members & ~has_submitted
+        if cohorts.meets_floors(survivors := cohorts.select_survivors(has_submitted)):
+            context.record_dropouts(int((missing & ~awaited).sum()), answer_count)
+            self._log_commit(survivors, now)
+            return RoundEvent.COMPLETED
+        # Late submissions are cheaper than a retry, so the round waits while they keep arriving.
+        if now < self._progress_time + max_lag and cohorts.meets_floors(
+            cohorts.select_survivors(has_submitted | awaited)
+        ):
+            return None
+        context.record_dropouts(int(missing.sum()), answer_count)
+        self._data.missing_members = missing
+        return RoundEvent.FAILED
 
     def _log_commit(self, survivors: BoolArray, now: float) -> None:
         context, data = self._context, self._data
         commit = data.submissions.create_commit(survivors)
         context.outbox.log_event(commit, now)
         data.exchange = RevealExchange(context, data.plan, commit, data.preparation)
-        sites = context.sites
-        data.exchange.has_plan |= (
-            self._timer.asked & sites.is_synchronized & (sites.joined_times <= self._start_time)
-        )
+        has_connection = context.sites.joined_times <= self._start_time
+        has_connection &= context.sites.is_synchronized
+        data.exchange.has_plan |= data.submissions.cohorts.participants & has_connection

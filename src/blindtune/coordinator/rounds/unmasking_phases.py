@@ -70,8 +70,12 @@ class SealedSharesPhase(_SeedRecoveryPhase):
                 sites.has_wrong_pads |= exchange.unmasking.find_wrong_pad_owners(*shares)
             sites.has_corrupt_seal[collector.suspect_indices] = True
         else:
-            timeout = 2 * sites.timing.round_trip + _SEALED_MARGIN_SECONDS
-            if collector.can_reach_quorum(sites.is_connected) and now < self._start_time + timeout:
+            timeout = 2 * sites.barriers.round_trip + _SEALED_MARGIN_SECONDS
+            # Until K sites have read the commit, further requests would only queue behind it.
+            is_overdue = sites.barriers.quorum_index >= self._barrier_index
+            is_overdue &= now >= self._start_time + timeout
+            awaited = sites.is_connected & ~self._select_finished()
+            if collector.can_reach_quorum(awaited) and not is_overdue:
                 return None
             exchange.lacks_participants = True
         return RoundEvent.FAILED
@@ -140,7 +144,7 @@ class RepairPhase(_SeedRecoveryPhase):
         receivers &= sites.is_connected & ~self._has_request
         self._has_request |= receivers
         self._context.outbox.broadcast_message(receivers, repair.request)
-        return RoundEvent.FAILED if now >= self._start_time + sites.timing.hard_timeout else None
+        return RoundEvent.FAILED if now >= self._start_time + sites.barriers.hard_timeout else None
 
 
 class MaskRemovalPhase(PhaseHandler):

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import os
 import time
 from collections.abc import AsyncIterator, Coroutine
 
@@ -13,7 +12,7 @@ from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.effects import ProposalRequest
 from blindtune.coordinator.leader.commands import Command, NotLeaderError
 from blindtune.coordinator.leader.core import LeaderCore
-from blindtune.coordinator.leader.resignation import ResignationPolicy, count_reachable_datasets
+from blindtune.coordinator.leader.resignation import ResignationPolicy
 from blindtune.coordinator.runtime.gateway.hub import SiteGateway
 from blindtune.coordinator.runtime.leader_clock import LeaderClock
 from blindtune.coordinator.runtime.log_writer import LogWriter
@@ -22,8 +21,9 @@ from blindtune.coordinator.runtime.search_router import SearchRouter
 from blindtune.coordinator.runtime.search_service import serve_request
 from blindtune.coordinator.runtime.state_loader import StateLoader
 from blindtune.coordinator.runtime.unmasking_pool import UnmaskingPool
-from blindtune.coordinator.scheduling.config import create_config
+from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.study import Study
 from blindtune.deployment.kits import ReplicaKit
 from blindtune.protocol import records
 from blindtune.protocol.mask_removal import MaskRemoval
@@ -60,7 +60,7 @@ class Replica:
         self._core: LeaderCore | None = None
         self._writer: LogWriter | None = None
         self._tasks: list[asyncio.Task[None]] = []
-        self._resignation = ResignationPolicy()
+        self._resignation = ResignationPolicy(kit.roster)
         self._clock = LeaderClock(
             lambda: store.list_peer_times() + self.gateway.list_site_times(),
             kit.roster.minimum_cohort_size,
@@ -88,11 +88,11 @@ class Replica:
             return self._core.get_slot_utilization()
         return np.full(self.kit.roster.site_count, np.nan)
 
-    def get_awaited_sites(self, dataset_name: str) -> IntArray:
-        """Return the sites without which the leader starts no new trial on the dataset."""
-        if self._core is not None:
-            return self._core.get_awaited_sites(dataset_name)
-        return np.zeros(0, np.int64)
+    def get_awaited_sites(self, study: Study) -> IntArray:
+        """Return the sites without which no new trial of `study` starts."""
+        state = self._loader.state
+        connected = self.gateway.get_responsive_mask() & self.get_connected_mask()
+        return Serving(state).find_awaited_sites(study, connected[: state.roster.site_count])
 
     def describe_problem(self) -> str | None:
         """Return why this replica is not ready to stand in for another one, or None."""
@@ -167,7 +167,7 @@ class Replica:
     async def _publish_priority(self) -> None:
         while True:
             sites = self.gateway.get_responsive_mask()
-            self.store.set_priority(count_reachable_datasets(self.kit.roster, sites))
+            self.store.set_priority(self._resignation.compute_priority(self._loader.state, sites))
             await asyncio.sleep(_PRIORITY_INTERVAL_SECONDS)
 
     async def _apply_next_entries(self) -> None:
@@ -226,14 +226,13 @@ class Replica:
         async with self._state_lock:
             self._writer = writer
             self._start_clock(writer)
-            config, now = create_config(len(os.sched_getaffinity(0))), self._clock.get_time()
-            core = LeaderCore(self._loader.state, self.kit.roster, term, now, config=config)
+            core = LeaderCore(self._loader.state, self.kit.roster, term, self._clock.get_time())
             self._core = core
             for site_index in np.flatnonzero(self.gateway.get_connected_mask()).tolist():
                 core.handle_connect(site_index)
             self._run_step(core, writer)
         self._start_workers()
-        self._resignation.start_term()
+        self._resignation.start_term(time.monotonic())
         while not (reason := self._find_resignation_reason(core)):
             await asyncio.sleep(_MIN_STEP_SECONDS)
             with contextlib.suppress(TimeoutError):
@@ -274,9 +273,9 @@ class Replica:
     def _find_resignation_reason(self, core: LeaderCore) -> str | None:
         if self._clock.is_ahead:
             return "the log's time is ahead of most replicas and sites"
-        has_quorum = count_reachable_datasets(self.kit.roster, core.sites.is_synchronized) > 0
-        if self._resignation.should_resign(self.store.is_outranked(), has_quorum, time.monotonic()):
-            return "fewer than K sites reach this replica, and they reach another"
+        is_outranked, synchronized = self.store.is_outranked(), core.sites.is_synchronized
+        if self._resignation.should_resign(is_outranked, synchronized, time.monotonic()):
+            return "the sites that reach another replica can serve more studies"
         return None
 
     def _run_step(self, core: LeaderCore, writer: LogWriter) -> None:

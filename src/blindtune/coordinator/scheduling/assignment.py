@@ -1,163 +1,169 @@
-"""Chooses the groups that train an evaluation, and replaces those that drop out."""
+"""Chooses the groups that train an offer, and replaces those that drop out (rule 7)."""
 
 import math
-from dataclasses import dataclass
 
 import numpy as np
 
-from blindtune.coordinator.scheduling.forecast import Forecast
+from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.groups import Groups
-from blindtune.coordinator.scheduling.progress import READY
+from blindtune.coordinator.scheduling.progress import ENDED, READY, STARTED, Progress
+from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import encode_bitmap, pack_rows
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.search.advice import Steps
 
-
-@dataclass(frozen=True)
-class Batch:
-    """Steps that open together, all of one kind if sites have queues. `seconds` is by site."""
-
-    study: Study
-    indices: IntArray
-    steps: Steps
-    log_costs: FloatArray
-    seconds: FloatArray
+# A site holds a running and a queued offer per slot.
+_OFFERS_PER_SLOT = 2
+# An assignment exceeds K by this fraction.
+_MARGIN = 0.1
 
 
 class Assigner:
     """Makes the assignments of one step, each on the queues that the earlier ones leave."""
 
-    def __init__(self, forecast: Forecast) -> None:
-        self._forecast = forecast
-        self._context, self._progress = forecast.context, forecast.progress
-        self._queues = forecast.queues
-        self._reserved = np.zeros_like(forecast.reachable)
-        counts = np.sort(forecast.progress.slot_counts[forecast.context.sites.is_synchronized])
-        self.has_queues = bool(np.isfinite(counts).any())
-        self.median_slot_count = float(counts[len(counts) // 2]) if len(counts) else 0.0
-        self._assigned_ids: dict[bytes, list[IntArray]] = {}
+    def __init__(self, context: SchedulerContext, progress: Progress, slots: SiteSlots) -> None:
+        self._context, self._progress, self._slots = context, progress, slots
+        self._has_limit = np.isfinite(slots.counts)
+        self._is_reserved = np.zeros_like(self._has_limit)
+        self._slowness = slots.compute_slowness()
+        self._loads, self._seconds = np.zeros((2, len(slots.counts)))
+        self._assignments: dict[bytes, list[IntArray]] = {}
+        self.has_queues = bool(self._has_limit.any())
+        if self.has_queues:
+            rows = np.flatnonzero(
+                (context.state.trials.assigned & pack_rows(self._has_limit)).any(1)
+            )
+            statuses = progress.get_statuses(rows)
+            is_pending = progress.select_pending(rows, statuses)
+            # On average, half of a running training is done.
+            work = slots.compute_row_work(rows) * np.where(statuses & STARTED, 0.5, 1)
+            self._loads += is_pending.sum(axis=0)
+            self._seconds += (work * is_pending).sum(axis=0) * self._slowness
 
     def select_eligible(self, study: Study) -> BoolArray:
-        """Return the sites that can train for `study`."""
-        members = self._context.groups[study.terms.dataset].dataset.active_mask
-        is_serving = ~self._progress.select_decliners(study.index)
-        return members & is_serving & self._forecast.reachable & self._context.sites.is_synchronized
+        """Return the responding sites that have not declined `study`."""
+        is_serving = self._progress.get_study_declines(study.index) == 0
+        return np.asarray(
+            study.dataset.active_mask & is_serving & self._context.sites.is_responding
+        )
 
-    def admit_batch(self, batch: Batch, demand: int) -> BoolArray | None:
-        """The admission test. Return the batch's sites, or None if their queues are too long.
+    def select_idle(self, offer_count: int) -> BoolArray:
+        """Return the sites with free slots for `offer_count` more trainings."""
+        return np.asarray(self._loads + offer_count <= self._slots.counts)
+
+    def _predict_finish_times(self, work: FloatArray, candidates: BoolArray) -> FloatArray:
+        waits = np.where(self.select_idle(1), 0, self._seconds / self._slots.counts)
+        return np.where(candidates, waits + work * self._slowness, np.inf)
+
+    def choose_sites(
+        self, study: Study, steps: Steps, work: FloatArray, demand: int
+    ) -> BoolArray | None:
+        """Return the sites for `steps` of one kind, or None if too few queues have room.
 
         A group with free slots for the whole `demand` of evaluations trains even if not needed.
         """
-        context, config, timing = self._context, self._context.config, self._progress.timing
-        study, steps, queues = batch.study, batch.steps, self._queues
-        is_free = np.isinf(queues.slot_counts) | self._progress.select_decliners(study.index)
+        groups, eligible = (
+            self._context.serving.groups[study.terms.dataset],
+            self.select_eligible(study),
+        )
+        # An offer costs nothing at a site without a queue. One that declined may accept it later.
+        is_free = ~self._has_limit | (self._progress.get_study_declines(study.index) > 0)
+        sites: BoolArray = is_free & study.dataset.active_mask
         if not self.has_queues:
-            return is_free & study.dataset.active_mask
-        epochs = study.count_epochs(steps.rungs, steps.is_confirmation)
-        deadline = float(study.compute_deadline_seconds(epochs)[0])
-        groups, seconds = context.groups[study.terms.dataset], batch.seconds.max(axis=0)
-        allowed_seconds = deadline - float(context.compute_reserve(deadline))
-        eligible = self.select_eligible(study)
-        # Without a margin, the work of sites that have just left must be reassigned first.
-        has_left = self._forecast.reachable & ~context.sites.is_synchronized
-        if eligible.sum() < context.assignment_size and has_left @ study.dataset.active_mask:
-            return None
-        if (capable := eligible & (seconds <= allowed_seconds)).sum() < groups.minimum_size:
+            return sites
+        deadline = study.compute_deadline_seconds(
+            study.count_epochs(steps.rungs, steps.is_confirmation)
+        )
+        whole_size = min(groups.minimum_size, int(groups.count_whole(eligible)))
+        capable = eligible & (work * self._slowness < deadline[0] / 2) & ~self._is_reserved
+        if groups.count_whole(capable) < groups.minimum_size:
             capable = eligible
-        idle_times = np.where(capable, seconds, np.inf)
-        limit = float(idle_times[self._select_earliest(groups, idle_times)].max())
-        safety = max(
-            config.deadline_safety, math.exp(2 * timing.costs[study.index].variance ** 0.5)
-        )
-        waits = queues.predict_waits(deadline)
-        ahead = (1 + config.lookahead) * limit + context.engine.get_durations().retry
-        limit = max(limit, min(ahead, allowed_seconds / safety))
-        waits[queues.select_at_deadline_risk(deadline, seconds, safety) | self._reserved] += (
-            limit + deadline
-        )
-        sites = self._select_earliest(groups, idle_times + waits)
-        if (idle_times + waits)[sites].max() > limit:
+        spare_counts = _OFFERS_PER_SLOT * self._slots.counts - self._loads
+        has_room = capable & (spare_counts > 0)
+        if groups.count_whole(has_room) < whole_size or has_room.sum() < groups.minimum_size:
             return None
-        if steps.is_complete[0]:
-            is_timely = safety * waits + seconds <= np.maximum(allowed_seconds, seconds)
-            if steps.is_confirmation[0]:
-                factor = timing.get_error_factors(study.index, config.overdue_deviations)
-                capable = eligible & (seconds <= factor * allowed_seconds)
-                is_measured = timing.sample_counts[study.index] > 0
-                is_timely &= (waits == 0) | is_measured
-                if (capable & ~is_timely).any():
-                    self._reserved |= capable & ~(is_timely & is_measured)
-                    return None
-                sites |= capable
-            sites |= groups.select_whole(capable & is_timely)
-        sites |= groups.select_whole(eligible & (queues.free_counts >= demand) & (waits == 0))
-        least_seconds = self._forecast.assume_seconds(study.index, deadline)
-        self._queues = queues.add_trainings(deadline, batch.seconds.clip(least_seconds) * sites)
-        return sites | (is_free & groups.dataset.active_mask)
+        if steps.is_confirmation[0]:
+            # Its deadline starts with K results, so it must not be far back in a slow site's queue.
+            is_slow = eligible & (work * self._slowness < deadline[0])
+            is_slow &= self._predict_finish_times(work, eligible) > deadline[0] / 2
+            if not (is_slow & (spare_counts <= 0)).any():
+                return study.dataset.active_mask
+            self._is_reserved |= is_slow
+            return None
+        # The margin, and the slow groups of a complete evaluation, may queue one more offer.
+        has_room = capable & (spare_counts >= 0)
+        sites |= _select_earliest(groups, self._predict_finish_times(work, has_room))
+        is_optional = spare_counts >= 0 if steps.is_complete[0] else self.select_idle(demand)
+        return sites | groups.select_whole(eligible & is_optional & ~self._is_reserved)
 
-    def _select_earliest(self, groups: Groups, times: FloatArray) -> BoolArray:
-        size, factor = self._context.assignment_size, self._context.config.straggler_factor
-        return groups.select_earliest(times, size, factor)
+    def add_load(self, sites: BoolArray, work: FloatArray) -> None:
+        """Count trainings with `work`, of shape (evaluations, sites), in the queues of `sites`."""
+        self._loads += sites * len(work)
+        self._seconds += sites * work.sum(axis=0) * self._slowness
 
-    def widen_assignments(self) -> None:
+    def replace_lost_sites(self, now: float) -> None:
         """Restore the margin of the evaluations that have lost sites."""
-        context, trials = self._context, self._context.state.trials
-        is_partly_assigned = trials.assigned != pack_rows(context.state.roster.active_mask)
-        all_rows = np.flatnonzero((trials.round_id == 0) & is_partly_assigned.any(axis=1))
+        context, progress, trials = self._context, self._progress, self._context.state.trials
+        is_partial = (trials.assigned != pack_rows(context.state.roster.active_mask)).any(axis=1)
+        all_rows = np.flatnonzero((trials.round_id == 0) & is_partial)
         for groups, rows in context.split_by_dataset(all_rows):
-            rows = rows[
-                (trials.assigned[rows] != pack_rows(groups.dataset.active_mask)).any(axis=1)
-            ]
-            if not len(rows):
+            rows = rows[(trials.assigned[rows] != pack_rows(groups.dataset.active_mask)).any(1)]
+            if not self.has_queues:  # The previous leader logged an offer without its assignment.
+                sites = groups.dataset.active_mask
+                self.assign_sites(trials.evaluation_ids[rows], sites, sites)
                 continue
-            ready = (self._progress.site_status[rows] == READY) & self._forecast.reachable
-            viable = ready | np.isfinite(self._forecast.predict_reports(rows))
-            has_margin = groups.count_whole(viable) >= groups.minimum_size
-            has_margin &= viable.sum(axis=1) >= context.assignment_size
-            has_margin |= groups.count_whole(ready) >= groups.minimum_size
-            for index in np.flatnonzero(~has_margin | trials.is_confirmation[rows]):
-                self._widen_assignment(groups, rows[index : index + 1], viable[index])
+            statuses = progress.get_statuses(rows)
+            ready = (statuses & READY > 0) & context.sites.is_expected
+            pending = progress.select_pending(rows, statuses) & context.sites.is_expected
+            # A training that has taken half of the deadline may not finish within it.
+            is_late = now > trials.deadline[rows] - progress.deadline_seconds[rows] / 2
+            viable = ready | (pending & ~is_late[:, None])
+            is_short = groups.count_whole(viable) < groups.minimum_size
+            is_short |= viable.sum(axis=1) < _get_assignment_size(groups)
+            is_short &= groups.count_whole(ready) < groups.minimum_size
+            for index in np.flatnonzero(is_short).tolist():
+                self._replace_sites(groups, rows[index : index + 1], viable[index])
 
-    def _widen_assignment(self, groups: Groups, row: IntArray, viable: BoolArray) -> None:
-        context, progress, now = self._context, self._progress, self._forecast.now
-        trials = context.state.trials
-        study = context.state.studies[trials.study_indices[row[0]]]
-        assigned = context.unpack_sites(trials.assigned[row[0]])
-        deadline, seconds = trials.deadline[row[0]] - now, progress.predict_seconds(row)[0]
-        waits = self._queues.predict_waits(deadline)
-        deviation_count = context.config.overdue_deviations
-        safety = float(progress.timing.get_error_factors(study.index, deviation_count))
-        # A queued training that may not finish would only make the ones behind it late.
-        candidates = np.where(waits > 0, safety, 1) * (waits + seconds) <= deadline
-        candidates &= self.select_eligible(study) & ~assigned
-        candidates &= ~self._queues.select_at_deadline_risk(deadline, seconds, safety)
-        times = np.where(viable, 0, np.where(candidates, waits + seconds, np.inf))
-        selected = self._select_earliest(groups, times)
-        if trials.is_confirmation[row[0]]:
-            selected |= viable | candidates
-        self._queues = self._queues.add_trainings(deadline, seconds[None] * (selected & ~assigned))
-        sites = assigned | selected | (progress.select_decliners(study.index))
+    def _replace_sites(self, groups: Groups, row: IntArray, viable: BoolArray) -> None:
+        context, trials = self._context, self._context.state.trials
+        assigned, status = (
+            context.unpack_sites(trials.assigned[row])[0],
+            self._progress.get_statuses(row)[0],
+        )
+        eligible = self.select_eligible(context.state.studies[trials.study_indices[row[0]]])
+        work = self._slots.compute_row_work(row)
+        times = np.where(viable, 0, self._predict_finish_times(work[0], eligible & ~assigned))
+        added = _select_earliest(groups, times) & ~assigned
         # The other members of a group with a dropout start nothing that will close without them.
-        is_intact = groups.select_whole(progress.site_status[row[0]] <= READY)
-        is_queued = progress.select_pending(row)[0] & np.isnan(progress.start_age[row[0]])
-        kept = sites & (is_intact | ~is_queued | np.isinf(progress.slot_counts))
-        remaining = kept & (viable | selected)
+        is_intact = groups.select_whole(status & (ENDED & ~READY) == 0)
+        kept = added | (assigned & (is_intact | (status > 0) | ~self._has_limit))
+        remaining = kept & (viable | added)
         has_cohort = groups.count_whole(remaining) >= groups.minimum_size
-        if has_cohort and remaining.sum() >= context.assignment_size:
-            sites = sites if trials.is_confirmation[row[0]] else kept
-        if (sites != assigned).any():
-            self.assign_sites(trials.evaluation_ids[row], sites)
+        if not has_cohort or remaining.sum() < _get_assignment_size(groups):
+            kept = added | assigned
+        if (kept != assigned).any():
+            self.assign_sites(trials.evaluation_ids[row], kept, added & self.select_idle(1))
+            self.add_load(added, work)
 
-    def assign_sites(self, evaluation_ids: IntArray, sites: BoolArray) -> None:
-        """Note an assignment for `log_assignments`."""
-        self._assigned_ids.setdefault(encode_bitmap(sites), []).append(evaluation_ids)
+    def assign_sites(self, evaluation_ids: IntArray, sites: BoolArray, idle: BoolArray) -> None:
+        """Note an assignment for `log_assignments`. Its `idle` sites start at once."""
+        if not len(evaluation_ids):
+            return
+        self._assignments.setdefault(encode_bitmap(sites), []).append(evaluation_ids)
+        self._progress.mark_sites(evaluation_ids, sites & idle & self._has_limit, STARTED)
 
-    def log_assignments(self) -> None:
+    def log_assignments(self, now: float) -> None:
         """Log one record for each distinct set of sites."""
-        context, now = self._context, self._forecast.now
-        for sites, parts in self._assigned_ids.items():
-            ids = np.sort(np.concatenate(parts))
-            context.outbox.log_event(records.EvaluationsAssigned(ids, sites), now)
-            self._progress.assigned_time[context.state.trials.find_rows(ids)] = now
+        for sites, parts in self._assignments.items():
+            event = records.EvaluationsAssigned(np.sort(np.concatenate(parts)), sites)
+            self._context.outbox.log_event(event, now)
+
+
+def _get_assignment_size(groups: Groups) -> int:
+    return groups.minimum_size + math.ceil(_MARGIN * groups.minimum_size)
+
+
+def _select_earliest(groups: Groups, times: FloatArray) -> BoolArray:
+    return groups.select_earliest(times, _get_assignment_size(groups))

@@ -2,11 +2,30 @@
 
 import functools
 import math
+from typing import NamedTuple
 
 import numpy as np
 
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+
+# A group keeps up if it takes at most this many times as long as most.
+STRAGGLER_FACTOR = 1.5
+# A safe cohort aborts its round with at most this probability.
+_ABORT_PROBABILITY = 2e-3
+# A margin costs time or exposure, so a first attempt has none if it aborts less often than this.
+_FIRST_ABORT_PROBABILITY = 0.1
+
+
+class Margins(NamedTuple):
+    """A round rarely loses more than `slack` sites, or takes a cohort of `safe_size` below K.
+
+    A first attempt aims at `first_size`.
+    """
+
+    slack: int
+    safe_size: int
+    first_size: int
 
 
 @functools.lru_cache(maxsize=256)
@@ -21,7 +40,7 @@ def _compute_binomial_quantile(trial_count: int, probability: float, tail_bound:
     return trial_count
 
 
-def compute_slack(
+def _compute_slack(
     site_count: int, group_size: int, dropout_probability: float, tail_bound: float
 ) -> int:
     """Return the most sites that a cohort loses in a round, but for `tail_bound`."""
@@ -47,6 +66,14 @@ class Groups:
         # Row i has each group's member i. Smaller groups repeat their members.
         self._members = np.array([np.resize(each, self.largest_size) for each in groups]).T
 
+    def compute_margins(self, site_count: int, dropout_probability: float) -> Margins:
+        """Return the margins for a round of `site_count` sites."""
+        size, losses = self.minimum_size, (self.largest_size, dropout_probability)
+        slack = _compute_slack(site_count, *losses, _ABORT_PROBABILITY)
+        safe_size = size + _compute_slack(size + slack, *losses, _ABORT_PROBABILITY)
+        needs_margin = _compute_slack(size, *losses, _FIRST_ABORT_PROBABILITY) > 0
+        return Margins(slack, safe_size, safe_size if needs_margin else size)
+
     def _select_groups(self, sites: BoolArray) -> BoolArray:
         return np.asarray(sites.take(self._members, axis=-1).all(axis=-2))
 
@@ -58,7 +85,7 @@ class Groups:
         """Return the number of sites in `select_whole`."""
         return np.asarray(self._select_groups(sites).astype(np.float32) @ self._sizes, np.int64)
 
-    def select_earliest(self, times: FloatArray, size: int, straggler_factor: float) -> BoolArray:
+    def select_earliest(self, times: FloatArray, size: int) -> BoolArray:
         """Return at least `size` sites, or all whose finish `times` are finite.
 
         These are the earliest whole groups that reach K. Further groups that keep up with them
@@ -69,7 +96,7 @@ class Groups:
         order = np.argsort(group_times, kind="stable")[: np.isfinite(group_times).sum()]
         ends = self._sizes[order].cumsum()
         is_needed = ends - self._sizes[order] < self.minimum_size
-        limit = straggler_factor * group_times[order[is_needed]].max(initial=0)
+        limit = STRAGGLER_FACTOR * group_times[order[is_needed]].max(initial=0)
         is_used = np.zeros(len(self._sizes), np.bool_)
         is_used[order] = is_needed | ((ends <= size) & (group_times[order] <= limit))
         selected: BoolArray = is_used[self._indices] & self._is_grouped

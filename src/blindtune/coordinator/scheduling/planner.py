@@ -2,143 +2,152 @@
 
 import numpy as np
 
+from blindtune.coordinator.rounds.barriers import QUEUE_SECONDS
 from blindtune.coordinator.rounds.interface import PreparedRound
 from blindtune.coordinator.scheduling.closing import ClosingRule
-from blindtune.coordinator.scheduling.context import SchedulerContext
-from blindtune.coordinator.scheduling.forecast import Forecast
+from blindtune.coordinator.scheduling.cohorts import DueCohorts, choose_cohorts
+from blindtune.coordinator.scheduling.context import SCAN_SECONDS, SchedulerContext
 from blindtune.coordinator.scheduling.groups import Groups
-from blindtune.coordinator.scheduling.packing import DueEvaluations, pack_rounds
-from blindtune.protocol.plan_builder import (
-    add_optional_members,
-    add_split_members,
-    create_plan,
-    split_all_groups,
-)
-from blindtune.schema.arrays import IntArray
+from blindtune.coordinator.scheduling.packing import pack_rounds
+from blindtune.coordinator.scheduling.progress import Progress
+from blindtune.protocol import plan_builder
+from blindtune.protocol.bitmaps import pack_rows
+from blindtune.schema.arrays import BoolArray, IntArray
 
-# Extra rounds take about this much link time at once, within the following number of rounds.
-_EXTRA_ROUND_SECONDS = 2.0
-_EXTRA_ROUND_RANGE = (2, 16)
-_MAX_PLAN_DELAY_SECONDS = 2.0
+# Simultaneous rounds take the link time of this many seconds of intervals, within these counts.
+_BURST_SECONDS, _BURST_RANGE = 3.0, (2, 16)
 _MAX_REPEATED_LOSS_COUNT = 0.3
 
 
 class RoundPlanner:
-    """Plans one round per dataset and interval, and extra rounds once per round's duration."""
+    """Plans each dataset's rounds once per interval, while the sites keep up with the last ones."""
 
-    def __init__(self, context: SchedulerContext) -> None:
-        self._context = context
-        self.attempt_time = self.next_plan_time = self._plan_time = self._next_extra_time = -np.inf
-        self._round_count = 0
-        self._has_tight_remainder = False
+    def __init__(self, context: SchedulerContext, progress: Progress) -> None:
+        self._context, self._progress = context, progress
+        self.closing = ClosingRule(context, progress)
+        self.attempt_time = self.next_plan_time = -np.inf
 
-    def expedite_retry(self) -> None:
-        """Let the evaluations of an aborted round be planned again without waiting."""
-        if self._context.congestion <= 1:
-            self.next_plan_time = self._next_extra_time = -np.inf
-
-    def plan_rounds(self, forecast: Forecast) -> None:
-        """Start the rounds that are due."""
-        context, now = self._context, forecast.now
-        trials, timing = context.state.trials, context.sites.timing
-        self.attempt_time, self.next_plan_time = now, now + context.config.scan_seconds
-        # Congested links or processors get fewer, fuller rounds.
-        delay = context.engine.get_durations().queueing_delay * context.congestion**2
-        if now < self._plan_time + min(delay * self._round_count, _MAX_PLAN_DELAY_SECONDS):
-            return
+    def plan_rounds(self, now: float) -> bool:
+        """Start the rounds that are due. Return whether there were any."""
+        context, trials, barriers = (
+            self._context,
+            self._context.state.trials,
+            self._context.sites.barriers,
+        )
+        # A plan would only wait behind the unanswered requests, while its cohorts go stale.
+        is_congested = now > barriers.unanswered_time + barriers.round_trip + QUEUE_SECONDS
+        if now < self.next_plan_time or is_congested:
+            return False
+        self.attempt_time, self.next_plan_time = now, now + SCAN_SECONDS
         # Congestion can pass at any time, so only the shortest round trip rules an attempt out.
-        least_seconds = 2 * timing.base_round_trip
-        has_time = trials.deadline > now + least_seconds + 3 * context.config.scan_seconds
-        has_sites = forecast.progress.ready_count >= context.state.roster.minimum_cohort_size
-        rows = np.flatnonzero(has_sites & has_time & (trials.round_id == 0))
-        datasets = context.split_by_dataset(rows)
-        for groups, each in sorted(datasets, key=lambda pair: trials.deadline[pair[1]].min()):
-            round_count = self._plan_dataset(forecast, groups, each)
-            if round_count:
-                self._plan_time, self._round_count = now, round_count
-                self.next_plan_time = now + max(context.round_interval, timing.round_trip / 2)
-            if self._has_tight_remainder:
-                self.next_plan_time = now + context.config.scan_seconds
-                self._has_tight_remainder = False
-            if round_count > 1:
-                seconds = context.engine.get_durations().release
-                self._next_extra_time = now + max(seconds, 3 * context.round_interval)
+        has_time = trials.deadline > now + 2 * barriers.base_round_trip + 3 * SCAN_SECONDS
+        has_sites = self._progress.ready_count >= context.state.roster.minimum_cohort_size
+        is_open = (trials.round_id == 0) & np.isfinite(trials.deadline)
+        datasets = context.split_by_dataset(np.flatnonzero(has_sites & has_time & is_open))
+        datasets.sort(key=lambda pair: trials.deadline[pair[1]].min())
+        if not sum(self._plan_dataset(groups, rows, now) for groups, rows in datasets):
+            return False
+        self.next_plan_time = now + max(context.round_interval, barriers.round_trip / 2)
+        return True
 
-    def _plan_dataset(self, forecast: Forecast, groups: Groups, rows: IntArray) -> int:
-        context, engine, now = self._context, self._context.engine, forecast.now
+    def _plan_dataset(self, groups: Groups, rows: IntArray, now: float) -> int:
+        context, engine, sites = self._context, self._context.engine, self._context.sites
         prepared, opened_times = engine.get_next_round(), context.state.trials.opened_time[rows]
         if not prepared or opened_times.max() >= prepared.opened_before:
             engine.request_rounds(1, now)
         if not prepared or not len(rows := rows[opened_times < prepared.opened_before]):
             return 0
-        available = prepared.participants & context.sites.select_responding()
-        due = ClosingRule(forecast, groups, rows, available).select_due()
-        pool_size = sum(each.plan is None for each in context.state.rounds.values())
-        extra_count = min(_EXTRA_ROUND_SECONDS / context.round_interval, pool_size - 1)
-        extra_count = 1 if context.congestion > 1 else np.clip(extra_count, *_EXTRA_ROUND_RANGE)
-        has_extra = now >= self._next_extra_time or due.is_urgent.any()
-        rounds = pack_rounds(due, int(extra_count * has_extra))
+        usable = prepared.participants & sites.is_responding & groups.dataset.active_mask
+        if (sites.is_responding > prepared.participants).any():
+            engine.request_rounds(1, now)
+        if not len(rows := rows[self.closing.select_due(groups, rows, usable, now)]):
+            return 0
+        is_closing = self.closing.select_closing(rows, now)
+        due = choose_cohorts(context, self._progress, groups, rows, usable, is_closing, now)
+        positions = np.flatnonzero(self._select_planned(groups, due, now))
+        round_limit = int(np.clip(_BURST_SECONDS / context.round_interval, *_BURST_RANGE))
+        round_seconds = 2 * sites.barriers.round_trip + QUEUE_SECONDS
+        rounds = pack_rounds(due, positions, round_limit, round_seconds)
         for count, positions in enumerate(rounds):
             prepared = engine.get_next_round()
-            if not prepared or not self._start_round(forecast, groups, prepared, due, positions):
+            if not prepared or not self._start_round(groups, prepared, due, positions, now):
                 engine.request_rounds(len(rounds) - count, now)
-                # They have no time for another interval, so they take the next prepared round.
-                self._has_tight_remainder = any(due.is_tight[np.concatenate(rounds[count:])])
                 return count
         return len(rounds)
 
+    def _select_planned(self, groups: Groups, due: DueCohorts, now: float) -> BoolArray:
+        """Extra rounds are costly, so a first attempt that needs one is batched for a fixed time.
+
+        Meanwhile its cohort usually becomes safe: above all after a failover or an outage, when
+        the first K sites have reported again and the others are about to.
+        """
+        context, progress, rows = self._context, self._progress, due.rows
+        trials, has_cohort = context.state.trials, due.sizes >= groups.minimum_size
+        due_times = np.where(has_cohort, np.minimum(progress.due_time[rows], now), np.inf)
+        progress.due_time[rows] = due_times
+        expected = trials.assigned[rows] & pack_rows(context.sites.is_expected)
+        possible_counts = np.bitwise_count(expected).sum(axis=1) - progress.lost_count[rows]
+        is_batched = ~due.is_safe & ((possible_counts > due.sites.sum(axis=1)) | due.is_safe.any())
+        seconds = 2 * context.sites.barriers.base_round_trip + context.round_interval
+        has_waited = (now >= due_times + seconds) | (due.remaining_seconds < 2 * seconds)
+        return np.asarray(has_cohort & (~is_batched | (has_waited & is_batched & has_cohort).any()))
+
     def _start_round(
         self,
-        forecast: Forecast,
         groups: Groups,
         prepared: PreparedRound,
-        due: DueEvaluations,
+        due: DueCohorts,
         positions: IntArray,
+        now: float,
     ) -> bool:
         """Return False if the round's participants give no evaluation its cohort."""
-        context, dataset = self._context, groups.dataset
-        trials, balances = context.state.trials, context.get_balances(dataset.name)
-        ready = due.ready[positions] & prepared.participants
-        # A site without exposure budget can only be in a whole group.
-        may_split = ready & (balances.remaining > 0)
-        is_split = due.is_last_attempt[positions] & (may_split.sum(axis=1) >= groups.minimum_size)
-        has_lowest_floor = is_split.any() or due.is_tight[positions].any()
-        if is_split.any():
-            is_planned = is_split
-            cohorts = split_all_groups(dataset, ready[is_planned], balances)
-        else:
-            sizes = groups.minimum_size + due.margins[positions]
-            sizes[groups.count_whole(due.ready[positions]) >= sizes] = 0
-            members = groups.select_whole(ready) | (may_split & (sizes > 0)[:, None])
-            is_planned = members.sum(axis=1) >= groups.minimum_size
-            cohorts = add_split_members(dataset, ready[is_planned], sizes[is_planned], balances)
-            optional = (ready & trials.is_confirmation[due.rows[positions], None])[is_planned]
-            if optional.any():
-                cohorts = add_optional_members(dataset, cohorts, optional, balances)
-        if not len(rows := due.rows[positions[is_planned]]):
+        context, dataset, size = self._context, groups.dataset, groups.minimum_size
+        trials, balances = context.state.trials, context.serving.get_balances(dataset.name)
+        sites, splits_groups = (
+            due.sites[positions] & prepared.participants,
+            due.splits_groups[positions[0]],
+        )
+        # A cohort of whole groups gets no split members for a site that this round lacks.
+        sizes = due.sizes[positions] * (
+            due.sizes[positions] > groups.count_whole(due.sites[positions])
+        )
+        members = sites & balances.can_split
+        if not splits_groups:
+            members = groups.select_whole(sites) | (members & (sizes > 0)[:, None])
+        is_planned = members.sum(axis=1) >= size
+        if not is_planned.any():
             return False
+        sites, positions = sites[is_planned], positions[is_planned]
+        rows = due.rows[positions]
+        if splits_groups:
+            cohorts = plan_builder.split_all_groups(dataset, sites, balances)
+        else:
+            cohorts = plan_builder.add_split_members(dataset, sites, sizes[is_planned], balances)
+        if (is_confirmation := trials.is_confirmation[rows]).any():
+            optional = sites & is_confirmation[:, None]
+            cohorts = plan_builder.add_optional_members(dataset, cohorts, optional, balances)
         # A confirmation is repeated rather than released without a late site, if that can succeed.
-        is_first = trials.is_confirmation[rows] & ~due.is_urgent[positions[is_planned]]
+        is_repeated = (
+            is_confirmation & (trials.plan_count[rows] == 0) & ~due.is_urgent[positions]
+        ).any()
         loss_count = context.engine.dropout_probability * dataset.active_count
-        slack = 0 if is_first.any() and loss_count < _MAX_REPEATED_LOSS_COUNT else due.slack
-        plan = create_plan(
+        slack = 0 if is_repeated and loss_count < _MAX_REPEATED_LOSS_COUNT else due.slack
+        plan = plan_builder.create_plan(
             prepared.round_id,
             prepared.participants,
             dataset,
             trials.evaluation_ids[rows],
             trials.study_indices[rows],
             cohorts,
-            len(prepared.participants) if has_lowest_floor else slack,
+            len(prepared.participants) if due.is_last_attempt[positions].any() else slack,
             context.state.catalog,
             balances,
-            groups.minimum_size,
-            trials.is_confirmation[rows],
+            size,
+            is_confirmation,
         )
-        forecast.progress.record_closings(rows[trials.plan_count[rows] == 0], forecast.now)
-        timing = context.sites.timing
-        lag = min(2 * float(timing.lags[ready.any(axis=0)].max()), timing.hard_timeout)
-        lag *= bool(due.has_slow_links[positions].any())
-        context.engine.start_round(plan, max(lag, context.config.tolerated_delay), forecast.now)
+        lag = float(context.sites.barriers.lags[sites.any(axis=0)].max())
+        lag *= 2 * bool(due.has_slow_links[positions[0]])
+        context.engine.start_round(plan, context.sites.max_lag + lag, now)
         if plan.split_members:
-            context.clear_balances()
+            context.serving.clear_balances()
         return True

@@ -1,132 +1,173 @@
-"""The scheduler's entry points, in the order of a leader's step, and their timers."""
+"""The scheduler's entry points, in the order of a leader's step, and their timers.
+
+docs/explanation-scheduling.md states the numbered rules, and argues P4 from them.
+"""
 
 import numpy as np
 
 from blindtune.coordinator.leader.drivers import StudyDrivers
-from blindtune.coordinator.scheduling.abandonment import find_declined, find_overdue
+from blindtune.coordinator.leader.study_end import find_site_shortage
 from blindtune.coordinator.scheduling.admission import Admission
-from blindtune.coordinator.scheduling.assignment import Assigner
-from blindtune.coordinator.scheduling.context import SchedulerContext
-from blindtune.coordinator.scheduling.forecast import Forecast
+from blindtune.coordinator.scheduling.context import SCAN_SECONDS, SchedulerContext
+from blindtune.coordinator.scheduling.deadlines import find_declined, find_overdue, start_deadlines
 from blindtune.coordinator.scheduling.planner import RoundPlanner
-from blindtune.coordinator.scheduling.progress import Progress
-from blindtune.protocol import records
-from blindtune.schema.arrays import IntArray
+from blindtune.coordinator.scheduling.progress import DECLINED, MISSED, READY, Progress
+from blindtune.coordinator.scheduling.slots import SiteSlots
+from blindtune.protocol import messages, records
+from blindtune.protocol.deadlines import HEARTBEAT_SECONDS
+from blindtune.schema.arrays import BoolArray, IntArray
 from blindtune.schema.study import Outcome, StudyState
 
-# Fractions of the shortest open deadline: the intervals of scans without changes, and of probes.
-_IDLE_SCAN_FRACTION, _PROBE_FRACTION = 0.002, 0.2
-_MAX_SCAN_SECONDS = _MIN_PROBE_SECONDS = 1.0
+# Without changes, the leader steps after this fraction of the shortest open deadline.
+_IDLE_STEP_FRACTION, _MAX_STEP_SECONDS = 0.002, 1.0
 
 
 class Scheduler:
-    """Decides who trains what, and when each evaluation closes.
-
-    Attributes:
-        step_interval: The longest time until the next step, in seconds.
-        has_changes: Something other than a report or a log entry requires a prompt step.
-    """
+    """Decides who trains what, and when each evaluation closes."""
 
     def __init__(self, context: SchedulerContext, drivers: StudyDrivers) -> None:
-        self._context = context
-        self._drivers = drivers
+        self._context, self._drivers = context, drivers
         self.progress = Progress(context)
-        self.admission = Admission(context, self.progress, drivers)
-        self.planner = RoundPlanner(context)
-        self.step_interval = context.config.scan_seconds
-        self.has_changes = True
-        self._log_index = 0
-        self._scan_time = self._admission_time = self._change_time = -np.inf
+        self.slots = SiteSlots(context, self.progress)
+        self.admission = Admission(context, self.progress, self.slots, drivers)
+        self._planner = RoundPlanner(context, self.progress)
+        self._scan_time = self._admission_time = -np.inf
+        self._change_time = np.inf
+        self._log_index = self._release_count = 0
+        self._has_traffic = self._needs_barrier = False
+
+    def record_change(self) -> None:
+        """Request a prompt admission and plan."""
+        self._change_time = np.inf
+
+    def handle_message(self, site_index: int, message: messages.SiteMessage, now: float) -> None:
+        """Apply a synchronized site's report."""
+        progress = self.progress
+        match message:
+            case messages.Ready():
+                if len(progress.add_report(site_index, message.evaluation_ids, READY)):
+                    self._planner.closing.exempt_times[site_index] = 0
+                self.slots.record_running(site_index, message.running_ids, now)
+                self._has_traffic = True
+            case messages.BarrierAnswer() if message.pending:
+                progress.add_answer(site_index, message)
+            case messages.Decline():
+                progress.add_decline(site_index, message.evaluation_ids, message.reason, now)
+            case messages.Abstain():
+                reason = messages.DeclineReason.TRAINER_FAILURE
+                progress.add_decline(site_index, message.evaluation_ids, reason, now)
+            case _:
+                return
+        self.record_change()
+
+    def reset_sites(self, sites: BoolArray) -> None:
+        """Forget the reports of `sites`, which are being sent `Sync`."""
+        self.progress.reset_sites(sites & np.isfinite(self._context.sites.joined_times))
+        self.slots.reset_sites(sites)
+        self._needs_barrier = True
 
     def close_evaluations(self, now: float) -> None:
-        """Apply the sites' reports, and close the evaluations that can get no release."""
+        """Close the evaluations that can get no release, and advance the rounds."""
+        self.admission.window.apply_answers()
+        if now >= self._scan_time + SCAN_SECONDS:
+            self._scan_time = now
+            self._abandon_late(now)
+        for failed in self._context.engine.advance_rounds(now):
+            self.progress.mark_sites(*failed, MISSED)
+            self._planner.next_plan_time = -np.inf
+
+    def _abandon_late(self, now: float) -> None:
         context, progress, trials = self._context, self.progress, self._context.state.trials
-        progress.responding_times[context.sites.select_responding()] = now
-        interval = max(context.config.scan_seconds, context.round_interval / 4)
-        if now < min(self._scan_time + interval, self.planner.next_plan_time):
-            return
-        self._scan_time = now
-        progress.apply_reports(now)
-        context.sites.timing.update_lags(now)
-        rows = find_overdue(context, progress, now)
+        rows = find_overdue(context, progress, np.isfinite(self.slots.counts), now)
         for driver in self._drivers.list_drivers(now) if len(rows) else []:
             if len(own_rows := rows[trials.study_indices[rows] == driver.study.index]):
                 driver.record_overdue_trainings(trials.opened_time[own_rows], now)
-        ids = trials.evaluation_ids
-        rows, has_failed = find_declined(context, progress)
-        self._abandon(ids[rows[has_failed]], now, has_failed=True)
-        self._abandon(ids[rows[~has_failed]], now)
         # The margin leaves time to log the abandonment before the deadline.
-        is_late = (
-            trials.deadline <= now + self._compute_idle_interval() + 2 * context.config.scan_seconds
-        )
-        is_lost = np.isin(trials.round_id, context.engine.find_unfinishable_round_ids(now))
-        self._abandon(trials.evaluation_ids[is_late | is_lost], now)
-
-    def _abandon(self, evaluation_ids: IntArray, now: float, has_failed: bool = False) -> None:
-        self._log_closing(
-            records.EvaluationsClosed(evaluation_ids, Outcome.ABANDONED, has_failed), now
-        )
+        is_late = trials.deadline <= now + self._compute_idle_interval() + 2 * SCAN_SECONDS
+        is_late |= progress.unserved_time + progress.deadline_seconds <= now
+        for round_id in context.engine.find_unfinishable_round_ids():
+            is_late |= trials.round_id == round_id
+        self._log_closing(trials.evaluation_ids[is_late], Outcome.ABANDONED, now)
 
     def cancel_evaluations(self, now: float) -> None:
         """Close the evaluations of cancelled studies."""
         studies, trials = self._context.state.studies, self._context.state.trials
-        indices = np.flatnonzero(np.bincount(trials.study_indices)).tolist()
-        cancelled = [
-            each for each in indices if studies[each].progress.state == StudyState.CANCELLED
-        ]
-        ids = trials.evaluation_ids[np.isin(trials.study_indices, cancelled)]
-        self._log_closing(records.EvaluationsClosed(ids, Outcome.CANCELLED), now)
+        for index in np.unique(trials.study_indices).tolist():
+            if studies[index].progress.state == StudyState.CANCELLED:
+                ids = trials.evaluation_ids[trials.study_indices == index]
+                self._log_closing(ids, Outcome.CANCELLED, now)
 
-    def _log_closing(self, event: records.EvaluationsClosed, now: float) -> None:
-        if len(event.evaluation_ids):
+    def _log_closing(
+        self, evaluation_ids: IntArray, outcome: Outcome, now: float, has_failed: bool = False
+    ) -> None:
+        if len(evaluation_ids):
+            event = records.EvaluationsClosed(evaluation_ids, outcome, has_failed)
             self._context.outbox.log_event(event, now)
             self._context.engine.abort_closed_rounds(now)
 
     def assign_evaluations(self, now: float) -> None:
-        """Replace the sites that dropped out, open new evaluations, and drive the studies."""
-        context = self._context
-        if now < self._admission_time + context.admission_interval:
+        """Offer new evaluations and advance the studies.
+
+        Each `Update` costs every site a write to its ledger, so offers join the one that announces
+        a release, and otherwise keep an interval.
+        """
+        context, progress = self._context, self.progress
+        interval = max(SCAN_SECONDS, context.round_interval / 2)
+        has_release = self._release_count < context.state.release_count
+        if now < self._admission_time + interval and not has_release:
             return
-        seconds, self._admission_time = now - self._admission_time, now
-        drivers = self._drivers.list_drivers(now)
-        context.set_studies([driver.study for driver in drivers])
-        self.progress.timing.retain_studies(context.studies)
-        assigner = Assigner(Forecast(context, self.progress, now))
-        assigner.widen_assignments()
-        self.admission.open_evaluations(assigner, seconds, now)
-        assigner.log_assignments()
-        self.admission.drive_studies(assigner.median_slot_count, now)
+        self._admission_time, self._release_count = now, context.state.release_count
+        context.serving.clear_balances()
+        progress.expire_reservations()
+        self._needs_barrier |= self.admission.offer_steps(now)
+        start_deadlines(context, progress, np.isfinite(self.slots.counts), now)
+        trials, size = context.state.trials, context.state.roster.minimum_cohort_size
+        can_serve = context.serving.can_serve
+        for driver, demand in self.admission.count_demands(now).items():
+            declines = progress.get_study_declines(driver.study.index)
+            if shortage := find_site_shortage(driver.study, declines, can_serve, size):
+                self._cancel_unservable(driver.study.index, now)
+            driver.advance_study(demand, shortage, now)
+        rows, has_failed = find_declined(context, progress)
+        ids = trials.evaluation_ids[rows]
+        self._log_closing(ids[has_failed], Outcome.ABANDONED, now, has_failed=True)
+        self._log_closing(ids[~has_failed], Outcome.ABANDONED, now)
+
+    def _cancel_unservable(self, study_index: int, now: float) -> None:
+        """An ending study keeps the evaluations that enough sites accepted before they declined."""
+        state, trials = self._context.state, self._context.state.trials
+        rows = np.flatnonzero((trials.study_indices == study_index) & (trials.round_id == 0))
+        accepted = self.progress.get_statuses(rows) & DECLINED == 0
+        site_sets, indices = np.unique(accepted, axis=0, return_inverse=True)
+        study, can_serve = state.studies[study_index], self._context.serving.can_serve
+        is_servable = np.array([can_serve(study, sites) for sites in site_sets], np.bool_)
+        ids = trials.evaluation_ids[rows[~is_servable[indices.ravel()]]]
+        self._log_closing(ids, Outcome.CANCELLED, now)
 
     def plan_rounds(self, now: float) -> None:
-        """Start the rounds that are due, and set `step_interval`."""
-        context, sites, planner = self._context, self._context.sites, self.planner
-        if now >= planner.next_plan_time:
-            planner.plan_rounds(Forecast(context, self.progress, now))
-            # Only rounds clear a suspicion or a delay, or tell a cut link from a long training.
-            is_stale = context.congestion > 1 or (sites.is_suspected & sites.is_synchronized).any()
-            seconds = (
-                0
-                if is_stale and context.studies
-                else _PROBE_FRACTION * self._find_shortest_deadline()
-            )
-            context.engine.probe_sites(max(seconds, _MIN_PROBE_SECONDS), now)
-        if self.has_changes or self._log_index != context.state.log_index:
-            self.has_changes, self._log_index, self._change_time = (
-                False,
-                context.state.log_index,
-                now,
-            )
-        change_time = max(self._change_time, self.progress.report_times.max())
-        if change_time >= min(self._admission_time, planner.attempt_time):
-            self.step_interval = min(planner.next_plan_time - now, context.config.scan_seconds)
-        else:
-            self.step_interval = self._compute_idle_interval()
+        """Start the rounds that are due, open the next ones, and end the step with a barrier."""
+        context, barriers = self._context, self._context.sites.barriers
+        self._needs_barrier |= self._planner.plan_rounds(now)
+        context.engine.open_rounds(now)
+        if self._log_index != context.state.log_index:
+            self._log_index, self._change_time = context.state.log_index, now
+            self._has_traffic = True
+        self._change_time = min(self._change_time, now)
+        interval = 1.2 * context.round_interval if self._has_traffic else np.inf
+        is_due = now >= barriers.last_sent_time + min(interval, HEARTBEAT_SECONDS)
+        if (is_due or self._needs_barrier) and context.sites.is_synchronized.any():
+            index = barriers.start_barrier(now)
+            barrier = messages.Barrier(index, self.progress.create_query(index))
+            context.outbox.broadcast_message(context.sites.is_synchronized, barrier)
+            self._has_traffic = self._needs_barrier = False
 
-    def _find_shortest_deadline(self) -> float:
-        trials = self._context.state.trials
-        return float((trials.deadline - trials.opened_time).min(initial=np.inf))
+    def get_step_interval(self) -> float:
+        """Return the longest time until the next step, in seconds."""
+        is_current = self._change_time < min(self._admission_time, self._planner.attempt_time)
+        return (
+            self._compute_idle_interval() if is_current and not self._has_traffic else SCAN_SECONDS
+        )
 
     def _compute_idle_interval(self) -> float:
-        seconds = min(_IDLE_SCAN_FRACTION * self._find_shortest_deadline(), _MAX_SCAN_SECONDS)
-        return max(seconds, self._context.config.scan_seconds)
+        seconds = _IDLE_STEP_FRACTION * self.progress.deadline_seconds.min(initial=np.inf)
+        return float(np.clip(seconds, SCAN_SECONDS, _MAX_STEP_SECONDS))

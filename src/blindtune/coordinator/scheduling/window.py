@@ -1,54 +1,62 @@
-"""Flow control: limits the open evaluations to what the links and processors can release."""
+"""Rule 8: one window limits admission. The sites' answers open it, as in TCP Vegas."""
 
-import math
+from collections import deque
+from typing import NamedTuple
 
-import numpy as np
+from blindtune.coordinator.rounds.barriers import Barriers
 
-from blindtune.coordinator.scheduling.config import SchedulerConfig
-from blindtune.schema.arrays import FloatArray
-
-_AVERAGE_SECONDS = 3.0
-# The window assumes that the releases can grow by this fraction of the opening rate: while
-# evaluations get their rounds promptly, and while they do not.
-_ADDED_RATE_FRACTIONS = (0.3, 0.1)
-_MIN_RATE = 50.0
-_RELEASE_RATE_RANGE = (0.8, 1.5)
+_INITIAL_SIZE, _MIN_SIZE = 2000.0, 16.0
+_MAX_GROWTH = 2.0
+# Rounds become fewer at a shorter delay, because most of their cost is fixed.
+_QUEUE_SECONDS = 1.0
 
 
-class InFlightWindow:
-    """Admits what the recent releases show can be released well within the deadlines.
+class _Offers(NamedTuple):
+    """The offers of one step, with the number in flight and the window's size after them."""
 
-    Attributes:
-        rate: The most evaluations that open per second. A round's messages queue behind a burst.
+    barrier_index: int
+    offer_count: int
+    in_flight_count: int
+    window_size: float
+
+
+class OfferWindow:
+    """`size` is how many offers the sites can read within a round trip and `_QUEUE_SECONDS`.
+
+    As many releases share their links and processors meanwhile. Releases alone are more than twice
+    as fast, so half of a closing window releases what the whole of it admits.
     """
 
-    def __init__(self, config: SchedulerConfig, release_count: int, release_rate: float) -> None:
-        """`release_rate` is that of the previous leader."""
-        self._config = config
-        self._release_count, self._release_rate = release_count, release_rate
-        self.rate = max(config.initial_rate, release_rate)
+    def __init__(self, barriers: Barriers, open_count: int) -> None:
+        """A new leader's sites have shown that they can carry the `open_count` evaluations."""
+        self._barriers = barriers
+        self._in_flight: deque[_Offers] = deque()
+        self._in_flight_count = 0
+        self.size = max(_INITIAL_SIZE, min(open_count / 4, 2 * _INITIAL_SIZE))
 
-    def count_free(self, open_deadlines: FloatArray, deadline: float, has_backlog: bool) -> int:
-        """Return how many evaluations with `deadline` may open. Deadlines count from openings."""
-        added_rate = min(self.rate, self._config.initial_rate) * _ADDED_RATE_FRACTIONS[has_backlog]
-        capacity = (self._release_rate + added_rate) / self._config.window_safety
-        free_count = (capacity - float((1 / open_deadlines).sum())) * deadline
-        return max(math.ceil(free_count), 0)
+    def apply_answers(self) -> None:
+        """Free the offers that K sites have read, and fit the size to how long that took."""
+        barriers = self._barriers
+        while self._in_flight and self._in_flight[0].barrier_index <= barriers.quorum_index:
+            offers = self._in_flight.popleft()
+            self._in_flight_count -= offers.offer_count
+            ratio = (barriers.base_round_trip + _QUEUE_SECONDS) / (barriers.last_round_trip or 1)
+            if ratio >= 1:
+                self.size = max(self.size, offers.in_flight_count * min(ratio, _MAX_GROWTH))
+            elif offers.window_size > _MIN_SIZE:
+                self.size = max(min(self.size, offers.window_size * ratio), _MIN_SIZE)
+            else:  # So few offers cause no queue: the round trip itself has grown.
+                barriers.base_round_trip = barriers.last_round_trip
 
-    def record_interval(
-        self, release_count: int, congestion: float, is_full: bool, seconds: float
-    ) -> None:
-        """Move `rate` towards the value at which `SchedulerContext.congestion` is 1."""
-        sample = (release_count - self._release_count) / seconds
-        self._release_rate -= math.expm1(-seconds / _AVERAGE_SECONDS) * (
-            sample - self._release_rate
-        )
-        self._release_count = release_count
-        headroom = float(np.clip(1 - congestion, -1, int(is_full)))
-        exponent = self._config.rate_growth * headroom * min(seconds, _AVERAGE_SECONDS)
-        # Most of a round's cost is fixed, so a rate far below the releases relieves nothing.
-        floor = max(_MIN_RATE, _RELEASE_RATE_RANGE[0] * self._release_rate)
-        self.rate = max(self.rate * math.exp(exponent), min(floor, self.rate))
-        # Evaluations that open together close together, and a large round is slow.
-        ceiling = max(self._config.initial_rate, _RELEASE_RATE_RANGE[1] * self._release_rate)
-        self.rate = min(self.rate, ceiling)
+    def count_free(self, closing_count: int, closing_seconds: float) -> int:
+        """Return how many offers may join the `closing_count` that share a closing window."""
+        seconds = self._barriers.base_round_trip + _QUEUE_SECONDS
+        releasable_count = self.size * closing_seconds / seconds
+        return int(max(min(self.size - self._in_flight_count, releasable_count - closing_count), 0))
+
+    def record_offers(self, offer_count: int) -> None:
+        """Count offers that the next barrier follows."""
+        if offer_count:
+            self._in_flight_count += offer_count
+            index = self._barriers.sent_index + 1
+            self._in_flight.append(_Offers(index, offer_count, self._in_flight_count, self.size))

@@ -166,6 +166,8 @@ class CampaignState:
         self.entry_hashes += compute_entry_hash(self.get_entry_hash(index), index + 1, payload)
         self.time = record.time
         self._apply_event(record.event)
+        if record.format_version < 3 and (is_offer := np.isinf(self.trials.deadline)).any():
+            self._apply_event(records.DeadlinesStarted(self.trials.evaluation_ids[is_offer]))
 
     def _apply_event(self, event: records.LogEvent) -> None:
         match event:
@@ -198,6 +200,10 @@ class CampaignState:
             case records.EvaluationsAssigned():
                 rows = self.trials.find_open_rows(event.evaluation_ids)
                 self.trials.assigned[rows] = np.frombuffer(event.sites, np.uint8)
+            case records.DeadlinesStarted():
+                rows = self.trials.find_open_rows(event.evaluation_ids)
+                deadlines = self.time + self.compute_deadline_seconds(rows)
+                self.trials.deadline[rows] = np.minimum(self.trials.deadline[rows], deadlines)
             case records.TrialsEnqueued():
                 study = self.studies[event.study_index]
                 codes = event.codes.reshape(-1, len(study.space.names))
@@ -327,6 +333,19 @@ class CampaignState:
             record_counts=self._get_record_counts(),
         )
 
+    def compute_deadline_seconds(self, rows: IntArray) -> FloatArray:
+        """Return the length of the deadline of each open evaluation in `rows`."""
+        trials, seconds = self.trials, np.zeros(len(rows))
+        rungs, is_confirmation = (
+            get_rungs(trials.evaluation_ids[rows]),
+            trials.is_confirmation[rows],
+        )
+        for study_index, indices in group_indices_by_value(trials.study_indices[rows]):
+            study = self.studies[study_index]
+            epochs = study.count_epochs(rungs[indices], is_confirmation[indices])
+            seconds[indices] = study.compute_deadline_seconds(epochs)
+        return seconds
+
     def get_release_outcomes(self, evaluation_ids: IntArray) -> UInt8Array:
         """Return `RoundReleased.outcomes`: a last rung completes its trial, and others wait."""
         study_indices = self.trials.study_indices[self.trials.find_rows(evaluation_ids)]
@@ -335,9 +354,10 @@ class CampaignState:
 
     def _correct_times(self, seconds: float) -> None:
         """Shift the stored times that lie after `self.time`."""
-        is_ahead = self.trials.opened_time > self.time
-        self.trials.opened_time[is_ahead] += seconds
-        self.trials.deadline[is_ahead] += seconds
+        trials = self.trials
+        trials.opened_time[trials.opened_time > self.time] += seconds
+        latest_deadlines = self.time + self.compute_deadline_seconds(np.arange(len(trials)))
+        trials.deadline[trials.deadline > latest_deadlines] += seconds
 
         def correct_time(time: float) -> float:
             return time + seconds if time > self.time else time

@@ -116,13 +116,11 @@ class EvaluationFold:
 
     def _open_evaluations(self, rows: IntArray, kinds: UInt8Array) -> None:
         trials = self.trials
-        trials.opened_time[rows] = self.time
+        trials.opened_time[rows], trials.deadline[rows] = self.time, np.inf
         trials.is_complete[rows] = kinds != records.EvaluationKind.PARTIAL.value
         trials.is_confirmation[rows] = kinds == records.EvaluationKind.CONFIRMATION.value
         for study, positions, numbers, rungs in self._update_studies(trials, rows):
             study.open_evaluations(numbers, rungs, kinds[positions])
-            epochs = study.count_epochs(rungs, study.trials.is_confirmation[numbers])
-            trials.deadline[rows[positions]] = self.time + study.compute_deadline_seconds(epochs)
 
     def _copy_trials(
         self, source: EvaluationTable, rows: IntArray, target: EvaluationTable, ids: IntArray

@@ -1,6 +1,7 @@
 """The messages between a site and the leader. One WebSocket frame carries one message.
 
 A connection starts with `Lead`, `Hello` and `Sync`, and then follows the log through `Update`.
+`Barrier` and `BarrierAnswer` pace it, and renew the `Lease` under which a site starts trainings.
 A round is `Open`, `Escrow`, `Shares`, `Acknowledge`, `Plan`, `Submit` or `Abstain`, `Commit`,
 and `SealedShares`. If those do not unmask it, or the leader has changed, it goes on with `Commit`,
 `Confirm`, `RevealRequest` and `Reveal`. Sets of sites are bitmaps over roster positions.
@@ -48,9 +49,12 @@ from blindtune.protocol.messages.round_responses import (
 )
 from blindtune.protocol.messages.updates import (
     Assignment,
+    Barrier,
+    BarrierAnswer,
     Decline,
     DeclineReason,
     ExposureStatement,
+    Lease,
     LogPosition,
     Ready,
     StudyEnd,
@@ -72,6 +76,8 @@ __all__ = [
     "Abstain",
     "Acknowledge",
     "Assignment",
+    "Barrier",
+    "BarrierAnswer",
     "Commit",
     "Confirm",
     "CoordinatorMessage",
@@ -84,6 +90,7 @@ __all__ = [
     "Hello",
     "LatePlan",
     "Lead",
+    "Lease",
     "LogPosition",
     "Message",
     "Open",
@@ -116,8 +123,8 @@ RoundRequest: TypeAlias = Shares | Plan | LatePlan | Commit | RevealRequest | Se
 RoundResponse: TypeAlias = (
     Escrow | Acknowledge | Submit | Abstain | SealedShares | Confirm | RejectMacs | Reveal | Seeds
 )
-CoordinatorMessage: TypeAlias = Lead | Sync | Update | Open | RoundRequest
-SiteMessage: TypeAlias = Hello | Ready | Decline | RoundResponse
+CoordinatorMessage: TypeAlias = Lead | Sync | Update | Barrier | Lease | Open | RoundRequest
+SiteMessage: TypeAlias = Hello | Ready | Decline | BarrierAnswer | RoundResponse
 
 encode_message = encode_struct
 decode_coordinator_message = StructDecoder[CoordinatorMessage](

@@ -84,15 +84,10 @@ class StudyTerms(msgspec.Struct, frozen=True):
 
 
 class Assignment(msgspec.Struct, frozen=True, array_like=True, eq=False):
-    """The sites that train some evaluations, which replace any earlier set.
-
-    Attributes:
-        deadline: In the leader's Unix time. Sites use it only to order their trainings.
-    """
+    """The sites that train some evaluations, which replace any earlier set."""
 
     evaluation_ids: IntArray
     sites: bytes
-    deadline: float
 
 
 class StudyEnd(msgspec.Struct, frozen=True, eq=False):
@@ -179,6 +174,27 @@ class Ready(Message, frozen=True):
 
     evaluation_ids: IntArray
     running_ids: IntArray = NO_IDS
+
+
+class Barrier(Message, frozen=True):
+    """Requests a `BarrierAnswer`, after the responses to all earlier messages."""
+
+    barrier_index: Index
+    evaluation_ids: IntArray
+
+
+class BarrierAnswer(Message, frozen=True):
+    """`pending` is a bitmap of the barrier's evaluations: those that the site may still report."""
+
+    barrier_index: Index
+    pending: bytes
+    requests_lease: bool = False
+
+
+class Lease(Message, frozen=True):
+    """Grants the request in the answer to a barrier. `Sync` does the same for `Hello`."""
+
+    barrier_index: Index
 
 
 class Decline(Message, frozen=True):

@@ -55,7 +55,6 @@ class ModelCampaign:
         studies: Replace the scenario's studies.
         tick_seconds: The resolution of the sites' reports and of the leader's timers. The default
             is a twentieth of the shortest epoch, or the sites' real interval if that is longer.
-        create_leader: Called like `LeaderCore`.
         answer_request: Replaces the search.
     """
 
@@ -65,7 +64,6 @@ class ModelCampaign:
         studies: Sequence[SimulatedStudy] | None = None,
         *,
         tick_seconds: float | None = None,
-        create_leader: Callable[..., LeaderCore] = LeaderCore,
         answer_request: Callable[[ProposalRequest], ProposalResult] | None = None,
     ) -> None:
         for index, fault in enumerate(scenario.faults):
@@ -86,11 +84,9 @@ class ModelCampaign:
         self._commands: list[Command] = []
         self._payloads: list[bytes] = []
         self._release_latencies: list[FloatArray] = [np.zeros(0)]
-        self.sites, self.leader = self._create_consortium(create_leader)
+        self.sites, self.leader = self._create_consortium()
 
-    def _create_consortium(
-        self, create_leader: Callable[..., LeaderCore]
-    ) -> tuple[ModelSites, LeaderCore]:
+    def _create_consortium(self) -> tuple[ModelSites, LeaderCore]:
         scenario, site_indices = self._scenario, range(self._scenario.sites.count)
         key_rng = random.Random(f"identity keys {scenario.seed}")
         keys = [IdentityKey.from_private_bytes(key_rng.randbytes(32)) for _ in site_indices]
@@ -115,7 +111,7 @@ class ModelCampaign:
             self._release_latencies,
         )
         create_engine = functools.partial(IdealRoundEngine, environment)
-        return sites, create_leader(CampaignState(), roster, 1, self.loop.now, create_engine)
+        return sites, LeaderCore(CampaignState(), roster, 1, self.loop.now, create_engine)
 
     def run_campaign(self) -> ModelResult:
         """Run until every study has ended, or until the scenario's time limit."""

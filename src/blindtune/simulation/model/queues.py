@@ -1,6 +1,6 @@
 """The training queues of all sites as arrays, with no Python call per training.
 
-The rules are the site core's. A site starts its assigned evaluations earliest deadline first,
+The rules are the site core's. A site starts its assigned evaluations in the order of their offers,
 only while it follows a leader, and never two of one trial. A running training outlasts its
 evaluation unless the trial ends or the queue needs its slot. Each training continues from the
 site's own checkpoint.
@@ -53,11 +53,10 @@ class TrainingQueues:
         self._rng = rng
         fields = [
             ("evaluation_id", np.int64, ()),
-            ("deadline", np.float64, ()),
+            ("offer_time", np.float64, ()),
             ("next_finish_time", np.float64, ()),
             # The last element is 0, the epochs of `_NO_RUNG`.
             ("rung_epochs", np.int64, (MAX_RUNG_COUNT + 1,)),
-            ("is_confirmation", np.bool_, ()),
             ("is_running", np.bool_, ()),
             ("may_be_queued", np.bool_, ()),
             ("epoch_seconds", np.float64, (site_count,)),
@@ -91,24 +90,23 @@ class TrainingQueues:
         trials["epoch_seconds"][rows] = epoch_seconds
         trials["checkpoint_rungs"][rows] = trials["running_rungs"][rows] = _NO_RUNG
 
-    def open_evaluations(self, evaluation_ids: IntArray, is_confirmation: BoolArray) -> None:
+    def open_evaluations(self, evaluation_ids: IntArray) -> None:
         rows = self._find_rows(evaluation_ids)
         self._trials["evaluation_id"][rows] = evaluation_ids
-        self._trials["is_confirmation"][rows] = is_confirmation
+        self._trials["offer_time"][rows] = math.inf
         self._trials["is_assigned"][rows] = False
 
     def dequeue_evaluations(self, evaluation_ids: IntArray) -> None:
         """Start no more trainings of these evaluations."""
         self._trials["is_assigned"][self._find_rows(evaluation_ids)] = False
 
-    def assign_evaluations(
-        self, evaluation_ids: IntArray, sites: BoolArray, deadline: float, now: float
-    ) -> None:
+    def assign_evaluations(self, evaluation_ids: IntArray, sites: BoolArray, now: float) -> None:
         """Replace the evaluations' sites. The other sites stop training them."""
         rows, trials = self._find_rows(evaluation_ids), self._trials
         is_running = trials["running_rungs"][rows] == get_rungs(evaluation_ids)[:, None]
         self._stop_trainings(rows, is_running & ~sites, now)
-        trials["is_assigned"][rows], trials["deadline"][rows] = sites, deadline
+        trials["is_assigned"][rows] = sites
+        trials["offer_time"][rows] = np.minimum(trials["offer_time"][rows], now)
         trials["may_be_queued"][rows] = True
 
     def preempt_trainings(self, now: float) -> None:
@@ -143,12 +141,15 @@ class TrainingQueues:
         rows, site_indices = _find_cells(is_finished & trials["is_assigned"] & sites)
         return Trainings(trials["evaluation_id"][rows], site_indices)
 
+    def select_pending(self, evaluation_ids: IntArray) -> BoolArray:
+        """Return `BarrierAnswer.pending`, in the shape (sites, evaluations)."""
+        rungs = self._trials["checkpoint_rungs"][self._find_rows(evaluation_ids)]
+        return np.asarray(get_rungs(evaluation_ids) > rungs.T)
+
     def list_running(self, sites: BoolArray) -> Trainings:
-        """Return `Ready.running_ids` of `sites`: without a slot limit, only the confirmations."""
-        trials = self._trials
-        is_listed = trials["is_confirmation"] | self._is_limited.any()
-        rows = np.flatnonzero(trials["is_running"] & is_listed)
-        is_listed = (trials["is_confirmation"][rows, None] | self._is_limited) & sites
+        """Return `Ready.running_ids` of `sites`."""
+        trials, is_listed = self._trials, self._is_limited & sites
+        rows = np.flatnonzero(trials["is_running"] & is_listed.any())
         indices, site_indices = _find_cells((trials["running_rungs"][rows] != _NO_RUNG) & is_listed)
         return Trainings(self._get_running_ids(rows[indices], site_indices), site_indices)
 
@@ -180,10 +181,10 @@ class TrainingQueues:
             self._start_queued(sites, np.full(len(sites), now))
 
     def _find_queued(self) -> tuple[IntArray, BoolArray]:
-        """Return rows in the order of their deadlines, and the sites that can start each."""
+        """Return rows in the order of their offers, and the sites that can start each."""
         trials = self._trials
         rows = np.flatnonzero(trials["may_be_queued"])
-        rows = rows[np.lexsort([trials["evaluation_id"][rows], trials["deadline"][rows]])]
+        rows = rows[np.lexsort([trials["evaluation_id"][rows], trials["offer_time"][rows]])]
         rungs, running_rungs = (
             get_rungs(trials["evaluation_id"][rows]),
             trials["running_rungs"][rows],
@@ -227,7 +228,7 @@ class TrainingQueues:
         trials, site_count = self._trials, len(self._free_counts)
         self._free_counts += free_change * np.bincount(sites, minlength=site_count)
         self.busy_seconds += np.bincount(sites, busy_changes, site_count)
-        self.has_changed[sites[self._is_limited[sites] | trials["is_confirmation"][rows]]] = True
+        self.has_changed[sites[self._is_limited[sites]]] = True
         rows = np.flatnonzero(np.bincount(rows))
         is_running = trials["running_rungs"][rows] != _NO_RUNG
         finish_times = np.where(is_running, trials["finish_times"][rows], math.inf)

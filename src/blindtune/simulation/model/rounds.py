@@ -6,7 +6,7 @@ from dataclasses import dataclass
 import numpy as np
 
 from blindtune.coordinator.effects import Outbox
-from blindtune.coordinator.rounds.interface import PreparedRound, RoundDurations
+from blindtune.coordinator.rounds.interface import FailedPlan, PreparedRound
 from blindtune.coordinator.rounds.log_events import log_plan, log_release
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.coordinator.state.campaign import CampaignState
@@ -52,7 +52,6 @@ class IdealRoundEngine:
     """Implements `RoundEngine` for a single term. A prepared round is always available."""
 
     is_active = False
-    is_stalled = False
 
     def __init__(
         self,
@@ -67,20 +66,10 @@ class IdealRoundEngine:
         self._sites = sites
         self._outbox = outbox
         self._rounds: dict[int, _IdealRound] = {}
-        self._exchange_time = now
-        sites.timing.round_trip = environment.round_trip
 
     @property
     def dropout_probability(self) -> float:
         return float(self._environment.sites.round_dropout_probabilities.mean()) / ROUND_STEP_COUNT
-
-    @property
-    def planned_round_count(self) -> int:
-        return len(self._rounds)
-
-    def get_durations(self) -> RoundDurations:
-        round_trip = self._environment.round_trip
-        return RoundDurations(2 * round_trip, round_trip, round_trip, queueing_delay=0.0)
 
     def _has_quorum(self) -> bool:
         return bool(self._sites.is_synchronized.sum() >= self._state.roster.minimum_cohort_size)
@@ -101,41 +90,32 @@ class IdealRoundEngine:
         self._environment.request_step(end_time)
         return end_time
 
-    def probe_sites(self, max_idle_seconds: float, now: float) -> None:
-        """Every connected site would answer."""
-        if now >= self._exchange_time + max_idle_seconds:
-            self._exchange_time = now
-            for site_index in np.flatnonzero(self._sites.is_synchronized).tolist():
-                self._sites.record_message(site_index, now)
-
-    def advance_rounds(self, now: float) -> bool:
-        aborted_ids = []
+    def advance_rounds(self, now: float) -> list[FailedPlan]:
+        failed_plans = {}
         for round_id, each in list(self._rounds.items()):
-            if now < each.phase_end_time:
+            if now < each.phase_end_time or not self._has_quorum():
                 continue
-            self.probe_sites(0.0, now)
-            if each.commit is None:
-                if not self._commit_round(each, now):
-                    aborted_ids.append(round_id)
-            elif self._has_quorum():
+            if each.commit:
                 self._release_round(each, *each.commit, now)
-        self._abort_rounds(aborted_ids, now)
-        return bool(aborted_ids)
+            elif failed := self._commit_round(each, now):
+                failed_plans[round_id] = failed
+        self._abort_rounds(list(failed_plans), now)
+        return list(failed_plans.values())
 
-    def _commit_round(self, each: _IdealRound, now: float) -> bool:
-        """Return False if too few sites submit."""
+    def _commit_round(self, each: _IdealRound, now: float) -> FailedPlan | None:
         probabilities = self._environment.sites.round_dropout_probabilities / ROUND_STEP_COUNT
         submitters = self._environment.rng.random(len(probabilities)) >= probabilities
         submitters &= each.cohorts.participants & self._sites.is_synchronized
         survivors = each.cohorts.select_survivors(submitters)
         if not each.cohorts.meets_floors(survivors):
-            return False
+            missing = each.cohorts.select_any_members() & ~submitters
+            return FailedPlan(each.plan.evaluation_ids, missing)
         totals = self._compute_totals(each, survivors)
         bitmap = encode_bitmap(survivors)
         event = records.RoundCommitted(each.plan.round_id, bitmap, b"", totals, b"", [])
         self._outbox.log_event(event, now)
         each.commit, each.phase_end_time = (survivors, totals), self._start_phase(now)
-        return True
+        return None
 
     def _compute_totals(self, each: _IdealRound, survivors: BoolArray) -> UInt64Array:
         trials, catalog = self._state.trials, self._state.catalog
@@ -181,7 +161,7 @@ class IdealRoundEngine:
             for round_id in round_ids:
                 del self._rounds[round_id]
 
-    def find_unfinishable_round_ids(self, now: float) -> list[int]:
+    def find_unfinishable_round_ids(self) -> list[int]:
         return []
 
     def request_rounds(self, missing_count: int, now: float) -> None:
@@ -190,7 +170,7 @@ class IdealRoundEngine:
     def open_rounds(self, now: float) -> None:
         """Rounds need no preparation."""
 
-    def handle_response(self, site_index: int, message: messages.RoundResponse, now: float) -> None:
+    def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
         """Rounds send no messages."""
 
     def handle_totals(self, round_id: int, totals: UInt64Array) -> None:

@@ -7,7 +7,7 @@ import numpy as np
 
 from blindtune.crypto.keys import IdentityKey
 from blindtune.protocol import messages
-from blindtune.protocol.bitmaps import decode_bitmap
+from blindtune.protocol.bitmaps import decode_bitmap, pack_rows
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.sessions import SiteSession
 from blindtune.protocol.trial_table import get_trial_ids, group_indices_by_value
@@ -65,6 +65,7 @@ class ModelSites:
         self._trial_limit = 0
         self._finished: list[Trainings] = []
         self._messages: SiteMessages = []
+        self._answers: SiteMessages = []
 
     def apply_conditions(self, elapsed_seconds: float, now: float) -> None:
         """Use the training speeds and dropout probabilities of the scenario's faults."""
@@ -86,6 +87,12 @@ class ModelSites:
             self._messages += [(index, self._create_hello(index, message)) for index in indices]
         elif isinstance(message, messages.Update):
             self._apply_update(message, get_trial_ids(message.closed_ids), now)
+        elif isinstance(message, messages.Barrier) and sites.any():
+            bitmaps = pack_rows(self.queues.select_pending(message.evaluation_ids))
+            self._answers += [
+                (index, messages.BarrierAnswer(message.barrier_index, bitmaps[index].tobytes()))
+                for index in np.flatnonzero(sites).tolist()
+            ]
         elif isinstance(message, messages.Sync):
             self._apply_update(message.update, self.queues.list_trial_ids(), now)
             self.queues.has_leader |= sites
@@ -117,15 +124,14 @@ class ModelSites:
         ended_ids = closed_trial_ids[closed_trial_ids < self._trial_limit]
         queues.end_trials(np.setdiff1d(ended_ids, get_trial_ids(update.opened_ids)), now)
         self._add_trials(update)
-        is_confirmation = np.isin(update.opened_ids, update.confirmation_ids)
-        queues.open_evaluations(update.opened_ids, is_confirmation)
+        queues.open_evaluations(update.opened_ids)
         queues.dequeue_evaluations(np.setdiff1d(update.waiting_ids, update.closed_ids))
         for assignment in update.assignments:
             ids = assignment.evaluation_ids
             sites = np.tile(decode_bitmap(assignment.sites, self._site_count), (len(ids), 1))
             if self._declining_sites:
                 self._decline_evaluations(ids, sites)
-            queues.assign_evaluations(ids, sites, assignment.deadline, now)
+            queues.assign_evaluations(ids, sites, now)
         queues.preempt_trainings(now)
 
     def _add_trials(self, update: messages.Update) -> None:
@@ -176,4 +182,5 @@ class ModelSites:
                 (index, messages.Ready(finished.get(index, no_ids), running.get(index, no_ids)))
                 for index in np.flatnonzero(senders).tolist()
             ]
-        return sent
+        answers, self._answers = self._answers, []
+        return sent + answers

@@ -57,7 +57,14 @@ class TracedSiteCore(SiteCore):
         noise_source: NoiseSource = sample_discrete_gaussian,
     ) -> None:
         super().__init__(
-            roster, site_index, identity_key, rules, ledger, random_bytes, noise_source
+            roster,
+            site_index,
+            identity_key,
+            rules,
+            ledger,
+            random_bytes,
+            noise_source,
+            get_time=environment.get_time,
         )
         self._environment = environment
         self._recorder = environment.recorder

@@ -1,4 +1,4 @@
-"""A site's queue: accepts and charges its assigned evaluations, and starts them by deadline."""
+"""A site's queue: accepts and charges its assigned evaluations, and starts the oldest first."""
 
 import enum
 from collections import defaultdict
@@ -55,7 +55,7 @@ class _VolatileColumns:
 
     status = Column(np.uint8, _Status.UNASSIGNED)
     is_reported = Column(np.bool_)
-    deadline = Column(np.float64)
+    offer_number = Column(np.int64)
 
     def __init__(self, trials: LedgerTrials) -> None:
         self._trials = trials
@@ -88,6 +88,7 @@ class Assignments:
         # Running trainings of the earlier rungs of promoted trials.
         self._trailing_ids = NO_IDS
         self._reported_running_ids = NO_IDS
+        self._offer_count = 0
         self._columns = _VolatileColumns(ledger.trials)
 
     def _find_rows(self, status: _Status) -> IntArray:
@@ -124,13 +125,23 @@ class Assignments:
         self._trailing_ids = running_ids[~has_ended]
         return running_ids[has_ended], ended_trial_ids
 
+    def select_pending(self, evaluation_ids: IntArray) -> BoolArray:
+        """Return whether the site may still report a result for each evaluation."""
+        return ~self._select_status(evaluation_ids, _Status.READY)
+
+    def number_offers(self, evaluation_ids: IntArray) -> None:
+        """Order offers by their first assignment to any site, so that replacements come first."""
+        rows = self._ledger.trials.find_open_rows(evaluation_ids)
+        rows = rows[self._columns.offer_number[rows] == 0]
+        self._columns.offer_number[rows] = self._offer_count + 1 + np.arange(len(rows))
+        self._offer_count += len(rows)
+
     def add_assignment(self, assignment: Assignment) -> None:
         """Note evaluations that the site must train."""
         trials = self._ledger.trials
         is_new = self._select_status(assignment.evaluation_ids, _Status.UNASSIGNED)
         rows = trials.find_rows(assignment.evaluation_ids[is_new])
         self._columns.status[rows] = _Status.ASSIGNED.value
-        self._columns.deadline[rows] = assignment.deadline
 
     def remove_assignment(self, assignment: Assignment) -> IntArray:
         """Dequeue evaluations that only other sites train. Return the trainings to cancel."""
@@ -257,7 +268,7 @@ class Assignments:
         return self._spaces.setdefault(encode_struct(terms.search_space), space)
 
     def start_trainings(self) -> list[TrainingBatch]:
-        """Fill the free slots, earliest deadline first. A trial runs one training at a time."""
+        """Fill the free slots, oldest offer first. A trial runs one training at a time."""
         trials = self._ledger.trials
         if not len(rows := self._drop_locked(self._find_rows(_Status.QUEUED))):
             return []
@@ -266,7 +277,7 @@ class Assignments:
         if slot_count := self._rules.training_slots:
             free_count = slot_count - len(self._list_running_ids())
             rows = rows[~self._select_configurations(rows, self._rules.select_deferred)]
-            rows = rows[np.argsort(self._columns.deadline[rows], kind="stable")[:free_count]]
+            rows = rows[np.argsort(self._columns.offer_number[rows])[:free_count]]
         self._columns.status[rows] = _Status.RUNNING.value
         return [
             self._create_batch(study_index, rows[indices])
@@ -288,10 +299,10 @@ class Assignments:
 
     def _list_running_ids(self) -> IntArray:
         """Return `Ready.running_ids`. Without a slot limit, all of them would fill the link."""
-        rows, evaluation_ids = self._find_rows(_Status.RUNNING), self._ledger.trials.evaluation_ids
         if not self._rules.training_slots:
-            return evaluation_ids[rows[self._ledger.trials.is_confirmation[rows]]]
-        return np.sort(np.concatenate([self._trailing_ids, evaluation_ids[rows]]))
+            return NO_IDS
+        running_ids = self._ledger.trials.evaluation_ids[self._find_rows(_Status.RUNNING)]
+        return np.sort(np.concatenate([self._trailing_ids, running_ids]))
 
     def reset_reports(self) -> None:
         """Report everything again, to a leader that has no record of earlier reports."""

@@ -35,9 +35,11 @@ from blindtune.site.ledger.state import LedgerState
 MAX_ROUNDS_IN_FLIGHT = 512
 
 
-def _check_plan_form(plan: messages.Plan) -> None:
-    if plan.version != messages.PLAN_VERSION or not plan.is_grouped:
-        raise RuleViolationError("the plan has the form of version 1, which charges no exposure")
+def _check_plan_form(plan: messages.Plan, min_version: int = messages.PLAN_VERSION) -> None:
+    if plan.version < min_version or not plan.is_grouped:
+        raise RuleViolationError(
+            f"the plan has the form of version {plan.version if plan.is_grouped else 1}"
+        )
     if not 0 < len(plan.evaluation_ids) <= messages.MAX_PLAN_EVALUATIONS:
         raise RuleViolationError(f"the plan has {len(plan.evaluation_ids)} evaluations")
     if not is_strictly_increasing(plan.evaluation_ids):
@@ -266,7 +268,7 @@ class SiteRounds:
 
     def _accept_late_plan(self, held: ShareHolder, plan: messages.Plan) -> None:
         """The site adds no score, so it needs no settings, and evaluations may have closed."""
-        _check_plan_form(plan)
+        _check_plan_form(plan, min_version=2)  # It may have been committed before an upgrade.
         if not self._ledger.select_assigned(plan.evaluation_ids).all():
             raise RuleViolationError("the late plan has an evaluation that this site cannot lock")
         stored_ids = self._ledger.rounds.skipped.get(plan.round_id, messages.NO_IDS)

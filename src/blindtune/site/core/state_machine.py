@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from blindtune.crypto.keys import IdentityKey
 from blindtune.privacy.noise import NoiseSource, sample_discrete_gaussian
 from blindtune.protocol import messages
-from blindtune.protocol.bitmaps import decode_bitmap
+from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.share_holder import InvalidMacError, RuleViolationError
@@ -20,6 +20,7 @@ from blindtune.schema.study import MAX_STUDY_COUNT
 from blindtune.site.core.assignments import Assignments
 from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.effects import SiteEffects, SiteRules
+from blindtune.site.core.lease import Lease
 from blindtune.site.core.rounds import SiteRounds
 from blindtune.site.core.update_rules import (
     check_restored_charges,
@@ -54,6 +55,8 @@ class SiteCore:
         ledger: LedgerState,
         random_bytes: Callable[[int], bytes] = os.urandom,
         noise_source: NoiseSource = sample_discrete_gaussian,
+        *,
+        get_time: Callable[[], float],
     ) -> None:
         if ledger.position.roster_version > roster.version:
             raise InputError(
@@ -66,6 +69,8 @@ class SiteCore:
         self.leader: int | None = None
         self.is_synchronized = False
         self._term = 0
+        self._lease = Lease(get_time)
+        self._barrier: messages.Barrier | None = None
         self._paged_studies: list[messages.StudyTerms] = []
         self._effects = SiteEffects()
         self._cancelled_ids = messages.NO_IDS
@@ -130,6 +135,10 @@ class SiteCore:
                 self._require_synchronized()
                 check_update(message, self.ledger, self._roster)
                 self._apply_update(message)
+            elif isinstance(message, messages.Barrier):
+                self._barrier = message
+            elif isinstance(message, messages.Lease):
+                self._lease.accept_grant(message.barrier_index)
             else:
                 self._answer_round_request(replica, message)
         except RemoteProtocolError as error:
@@ -142,13 +151,20 @@ class SiteCore:
     def collect_effects(self) -> SiteEffects:
         """Return what the events since the last call require."""
         if self.leader is not None and self.is_synchronized:
-            # Without a leader, a queued trial may have been pruned (P3).
             self._assignments.accept_evaluations(self._effects)
-            self._effects.trainings += self._assignments.start_trainings()
+            if self._lease.is_valid:
+                self._effects.trainings += self._assignments.start_trainings()
             for report in self._assignments.create_reports():
                 self._effects.messages.append((self.leader, report))
-        effects, self._effects = self._effects, SiteEffects()
+            if self._barrier:
+                self._effects.messages.append((self.leader, self._answer_barrier(self._barrier)))
+        effects, self._effects, self._barrier = self._effects, SiteEffects(), None
         return effects
+
+    def _answer_barrier(self, barrier: messages.Barrier) -> messages.BarrierAnswer:
+        pending = encode_bitmap(self._assignments.select_pending(barrier.evaluation_ids))
+        requests_lease = self._lease.request_renewal(barrier.barrier_index)
+        return messages.BarrierAnswer(barrier.barrier_index, pending, requests_lease)
 
     def collect_cancelled_ids(self) -> IntArray:
         """Return the evaluations whose training must stop. That waits for no ledger write."""
@@ -204,6 +220,7 @@ class SiteCore:
             entry_hash=position.entry_hash,
         )
         self._effects.messages.append((replica, hello))
+        self._lease.start_connection()
 
     def _synchronize(self, sync: messages.Sync) -> None:
         if self.is_synchronized:
@@ -219,6 +236,7 @@ class SiteCore:
         self._budgets.restore_sums(sync)
         self._rounds.retain_rounds(sync.active_round_ids)
         self._assignments.reset_reports()
+        self._lease.accept_grant(0)
         self.is_synchronized = True
 
     def _check_log_history(self, sync: messages.Sync) -> None:
@@ -245,6 +263,7 @@ class SiteCore:
         self._persist(UpdateReceived(replace(update, assignments=[])))
         cancelled = [self._cancelled_ids, cancelled_ids]
         for assignment in update.assignments:
+            self._assignments.number_offers(assignment.evaluation_ids)
             if decode_bitmap(assignment.sites, self._roster.site_count)[self._site_index]:
                 self._assignments.add_assignment(assignment)
             else:

@@ -1,6 +1,7 @@
 """The site agent: connects the protocol core to the replicas, the ledger and the trainers."""
 
 import asyncio
+import functools
 import logging
 import math
 import time
@@ -47,6 +48,7 @@ QUIET_PING_COUNT = 5
 NEWCOMER_SECONDS = 5.0
 
 CoreFactory: TypeAlias = Callable[[Roster, int, IdentityKey, SiteRules, LedgerState], SiteCore]
+_create_core: CoreFactory = functools.partial(SiteCore, get_time=time.monotonic)
 
 
 class SiteAgent:
@@ -72,7 +74,7 @@ class SiteAgent:
         rules: SiteRules,
         backend: TrainerBackend,
         *,
-        create_core: CoreFactory = SiteCore,
+        create_core: CoreFactory = _create_core,
         on_synchronized: Callable[[SiteCore], None] = lambda core: None,
         on_study_end: Callable[[StudyTerms, StudyEnd], None] = lambda terms, end: None,
         endpoints: Sequence[Endpoint] | None = None,

@@ -5,6 +5,7 @@ import contextlib
 import dataclasses
 import logging
 import signal
+import time
 from collections.abc import Coroutine
 from pathlib import Path
 from typing import Any
@@ -50,7 +51,8 @@ def create_agent_with_backend(
     def create_core(
         roster: Roster, site_index: int, key: IdentityKey, rules: SiteRules, ledger: LedgerState
     ) -> SiteCore:
-        return SiteCore(roster, site_index, key, _omit_unchecked_trainers(rules, backend), ledger)
+        rules = _omit_unchecked_trainers(rules, backend)
+        return SiteCore(roster, site_index, key, rules, ledger, get_time=time.monotonic)
 
     policy.check_roster(kit.roster, kit.name)
     backend = SubprocessBackend(

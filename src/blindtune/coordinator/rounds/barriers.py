@@ -1,0 +1,89 @@
+"""How far each site has read the leader's messages (rule 3). All times are in seconds.
+
+A site answers a `Barrier` after everything that preceded it. So its answer shows which responses it
+has omitted, and which bytes have left its link. A site is late only relative to the K-th answer:
+a delay that all sites share, such as the leader's own backlog, makes none of them look dead.
+"""
+
+import math
+
+import numpy as np
+
+from blindtune.schema.arrays import BoolArray, FloatArray
+
+# A link may queue this much beyond its round trip, and a prompt site may lag as much behind others.
+QUEUE_SECONDS = 0.5
+_KEPT_BARRIER_COUNT = 256
+_SMOOTHING = 0.3
+
+
+class Barriers:
+    """Barriers are numbered from 1 in each term.
+
+    Attributes:
+        quorum_index: The last barrier that K sites have answered.
+        last_round_trip: How long the latest quorum took, queueing and computing included.
+        base_round_trip: The shortest such time.
+        lags: How long after the quorum each site's latest answer arrived.
+        overdue_times: When the first barrier that a site has not answered got its quorum.
+    """
+
+    def __init__(self, site_count: int, minimum_cohort_size: int) -> None:
+        self._minimum_cohort_size = minimum_cohort_size
+        self.sent_index = self.quorum_index = 0
+        self.last_sent_time = -math.inf
+        self.round_trip = self.last_round_trip = self.base_round_trip = 0.0
+        self.lags: FloatArray = np.zeros(site_count)
+        self.overdue_times: FloatArray = np.full(site_count, np.inf)
+        self._answered_indices = np.zeros(site_count, np.int64)
+        self._sent_times: dict[int, float] = {}
+        self._quorum_times: dict[int, float] = {}
+
+    @property
+    def hard_timeout(self) -> float:
+        """The longest wait for a site that sends nothing."""
+        return 2.0 + 3 * self.round_trip
+
+    @property
+    def queueing_delay(self) -> float:
+        return max(self.round_trip - self.base_round_trip, 0.0)
+
+    @property
+    def unanswered_time(self) -> float:
+        """When the first barrier without a quorum was sent, or infinity."""
+        return self._sent_times.get(self.quorum_index + 1, math.inf)
+
+    def start_barrier(self, now: float) -> int:
+        """Return the index of a barrier that is sent now."""
+        self.sent_index, self.last_sent_time = self.sent_index + 1, now
+        self._sent_times[self.sent_index] = now
+        return self.sent_index
+
+    def record_answer(self, site_index: int, index: int, now: float) -> None:
+        """Record that the site has answered all barriers up to `index`."""
+        if self._answered_indices[site_index] < index <= self.sent_index:
+            self._answered_indices[site_index] = index
+            self.lags[site_index] = max(now - self._quorum_times.get(index, now), 0.0)
+            self.overdue_times[site_index] = self._quorum_times.get(index + 1, math.inf)
+
+    def select_answered(self, index: int) -> BoolArray:
+        """Return the sites that have sent every response to the requests before a barrier."""
+        return self._answered_indices >= index
+
+    def advance_quorum(self, now: float) -> None:
+        """Apply the answers since the last call."""
+        index = int(np.sort(self._answered_indices)[-self._minimum_cohort_size])
+        if index <= self.quorum_index:
+            return
+        # One outage, also of the leader itself, must not hold back the rounds that follow it.
+        self.last_round_trip = seconds = min(now - self.unanswered_time, self.hard_timeout)
+        if not self.quorum_index:
+            self.round_trip = self.base_round_trip = seconds
+        self.round_trip += _SMOOTHING * (seconds - self.round_trip)
+        self.base_round_trip = min(self.base_round_trip, seconds)
+        for answered_index in range(self.quorum_index + 1, index + 1):
+            del self._sent_times[answered_index]
+            self._quorum_times[answered_index] = now
+            self._quorum_times.pop(answered_index - _KEPT_BARRIER_COUNT, None)
+        self.quorum_index = index
+        self.overdue_times[(self._answered_indices < index) & (self.overdue_times > now)] = now

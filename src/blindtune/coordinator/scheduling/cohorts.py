@@ -1,0 +1,103 @@
+"""Chooses the sites and the size of each due evaluation's cohort, and measures its risk."""
+
+from dataclasses import dataclass
+
+import numpy as np
+
+from blindtune.coordinator.scheduling.context import SchedulerContext
+from blindtune.coordinator.scheduling.groups import Groups
+from blindtune.coordinator.scheduling.progress import MISSED, READY, Progress
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+
+# After this many aborted rounds, an evaluation stops waiting for optional sites; after one more,
+# every attempt is planned like a last one.
+RETRY_COUNT = 2
+# An aborted attempt, a preparation and another round take these round trips and seconds.
+_RETRY_ROUND_TRIPS, _RETRY_SECONDS = 6, 1.5
+
+
+@dataclass(frozen=True)
+class DueCohorts:
+    """Evaluations of one dataset that wait only for a round.
+
+    Attributes:
+        sites: Shape (evaluations, sites): those that a cohort may have.
+        sizes: Split members fill a cohort to this size. It is below K if there is no cohort.
+        tolerances: How many dropouts leave K members, if all doubtful members drop out too.
+        is_safe: It has `Margins.safe_size`, and no doubtful member.
+        is_urgent: It is in its closing window, or has had `RETRY_COUNT` aborted rounds.
+        is_last_attempt: A retry may come too late, so the round's survivor floor is K.
+        splits_groups: Every group is planned as split, so that any K survivors suffice.
+        has_slow_links: The cohort has sites for which other rounds do not wait.
+    """
+
+    rows: IntArray
+    sites: BoolArray
+    sizes: IntArray
+    tolerances: IntArray
+    is_safe: BoolArray
+    slack: int
+    remaining_seconds: FloatArray
+    is_urgent: BoolArray
+    is_last_attempt: BoolArray
+    splits_groups: BoolArray
+    has_slow_links: BoolArray
+
+
+def choose_cohorts(
+    context: SchedulerContext,
+    progress: Progress,
+    groups: Groups,
+    rows: IntArray,
+    usable: BoolArray,
+    is_closing: BoolArray,
+    now: float,
+) -> DueCohorts:
+    """Whole groups come first. A site is doubtful if its link is slow, or it missed an attempt."""
+    trials, size, is_prompt = context.state.trials, groups.minimum_size, context.sites.is_prompt
+    dropout_probability = context.engine.dropout_probability
+    slack, safe_size, first_size = groups.compute_margins(int(usable.sum()), dropout_probability)
+    remaining, plan_counts = trials.deadline[rows] - now, trials.plan_count[rows]
+    is_urgent = is_closing | (plan_counts >= RETRY_COUNT)
+    retry_seconds = _RETRY_SECONDS + _RETRY_ROUND_TRIPS * context.sites.barriers.base_round_trip
+    is_last_attempt = (remaining < retry_seconds) | (plan_counts > RETRY_COUNT)
+
+    statuses = progress.get_statuses(rows)
+    sites = (statuses & READY > 0) & usable
+    sites &= context.serving.get_balances(groups.dataset.name).can_split | groups.select_whole(
+        sites
+    )
+    reliable = sites & is_prompt & (statuses & MISSED == 0)
+    reliable_counts, reliable_whole_counts = reliable.sum(axis=1), groups.count_whole(reliable)
+    omits_doubtful = (reliable_whole_counts >= safe_size) & ~trials.is_complete[rows]
+    omits_doubtful |= (reliable_counts >= safe_size) & (
+        is_urgent | (groups.count_whole(sites) < size)
+    )
+    sites[omits_doubtful] = reliable[omits_doubtful]
+
+    counts, whole_counts = sites.sum(axis=1), groups.count_whole(sites)
+    target_sizes = np.where(is_urgent, safe_size, first_size)
+    # Beside K whole members, split members are worth their exposure only if they save a round.
+    is_filled = (whole_counts < size) | ((counts >= target_sizes) & (target_sizes > size))
+    sizes = np.minimum(counts, target_sizes + np.maximum(counts - reliable_counts, 0))
+    sizes = np.maximum(whole_counts, is_filled * sizes)
+    # A dropout takes its group with it, unless no cohort of the round has a whole group.
+    margins = sizes - size - (whole_counts - reliable_whole_counts)
+    margins -= (counts - reliable_counts) * (sizes > whole_counts)
+    is_safe = (margins >= safe_size - size) & (counts == reliable_counts)
+    can_split = context.serving.get_balances(groups.dataset.name).can_split
+    splits_groups = is_last_attempt & ~is_safe
+    splits_groups[splits_groups] = (sites[splits_groups] & can_split).sum(axis=1) >= size
+    return DueCohorts(
+        rows=rows,
+        sites=sites,
+        sizes=sizes,
+        tolerances=np.where(splits_groups, reliable_counts - size, margins // groups.largest_size),
+        is_safe=is_safe,
+        slack=slack,
+        remaining_seconds=remaining,
+        is_urgent=is_urgent,
+        is_last_attempt=is_last_attempt,
+        splits_groups=splits_groups,
+        has_slow_links=np.asarray(sites[:, usable & ~is_prompt].any(axis=1)),
+    )

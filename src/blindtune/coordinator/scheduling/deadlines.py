@@ -1,0 +1,68 @@
+"""Rule 7: when a deadline starts, and which evaluations can get no release."""
+
+import numpy as np
+
+from blindtune.coordinator.scheduling.context import SchedulerContext
+from blindtune.coordinator.scheduling.progress import FAILED, READY, STARTED, Progress
+from blindtune.protocol import records
+from blindtune.schema.arrays import BoolArray, IntArray
+
+
+def start_deadlines(
+    context: SchedulerContext, progress: Progress, has_queue: BoolArray, now: float
+) -> None:
+    """Start the deadline of each offer that waits in no queue, or that has K results."""
+    trials, size = context.state.trials, context.state.roster.minimum_cohort_size
+    if not len(rows := np.flatnonzero(np.isinf(trials.deadline))):
+        return
+    statuses, is_expected = progress.get_statuses(rows), context.sites.is_expected
+    pending = progress.select_pending(rows, statuses) & is_expected
+    is_served = (pending | (is_expected & (statuses & READY > 0))).sum(axis=1) >= size
+    unserved_times = np.minimum(progress.unserved_time[rows], now)
+    progress.unserved_time[rows] = np.where(is_served, np.inf, unserved_times)
+    is_queued = (pending & has_queue & (statuses & STARTED == 0)).any(axis=1)
+    is_started = is_served & (~is_queued | (progress.ready_count[rows] >= size))
+    if is_started.any():
+        event = records.DeadlinesStarted(trials.evaluation_ids[rows[is_started]])
+        context.outbox.log_event(event, now)
+
+
+def _count_spare_sites(context: SchedulerContext, rows: IntArray) -> IntArray:
+    counts = np.zeros(len(context.state.trials), np.int64)
+    for groups, own_rows in context.split_by_dataset(rows):
+        counts[own_rows] = groups.dataset.active_count - groups.minimum_size
+    return counts[rows]
+
+
+def find_declined(context: SchedulerContext, progress: Progress) -> tuple[IntArray, BoolArray]:
+    """Return the rows that fewer than K sites can serve, and whether mostly trainers failed."""
+    rows = np.flatnonzero((progress.declined_count > 0) & (context.state.trials.round_id == 0))
+    rows = rows[progress.declined_count[rows] > _count_spare_sites(context, rows)]
+    failure_counts = np.count_nonzero(progress.get_statuses(rows) & FAILED, axis=1)
+    return rows, 2 * failure_counts > progress.declined_count[rows]
+
+
+def find_overdue(
+    context: SchedulerContext, progress: Progress, has_queue: BoolArray, now: float
+) -> IntArray:
+    """Return the rows that lack K results because available sites are still training.
+
+    Each evaluation is examined once, a round's time before its deadline. A study outlasts an
+    outage, but ends if its deadlines are too short. See journal/short-deadlines.md.
+    """
+    trials, sites = context.state.trials, context.sites
+    is_late = trials.deadline <= now + 2 + 3 * sites.barriers.base_round_trip
+    rows = np.flatnonzero(is_late & ~progress.is_examined)
+    progress.is_examined[rows] = True
+    if not len(rows) or now > sites.barriers.unanswered_time + sites.barriers.hard_timeout / 2:
+        return rows[:0]
+    statuses = progress.get_statuses(rows)
+    is_training = progress.select_pending(rows, statuses) & sites.is_responding
+    is_training &= sites.joined_times <= trials.opened_time[rows, None]
+    # Time in a queue is not the study's fault.
+    counts = (is_training & (~has_queue | (statuses & STARTED > 0))).sum(axis=1)
+    is_overdue = counts + progress.declined_count[rows] > _count_spare_sites(context, rows)
+    # A site that is unavailable might have finished in time, unless no other site has.
+    has_cohort = counts >= context.state.roster.minimum_cohort_size
+    is_overdue |= has_cohort & (progress.ready_count[rows] == 0)
+    return np.asarray(rows[is_overdue & (counts > 0)])

@@ -1,0 +1,60 @@
+"""Rule 1: the one predicate for whether some sites can serve a study. Any replica can ask it."""
+
+from functools import cached_property
+
+import numpy as np
+
+from blindtune.coordinator.scheduling.groups import Groups
+from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.study import Study
+from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET, ExposureBalances
+from blindtune.protocol.plan_builder import estimate_release
+from blindtune.schema.arrays import BoolArray, IntArray
+
+# A release is useless if split groups raise its noise by this ratio, and to this part of the range.
+_MAX_NOISE_RATIO, _MAX_MEAN_NOISE = 4.0, 0.1
+
+
+class Serving:
+    """A view of `state` under one roster. It caches the exposure budgets until `clear_balances`."""
+
+    def __init__(self, state: CampaignState) -> None:
+        self._state = state
+        self._balances: dict[str, ExposureBalances] = {}
+
+    @cached_property
+    def groups(self) -> dict[str, Groups]:
+        roster = self._state.roster
+        size = roster.minimum_cohort_size
+        return {dataset.name: Groups(dataset, size) for dataset in roster.datasets}
+
+    def get_balances(self, dataset_name: str) -> ExposureBalances:
+        state = self._state
+        if dataset_name not in self._balances:
+            balances = state.exposure.get_balances(dataset_name, state.profiles, state.studies)
+            # A site that has never connected must not count as one that has spent its budget.
+            is_unknown = np.array([profile is None for profile in state.profiles])
+            balances.budgets[is_unknown] = balances.remaining[is_unknown] = MAX_EXPOSURE_BUDGET
+            self._balances[dataset_name] = balances
+        return self._balances[dataset_name]
+
+    def clear_balances(self) -> None:
+        self._balances.clear()
+
+    def can_serve(self, study: Study, sites: BoolArray) -> bool:
+        """Return whether `sites` have an affordable cohort whose release would be useful."""
+        terms, groups = study.terms, self.groups[study.terms.dataset]
+        if groups.count_whole(sites) >= groups.minimum_size:
+            return True
+        noise, balances = terms.total_noise[0], self.get_balances(terms.dataset)
+        estimate = estimate_release(
+            groups.dataset, sites, groups.minimum_size, noise, balances, terms.site_weights
+        )
+        return estimate is not None and (
+            estimate.noise_ratio <= _MAX_NOISE_RATIO or estimate.mean_noise <= _MAX_MEAN_NOISE
+        )
+
+    def find_awaited_sites(self, study: Study, connected: BoolArray) -> IntArray:
+        """Return the absent members of the study's dataset, if the others cannot serve it."""
+        is_absent = study.dataset.active_mask & ~connected
+        return np.flatnonzero(is_absent & (not self.can_serve(study, connected)))

@@ -1,0 +1,35 @@
+"""Rule 2: a site starts a queued training only while it knows of all but the latest prunes (P3)."""
+
+import math
+from collections.abc import Callable
+
+from blindtune.protocol.deadlines import HEARTBEAT_SECONDS, LEASE_SECONDS
+
+
+class Lease:
+    """It runs from the site's own request, so no delay of the grant can extend it."""
+
+    def __init__(self, get_time: Callable[[], float]) -> None:
+        self._get_time = get_time
+        self._start_time = -math.inf
+        self._request_times: dict[int, float] = {}
+
+    @property
+    def is_valid(self) -> bool:
+        return self._get_time() < self._start_time + LEASE_SECONDS
+
+    def start_connection(self) -> None:
+        """Record `Hello` as the request with barrier index 0."""
+        self._request_times = {0: self._get_time()}
+
+    def request_renewal(self, barrier_index: int) -> bool:
+        """Record a request and return True, unless the last one is recent."""
+        now, times = self._get_time(), self._request_times
+        if now < max(times.values(), default=-math.inf) + HEARTBEAT_SECONDS:
+            return False
+        times = {index: time for index, time in times.items() if now < time + LEASE_SECONDS}
+        self._request_times = times | {barrier_index: now}
+        return True
+
+    def accept_grant(self, barrier_index: int) -> None:
+        self._start_time = max(self._start_time, self._request_times.get(barrier_index, -math.inf))
