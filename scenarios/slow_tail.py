@@ -1,4 +1,4 @@
-"""Objectives whose slowest twentieth of the sites is 5 times slower than the median site."""
+"""Objectives whose slowest sites are up to 5 times slower than the median site."""
 
 import math
 
@@ -20,4 +20,19 @@ class SlowTailBowl(SlowTail, SmoothBowl):
 
 
 class SlowTailRidge(SlowTail, RidgeAndCliff):
+    pass
+
+
+class ThreeSlow(SyntheticObjective):
+    def __init__(self, site_count: int, seed: int) -> None:
+        super().__init__(site_count, seed)
+        costs = np.array([3, 4, 5]) * np.median(self.site_costs)
+        self.site_costs[np.argsort(self.site_costs)[-3:]] = costs
+
+
+class ThreeSlowBowl(ThreeSlow, SmoothBowl):
+    pass
+
+
+class ThreeSlowRidge(ThreeSlow, RidgeAndCliff):
     pass

@@ -1,15 +1,29 @@
 """What all rounds of a term share."""
 
+from collections.abc import Callable
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.protocol.round_submissions import RoundSubmissions
+from blindtune.protocol.round_unmasking import RoundUnmasking
 
 _MAX_DROPOUT_RATE = 0.2
 _OUTLIER_MARGIN = 0.02
 # The dropout rate is an average over this many requests, and over at least this many rounds.
 _DROPOUT_WINDOW_REQUESTS, _DROPOUT_WINDOW_ROUNDS = 5000, 10
+
+
+class RoundCollectors(NamedTuple):
+    """The constructors of a round's cryptographic parts, which the virtual-time model replaces."""
+
+    create_submissions: Callable[..., RoundSubmissions]
+    create_unmasking: Callable[..., RoundUnmasking]
+
+
+SECURE_COLLECTORS = RoundCollectors(RoundSubmissions, RoundUnmasking)
 
 
 @dataclass
@@ -25,6 +39,7 @@ class RoundContext:
     state: CampaignState
     sites: SiteDirectory
     outbox: Outbox
+    collectors: RoundCollectors = SECURE_COLLECTORS
     is_stalled: bool = False
     has_overdue_plans: bool = False
     dropout_rate: float = 0.01

@@ -5,7 +5,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from blindtune.coordinator.effects import Outbox
-from blindtune.coordinator.rounds.context import RoundContext
+from blindtune.coordinator.rounds.context import SECURE_COLLECTORS, RoundCollectors, RoundContext
 from blindtune.coordinator.rounds.interface import FailedPlan, PreparedRound
 from blindtune.coordinator.rounds.log_events import log_plan
 from blindtune.coordinator.rounds.phase_handler import RoundData
@@ -36,10 +36,15 @@ class SecureRoundEngine:
     """Runs secure aggregation. All rounds are in one dictionary, in the order of their ids."""
 
     def __init__(
-        self, state: CampaignState, sites: SiteDirectory, outbox: Outbox, now: float
+        self,
+        state: CampaignState,
+        sites: SiteDirectory,
+        outbox: Outbox,
+        now: float,
+        collectors: RoundCollectors = SECURE_COLLECTORS,
     ) -> None:
         self._state, self._sites, self._outbox = state, sites, outbox
-        self._context = RoundContext(state, sites, outbox)
+        self._context = RoundContext(state, sites, outbox, collectors)
         self._pool_policy = PoolPolicy(self._context)
         self._rounds: dict[int, Round] = {}
         self._suspended_sessions: dict[int, messages.Session | None] = {}

@@ -13,7 +13,6 @@ from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.protocol.records import RoundCommitted
 from blindtune.protocol.round_preparation import RoundPreparation
-from blindtune.protocol.round_unmasking import RoundUnmasking
 from blindtune.schema.arrays import BoolArray
 
 # Each survivor that has not confirmed costs every site one signature verification. So the reveal
@@ -43,7 +42,7 @@ class RevealExchange:
         preparation: RoundPreparation | None = None,
     ) -> None:
         """Only the leader that prepared the round has `preparation`."""
-        self.unmasking = RoundUnmasking(context.state.roster, plan, commit)
+        self.unmasking = context.collectors.create_unmasking(context.state.roster, plan, commit)
         self.has_plan = self.unmasking.survivors.copy()
         self.is_retransmitting = self.lacks_participants = False
         self._context = context

@@ -7,7 +7,6 @@ from blindtune.coordinator.rounds.phase_handler import PhaseHandler, RoundData
 from blindtune.coordinator.rounds.phases import RoundEvent
 from blindtune.coordinator.rounds.reveal_exchange import RevealExchange
 from blindtune.protocol import messages
-from blindtune.protocol.round_submissions import RoundSubmissions
 from blindtune.schema.arrays import BoolArray
 
 
@@ -16,7 +15,9 @@ class SubmissionPhase(PhaseHandler):
 
     def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
         super().__init__(context, data, now)
-        data.submissions = RoundSubmissions(context.state.roster, data.preparation, data.plan)
+        data.submissions = context.collectors.create_submissions(
+            context.state.roster, data.preparation, data.plan
+        )
         participants = data.submissions.cohorts.participants
         context.outbox.broadcast_message(participants, data.plan)
         self._members = data.submissions.cohorts.select_any_members()

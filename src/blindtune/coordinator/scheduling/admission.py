@@ -22,12 +22,12 @@ _BATCH_SLOT_FRACTION = 0.25
 
 @dataclass
 class _StudySteps:
-    """Of a study's `steps`, the first `admitted_count` have `batches`: a size and two site sets."""
+    """Of a study's `steps`, the first `admitted_count` have `batches`: a size and its sites."""
 
     driver: StudyDriver
     steps: Steps
     admitted_count: int = 0
-    batches: list[tuple[int, BoolArray, BoolArray]] = field(default_factory=list)
+    batches: list[tuple[int, BoolArray]] = field(default_factory=list)
 
 
 class Admission:
@@ -66,8 +66,8 @@ class Admission:
         opened_ids = self._drivers.open_steps(selections, now)
         self._progress.add_offers()
         for study, rest in zip(studies, opened_ids, strict=True):
-            for size, sites, idle in study.batches:
-                assigner.assign_sites(rest[:size], sites, idle)
+            for size, sites in study.batches:
+                assigner.assign_sites(rest[:size], sites)
                 rest = rest[size:]
         assigner.log_assignments(now)
         return 0 < limit <= offer_count
@@ -110,7 +110,7 @@ class Admission:
         work = self._compute_work(pending.driver, steps)
         if (sites := assigner.choose_sites(study, steps, work.max(axis=0), demand)) is None:
             return 0
-        pending.batches.append((len(steps), sites, assigner.select_idle(len(steps))))
+        pending.batches.append((len(steps), sites))
         pending.admitted_count += len(steps)
         assigner.add_load(sites, work)
         self._virtual_times[study.index] += float(work.sum(axis=0) @ sites) / study.spec.priority

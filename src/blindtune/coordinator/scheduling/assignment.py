@@ -49,12 +49,12 @@ class Assigner:
             study.dataset.active_mask & is_serving & self._context.sites.is_responding
         )
 
-    def select_idle(self, offer_count: int) -> BoolArray:
+    def _select_idle(self, offer_count: int) -> BoolArray:
         """Return the sites with free slots for `offer_count` more trainings."""
         return np.asarray(self._loads + offer_count <= self._slots.counts)
 
     def _predict_finish_times(self, work: FloatArray, candidates: BoolArray) -> FloatArray:
-        waits = np.where(self.select_idle(1), 0, self._seconds / self._slots.counts)
+        waits = np.where(self._select_idle(1), 0, self._seconds / self._slots.counts)
         return np.where(candidates, waits + work * self._slowness, np.inf)
 
     def choose_sites(
@@ -95,7 +95,7 @@ class Assigner:
         # The margin, and the slow groups of a complete evaluation, may queue one more offer.
         has_room = capable & (spare_counts >= 0)
         sites |= _select_earliest(groups, self._predict_finish_times(work, has_room))
-        is_optional = spare_counts >= 0 if steps.is_complete[0] else self.select_idle(demand)
+        is_optional = spare_counts >= 0 if steps.is_complete[0] else self._select_idle(demand)
         return sites | groups.select_whole(eligible & is_optional & ~self._is_reserved)
 
     def add_load(self, sites: BoolArray, work: FloatArray) -> None:
@@ -112,7 +112,7 @@ class Assigner:
             rows = rows[(trials.assigned[rows] != pack_rows(groups.dataset.active_mask)).any(1)]
             if not self.has_queues:  # The previous leader logged an offer without its assignment.
                 sites = groups.dataset.active_mask
-                self.assign_sites(trials.evaluation_ids[rows], sites, sites)
+                self.assign_sites(trials.evaluation_ids[rows], sites)
                 continue
             statuses = progress.get_statuses(rows)
             ready = (statuses & READY > 0) & context.sites.is_expected
@@ -144,15 +144,13 @@ class Assigner:
         if not has_cohort or remaining.sum() < _get_assignment_size(groups):
             kept = added | assigned
         if (kept != assigned).any():
-            self.assign_sites(trials.evaluation_ids[row], kept, added & self.select_idle(1))
+            self.assign_sites(trials.evaluation_ids[row], kept)
             self.add_load(added, work)
 
-    def assign_sites(self, evaluation_ids: IntArray, sites: BoolArray, idle: BoolArray) -> None:
-        """Note an assignment for `log_assignments`. Its `idle` sites start at once."""
-        if not len(evaluation_ids):
-            return
-        self._assignments.setdefault(encode_bitmap(sites), []).append(evaluation_ids)
-        self._progress.mark_sites(evaluation_ids, sites & idle & self._has_limit, STARTED)
+    def assign_sites(self, evaluation_ids: IntArray, sites: BoolArray) -> None:
+        """Note an assignment for `log_assignments`."""
+        if len(evaluation_ids):
+            self._assignments.setdefault(encode_bitmap(sites), []).append(evaluation_ids)
 
     def log_assignments(self, now: float) -> None:
         """Log one record for each distinct set of sites."""

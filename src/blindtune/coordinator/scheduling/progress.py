@@ -76,15 +76,18 @@ class Progress:
         is_assigned = self._context.unpack_sites(self._trials.assigned[rows])
         return np.asarray(is_assigned & (statuses & ENDED == 0))
 
-    def mark_sites(self, evaluation_ids: IntArray, sites: BoolArray, bit: int) -> None:
-        """Set `STARTED` or `MISSED` for `sites`."""
+    def add_failed_plan(self, evaluation_ids: IntArray, missing_members: BoolArray) -> None:
         indices = self.status_index[self._trials.find_open_rows(evaluation_ids)]
-        self._statuses[indices] |= sites * np.uint8(bit)
+        self._statuses[indices] |= missing_members * np.uint8(MISSED)
 
     def add_report(self, site_index: int, evaluation_ids: IntArray, bit: int) -> IntArray:
         """Record `STARTED`, `READY` or `LOST`. Return the rows at which the site was pending."""
         rows, statuses = self._trials.find_open_rows(evaluation_ids), self._statuses[:, site_index]
-        rows = rows[statuses[self.status_index[rows]] & ENDED == 0]
+        earlier = statuses[self.status_index[rows]] & ENDED
+        if bit == READY and len(found_rows := rows[earlier == LOST]):
+            statuses[self.status_index[found_rows]] ^= LOST | READY
+            self._count_reports(found_rows)
+        rows = rows[earlier == 0]
         statuses[self.status_index[rows]] |= bit
         if bit != STARTED:
             (self.ready_count if bit == READY else self.lost_count)[rows] += 1

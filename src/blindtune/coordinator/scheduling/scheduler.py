@@ -11,7 +11,7 @@ from blindtune.coordinator.scheduling.admission import Admission
 from blindtune.coordinator.scheduling.context import SCAN_SECONDS, SchedulerContext
 from blindtune.coordinator.scheduling.deadlines import find_declined, find_overdue, start_deadlines
 from blindtune.coordinator.scheduling.planner import RoundPlanner
-from blindtune.coordinator.scheduling.progress import DECLINED, MISSED, READY, Progress
+from blindtune.coordinator.scheduling.progress import DECLINED, READY, Progress
 from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.protocol import messages, records
 from blindtune.protocol.deadlines import HEARTBEAT_SECONDS
@@ -34,7 +34,7 @@ class Scheduler:
         self._scan_time = self._admission_time = -np.inf
         self._change_time = np.inf
         self._log_index = self._release_count = 0
-        self._has_traffic = self._needs_barrier = False
+        self._has_traffic = self._needs_barrier = self._has_declines = False
 
     def record_change(self) -> None:
         """Request a prompt admission and plan."""
@@ -53,6 +53,7 @@ class Scheduler:
                 progress.add_answer(site_index, message)
             case messages.Decline():
                 progress.add_decline(site_index, message.evaluation_ids, message.reason, now)
+                self._has_declines = True
             case messages.Abstain():
                 reason = messages.DeclineReason.TRAINER_FAILURE
                 progress.add_decline(site_index, message.evaluation_ids, reason, now)
@@ -72,8 +73,10 @@ class Scheduler:
         if now >= self._scan_time + SCAN_SECONDS:
             self._scan_time = now
             self._abandon_late(now)
+        if self._has_declines and now >= self._planner.next_plan_time:
+            self._close_declined(now)
         for failed in self._context.engine.advance_rounds(now):
-            self.progress.mark_sites(*failed, MISSED)
+            self.progress.add_failed_plan(*failed)
             self._planner.next_plan_time = -np.inf
 
     def _abandon_late(self, now: float) -> None:
@@ -121,20 +124,26 @@ class Scheduler:
         progress.expire_reservations()
         self._needs_barrier |= self.admission.offer_steps(now)
         start_deadlines(context, progress, np.isfinite(self.slots.counts), now)
-        trials, size = context.state.trials, context.state.roster.minimum_cohort_size
-        can_serve = context.serving.can_serve
+        size = context.state.roster.minimum_cohort_size
         for driver, demand in self.admission.count_demands(now).items():
             declines = progress.get_study_declines(driver.study.index)
-            if shortage := find_site_shortage(driver.study, declines, can_serve, size):
-                self._cancel_unservable(driver.study.index, now)
+            shortage = find_site_shortage(driver.study, declines, context.serving.can_serve, size)
             driver.advance_study(demand, shortage, now)
+
+    def _close_declined(self, now: float) -> None:
+        context, progress, trials = self._context, self.progress, self._context.state.trials
+        self._has_declines = False
+        for index in np.unique(trials.study_indices[progress.declined_count > 0]).tolist():
+            study, declines = context.state.studies[index], progress.get_study_declines(index)
+            if not context.serving.can_serve(study, declines == 0):
+                self._cancel_unservable(index, now)
         rows, has_failed = find_declined(context, progress)
         ids = trials.evaluation_ids[rows]
         self._log_closing(ids[has_failed], Outcome.ABANDONED, now, has_failed=True)
         self._log_closing(ids[~has_failed], Outcome.ABANDONED, now)
 
     def _cancel_unservable(self, study_index: int, now: float) -> None:
-        """An ending study keeps the evaluations that enough sites accepted before they declined."""
+        """Rule 1: cancel what the sites that accepted it cannot release usefully."""
         state, trials = self._context.state, self._context.state.trials
         rows = np.flatnonzero((trials.study_indices == study_index) & (trials.round_id == 0))
         accepted = self.progress.get_statuses(rows) & DECLINED == 0
