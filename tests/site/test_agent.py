@@ -220,7 +220,7 @@ async def test_site_that_cannot_synchronize_never_counts_as_connected(leader, st
     await wait_until(lambda: agent.find_connection_problem(0) is None)
 
 
-@pytest.mark.parametrize(("version", "outdated_peer"), [(1, "coordinator"), (3, "site")])
+@pytest.mark.parametrize(("version", "outdated_peer"), [(1, "coordinator"), (4, "site")])
 async def test_version_mismatch_says_who_must_upgrade(replica, start_agent, version, outdated_peer):
     replica.protocols = []
     if version > 1:
