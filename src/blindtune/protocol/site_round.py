@@ -61,7 +61,7 @@ class SiteRound(ShareHolder):
     ) -> None:
         self.table = table
         self._random_bytes = random_bytes
-        self._context = _create_context(round_id, table)
+        self._context = create_round_context(round_id, table)
         self._secrets = generate_secrets(random_bytes, 2)
         peers, rows = table.pair_keys.peers, np.zeros(roster.site_count, PEER_SECRETS_TYPE)
         keys = table.pair_keys.derive_keys(b"round", self._context, peers)
@@ -159,6 +159,6 @@ class SiteRound(ShareHolder):
         return self._sealed_shares
 
 
-def _create_context(round_id: int, table: SessionTable) -> bytes:
+def create_round_context(round_id: int, table: SessionTable) -> bytes:
     """Return what binds every key and ciphertext to one round."""
     return round_id.to_bytes(8, "little") + table.digest

@@ -42,7 +42,7 @@ def replay_confirmations_of_an_earlier_round(coordinator):
 
 @register_attack(
     "whose shares this site lacks",
-    (Mutation(site_round._create_context, "round_id.to_bytes(8, 'little') + ", ""), None),
+    (Mutation(site_round.create_round_context, "round_id.to_bytes(8, 'little') + ", ""), None),
     (Mutation(SiteRound.accept_plan, "whose shares this site lacks"), None),
 )
 def replay_shares_of_an_earlier_round(coordinator):
@@ -55,7 +55,7 @@ def replay_shares_of_an_earlier_round(coordinator):
 
 @register_attack(
     "whose shares this site lacks",
-    (Mutation(site_round._create_context, " + table.digest", ""), None),
+    (Mutation(site_round.create_round_context, " + table.digest", ""), None),
 )
 def send_different_session_tables(coordinator):
     evaluation_ids, round_id = coordinator.start_trials(), FIRST_ID + 1

@@ -47,13 +47,13 @@ async def run_sites(
     studies_by_name = {study.spec.name: study for study in build_studies(scenario)}
     async with asyncio.TaskGroup() as tasks:
         for site_index, addresses in link_addresses.items():
-            site = _SimulatedSite(scenario, studies_by_name, layout, site_index, addresses, clock)
+            site = SimulatedSite(scenario, studies_by_name, layout, site_index, addresses, clock)
             tasks.create_task(site.agent.run())
             tasks.create_task(site.backend.run_trainings())
             tasks.create_task(site.publish_status(open_counts))
 
 
-class _SimulatedSite:
+class SimulatedSite:
     def __init__(
         self,
         scenario: Scenario,
