@@ -21,10 +21,16 @@ _MIN_COMPRESSED_BYTES = 1024
 _FIRST_ELEMENT_SIZE = 8
 # Run-length coding needs no window, and the default buffers take longer to clear than to fill.
 _WINDOW_BITS, _MEMORY_LEVEL = 9, 6
-_MAX_REMEMBERED_BYTES = 2**17
+_MAX_REMEMBERED_BYTES = 2**20
+_EMPTY_VALUES = {
+    np.uint8: msgspec.msgpack.Ext(0, b""),
+    np.int64: msgspec.msgpack.Ext(0, bytes(_FIRST_ELEMENT_SIZE)),
+    np.uint64: msgspec.msgpack.Ext(3, b""),
+    np.float64: msgspec.msgpack.Ext(4, b""),
+}
 
-# A site stores the arrays that it has just received. This spares it compressing them again.
-_recently_decoded: deque[tuple[AnyArray, msgspec.msgpack.Ext]] = deque(maxlen=8)
+# A site stores the arrays that it has just received. This spares it encoding them again.
+_recently_decoded: deque[tuple[AnyArray, msgspec.msgpack.Ext]] = deque(maxlen=16)
 
 
 class EncodedBytes(bytes):
@@ -71,16 +77,18 @@ def decode_bytes(value: object) -> EncodedBytes:
 
 def encode_array(array: AnyArray) -> msgspec.msgpack.Ext:
     """Encode `array` without loss. Arrays of uint64 hold masked values, which do not compress."""
+    if not len(array) and array.dtype.type in _EMPTY_VALUES:
+        return _EMPTY_VALUES[array.dtype.type]
     for decoded, value in tuple(_recently_decoded):
         if decoded is array:
             return value
     prefix, is_compressible = b"", array.dtype != np.uint64
     if array.dtype == np.int64:
-        prefix = array[:1].tobytes().ljust(_FIRST_ELEMENT_SIZE, b"\0")
-        differences = np.zeros_like(array)
+        prefix = array[:1].tobytes()
+        differences = np.zeros(len(array), np.int64)
         np.subtract(array[1:], array[:-1], out=differences[1:])
         zigzag = encode_zigzag(differences)
-        array = zigzag.astype(np.min_scalar_type(zigzag.max(initial=0)))
+        array = zigzag.astype(np.min_scalar_type(zigzag.max()))
     elif array.dtype == np.float64:
         with np.errstate(over="ignore", invalid="ignore"):
             narrowed = array.astype(np.float32)
@@ -108,15 +116,17 @@ def decode_array(value: object, element_type: type[np.generic], max_length: int)
     is_compressed, type_index = divmod(value.code, _COMPRESSED)
     if type_index >= len(_STORED_TYPES):
         raise ValueError(f"unknown array type {type_index}")
-    stored_type, data = _STORED_TYPES[type_index], bytes(value.data)
+    stored_type, encoded = _STORED_TYPES[type_index], bytes(value.data)
     is_integer = element_type is np.int64 and stored_type.kind == "u"
     is_float = element_type is np.float64 and stored_type.kind == "f"
     if not (is_integer or is_float or stored_type == element_type):
         raise ValueError(f"expected an array of {element_type.__name__}, got {stored_type}")
     prefix_size = _FIRST_ELEMENT_SIZE if is_integer else 0
-    prefix, data = data[:prefix_size], data[prefix_size:]
+    prefix, data = encoded[:prefix_size], encoded[prefix_size:]
     if is_compressed:
         data = _decompress_planes(data, stored_type.itemsize, max_length)
+    if not data:
+        return np.frombuffer(data, element_type)
     stored = np.frombuffer(data, stored_type)
     if len(stored) > max_length:
         raise ValueError(f"an array has more than {max_length} elements")
@@ -128,8 +138,8 @@ def decode_array(value: object, element_type: type[np.generic], max_length: int)
         with np.errstate(invalid="ignore"):
             array = stored.astype(np.float64)
     array.flags.writeable = False
-    if is_compressed and array.nbytes <= _MAX_REMEMBERED_BYTES:
-        _recently_decoded.append((array, msgspec.msgpack.Ext(value.code, bytes(value.data))))
+    if array.nbytes <= _MAX_REMEMBERED_BYTES:
+        _recently_decoded.appendleft((array, msgspec.msgpack.Ext(value.code, encoded)))
     return array
 
 

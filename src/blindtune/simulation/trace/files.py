@@ -41,8 +41,8 @@ class TraceWriter:
         self._file.flush()
 
     def store_message(self, digest: bytes, payload: bytes) -> None:
-        path = self._message_directory / digest.hex()
-        if not path.exists():
+        path = f"{self._message_directory}/{digest.hex()}"
+        if not os.access(path, os.F_OK):
             descriptor, temporary_name = tempfile.mkstemp(dir=self._message_directory, prefix=".")
             with os.fdopen(descriptor, "wb") as file:
                 file.write(payload)
