@@ -41,8 +41,9 @@ def split_a_group_beyond_the_budget(coordinator):
     (
         Mutation(
             LedgerState._apply_update,
-            "self.rho_units -= self.sum_refundable_units(rows)",
-            "self.exposure_units -= self._sum_charges(self.trials.exposure, rows)",
+            "self.position = update.position",
+            "self.position = update.position; self.exposure_units = self._sum_charges("
+            "trials.exposure, np.arange(len(trials)))",
         ),
         "exposed",
     ),

@@ -72,7 +72,8 @@ def check_update(update: Update, ledger: LedgerState, roster: Roster) -> list[St
     if update.trial_limit // IDS_PER_ROSTER_VERSION != roster.version:
         raise RuleViolationError("an update has trial ids of another roster version")
     studies = (ledger.catalog.terms if is_same_roster else []) + update.studies
-    if any(terms.index != index for index, terms in enumerate(studies)):
+    first_index = len(studies) - len(update.studies)
+    if any(terms.index != index for index, terms in enumerate(update.studies, first_index)):
         raise RuleViolationError("an update redefines or skips a study")
     if len(studies) > MAX_STUDY_COUNT:
         raise RuleViolationError(f"there are more than {MAX_STUDY_COUNT} studies")
@@ -80,7 +81,7 @@ def check_update(update: Update, ledger: LedgerState, roster: Roster) -> list[St
         raise RuleViolationError(f"a study has more than {MAX_SETTING_COUNT} settings")
     if len(update.closed_ids) != len(update.outcomes):
         raise RuleViolationError("an update has unequal numbers of closed ids and outcomes")
-    if len(np.unique(update.closed_ids)) != len(update.closed_ids):
+    if not is_strictly_increasing(np.sort(update.closed_ids)):
         raise RuleViolationError("an update closes an evaluation twice")
     kept_count = ledger.trials.count_open() - len(ledger.trials.find_open_rows(update.closed_ids))
     if not is_same_roster and kept_count:
@@ -88,7 +89,8 @@ def check_update(update: Update, ledger: LedgerState, roster: Roster) -> list[St
     open_count = kept_count + len(update.opened_ids)
     if open_count > MAX_OPEN_EVALUATIONS:
         raise RuleViolationError(f"more than {MAX_OPEN_EVALUATIONS} evaluations are open")
-    _check_opened_evaluations(update, ledger, studies)
+    if len(update.opened_ids) or len(update.study_indices) or len(update.codes):
+        _check_opened_evaluations(update, ledger, studies)
     _check_trial_numbers(update, ledger, open_count)
     _check_assignments(update, roster)
     return studies
@@ -136,7 +138,8 @@ def _check_opened_evaluations(
 ) -> None:
     trial_ids = get_trial_ids(update.opened_ids)
     first_trial_id = update.position.roster_version * IDS_PER_ROSTER_VERSION
-    if not is_strictly_increasing(np.r_[first_trial_id - 1, trial_ids, update.trial_limit]):
+    bounded_ids = np.concatenate([[first_trial_id - 1], trial_ids, [update.trial_limit]])
+    if not is_strictly_increasing(bounded_ids):
         raise RuleViolationError("an update's trial ids are out of order or out of range")
     promoted_count = int(trial_ids.searchsorted(ledger.trials.trial_limit))
     promoted_rows = _find_promoted_rows(update, update.opened_ids[:promoted_count], ledger)

@@ -223,9 +223,11 @@ class LedgerState:
     def _apply_update(self, update: Update) -> None:
         trials = self.trials
         # The site never again contributes to a closed or waiting evaluation.
-        rows = trials.find_open_rows(np.union1d(update.closed_ids, update.waiting_ids))
-        self.rho_units -= self.sum_refundable_units(rows)
-        trials.cost[self._find_refundable_rows(rows)] = 0
+        for evaluation_ids in filter(len, (update.closed_ids, update.waiting_ids)):
+            rows = self._find_refundable_rows(trials.find_open_rows(evaluation_ids))
+            if len(rows := rows[trials.cost[rows] > 0]):
+                self.rho_units -= self._sum_charges(trials.cost, np.unique(rows))
+                trials.cost[rows] = 0
         if self.reported_scores:
             for evaluation_id in self.reported_scores.keys() & update.closed_ids.tolist():
                 del self.reported_scores[evaluation_id]
@@ -249,7 +251,8 @@ class LedgerState:
         np.copyto(numbers, update.trial_numbers, where=numbers < 0)
         trials.trial_limit = update.trial_limit
         self.position = update.position
-        trials.flags[trials.find_open_rows(update.waiting_ids)] |= LOCKED
+        if len(update.waiting_ids):
+            trials.flags[trials.find_open_rows(update.waiting_ids)] |= LOCKED
         if len(update.confirmation_ids):
             # A confirmation costs more, so an evaluation cannot become one after its charge.
             confirmation_ids = np.intersect1d(update.confirmation_ids, update.opened_ids)
