@@ -1,7 +1,6 @@
 """Drives a `SyntheticTrainer` in real time, as the site agent's trainer back end."""
 
 import asyncio
-import contextlib
 import math
 import time
 from collections.abc import Mapping
@@ -16,7 +15,7 @@ class SyntheticBackend:
     """A `TrainerBackend`. Run `run_trainings` beside the agent."""
 
     def __init__(self, trainer: SyntheticTrainer, tick_seconds: float) -> None:
-        """Trainings that finish within one tick are reported together."""
+        """With the agent's report interval as `tick_seconds`, the agent delays no report."""
         self._tick_seconds = tick_seconds
         self._trainer = trainer
         self._sink: ResultSink | None = None
@@ -34,7 +33,6 @@ class SyntheticBackend:
 
     def cancel_evaluations(self, evaluation_ids: IntArray) -> None:
         self._trainer.cancel_evaluations(evaluation_ids)
-        self._has_changed.set()
 
     def end_trials(self, trial_ids: IntArray) -> None:
         self._trainer.end_trials(trial_ids)
@@ -44,14 +42,17 @@ class SyntheticBackend:
 
     async def run_trainings(self) -> None:
         """Report results until cancelled. An exception of the objective propagates."""
+        next_report_time = 0.0
         while True:
             self._has_changed.clear()
-            evaluation_ids, scores = self._trainer.advance_time()
-            if len(evaluation_ids) and self._sink is not None:
-                self._sink.report_results(evaluation_ids, scores)
-            wait_seconds = max(
-                self._trainer.get_next_finish_time() - time.time(), self._tick_seconds
-            )
-            with contextlib.suppress(TimeoutError):
+            self._trainer.evaluate_new_batches()
+            wait_seconds = max(self._trainer.get_next_finish_time(), next_report_time) - time.time()
+            try:
                 async with asyncio.timeout(None if math.isinf(wait_seconds) else wait_seconds):
                     await self._has_changed.wait()
+            except TimeoutError:
+                evaluation_ids, scores = self._trainer.advance_time()
+                if len(evaluation_ids) and self._sink is not None:
+                    self._sink.report_results(evaluation_ids, scores)
+                    await asyncio.sleep(0)  # The agent's own interval must start first.
+                    next_report_time = time.time() + self._tick_seconds

@@ -10,7 +10,7 @@ from collections.abc import Mapping
 
 import numpy as np
 
-from blindtune.protocol.trial_table import get_trial_ids
+from blindtune.protocol.trial_table import find_sorted, get_trial_ids
 from blindtune.schema.arrays import AnyArray, FloatArray, IntArray
 from blindtune.simulation.campaign import SimulatedStudy
 from blindtune.simulation.scenario import Scenario
@@ -57,14 +57,14 @@ class SyntheticTrainer:
             batch.select_rows(~np.isin(batch.evaluation_ids, evaluation_ids))
             for batch in self._new_batches
         ]
-        is_cancelled = np.isin(self._running["evaluation_id"], evaluation_ids)
-        self._running = self._running.compress(~is_cancelled)
+        is_kept = find_sorted(np.sort(evaluation_ids), self._running["evaluation_id"]) < 0
+        self._running = self._running.compress(is_kept)
 
     def end_trials(self, trial_ids: IntArray) -> None:
         self._checkpoints.set_epochs(trial_ids, 0)
 
-    def advance_time(self) -> tuple[IntArray, FloatArray]:
-        """Start the new trainings. Return the ids and scores of those that have finished."""
+    def evaluate_new_batches(self) -> None:
+        """Start the trainings of all calls of `start_trainings` since the last call."""
         now = self._environment.get_time()
         batches_by_objective = defaultdict(list)
         for batch in self._new_batches:
@@ -77,7 +77,11 @@ class SyntheticTrainer:
             started = np.concatenate(parts)
             self._environment.record_trainings(started["evaluation_id"], started["finish_time"])
             self._running = np.concatenate([self._running, started])
-        is_finished = self._running["finish_time"] <= now
+
+    def advance_time(self) -> tuple[IntArray, FloatArray]:
+        """Start the new trainings. Return the ids and scores of those that have finished."""
+        self.evaluate_new_batches()
+        is_finished = self._running["finish_time"] <= self._environment.get_time()
         finished = self._running.compress(is_finished)
         if len(finished):
             self._running = self._running.compress(~is_finished)
