@@ -8,6 +8,7 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from blindtune.protocol.codec import encode_struct
 from blindtune.schema.errors import InputError
 from blindtune.schema.space import SearchSpace
 
@@ -59,6 +60,27 @@ def test_floats_stay_within_their_bounds(low, width, is_log):
 )
 def test_discrete_settings_take_exactly_their_values(definition, expected):
     assert set(decode_points(definition, np.linspace(0, 1, 200)[:, None])) == expected
+
+
+@pytest.mark.parametrize(
+    "bounds",
+    [
+        {"low": 0, "high": 0.8},
+        {"low": -3, "high": 1},
+        {"low": 0.9, "high": 0.999},
+        {"low": 1e-7, "high": 0.1, "log": True},
+        {"low": 0.9, "high": 0.999, "log": True},
+    ],
+)
+@pytest.mark.parametrize(("float_count", "resolution"), [(1, 2**-20), (3, 2**-16), (8, 2**-10)])
+def test_sampled_floats_have_the_stated_resolution(bounds, float_count, resolution):
+    space = SearchSpace({f"x{index}": {"type": "float"} | bounds for index in range(float_count)})
+    points = np.random.default_rng(0).random((2000, float_count))
+    codes = space.convert_from_unit(points)
+    assert space.validate_codes(codes).all()
+    assert np.abs(space.convert_to_unit(codes) - points).max() <= resolution / 2
+    if float_count == 8:
+        assert len(encode_struct(codes.ravel())) < 2 * codes.size
 
 
 def test_sampled_codes_round_trip_and_fit_float32():

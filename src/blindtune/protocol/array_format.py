@@ -17,7 +17,7 @@ from blindtune.schema.arrays import AnyArray, IntArray, UInt64Array
 
 _STORED_TYPES = [np.dtype(name) for name in ("u1", "<u2", "<u4", "<u8", "<f4", "<f8")]
 _COMPRESSED = 64
-_MIN_COMPRESSED_BYTES = 1024
+_MIN_COMPRESSED_BYTES = 256
 _FIRST_ELEMENT_SIZE = 8
 # Run-length coding needs no window, and the default buffers take longer to clear than to fill.
 _WINDOW_BITS, _MEMORY_LEVEL = 9, 6

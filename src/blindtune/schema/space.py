@@ -17,12 +17,16 @@ from typing import Any
 
 import numpy as np
 
-from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray
+from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
 from blindtune.schema.definitions import convert_to_builtins, flatten_names, normalize_definitions
 from blindtune.schema.errors import InputError
 from blindtune.schema.settings import MAX_CHOICE_COUNT, CategoricalSetting, parse_setting
 
 MAX_SETTING_COUNT = 64
+# Settings are most of a site's download, so a sampled float keeps only enough mantissa bits for
+# 2**10 values in its range, and for 2**48 combinations of the unconditional floats.
+_SETTING_BITS, _CONFIGURATION_BITS = 10, 48
+_FLOAT32_BITS = 24
 
 
 class SearchSpace:
@@ -63,6 +67,7 @@ class SearchSpace:
         self._allows_float32 = (self._high - self._low > 1e-3 * magnitudes.max(axis=1)) & (
             np.where(self._is_log, self._low, magnitudes.max(axis=1)) > 1e-30
         )
+        self._mantissa_bits = self._count_mantissa_bits(magnitudes.max(axis=1))
 
     def encode_params(self, params: Sequence[Mapping[str, Any]]) -> FloatArray:
         """Return codes of shape (configurations, settings). Exactly the active settings are set."""
@@ -139,7 +144,12 @@ class SearchSpace:
         codes[:, self._is_log] = np.exp(codes[:, self._is_log])
         codes[:, self.is_discrete] = np.rint(codes[:, self.is_discrete])
         codes = np.clip(codes, self._low, self._high)
-        rounded = codes.astype(np.float32)
+        mantissas, exponents = np.frexp(codes)
+        bits = self._mantissa_bits
+        shortened = np.ldexp(np.rint(np.ldexp(mantissas, bits)), exponents - bits)
+        is_interior = (points > 0) & (points < 1)
+        shortened = np.where(is_interior, np.clip(shortened, self._low, self._high), codes)
+        rounded = shortened.astype(np.float32)
         for is_outside, limit in ((rounded < self._low, np.inf), (rounded > self._high, -np.inf)):
             rounded[is_outside] = np.nextafter(rounded[is_outside], np.float32(limit))
         # Adding 0.0 turns -0.0 into 0.0, so that equal configurations have equal bytes.
@@ -161,6 +171,15 @@ class SearchSpace:
         codes = np.array(list(itertools.product(*axes)))
         codes[~self._compute_active_mask(codes)] = np.nan
         return codes
+
+    def _count_mantissa_bits(self, magnitudes: FloatArray) -> IntArray:
+        """Return the precision of each setting's sampled values. 53 bits round nothing."""
+        is_float = self._allows_float32 & ~self.is_discrete
+        float_count = np.delete(is_float, list(self._conditions)).sum()
+        range_bits = max(_SETTING_BITS, _CONFIGURATION_BITS / max(float_count, 1))
+        scales = np.where(self._is_log | ~is_float, 1.0, magnitudes)
+        bits = np.ceil(1 + range_bits + np.log2(scales) - np.log2(self._width)).astype(np.int64)
+        return np.where(is_float & (bits < _FLOAT32_BITS), bits, 53)
 
     def _encode_given_values(self, params: Sequence[Mapping[str, Any]]) -> FloatArray:
         columns = {name: column for column, name in enumerate(self.names)}
