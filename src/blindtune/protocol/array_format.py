@@ -75,14 +75,14 @@ def decode_bytes(value: object) -> EncodedBytes:
     return result
 
 
-def encode_array(array: AnyArray) -> msgspec.msgpack.Ext:
+def encode_array(array: AnyArray, may_compress: bool = True) -> msgspec.msgpack.Ext:
     """Encode `array` without loss. Arrays of uint64 hold masked values, which do not compress."""
     if not len(array) and array.dtype.type in _EMPTY_VALUES:
         return _EMPTY_VALUES[array.dtype.type]
     for decoded, value in tuple(_recently_decoded):
         if decoded is array:
             return value
-    prefix, is_compressible = b"", array.dtype != np.uint64
+    prefix, is_compressible = b"", may_compress and array.dtype != np.uint64
     if array.dtype == np.int64:
         prefix = array[:1].tobytes()
         differences = np.zeros(len(array), np.int64)

@@ -1,10 +1,12 @@
 """The entries of a site's ledger. `LedgerState` is their fold."""
 
+from functools import partial
 from typing import TypeAlias
 
 import msgspec
 
-from blindtune.protocol.codec import StructDecoder, encode_struct
+from blindtune.protocol.array_format import encode_array
+from blindtune.protocol.codec import StructDecoder
 from blindtune.protocol.messages import NO_FLOATS, NO_IDS, ExposureStatement, Update
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array
@@ -179,5 +181,5 @@ LedgerEntry: TypeAlias = (
     | Checkpoint
 )
 
-encode_entry = encode_struct
+encode_entry = msgspec.msgpack.Encoder(enc_hook=partial(encode_array, may_compress=False)).encode
 decode_entry = StructDecoder[LedgerEntry](LedgerEntry, LedgerFormatError, "ledger entry").decode
