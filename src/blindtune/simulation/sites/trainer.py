@@ -65,18 +65,32 @@ class SyntheticTrainer:
 
     def evaluate_new_batches(self) -> None:
         """Start the trainings of all calls of `start_trainings` since the last call."""
-        now = self._environment.get_time()
         batches_by_objective = defaultdict(list)
         for batch in self._new_batches:
             if len(batch.evaluation_ids):
                 objective = self._studies_by_name[batch.terms.name].objective
                 batches_by_objective[id(objective)].append(batch)
         self._new_batches = []
-        if batches_by_objective:
-            parts = [self._evaluate_batches(group, now) for group in batches_by_objective.values()]
-            started = np.concatenate(parts)
-            self._environment.record_trainings(started["evaluation_id"], started["finish_time"])
-            self._running = np.concatenate([self._running, started])
+        if not batches_by_objective:
+            return
+        now = self._environment.get_time()
+        batches = [batch for group in batches_by_objective.values() for batch in group]
+        evaluation_ids = np.concatenate([batch.evaluation_ids for batch in batches])
+        epochs = np.concatenate([batch.epochs for batch in batches])
+        scores, costs = np.hstack(list(map(self._evaluate_batches, batches_by_objective.values())))
+        seconds_per_epoch = np.repeat(
+            [self._studies_by_name[batch.terms.name].spec.seconds_per_epoch for batch in batches],
+            [len(batch.epochs) for batch in batches],
+        )
+        added_epochs = epochs - self._checkpoints.get_epochs(get_trial_ids(evaluation_ids))
+        costs *= self._environment.get_conditions().cost_factor
+        jitter = self._rng.lognormal(0.0, self._log_sigma, len(epochs))
+        started = np.empty(len(epochs), _TRAINING_TYPE)
+        started["evaluation_id"], started["epochs"] = evaluation_ids, epochs
+        started["score"] = scores
+        started["finish_time"] = now + seconds_per_epoch * added_epochs.clip(0) * costs * jitter
+        self._environment.record_trainings(evaluation_ids, started["finish_time"])
+        self._running = np.concatenate([self._running, started], dtype=_TRAINING_TYPE)
 
     def advance_time(self) -> tuple[IntArray, FloatArray]:
         """Start the new trainings. Return the ids and scores of those that have finished."""
@@ -89,21 +103,12 @@ class SyntheticTrainer:
             self._checkpoints.set_epochs(trial_ids, finished["epochs"])
         return finished["evaluation_id"].copy(), finished["score"].copy()
 
-    def _evaluate_batches(self, batches: list[TrainingBatch], now: float) -> AnyArray:
-        studies = [self._studies_by_name[batch.terms.name] for batch in batches]
-        evaluation_ids = np.concatenate([batch.evaluation_ids for batch in batches])
+    def _evaluate_batches(self, batches: list[TrainingBatch]) -> FloatArray:
+        """Return a row of scores and a row of epoch costs for batches with one objective."""
+        study = self._studies_by_name[batches[0].terms.name]
         epochs = np.concatenate([batch.epochs for batch in batches])
-        params = studies[0].space.decode_columns(np.concatenate([batch.codes for batch in batches]))
-        seconds_per_epoch = np.repeat(
-            [study.spec.seconds_per_epoch for study in studies],
-            [len(batch.epochs) for batch in batches],
-        )
-        added_epochs = epochs - self._checkpoints.get_epochs(get_trial_ids(evaluation_ids))
-        costs = studies[0].objective.compute_epoch_costs(self._site_index, params)
-        costs = costs * self._environment.get_conditions().cost_factor
-        jitter = self._rng.lognormal(0.0, self._log_sigma, len(epochs))
-        trainings = np.empty(len(epochs), _TRAINING_TYPE)
-        trainings["evaluation_id"], trainings["epochs"] = evaluation_ids, epochs
-        trainings["score"] = studies[0].objective.compute_scores(self._site_index, params, epochs)
-        trainings["finish_time"] = now + seconds_per_epoch * added_epochs.clip(0) * costs * jitter
-        return trainings
+        params = study.space.decode_columns(np.concatenate([batch.codes for batch in batches]))
+        values = np.empty((2, len(epochs)))
+        values[1] = study.objective.compute_epoch_costs(self._site_index, params)
+        values[0] = study.objective.compute_scores(self._site_index, params, epochs)
+        return values
