@@ -10,7 +10,7 @@ from blindtune.privacy.noise import compute_site_sigmas
 from blindtune.protocol.bitmaps import decode_bitmap, decode_bitmaps
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.frozen_encoding import encode_plan, encode_terms
-from blindtune.protocol.messages import Plan, StudyTerms
+from blindtune.protocol.messages import NO_IDS, Plan, StudyTerms
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trial_table import TrialTable, get_rungs
@@ -141,13 +141,14 @@ class PlanCohorts:
         except InputError as error:
             raise RemoteProtocolError(str(error)) from error
         count, group_count = len(plan.evaluation_ids), int(dataset.group_indices.max()) + 1
-        self._split_bitmaps = plan.split_members if plan.is_grouped else plan.cohorts
         self.groups: BoolArray = np.broadcast_to(False, (count, group_count))
         self.split_members: BoolArray = np.broadcast_to(False, (count, roster.site_count))
         if plan.is_grouped:
             self.groups = decode_bitmaps(plan.cohorts, count, group_count)
-        if self._split_bitmaps:
-            self.split_members = decode_bitmaps(self._split_bitmaps, count, roster.site_count)
+        self._split_rows = NO_IDS
+        if split_bitmaps := plan.split_members if plan.is_grouped else plan.cohorts:
+            self.split_members = decode_bitmaps(split_bitmaps, count, roster.site_count)
+            self._split_rows = np.flatnonzero(self.split_members.any(axis=1))
         self._check_fields()
         self.participants = decode_bitmap(plan.participants, roster.site_count)
         self.sizes = self.count_members(dataset.active_mask)
@@ -169,8 +170,9 @@ class PlanCohorts:
         if not self.dataset.has_groups and self.groups.any():
             raise RemoteProtocolError(f"dataset {plan.dataset!r} has no groups")
         if plan.split_members:
-            is_excluded = self.expand_whole_groups() | ~self.dataset.active_mask
-            if (self.split_members & is_excluded).any():
+            is_whole = self.dataset.expand_groups(self.groups[self._split_rows])
+            is_excluded = is_whole | ~self.dataset.active_mask
+            if (self.split_members[self._split_rows] & is_excluded).any():
                 raise RemoteProtocolError("a split member is in a whole group, or is inactive")
 
     def count_members(self, sites: BoolArray) -> IntArray:
@@ -178,8 +180,8 @@ class PlanCohorts:
         sites = sites & self.dataset.active_mask
         group_sizes = np.bincount(self.dataset.group_indices, sites).astype(np.float32)
         counts: IntArray = (self.groups.astype(np.float32) @ group_sizes).astype(np.int64)
-        if self._split_bitmaps:
-            counts += np.count_nonzero(self.split_members & sites, axis=1)
+        if len(rows := self._split_rows):
+            counts[rows] += np.count_nonzero(self.split_members[rows] & sites, axis=1)
         return counts
 
     def meets_floors(self, survivors: BoolArray) -> bool:
@@ -202,8 +204,8 @@ class PlanCohorts:
 
     def select_any_members(self) -> BoolArray:
         """Return the sites that are in at least one cohort."""
-        members = self._select_whole_members()
-        return members | self.split_members.max(axis=0) if self._split_bitmaps else members
+        members: BoolArray = self.split_members[self._split_rows].max(axis=0, initial=False)
+        return members | self._select_whole_members()
 
     def expand_whole_groups(self, sites: slice = slice(None)) -> BoolArray:
         """Return which of `sites` are in a whole group, with shape (evaluations, sites)."""

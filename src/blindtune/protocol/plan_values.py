@@ -129,10 +129,13 @@ class PlanValues:
     def _check_effective_sizes(self) -> None:
         plan, cohorts, studies = self._plan, self._cohorts, self._study_indices
         factors = plan.split_weights if plan.split_members else np.ones(len(studies))
-        if (self._catalog.min_weights[studies] * factors >= SAFE_WEIGHT_RATIO).all():
+        is_checked = ~(self._catalog.min_weights[studies] * factors >= SAFE_WEIGHT_RATIO)
+        if not is_checked.any():
             return
+        groups, split_members = cohorts.groups[is_checked], cohorts.split_members[is_checked]
+        factors, floors = factors[is_checked], cohorts.floors[is_checked]
         rows, inverse, whole_weights, split_weights = find_distinct_cohorts(
-            cohorts.dataset, cohorts.groups, cohorts.split_members, self._catalog, studies
+            cohorts.dataset, groups, split_members, self._catalog, studies[is_checked]
         )
         limit = MIN_EFFECTIVE_FRACTION * cohorts.minimum_size
         # The size is quasi-concave in the factor, so each cohort's extreme factors decide.
@@ -140,7 +143,7 @@ class PlanValues:
             extremes = factors[rows]
             select_extreme.at(extremes, inverse, factors)
             weights = whole_weights + extremes[:, None] * split_weights
-            sizes = compute_min_effective_sizes(weights, cohorts.floors[rows])
+            sizes = compute_min_effective_sizes(weights, floors[rows])
             if not sizes.min() >= limit:
                 raise RemoteProtocolError(
                     f"site_weights and split_weights permit an effective cohort size of "
