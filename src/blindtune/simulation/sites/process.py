@@ -98,7 +98,7 @@ class SimulatedSite:
         await self.agent.has_started.wait()
         connections, recorded_counts = self.agent.connections, (0, 0)
         while True:
-            open_counts[self.agent.kit.site_index] = self.agent.ledger.state.trials.count_open()
+            open_counts[self.agent.kit.site_index] = len(self.agent.ledger.state.trials)
             byte_counts = (
                 sum(connection.bytes_sent for connection in connections),
                 sum(connection.bytes_received for connection in connections),

@@ -178,7 +178,7 @@ class SiteCore:
     def select_ended_trials(self, trial_ids: IntArray) -> BoolArray:
         """Return whether each trial, given by its stable id, has ended permanently."""
         trials = self.ledger.trials
-        is_open = find_sorted(get_stable_trial_ids(trials.list_open_ids()), trial_ids) >= 0
+        is_open = find_sorted(get_stable_trial_ids(trials.evaluation_ids), trial_ids) >= 0
         return (trial_ids < trials.trial_limit) & ~is_open
 
     def _require_synchronized(self) -> None:

@@ -23,7 +23,7 @@ from blindtune.site.ledger.state import LedgerState
 
 def convert_sync_to_update(sync: Sync, ledger: LedgerState) -> Update:
     """Return the difference between the coordinator's open evaluations and the ledger's."""
-    open_ids, known_ids = sync.update.opened_ids, ledger.trials.list_open_ids()
+    open_ids, known_ids = sync.update.opened_ids, ledger.trials.evaluation_ids
     closed_ids = known_ids[~np.isin(known_ids, open_ids)]
     return msgspec.structs.replace(
         sync.update,
@@ -44,7 +44,6 @@ def find_continued_trials(update: Update, ledger: LedgerState) -> IntArray:
     rows = find_sorted(get_stable_trial_ids(ledger.trials.evaluation_ids), trial_ids)
     is_continued = [
         row >= 0
-        and not ledger.trials.is_closed[row]
         and ledger.catalog.terms[ledger.trials.study_indices[row]] == update.studies[index]
         and ledger.trials.trial_number[row] in (number, -1)
         for row, index, number in zip(rows, update.study_indices, update.trial_numbers, strict=True)
@@ -83,10 +82,10 @@ def check_update(update: Update, ledger: LedgerState, roster: Roster) -> list[St
         raise RuleViolationError("an update has unequal numbers of closed ids and outcomes")
     if not is_strictly_increasing(np.sort(update.closed_ids)):
         raise RuleViolationError("an update closes an evaluation twice")
-    kept_count = ledger.trials.count_open() - len(ledger.trials.find_open_rows(update.closed_ids))
-    if not is_same_roster and kept_count:
+    closed_count = len(ledger.trials.find_open_rows(update.closed_ids))
+    if not is_same_roster and closed_count != len(ledger.trials):
         raise RuleViolationError("an evaluation of an earlier roster version is still open")
-    open_count = kept_count + len(update.opened_ids)
+    open_count = len(ledger.trials) - closed_count + len(update.opened_ids)
     if open_count > MAX_OPEN_EVALUATIONS:
         raise RuleViolationError(f"more than {MAX_OPEN_EVALUATIONS} evaluations are open")
     if len(update.opened_ids) or len(update.study_indices) or len(update.codes):
@@ -112,9 +111,8 @@ def check_restored_charges(
     ):
         raise RuleViolationError("the restored charges have invalid ids or study indices")
     new_ids = update.opened_ids[len(update.opened_ids) - len(update.study_indices) :]
-    trials = ledger.trials
-    trial_ids = get_trial_ids(np.concatenate([trials.list_open_ids(), new_ids]))
-    trial_studies = np.concatenate([trials.study_indices[~trials.is_closed], update.study_indices])
+    trial_ids = get_trial_ids(np.concatenate([ledger.trials.evaluation_ids, new_ids]))
+    trial_studies = np.concatenate([ledger.trials.study_indices, update.study_indices])
     rows = find_sorted(trial_ids, get_trial_ids(sync.charged_ids))
     if (trial_studies[rows[rows >= 0]] != study_indices[rows >= 0]).any():
         raise RuleViolationError("a restored charge names another study than its trial has")
@@ -160,7 +158,7 @@ def _check_opened_evaluations(
 
 def _find_promoted_rows(update: Update, promoted_ids: IntArray, ledger: LedgerState) -> IntArray:
     known_ids = ledger.trials.evaluation_ids
-    rows = ledger.trials.find_trial_rows(get_trial_ids(promoted_ids))
+    rows = find_sorted(get_trial_ids(known_ids), get_trial_ids(promoted_ids))
     if (rows < 0).any():
         raise RuleViolationError("an update assigns a trial that has ended")
     if (promoted_ids <= known_ids[rows]).any():

@@ -9,10 +9,9 @@ from blindtune.privacy.accounting import convert_budget_to_units, count_rho_unit
 from blindtune.protocol.messages import NO_IDS, LogPosition, Update
 from blindtune.protocol.plan import StudyCatalog
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
-from blindtune.protocol.trial_table import TrialTable, get_trial_ids
+from blindtune.protocol.trial_table import TrialTable, find_sorted, get_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.columns import Column
-from blindtune.schema.study import MAX_RUNG_COUNT
 from blindtune.site.ledger import entries
 from blindtune.site.ledger.rounds import OpenRounds
 
@@ -23,14 +22,10 @@ FAILED = 8
 RETRIED = 32
 # Only in `Checkpoint.flags`.
 _CONFIRMATION = np.uint8(16)
-_MAX_CLOSED_FRACTION = 0.25
 
 
 class LedgerTrials(TrialTable):
     """The open evaluations. One that waits for its decision keeps its row, and is locked.
-
-    Removing rows moves the whole table, so an ended trial leaves a tombstone: a row that
-    `is_closed`, has every column's default, and that no look-up finds. `len` counts it.
 
     Attributes:
         cost: Its rho, or 0 if it is not charged.
@@ -42,48 +37,6 @@ class LedgerTrials(TrialTable):
     score = Column(np.float64)
     flags = Column(np.uint8)
     exposure = Column(np.float64)
-    is_closed = Column(np.bool_)
-
-    def count_open(self) -> int:
-        """Return the number of rows that are not tombstones."""
-        return len(self) - int(np.count_nonzero(self.is_closed))
-
-    def list_open_ids(self) -> IntArray:
-        """Return the ids of the open evaluations, in increasing order."""
-        return self.evaluation_ids[~self.is_closed]
-
-    def find_rows(self, evaluation_ids: IntArray) -> IntArray:
-        return self._find_first_rows(evaluation_ids, 1)
-
-    def find_trial_rows(self, trial_ids: IntArray) -> IntArray:
-        """Return the row of each trial's open evaluation, or -1."""
-        return self._find_first_rows(trial_ids * MAX_RUNG_COUNT, MAX_RUNG_COUNT)
-
-    def _find_first_rows(self, first_ids: IntArray, id_count: int) -> IntArray:
-        """Return the open row with an id in [first id, first id + `id_count`), or -1."""
-        if not len(self):
-            return np.full(len(first_ids), -1)
-        rows = self.evaluation_ids[:-1].searchsorted(first_ids)
-        offsets = (self.evaluation_ids[rows] - first_ids).view(np.uint64)
-        rows[(offsets >= id_count) | self.is_closed[rows]] = -1
-        return rows
-
-    def close_evaluations(self, closed_ids: IntArray, promoted_ids: IntArray) -> None:
-        rows = self.find_open_rows(closed_ids)
-        promoted_rows = self.find_trial_rows(get_trial_ids(promoted_ids))
-        for name in self._defaults.keys() - {"trial_number"}:
-            self._columns[name][rows] = self._defaults[name]
-        self.is_closed[rows] = True
-        self.is_closed[promoted_rows] = False
-        self.evaluation_ids[promoted_rows] = promoted_ids
-        if np.count_nonzero(self.is_closed) > _MAX_CLOSED_FRACTION * len(self):
-            self.remove_tombstones()
-
-    def remove_tombstones(self) -> None:
-        """Leave only the open rows. This changes their indices."""
-        closed_ids = self.evaluation_ids[self.is_closed]
-        self.is_closed[:] = False
-        super().close_evaluations(closed_ids, NO_IDS)
 
 
 class LedgerState:
@@ -126,7 +79,7 @@ class LedgerState:
     def select_assigned(self, evaluation_ids: IntArray) -> BoolArray:
         """Return whether each evaluation is open, or has closed and so can never open again."""
         open_ids, trial_ids = self.trials.evaluation_ids, get_trial_ids(evaluation_ids)
-        rows = self.trials.find_trial_rows(trial_ids)
+        rows = find_sorted(get_trial_ids(open_ids), trial_ids)
         is_assigned = trial_ids < self.trials.trial_limit
         is_assigned[rows >= 0] = evaluation_ids[rows >= 0] <= open_ids[rows[rows >= 0]]
         return is_assigned
@@ -236,10 +189,7 @@ class LedgerState:
         for terms in update.studies:
             self.catalog.add_study(terms)
         promoted_count = len(update.opened_ids) - len(update.study_indices)
-        if len(update.closed_ids):
-            trials.close_evaluations(update.closed_ids, update.opened_ids[:promoted_count])
-        if len(update.trial_numbers) > len(update.study_indices):
-            trials.remove_tombstones()
+        trials.close_evaluations(update.closed_ids, update.opened_ids[:promoted_count])
         trials.add_trials(
             update.opened_ids[promoted_count:],
             update.study_indices,
@@ -263,7 +213,6 @@ class LedgerState:
     def create_checkpoint(self) -> entries.Checkpoint:
         """Return an entry that restores this state by itself."""
         trials = self.trials
-        trials.remove_tombstones()
         update = Update(
             position=self.position,
             trial_limit=trials.trial_limit,
