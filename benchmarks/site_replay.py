@@ -28,7 +28,7 @@ from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import encode_bitmap
 from blindtune.protocol.plan import compute_plan_digest
 from blindtune.protocol.sessions import SiteSession
-from blindtune.protocol.site_round import SHARE_CIPHERTEXT_SIZE, create_round_context
+from blindtune.protocol.site_round import create_round_context
 from blindtune.simulation.campaign import build_studies
 from blindtune.simulation.clock import CampaignClock
 from blindtune.simulation.layout import RunLayout, get_site_name
@@ -52,8 +52,10 @@ class RecordedLeader:
             peer = SiteSession(self._roster, index, kit.identity_key, os.urandom)
             self._sessions.append(session.session if index == self._site_index else peer.session)
         self._table = session.load_table(self._sessions)
+        distances = np.arange(self._roster.minimum_cohort_size, self._roster.site_count)
         self._peer_keys = [
-            PairKeys(peer, {self._site_index: key}) for peer, (_, key) in session._peers.items()
+            PairKeys(peer, {self._site_index: session._peers[peer][1]})
+            for peer in ((self._site_index - distances) % self._roster.site_count).tolist()
         ]
         self._plan_digests = {}
 
@@ -90,14 +92,11 @@ class RecordedLeader:
         return None
 
     def _build_shares(self, round_id: int) -> messages.Shares:
-        context, receivers = (
-            create_round_context(round_id, self._table),
-            np.array([self._site_index]),
-        )
+        context = create_round_context(round_id, self._table)
         ciphertexts = [
-            keys.encrypt_messages(context, receivers, [bytes(32)])[0] for keys in self._peer_keys
+            keys.encrypt_messages(context, np.array([self._site_index]), [bytes(32)])[0]
+            for keys in self._peer_keys
         ]
-        ciphertexts.insert(self._site_index, bytes(SHARE_CIPHERTEXT_SIZE))
         senders = encode_bitmap(np.ones(self._roster.site_count, np.bool_))
         return messages.Shares(round_id, senders, memoryview(b"".join(ciphertexts)))
 

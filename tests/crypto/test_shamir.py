@@ -33,6 +33,13 @@ def test_words_outside_the_field_are_drawn_again():
     assert field.sample_elements(stream.read, 3).tolist() == [65520, 7, 9]
 
 
+def test_a_derived_share_skips_words_outside_the_field():
+    words = np.arange(shamir.SHARE_SOURCE_SIZE, dtype="<u2")
+    words[[0, 2, 8, 27]] = 65521, 65535, 65530, 65520
+    expected = [[1, 3, 4, 5, 6, 7, 9, 10], [*range(20, 27), 65520]]
+    assert shamir.sample_shares(words.tobytes()).tolist() == expected
+
+
 def test_every_subset_at_the_threshold_reconstructs_and_none_below_it():
     _, secrets, shares, commitments = deal_secrets(4, 7)
     for subset in map(np.array, itertools.combinations(range(7), 4)):

@@ -13,8 +13,9 @@ from blindtune.crypto.keys import SIGNATURE_SIZE, TAG_SIZE, compute_digest, comp
 from blindtune.protocol import messages, site_round
 from blindtune.protocol.bitmaps import encode_bitmap
 from blindtune.protocol.plan import add_plan_digests, compute_submission_statement
+from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.sessions import SiteSession, compute_table_digest
-from blindtune.protocol.site_round import SHARE_CIPHERTEXT_SIZE, SiteRound
+from blindtune.protocol.site_round import SiteRound
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
 from blindtune.schema.study import MAX_RUNG_COUNT
 from tests.lying_coordinator.sites import ObservedSite, create_roster
@@ -156,11 +157,11 @@ class LyingCoordinator:
         return escrows
 
     def _create_shares(self, round_id, escrows, receiver):
-        ciphertexts = b"".join(
-            _slice_field(escrows[sender].share_ciphertexts, receiver, SHARE_CIPHERTEXT_SIZE)
-            for sender in sorted(escrows)
-        )
-        return messages.Shares(round_id, self.encode_sites(escrows), ciphertexts)
+        preparation = RoundPreparation(self.roster, round_id, b"")
+        for sender, escrow in escrows.items():
+            preparation.add_escrow(sender, escrow)
+        shares = dict(preparation.route_shares())[receiver]
+        return messages.Shares(round_id, shares.senders, bytes(shares.ciphertexts))
 
     def route_shares(self, round_id, escrows, receivers=None):
         for receiver in self.honest if receivers is None else receivers:

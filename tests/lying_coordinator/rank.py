@@ -34,8 +34,13 @@ def _reconstruct_keys(coordinator, state, revealed_shares):
     for holder in (index, *peers):
         pair = state._held_shares[index].tobytes()
         if holder != index:
-            nonce = state._context + bytes([holder < index])
-            pair = state.table.pair_keys._ciphers[holder].decrypt(nonce, ciphertexts[holder], None)
+            roster, cipher = state._roster, state.table.pair_keys._ciphers[holder]
+            row = (holder - index) % roster.site_count - roster.minimum_cohort_size
+            pair = (
+                cipher.decrypt(state._context + bytes([holder < index]), ciphertexts[row], None)
+                if row >= 0
+                else state._derive_shares(np.array([holder]), is_outgoing=True).tobytes()
+            )
         for known, share in zip(shares, _split_bytes(pair, SHARE_SIZE), strict=True):
             if holder in coordinator.colluders or share in revealed_shares:
                 known[holder] = np.frombuffer(share, SHARE_TYPE)

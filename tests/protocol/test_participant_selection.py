@@ -10,7 +10,9 @@ from blindtune.protocol.round_preparation import RoundPreparation
 def test_selection_equals_a_recount_after_each_removal(missing_probability):
     rng = np.random.default_rng(0)
     for _ in range(20):
-        preparation = RoundPreparation(SimpleNamespace(site_count=30), 1, b"")
+        preparation = RoundPreparation(
+            SimpleNamespace(site_count=30, minimum_cohort_size=20), 1, b""
+        )
         preparation.has_acknowledged[:] = rng.random(30) < 0.9
         preparation._holds_shares[:] = holds = rng.random((30, 30)) >= missing_probability
         candidates = rng.random(30) < 0.9

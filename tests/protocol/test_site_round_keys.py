@@ -1,9 +1,14 @@
+import itertools
 import os
 
 import numpy as np
+import pytest
+from msgspec.structs import replace
 
-from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap
-from blindtune.protocol.messages import SealedShares, Shares, Submit
+from blindtune.crypto.shamir import SHARE_TYPE, interpolate_secrets
+from blindtune.protocol.bitmaps import decode_bitmap
+from blindtune.protocol.messages import SealedShares, Submit
+from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.sessions import SiteSession
 from blindtune.protocol.share_holder import iterate_site_fields
 from blindtune.protocol.site_round import SHARE_CIPHERTEXT_SIZE, SiteRound
@@ -17,13 +22,18 @@ def create_tables(site_count):
     return roster, [own.load_table([item.session for item in sessions]) for own in sessions]
 
 
-def get_share_keystream(sender, receiver):
-    start = receiver._site_index * SHARE_CIPHERTEXT_SIZE
-    ciphertext = sender.escrow.share_ciphertexts[start : start + SHARE_CIPHERTEXT_SIZE]
-    (plaintext,) = receiver.table.pair_keys.decrypt_messages(
-        receiver._context, np.array([sender._site_index]), [ciphertext]
-    ).values()
-    return bytes(left ^ right for left, right in zip(plaintext[:16], ciphertext[:16], strict=True))
+def route_shares(roster, escrows):
+    preparation = RoundPreparation(roster, 1, b"")
+    for index, escrow in escrows.items():
+        preparation.add_escrow(index, escrow)
+    return dict(preparation.route_shares())
+
+
+def list_share_keys(sender, peer):
+    """Return the keystream of a share's ciphertext, and the derived shares of both secrets."""
+    peers = np.array([peer])
+    (ciphertext,) = sender.table.pair_keys.encrypt_messages(sender._context, peers, [bytes(16)])
+    return [ciphertext[:16], *map(bytes, sender._derive_shares(peers, is_outgoing=True)[0])]
 
 
 def test_each_round_pair_direction_and_purpose_has_its_own_key():
@@ -39,10 +49,10 @@ def test_each_round_pair_direction_and_purpose_has_its_own_key():
                 other = sites[peer]
                 assert site._pair_seeds[peer] == other._pair_seeds[index]
                 keys += [site._pair_seeds[peer]] * (index < peer)
-                keys.append(get_share_keystream(site, other))
+                keys += list_share_keys(site, peer)
                 keys.append(site._confirmation_keys[peer][0])
                 assert keys[-1] == other._confirmation_keys[index][1]
-    assert len(set(keys)) == 2 * 15 * 5
+    assert len(set(keys)) == 2 * 15 * 9
     assert {len(key) for key in keys} == {16}
 
 
@@ -69,13 +79,27 @@ def test_site_fields_keep_trailing_zero_bytes():
 
 def test_only_authentic_shares_of_peers_are_acknowledged():
     roster, tables = create_tables(4)
-    size = SHARE_CIPHERTEXT_SIZE
     sites = [SiteRound(roster, i, 1, table, os.urandom) for i, table in enumerate(tables)]
-    for receiver, senders, expected in [(1, [0, 1, 2, 3], [0, 1, 3]), (0, [], [0])]:
-        fields = [
-            bytes(size) if i == 2 else sites[i].escrow.share_ciphertexts[receiver * size :][:size]
-            for i in senders
-        ]
-        bitmap = encode_bitmap(np.isin(np.arange(4), senders))
-        answer = sites[receiver].store_shares(Shares(1, bitmap, b"".join(fields)))
+    escrows = {index: site.escrow for index, site in enumerate(sites)}
+    escrows[2] = replace(escrows[2], share_ciphertexts=bytes(SHARE_CIPHERTEXT_SIZE))
+    for receiver, routed, expected in [(1, escrows, [0, 1, 3]), (0, {}, [0])]:
+        answer = sites[receiver].store_shares(route_shares(roster, routed)[receiver])
         assert np.flatnonzero(decode_bitmap(answer.senders, 4)).tolist() == expected
+
+
+@pytest.mark.parametrize(("threshold", "absent"), [(4, {}), (4, {0, 3}), (5, {5}), (6, {})])
+def test_any_k_held_shares_and_no_fewer_yield_a_dealers_secrets(threshold, absent):
+    roster, keys = create_roster(6, threshold, 0)
+    own = {i: SiteSession(roster, i, keys[i], os.urandom) for i in range(6) if i not in absent}
+    sessions = [own[index].session if index in own else None for index in range(6)]
+    sites = {i: SiteRound(roster, i, 1, own[i].load_table(sessions), os.urandom) for i in own}
+    routed = route_shares(roster, {index: site.escrow for index, site in sites.items()})
+    for index, site in sites.items():
+        site.store_shares(routed[index])
+        assert len(routed[index].ciphertexts) == (6 - threshold) * SHARE_CIPHERTEXT_SIZE
+    for dealer, count in itertools.product(sites, (threshold - 1, threshold)):
+        for holders in itertools.combinations(sites, count):
+            held = b"".join(sites[holder]._held_shares[dealer].tobytes() for holder in holders)
+            shares = np.frombuffer(held, SHARE_TYPE).reshape(count, 2, -1)
+            is_equal = interpolate_secrets(np.array(holders), shares) == sites[dealer]._secrets
+            assert is_equal.all(axis=1).tolist() == [count == threshold] * 2

@@ -24,13 +24,13 @@ ROUND_COUNT = 6  # Five trials and one confirmation.
 
 def corrupt_escrows(monkeypatch, parts):
     """Invalid shares are authentic ciphertexts, so every peer acknowledges them."""
-    create_escrow, split_secrets = SiteRound._create_escrow, site_round.split_secrets
+    create_escrow, complete = SiteRound._create_escrow, site_round.complete_shares
 
     def create_invalid_escrow(state, random_bytes):
         is_faulty = state._site_index == FAULTY_SITE
         with monkeypatch.context() as patch:
             if is_faulty and "shares" in parts:
-                patch.setattr(site_round, "split_secrets", lambda *args: split_secrets(*args) // 2)
+                patch.setattr(site_round, "complete_shares", lambda *args: complete(*args) // 2)
             escrow = create_escrow(state, random_bytes)
         for field_name in (parts - {"shares"}) if is_faulty else ():
             escrow = corrupt_field(escrow, field_name)

@@ -45,6 +45,14 @@ def sample_elements(random_bytes: Callable[[int], bytes], count: int) -> UInt16A
     return elements
 
 
+def select_elements(words: UInt16Array, count: int) -> UInt16Array:
+    """Return each row's first `count` words below `PRIME`. A row with fewer reduces the others."""
+    elements = words[:, :count].copy()
+    for row in (np.flatnonzero(elements >= PRIME) // count).tolist():
+        elements[row] = words[row, np.argsort(words[row] >= PRIME, kind="stable")[:count]] % PRIME
+    return elements
+
+
 def multiply_matrices(left: AnyArray, right: AnyArray) -> IntArray:
     """Return `left @ right` in the field.
 
@@ -83,6 +91,16 @@ def compute_lagrange_weights(points: IntArray) -> IntArray:
     # A negative difference d indexes the table at PRIME + d, which is d in the field.
     denominators = _build_tables()[1][points - points[:, None]].sum(axis=1, dtype=np.int64)
     return _compute_antilogarithms(point_logarithms.sum() - point_logarithms - denominators)
+
+
+def build_interpolation_matrix(points: IntArray, targets: IntArray) -> IntArray:
+    """Return M such that f(targets) = M @ f(points) for every f of degree below `len(points)`.
+
+    All of `points` and `targets` must be distinct.
+    """
+    numerators = _compute_logarithms(targets[:, None] - points)
+    denominators = _compute_logarithms(points[:, None] - points).sum(axis=1)
+    return _compute_antilogarithms(numerators.sum(axis=1)[:, None] - numerators - denominators)
 
 
 def locate_errors(points: IntArray, values: UInt16Array, threshold: int) -> BoolArray:

@@ -18,7 +18,7 @@ from blindtune.schema.arrays import AnyArray, IntArray
 
 KEY_TYPE = np.dtype(f"V{KEY_SIZE}")
 
-_UPWARD, _DOWNWARD = b"\0", b"\1"
+_UPWARD, _DOWNWARD, _UPWARD_STREAM, _DOWNWARD_STREAM = b"\0", b"\1", b"\2", b"\3"
 _pack_pair = struct.Struct("<II").pack
 
 
@@ -79,6 +79,21 @@ class PairKeys:
             incoming=np.where(is_higher, downward, upward),
             shared=shared,
         )
+
+    def derive_streams(
+        self, context: bytes, peers: IntArray, is_outgoing: bool, size: int
+    ) -> bytes:
+        """Return `size` pseudorandom bytes per peer. An outgoing stream is the peer's incoming one.
+
+        A stream is the pair cipher's keystream, under a nonce that no message has.
+        """
+        nonces, zeros = (context + _DOWNWARD_STREAM, context + _UPWARD_STREAM), bytes(size)
+        ciphers, site_index = self._ciphers, self._site_index
+        streams = [
+            ciphers[peer].encrypt(nonces[(peer > site_index) == is_outgoing], zeros, None)[:size]
+            for peer in peers.tolist()
+        ]
+        return b"".join(streams)
 
     def encrypt_messages(
         self, context: bytes, receivers: IntArray, plaintexts: Sequence[bytes]

@@ -18,6 +18,8 @@ SECRET_WIDTH = 8
 SHARE_TYPE = np.dtype("<u2")
 SHARE_SIZE = SECRET_WIDTH * SHARE_TYPE.itemsize
 COMMITMENT_SIZE = KEY_SIZE
+# The uniform bytes from which one share is sampled. They run out with a probability below 2**-140.
+SHARE_SOURCE_SIZE = 40
 
 
 def generate_secrets(random_bytes: Callable[[int], bytes], count: int) -> UInt16Array:
@@ -60,6 +62,32 @@ def split_secrets(
         _build_dealing_matrix(site_count, threshold), coefficients.reshape(threshold, secrets.size)
     )
     return shares.astype(np.uint16).reshape(site_count, *secrets.shape)
+
+
+def sample_shares(uniform_bytes: bytes) -> UInt16Array:
+    """Return one uniform share for each `SHARE_SOURCE_SIZE` bytes, by rejection."""
+    words = np.frombuffer(uniform_bytes, SHARE_TYPE).reshape(-1, SHARE_SOURCE_SIZE // 2)
+    return field.select_elements(words, SECRET_WIDTH)
+
+
+@functools.lru_cache(maxsize=32)
+def _build_completion_matrix(dealer: int, site_count: int, threshold: int) -> FloatArray:
+    points = np.roll(np.arange(1, site_count + 1), -dealer - 1)
+    given, targets = np.r_[0, points[: threshold - 1]], points[threshold - 1 :]
+    return field.build_interpolation_matrix(given, targets).astype(np.float64)
+
+
+def complete_shares(
+    secrets: UInt16Array, first_shares: UInt16Array, dealer: int, site_count: int
+) -> UInt16Array:
+    """Return the other shares for the threshold `len(first_shares) + 1`.
+
+    Rows are in cyclic roster order: `first_shares` starts after `dealer`, and the result ends with
+    the dealer's own. Uniform `first_shares` give the distribution of `split_secrets`.
+    """
+    values = np.concatenate([secrets[None], first_shares]).reshape(-1, secrets.size)
+    matrix = _build_completion_matrix(dealer, site_count, len(values))
+    return field.multiply_matrices(matrix, values).astype(np.uint16).reshape(-1, *secrets.shape)
 
 
 def reconstruct_secrets(

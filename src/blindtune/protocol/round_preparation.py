@@ -11,12 +11,8 @@ from blindtune.crypto.shamir import (
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap, split_rows
 from blindtune.protocol.roster import Roster
-from blindtune.protocol.site_round import (
-    SHARE_CIPHERTEXT_SIZE,
-)
+from blindtune.protocol.site_round import SHARE_CIPHERTEXT_SIZE, SHARE_CIPHERTEXT_TYPE
 from blindtune.schema.arrays import AnyArray, BoolArray, UInt8Array
-
-_SHARES_TYPE = np.dtype(f"V{SHARE_CIPHERTEXT_SIZE}")
 
 
 class RoundPreparation:
@@ -43,18 +39,22 @@ class RoundPreparation:
         self.has_acknowledged = np.zeros(site_count, np.bool_)
         self.seed_ciphertexts: dict[int, bytes] = {}
         self.commitments: dict[int, UInt8Array] = {}
-        # Indexed by receiver and sender. Transposing on arrival keeps the routing step short.
-        self._share_ciphertexts: AnyArray | None = np.empty((site_count, site_count), _SHARES_TYPE)
+        # Row r has the ciphertexts for site r, from the sites r - `_distances` in cyclic order.
+        self._distances = np.arange(roster.minimum_cohort_size, site_count)
+        shape = site_count, len(self._distances)
+        self._share_ciphertexts: AnyArray | None = np.zeros(shape, SHARE_CIPHERTEXT_TYPE)
         self._holds_shares = np.zeros((site_count, site_count), np.bool_)
 
     def add_escrow(self, site_index: int, escrow: messages.Escrow) -> None:
         """Keep a site's first escrow, unless the shares have been routed."""
-        shares = split_rows(escrow.share_ciphertexts, self._site_count, SHARE_CIPHERTEXT_SIZE)
+        shares = split_rows(escrow.share_ciphertexts, len(self._distances), SHARE_CIPHERTEXT_SIZE)
         commitments = split_rows(escrow.commitments, 2, COMMITMENT_SIZE)
         split_rows(escrow.seed_ciphertext, 1, self._site_count * KEY_SIZE + TAG_SIZE)
         if self._share_ciphertexts is not None and not self.has_escrowed[site_index]:
             self.has_escrowed[site_index] = True
-            self._share_ciphertexts[:, site_index] = shares.view(_SHARES_TYPE)[:, 0]
+            receivers = (site_index + self._distances) % self._site_count
+            indices = receivers * len(receivers) + np.arange(len(receivers))
+            self._share_ciphertexts.put(indices, shares.view(SHARE_CIPHERTEXT_TYPE))
             self.seed_ciphertexts[site_index] = escrow.seed_ciphertext
             self.commitments[site_index] = commitments
 
@@ -63,12 +63,8 @@ class RoundPreparation:
         ciphertexts, self._share_ciphertexts = self._share_ciphertexts, None
         if ciphertexts is None:
             return
-        senders = np.flatnonzero(self.has_escrowed)
         bitmap = encode_bitmap(self.has_escrowed)
-        for receiver in range(self._site_count):
-            # Compacting in place avoids the page faults of a second copy: 48 MB at 1,000 sites.
-            row = ciphertexts[receiver, : len(senders)]
-            row[:] = ciphertexts[receiver].take(senders)
+        for receiver, row in enumerate(ciphertexts):
             shares = messages.Shares(self.round_id, bitmap, row.view(np.uint8).data)
             self.unacknowledged_shares[receiver] = shares
             yield receiver, shares

@@ -3,6 +3,8 @@
 The protocol is that of Bonawitz et al., "Practical Secure Aggregation for Privacy-Preserving
 Machine Learning" (2017), on the complete graph. Pair seeds come from long-lived pair keys, so the
 secret that replaces the paper's Diffie-Hellman key is an escrow key that encrypts those seeds.
+The K - 1 sites that follow a dealer in cyclic roster order derive their shares from the pair keys,
+so a session must deal only once per round id and table. See journal/derived-shares.md.
 The rules that span rounds are in `blindtune.site.core.rounds`.
 """
 
@@ -19,12 +21,15 @@ from blindtune.crypto.keys import (
 from blindtune.crypto.masks import sum_masks
 from blindtune.crypto.pair_keys import KEY_TYPE
 from blindtune.crypto.shamir import (
+    SECRET_WIDTH,
     SHARE_SIZE,
+    SHARE_SOURCE_SIZE,
     SHARE_TYPE,
     commit_secret,
+    complete_shares,
     derive_secret_key,
     generate_secrets,
-    split_secrets,
+    sample_shares,
 )
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap, split_rows
@@ -41,11 +46,10 @@ from blindtune.protocol.share_holder import (
     ShareHolder,
     compute_confirmation_statement,
 )
-from blindtune.schema.arrays import IntArray
+from blindtune.schema.arrays import AnyArray, IntArray, UInt16Array
 
 SHARE_CIPHERTEXT_SIZE = 2 * SHARE_SIZE + TAG_SIZE
-
-_CIPHERTEXT_TYPE = np.dtype(f"V{SHARE_CIPHERTEXT_SIZE}")
+SHARE_CIPHERTEXT_TYPE = np.dtype(f"V{SHARE_CIPHERTEXT_SIZE}")
 
 
 class SiteRound(ShareHolder):
@@ -76,18 +80,29 @@ class SiteRound(ShareHolder):
         self.submission: messages.Submit | messages.Abstain | None = None
         self._sealed_shares: messages.SealedShares | None = None
 
+    def _derive_shares(self, peers: IntArray, is_outgoing: bool) -> UInt16Array:
+        """Return a share of both secrets per peer. Each secret has its own part of the stream."""
+        size = 2 * SHARE_SOURCE_SIZE
+        streams = self.table.pair_keys.derive_streams(self._context, peers, is_outgoing, size)
+        return sample_shares(streams).reshape(-1, 2, SECRET_WIDTH)
+
     def _create_escrow(self, random_bytes: Callable[[int], bytes]) -> messages.Escrow:
-        site_count = self._roster.site_count
-        shares = split_secrets(
-            self._secrets, self._roster.minimum_cohort_size, site_count, random_bytes
-        )
-        pairs = np.frombuffer(shares.astype(SHARE_TYPE).tobytes(), SHARE_PAIR_TYPE)
-        self._held_shares[self._site_index] = pairs[self._site_index]
+        site_count, derived_count = self._roster.site_count, self._roster.minimum_cohort_size - 1
+        holders = (self._site_index + np.arange(1, site_count)) % site_count
+        derivers, receivers = holders[:derived_count], holders[derived_count:]
+        # A position without a session has no pair key, and keeps its random shares.
+        derived = generate_secrets(random_bytes, 2 * derived_count).reshape(-1, 2, SECRET_WIDTH)
+        is_peer = self._rows["is_peer"][derivers]
+        derived[is_peer] = self._derive_shares(derivers[is_peer], is_outgoing=True)
+        pairs = _pack_pairs(complete_shares(self._secrets, derived, self._site_index, site_count))
+        self._held_shares[self._site_index] = pairs[-1]
+        is_peer = self._rows["is_peer"][receivers]
         encrypted = self.table.pair_keys.encrypt_messages(
-            self._context, self._peers, pairs[self._peers].tolist()
+            self._context, receivers[is_peer], pairs[:-1][is_peer].tolist()
         )
-        ciphertexts, seeds = np.zeros(site_count, _CIPHERTEXT_TYPE), np.zeros(site_count, KEY_TYPE)
-        ciphertexts[self._peers] = np.frombuffer(b"".join(encrypted), _CIPHERTEXT_TYPE)
+        ciphertexts = np.zeros(len(receivers), SHARE_CIPHERTEXT_TYPE)
+        ciphertexts[is_peer] = np.frombuffer(b"".join(encrypted), SHARE_CIPHERTEXT_TYPE)
+        seeds = np.zeros(site_count, KEY_TYPE)
         seeds[self._peers] = self._rows["seed"][self._peers]
         return messages.Escrow(
             self.round_id,
@@ -97,12 +112,21 @@ class SiteRound(ShareHolder):
         )
 
     def store_shares(self, shares: messages.Shares) -> messages.Acknowledge:
-        """Keep the shares that decrypt, and acknowledge their senders."""
+        """Keep the senders' shares that this site derives or decrypts, and acknowledge those."""
         if self.acknowledgement is None:
-            senders = decode_bitmap(shares.senders, self._roster.site_count)
-            rows = split_rows(shares.ciphertexts, int(senders.sum()), SHARE_CIPHERTEXT_SIZE)
-            peers = self._peers[senders[self._peers]]
-            ciphertexts = rows.view(_CIPHERTEXT_TYPE)[senders.cumsum()[peers] - 1, 0].tolist()
+            site_count, derived_count = (
+                self._roster.site_count,
+                self._roster.minimum_cohort_size - 1,
+            )
+            is_sender = decode_bitmap(shares.senders, site_count) & self._rows["is_peer"]
+            dealers = (self._site_index - np.arange(1, site_count)) % site_count
+            peers, dealers = dealers[:derived_count], dealers[derived_count:]
+            rows = split_rows(shares.ciphertexts, len(dealers), SHARE_CIPHERTEXT_SIZE)
+            peers = peers[is_sender[peers]]
+            self._held_shares[peers] = _pack_pairs(self._derive_shares(peers, is_outgoing=False))
+            self._holds_shares[peers] = True
+            peers = dealers[is_sender[dealers]]
+            ciphertexts = rows.view(SHARE_CIPHERTEXT_TYPE)[is_sender[dealers], 0].tolist()
             pairs = self.table.pair_keys.decrypt_messages(self._context, peers, ciphertexts)
             peers = np.fromiter(pairs, np.int64, len(pairs))
             self._held_shares[peers] = np.frombuffer(b"".join(pairs.values()), SHARE_PAIR_TYPE)
@@ -157,6 +181,10 @@ class SiteRound(ShareHolder):
                 self._random_bytes,
             )
         return self._sealed_shares
+
+
+def _pack_pairs(shares: UInt16Array) -> AnyArray:
+    return np.frombuffer(shares.astype(SHARE_TYPE).tobytes(), SHARE_PAIR_TYPE)
 
 
 def create_round_context(round_id: int, table: SessionTable) -> bytes:

@@ -61,11 +61,29 @@ def send_different_session_tables(coordinator):
     evaluation_ids, round_id = coordinator.start_trials(), FIRST_ID + 1
     stale_sessions = coordinator.get_sessions()
     coordinator.restart_sites([4])
-    escrows = coordinator.collect_escrows(round_id, stale_sessions, [0])
-    escrows = escrows | coordinator.collect_escrows(round_id, None, [1, 2, 3])
+    escrows = coordinator.collect_escrows(round_id, stale_sessions, [2])
+    escrows = escrows | coordinator.collect_escrows(round_id, None, [0, 1, 3])
     coordinator.route_shares(round_id, escrows, [1])
     others = [0, 1, 2, 3, *COLLUDERS]
     coordinator.send_plan(coordinator.create_plan(round_id, evaluation_ids, [others], others), [1])
+
+
+@register_attack("no proof of a submission")
+def list_a_participant_that_has_not_escrowed(coordinator):
+    """Sites 1 to 4 derive their shares of site 0, so they cannot tell that it dealt none."""
+    (first, second), others = coordinator.start_trials(2), [1, 2, 3, 4]
+    for round_id, evaluation_id, survivors in [
+        (FIRST_ID + 1, first, coordinator.everyone),
+        (FIRST_ID + 2, second, coordinator.everyone[1:]),
+    ]:
+        escrows = coordinator.collect_escrows(round_id, None, others)
+        coordinator.route_shares(round_id, escrows | {0: escrows[1]}, others)
+        planned = coordinator.create_plan(round_id, [evaluation_id])
+        assert coordinator.send_plan(planned, others) == coordinator.everyone[1:]
+        coordinator.finish_round(planned, survivors, others)
+    coordinator.route_shares(round_id, coordinator.collect_escrows(round_id, None, [0]), [0])
+    assert coordinator.send_plan(planned, [0]) == coordinator.everyone
+    coordinator.finish_round(planned, coordinator.everyone)
 
 
 REUSED_ID = Mutation(SiteRounds.open_round, "is not above")

@@ -189,7 +189,7 @@ def add_a_vector_of_another_plan(coordinator):
     ),
     (Mutation(SiteRound.seal_shares, "if is_survivor", "if True"), "too few sites"),
     (
-        Mutation(SiteRound._create_escrow, "self._roster.minimum_cohort_size", "2"),
+        Mutation(SiteRound._derive_shares, "return ", "return self._secrets + 0 * "),
         "too few sites",
     ),
 )

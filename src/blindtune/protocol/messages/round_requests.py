@@ -30,7 +30,10 @@ class Open(Message, frozen=True):
 
 
 class Shares(Message, frozen=True):
-    """One encrypted pair of shares from each of `senders`."""
+    """The sites that have escrowed, and the receiver's row of each `Escrow.share_ciphertexts`.
+
+    The rows are from the sites K to n - 1 positions before the receiver, in cyclic roster order.
+    """
 
     round_id: Index
     senders: bytes
