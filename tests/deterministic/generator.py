@@ -111,6 +111,8 @@ def _repeat_fault(fault: faults.Fault, site_indices: Iterable[int]) -> list[faul
 def _generate_faults(
     scenario: VirtualScenario, kind: type[faults.Fault], latency: float, rng: random.Random
 ) -> list[faults.Fault]:
+    if kind is faults.DisconnectLeader and scenario.replica_count == 1:
+        kind = faults.DisconnectSites
     site_count = scenario.sites.count
     count = rng.choice((1, 2, rng.randint(1, site_count), site_count))
     first_index = rng.randint(0, site_count - count)

@@ -14,7 +14,7 @@ import numpy as np
 from blindtune.protocol import records
 from blindtune.site.ledger import entries
 from tests.deterministic.cluster import VirtualCluster
-from tests.deterministic.scenario import generate_scenario
+from tests.deterministic.generator import generate_scenario
 
 SEED_LIMIT = 400
 TYPE_NAMES = {

@@ -1,6 +1,7 @@
 """When a site could have answered the coordinator, had a free slot, and had each score."""
 
 import functools
+import itertools
 import math
 from collections.abc import Iterable, Iterator, Sequence
 
@@ -64,6 +65,7 @@ class SiteActivity:
         trace_events: Sequence[events.TraceEvent],
     ) -> None:
         self._decisions = decisions
+        self._events = trace_events
         self.slot_count = evidence.profiles[site_index].training_slots
         self.absences = [
             *evidence.majority_outages,
@@ -121,13 +123,19 @@ class SiteActivity:
         return np.asarray(decline_times[study_indices] <= times)
 
     def find_ready_times(self, rows: IntArray, end_times: FloatArray) -> FloatArray:
-        """Return each first report since the last disk loss before `end_times`, or infinity."""
+        """Return each first report since the site last lost the result, or infinity."""
         report_rows, report_times, is_declined, is_dropped = self._reports
         loss_times, ready_times = np.full((2, len(self.start_times)), np.inf)
         loss_times[rows] = self.find_disk_loss_times(end_times)
-        is_kept = (report_times > loss_times[report_rows]) & ~is_declined & ~is_dropped
+        np.maximum.at(loss_times, self.training_rows, self.training_start_times)
+        is_kept = (report_times >= loss_times[report_rows]) & ~is_declined & ~is_dropped
         np.minimum.at(ready_times, report_rows[is_kept], report_times[is_kept])
         return np.asarray(ready_times[rows])
+
+    def list_silences(self, seconds: float) -> list[Interval]:
+        """Return the intervals of over `seconds` in which the site received nothing."""
+        times = [event.time for event in self._events if isinstance(event, events.Received)]
+        return [pair for pair in itertools.pairwise([*times, math.inf]) if pair[1] > pair[0] + seconds]
 
     def find_disk_loss_times(self, times: FloatArray) -> FloatArray:
         """Return when the site last lost its disk before each of `times`, or negative infinity."""

@@ -171,9 +171,9 @@ class LivenessCheck:
         absences = IntervalSet(activity.absences)
         return_times = absences.find_last_ends(end_times)
         possible_times = self._compute_possible_times(site_index, activity, budgets, return_times)
-        # A process that starts after the plan of a committed round cannot become ready for it.
-        restarts = IntervalSet((start.time, start.time) for start in history.starts)
-        join_times = restarts.find_last_ends(end_times) + 2 * self._evidence.round_trip
+        # A process that joins after the plan of a committed round cannot become ready for it.
+        first_times = {process: (time, time) for _, time, process in reversed(history.updates)}
+        join_times = IntervalSet(first_times.values()).find_last_ends(end_times)
         possible_times[join_times > self._final_plan_times] = np.inf
         ready_times = np.minimum(activity.find_ready_times(rows, end_times), possible_times)
         is_counted = np.maximum(ready_times, return_times) <= self._closing_times

@@ -104,7 +104,7 @@ class StallCheck:
             (time - evidence.round_trip, time + evidence.closing_seconds)
             for time in evidence.leader_fault_times
         ]
-        unusable = IntervalSet([*activity.absences, *failovers, *activity.busy_intervals])
+        unusable = [*activity.absences, *failovers, *activity.busy_intervals]
         is_assigned = select_site(decisions.assignments.last_sites, site_index)
         wait_ends = np.minimum(activity.start_times[:-1], self._needed_until)
         rows = np.flatnonzero(
@@ -113,11 +113,15 @@ class StallCheck:
         wait_starts = np.maximum(
             decisions.assignments.last_times[rows], activity.find_checkpoint_times(rows)
         )
-        rows = rows[unusable.find_gaps(wait_starts, seconds) + seconds < wait_ends[rows]]
-        unstarted_rows = rows[~activity.select_refused(rows)] if len(rows) else rows
+        if len(rows):
+            # A leader need not resign for a site that only the other replicas reach.
+            silences = activity.list_silences(evidence.closing_seconds / 2)
+            idle_times = IntervalSet([*unusable, *silences]).find_gaps(wait_starts, seconds)
+            rows = rows[(idle_times + seconds < wait_ends[rows]) & ~activity.select_refused(rows)]
+        unstarted_rows = rows
 
         times, studies = self._window_times, self._window_studies
-        is_idle = unusable.find_last_ends(times + seconds) <= times
+        is_idle = IntervalSet(unusable).find_last_ends(times + seconds) <= times
         if is_idle.any():
             is_idle &= budgets.select_affordable(studies)
             is_idle &= ~activity.select_declining(studies, times + seconds)
@@ -132,12 +136,13 @@ class StallCheck:
             IntervalSet(activity.absences).find_last_ends(times - evidence.closing_seconds)
             > times + seconds
         )
-        has_started = activity.start_times[rows] <= times
+        has_refused = activity.select_refused(rows)
+        has_started = (activity.start_times[rows] <= times) & responds & ~has_refused
         # Only the last assignment is known, so any site may be in an earlier one.
         is_awaited = is_assigned[rows] | (decisions.assignments.last_times[rows] > times)
-        is_awaited &= ~is_gone & ~(has_started & responds) & ~activity.select_refused(rows)
+        is_awaited &= ~is_gone & ~has_started & ~has_refused
         is_ready = responds & (activity.find_ready_times(rows, times) <= times)
-        return SiteStalls(unstarted_rows, is_idle, is_ready, has_started & responds, is_awaited)
+        return SiteStalls(unstarted_rows, is_idle, is_ready, has_started, is_awaited)
 
     def list_stalls(self, sites: Sequence[SiteStalls]) -> list[str]:
         """Combine the results of `examine_site`, in the order of the sites."""
