@@ -27,15 +27,18 @@ from blindtune.simulation.checker.evidence import (
     unpack_bitmaps,
 )
 from blindtune.simulation.checker.liveness import LACKS_SHARES, UNEXCUSED
-from blindtune.simulation.checker.promises import check_promises
+from blindtune.simulation.checker.promises import CheckResult, check_promises
 from blindtune.simulation.checker.site_audit import compute_site_weight
 from blindtune.simulation.report.outages import compute_round_trip
+from blindtune.simulation.scenario_faults import DegradeLinks
 from blindtune.simulation.trace.events import Alarm, Received
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
 
 # A leader of an earlier term is refused without having lied.
 _EXPECTED_ALARM = "its log ends at index"
+# A lower `deadline_base_seconds` does not cover a failover.
+MIN_FAILOVER_BASE_SECONDS = 10.0
 
 
 @dataclass(frozen=True)
@@ -49,7 +52,6 @@ class Verdict:
     """
 
     failures: list[str]
-    stalls: list[str]
     state: CampaignState
     fingerprint: str
     counts: Counter[str]
@@ -70,13 +72,7 @@ def verify_campaign(cluster: VirtualCluster) -> Verdict:
             failures.append("replay: the snapshot and the log's tail differ from the whole log")
     check = check_promises(build_evidence(cluster), lambda: publish_results(cluster, state))
     counts = Counter(cluster.fault_counts)
-    # An operator must pause the studies before a roster change. Seeds do not, to test P0 to P3.
-    is_interrupted = np.isin(check.unexcused_ids, _list_interrupted_ids(cluster, state))
-    counts["abandoned_by_roster_change"] = int(is_interrupted.sum())
-    # Known gaps of P4: see journal/p4-in-the-checker.md.
-    counts["lacks_shares"] = sum(LACKS_SHARES in text for text in check.violations)
-    known_gaps = [LACKS_SHARES, UNEXCUSED] if is_interrupted.all() else [LACKS_SHARES]
-    failures += [text for text in check.violations if not any(gap in text for gap in known_gaps)]
+    failures += _remove_known_gaps(cluster, state, check, counts) + check.stalls
     counts.update({f"excused_{name}": count for name, count in check.excused_abandonments.items()})
     failures += _check_totals(cluster, state, counts) + _check_studies(state, counts)
     counts["late_plan"] = sum(
@@ -92,15 +88,44 @@ def verify_campaign(cluster: VirtualCluster) -> Verdict:
             if isinstance(event, Alarm) and _EXPECTED_ALARM not in event.text
         ]
     fingerprint = hashlib.sha256(digest + msgspec.msgpack.encode(cluster.traces.events))
-    return Verdict(failures, check.stalls, state, fingerprint.hexdigest()[:16], counts)
+    return Verdict(failures, state, fingerprint.hexdigest()[:16], counts)
 
 
-def _list_interrupted_ids(cluster: VirtualCluster, state: CampaignState) -> AnyArray:
-    """Return the evaluations that a roster change closed before their deadlines."""
-    logged, history = map(records.decode_record, cluster.log.payloads), state.history
-    times = [record.time for record in logged if isinstance(record.event, records.RosterAdopted)]
-    is_interrupted = np.isin(history.closed_time, times) & (history.closed_time < history.deadline)
-    return np.asarray(history.evaluation_id[is_interrupted])
+def _remove_known_gaps(
+    cluster: VirtualCluster, state: CampaignState, check: CheckResult, counts: Counter[str]
+) -> list[str]:
+    """Count the gaps of P4 that journal/p4-in-the-checker.md names, and return other violations.
+
+    Seeds include these cases because P0 to P3 must hold in them.
+    """
+    history, evidence = state.history, build_evidence(cluster)
+    logged = map(records.decode_record, cluster.log.payloads)
+    roster_times = [
+        record.time for record in logged if isinstance(record.event, records.RosterAdopted)
+    ]
+    delays = [(time, time + evidence.closing_seconds) for time in cluster.leader_fault_times]
+    delays += [
+        (START_TIME + fault.at_seconds, START_TIME + fault.end_seconds)
+        for fault in cluster.scenario.faults
+        if isinstance(fault, DegradeLinks)
+    ]
+    gaps: Counter[str] = Counter()
+    for row in np.flatnonzero(np.isin(history.evaluation_id, check.unexcused_ids)):
+        opened_time, closed_time = history.opened_time[row], history.closed_time[row]
+        is_delayed = any(
+            start < closed_time + evidence.clock_tolerance and opened_time < end
+            for start, end in delays
+        )
+        base_seconds = state.studies[history.study_index[row]].spec.deadline_base_seconds
+        if closed_time in roster_times and closed_time < history.deadline[row]:
+            gaps["gap_roster_change"] += 1
+        elif base_seconds < (
+            MIN_FAILOVER_BASE_SECONDS if is_delayed else evidence.reaction_seconds
+        ):
+            gaps["gap_short_deadline"] += 1
+    counts.update(gaps, gap_lacks_shares=sum(LACKS_SHARES in text for text in check.violations))
+    known = [LACKS_SHARES] + [UNEXCUSED] * (gaps.total() == len(check.unexcused_ids))
+    return [text for text in check.violations if not any(gap in text for gap in known)]
 
 
 def compute_state_digest(state: CampaignState) -> bytes:

@@ -135,7 +135,9 @@ class SiteActivity:
     def list_silences(self, seconds: float) -> list[Interval]:
         """Return the intervals of over `seconds` in which the site received nothing."""
         times = [event.time for event in self._events if isinstance(event, events.Received)]
-        return [pair for pair in itertools.pairwise([*times, math.inf]) if pair[1] > pair[0] + seconds]
+        return [
+            pair for pair in itertools.pairwise([*times, math.inf]) if pair[1] > pair[0] + seconds
+        ]
 
     def find_disk_loss_times(self, times: FloatArray) -> FloatArray:
         """Return when the site last lost its disk before each of `times`, or negative infinity."""
