@@ -84,3 +84,45 @@ replica was already leading. An outage now ends at the first update that a site 
 
 A mutation test found a false excuse: every site is absent before its first connection, so the first
 leader counted as a replaced one for the first round.
+
+## The closing window, and stalls
+
+The rule above still passed runs that lost thousands of evaluations. It now follows the closing window, and replaces the sections above where they differ.
+
+| Was excused | Now |
+|---|---|
+| Any site on a degraded link | Only if four round trips and one empty round's bytes exceed the closing window |
+| A site that missed any attempt in the last 2 s + 6 round trips | Only for the last attempt that had time for a round |
+| A site that missed a round's shares, or followed a new roster | Reported |
+| On separate machines, every silence, also that of a dead leader | Not if a given leader fault explains it |
+| Each failover added 2 s + 3 round trips, without a limit | One closing window, at most `deadline_base_seconds` |
+
+Using the whole closing window in every case was tried first. It passed a leader that lost assignments 8 s before the deadline, which the
+earlier rule reported. So without a failover the window stays at 2 s + 6 round trips.
+
+A site does not count if it cannot pay a split group's exposure at the base split weight. An abandoned offer is judged as if every willing site had been assigned.
+
+A deadline that starts after the offer would let a leader keep P4 by never starting one, or by opening nothing. So the checker
+reports *stalls*. With the scheduler of `d339344`, 3 of 200 seeds had one, and in a gate run 6 studies opened nothing for 9 to 11 s.
+The first version called a deadline late although one of the K sites had refused the evaluation.
+
+### Gaps that the seeds count
+
+The checker reports all three as violations. The seeded schedules include them to test P0 to P3, and count them instead of failing.
+
+| Count | Case |
+|---|---|
+| `gap_roster_change` | A roster changes without a pause, and ends open evaluations |
+| `gap_lacks_shares` | A committed round loses sites, and only sites that restarted after its preparation would complete K |
+| `gap_short_deadline` | `deadline_base_seconds` is below 10 with a failover or degraded links, or below 2 s + 6 round trips |
+
+### The report's time
+
+One gate run, with 240 sites, on 12 cores that other jobs shared:
+
+| Change | Gain |
+|---|---|
+| Decode an update once per worker, not once per ledger | Decoding was 12 of each worker's 21 profiled seconds |
+| Assignments as arrays, not 100,000 objects | 2.0 s to 0.9 s, and less to copy to each worker |
+| Write `evaluations.csv` while the traces are merged | 8 s overlap |
+| No garbage collection meanwhile | Reading the file took 4.8 s under the profiler, and takes 2.6 s |
