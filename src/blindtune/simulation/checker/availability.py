@@ -133,8 +133,12 @@ class SiteActivity:
         return np.asarray(ready_times[rows])
 
     def list_silences(self, seconds: float) -> list[Interval]:
-        """Return the intervals of over `seconds` in which the site received nothing."""
-        times = [event.time for event in self._events if isinstance(event, events.Received)]
+        """Return the intervals of over `seconds` in which no leader served the site."""
+        times = [
+            event.time
+            for event in self._events
+            if isinstance(event, events.Received) and event.kind != "Lead"
+        ]
         return [
             pair for pair in itertools.pairwise([*times, math.inf]) if pair[1] > pair[0] + seconds
         ]
