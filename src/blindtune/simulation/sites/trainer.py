@@ -89,7 +89,8 @@ class SyntheticTrainer:
         started["evaluation_id"], started["epochs"] = evaluation_ids, epochs
         started["score"] = scores
         started["finish_time"] = now + seconds_per_epoch * added_epochs.clip(0) * costs * jitter
-        self._environment.record_trainings(evaluation_ids, started["finish_time"])
+        started = started.take(evaluation_ids.argsort())  # Sorted ids are faster to look up.
+        self._environment.record_trainings(started["evaluation_id"], started["finish_time"])
         self._running = np.concatenate([self._running, started], dtype=_TRAINING_TYPE)
 
     def advance_time(self) -> tuple[IntArray, FloatArray]:

@@ -94,19 +94,19 @@ class Assignments:
     def _find_rows(self, status: _Status) -> IntArray:
         return np.flatnonzero(self._columns.status == status.value)
 
-    def _select_status(self, evaluation_ids: IntArray, status: _Status) -> BoolArray:
+    def _find_status(self, evaluation_ids: IntArray, status: _Status) -> tuple[BoolArray, IntArray]:
+        """Return which of the evaluations are open with `status`, and their rows."""
         rows = self._ledger.trials.find_rows(evaluation_ids)
         is_selected: BoolArray = rows >= 0
         is_selected[is_selected] = self._columns.status[rows[is_selected]] == status.value
-        return is_selected
+        return is_selected, rows[is_selected]
 
     def count_queued(self) -> int:
         return len(self._find_rows(_Status.QUEUED))
 
     def select_servable(self, evaluation_ids: IntArray) -> BoolArray:
         """Return whether each evaluation is accepted, charged, scored and not locked."""
-        is_servable = self._select_status(evaluation_ids, _Status.READY)
-        rows = self._ledger.trials.find_rows(evaluation_ids[is_servable])
+        is_servable, rows = self._find_status(evaluation_ids, _Status.READY)
         is_servable[is_servable] = ~self._ledger.select_flag(rows, LOCKED)
         return is_servable
 
@@ -118,16 +118,15 @@ class Assignments:
         trial_ids = np.sort(get_stable_trial_ids(closed_ids))
         continued_ids = find_continued_trials(update, self._ledger)
         ended_trial_ids = trial_ids[find_sorted(continued_ids, trial_ids) < 0]
-        running_ids = np.concatenate(
-            [self._trailing_ids, closed_ids[self._select_status(closed_ids, _Status.RUNNING)]]
-        )
+        is_running, _ = self._find_status(closed_ids, _Status.RUNNING)
+        running_ids = np.concatenate([self._trailing_ids, closed_ids[is_running]])
         has_ended = find_sorted(ended_trial_ids, get_stable_trial_ids(running_ids)) >= 0
         self._trailing_ids = running_ids[~has_ended]
         return running_ids[has_ended], ended_trial_ids
 
     def select_pending(self, evaluation_ids: IntArray) -> BoolArray:
         """Return whether the site may still report a result for each evaluation."""
-        return ~self._select_status(evaluation_ids, _Status.READY)
+        return ~self._find_status(evaluation_ids, _Status.READY)[0]
 
     def number_offers(self, evaluation_ids: IntArray) -> None:
         """Order offers by their first assignment to any site, so that replacements come first."""
@@ -138,15 +137,13 @@ class Assignments:
 
     def add_assignment(self, assignment: Assignment) -> None:
         """Note evaluations that the site must train."""
-        trials = self._ledger.trials
-        is_new = self._select_status(assignment.evaluation_ids, _Status.UNASSIGNED)
-        rows = trials.find_rows(assignment.evaluation_ids[is_new])
+        _, rows = self._find_status(assignment.evaluation_ids, _Status.UNASSIGNED)
         self._columns.status[rows] = _Status.ASSIGNED.value
 
     def remove_assignment(self, assignment: Assignment) -> IntArray:
         """Dequeue evaluations that only other sites train. Return the trainings to cancel."""
         trials, evaluation_ids = self._ledger.trials, assignment.evaluation_ids
-        running_ids = evaluation_ids[self._select_status(evaluation_ids, _Status.RUNNING)]
+        running_ids = evaluation_ids[self._find_status(evaluation_ids, _Status.RUNNING)[0]]
         rows = trials.find_open_rows(evaluation_ids)
         self._columns.status[rows] = np.minimum(
             self._columns.status[rows], _Status.UNASSIGNED.value
@@ -174,9 +171,8 @@ class Assignments:
         if len(self._trailing_ids):
             is_running = find_sorted(np.sort(evaluation_ids), self._trailing_ids) < 0
             self._trailing_ids = self._trailing_ids[is_running]
-        is_open = self._select_status(evaluation_ids, _Status.RUNNING)
-        trials = self._ledger.trials
-        self._columns.status[trials.find_rows(evaluation_ids[is_open])] = status
+        is_open, rows = self._find_status(evaluation_ids, _Status.RUNNING)
+        self._columns.status[rows] = status
         return is_open
 
     def store_scores(
@@ -279,23 +275,26 @@ class Assignments:
             rows = rows[~self._select_configurations(rows, self._rules.select_deferred)]
             rows = rows[np.argsort(self._columns.offer_number[rows])[:free_count]]
         self._columns.status[rows] = _Status.RUNNING.value
-        return [
-            self._create_batch(study_index, rows[indices])
-            for study_index, indices in group_indices_by_value(trials.study_indices[rows])
-        ]
+        return self._create_batches(rows) if len(rows) else []
 
-    def _create_batch(self, study_index: int, rows: IntArray) -> TrainingBatch:
+    def _create_batches(self, rows: IntArray) -> list[TrainingBatch]:
         trials, catalog = self._ledger.trials, self._ledger.catalog
-        evaluation_ids = trials.evaluation_ids[rows]
-        return TrainingBatch(
-            terms=catalog.terms[study_index],
-            evaluation_ids=evaluation_ids,
-            trial_ids=get_stable_trial_ids(evaluation_ids),
-            codes=trials.codes[rows, : catalog.setting_counts[study_index]],
-            epochs=catalog.rung_epochs[study_index, get_rungs(evaluation_ids)],
-            trial_numbers=trials.trial_number[rows],
-            is_confirmation=trials.is_confirmation[rows],
-        )
+        evaluation_ids, study_indices = trials.evaluation_ids[rows], trials.study_indices[rows]
+        trial_ids, codes = get_stable_trial_ids(evaluation_ids), trials.codes.take(rows, axis=0)
+        epochs = catalog.rung_epochs[study_indices, get_rungs(evaluation_ids)]
+        trial_numbers, is_confirmation = trials.trial_number[rows], trials.is_confirmation[rows]
+        return [
+            TrainingBatch(
+                terms=catalog.terms[study_index],
+                evaluation_ids=evaluation_ids[indices],
+                trial_ids=trial_ids[indices],
+                codes=codes[indices, : catalog.setting_counts[study_index]],
+                epochs=epochs[indices],
+                trial_numbers=trial_numbers[indices],
+                is_confirmation=is_confirmation[indices],
+            )
+            for study_index, indices in group_indices_by_value(study_indices)
+        ]
 
     def _list_running_ids(self) -> IntArray:
         """Return `Ready.running_ids`. Without a slot limit, all of them would fill the link."""
