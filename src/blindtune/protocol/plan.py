@@ -55,8 +55,9 @@ class StudyCatalog:
 
     def group_by_dataset(self, study_indices: IntArray) -> list[tuple[str, IntArray]]:
         """Return the name of each dataset of these studies, with its indices in `study_indices`."""
-        names = self.dataset_names[study_indices]
-        return [(name, np.flatnonzero(names == name)) for name in sorted(set(names))]
+        names = self.dataset_names
+        used_names = sorted(set(names[np.flatnonzero(np.bincount(study_indices))]))
+        return [(name, np.flatnonzero((names == name)[study_indices])) for name in used_names]
 
     def get_total_noise(self, study_indices: IntArray, evaluation_ids: IntArray) -> FloatArray:
         """Return the guaranteed noise of each evaluation's total."""

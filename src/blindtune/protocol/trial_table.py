@@ -45,8 +45,9 @@ def find_sorted(sorted_values: IntArray, values: IntArray) -> IntArray:
     """Return the index of each of `values` in `sorted_values`, or -1."""
     if not len(sorted_values):
         return np.full(len(values), -1)
-    indices = np.minimum(sorted_values.searchsorted(values), len(sorted_values) - 1)
-    return np.where(sorted_values[indices] == values, indices, -1)
+    indices = sorted_values[:-1].searchsorted(values)
+    indices[sorted_values[indices] != values] = -1
+    return indices
 
 
 def is_strictly_increasing(values: IntArray) -> bool:
