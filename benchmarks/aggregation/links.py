@@ -8,12 +8,14 @@ import numpy as np
 from benchmarks.aggregation.blindtune_round import MeasuredRound
 from benchmarks.aggregation.consortium import SETTING_COUNT, STUDY_COUNT
 from blindtune.protocol import messages
+from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
 
 # With rungs at a reduction factor of 3, a trial has 1 + 1/3 + 1/9 + 1/27 evaluations.
 NEW_TRIALS_PER_DECISION = 27 / 40
 READY_MESSAGES_PER_ROUND = 10
 LOG_ENTRIES_PER_ROUND = 5
+SPACE = SearchSpace({f"x{i}": {"type": "float", "low": 0, "high": 1} for i in range(SETTING_COUNT)})
 # Upper bounds: a masked WebSocket header, a TLS 1.3 record, and IPv4 + TCP with timestamps.
 _WEBSOCKET_HEADER_SIZE = 14
 _TLS_RECORD_SIZE, _TLS_OVERHEAD = 2**14, 22
@@ -37,17 +39,21 @@ def _build_update(trials, decision_count, rng):
     new_ids = trials.evaluation_ids[-1] + MAX_RUNG_COUNT * np.arange(1, new_count + 1)
     closed_ids = _draw_open_ids(trials, decision_count, rng)
     is_promoted = rng.permutation(decision_count) >= new_count
+    opened_ids = np.concatenate([closed_ids[is_promoted] + 1, new_ids])
     return messages.Update(
         position=messages.LogPosition(10**5, bytes(32), 1),
         trial_limit=int(new_ids[-1]) // MAX_RUNG_COUNT + 1,
         studies=[],
         closed_ids=closed_ids,
         outcomes=np.where(is_promoted, Outcome.PROMOTED, Outcome.PRUNED).astype(np.uint8),
-        opened_ids=np.concatenate([closed_ids[is_promoted] + 1, new_ids]),
-        study_indices=rng.integers(STUDY_COUNT, size=new_count),
-        codes=rng.random(new_count * SETTING_COUNT).astype(np.float32).astype(np.float64),
+        opened_ids=opened_ids,
+        study_indices=np.sort(rng.integers(STUDY_COUNT, size=new_count)),
+        codes=SPACE.sample_codes(rng, new_count).ravel(),
         ended_round_ids=[2**32],
         hash_prefixes=bytes(LOG_ENTRIES_PER_ROUND * messages.HASH_PREFIX_SIZE),
+        waiting_ids=_draw_open_ids(trials, decision_count, rng),
+        assignments=[messages.Assignment(opened_ids, b"")],
+        trial_numbers=np.arange(new_count),
     )
 
 

@@ -66,6 +66,20 @@ def test_rho_is_bounded_for_each_budget(mri_budget_name, training_count):
     assert len(coordinator.sites[0].trainings) == training_count
 
 
+def test_evaluation_that_an_update_lists_repeatedly_is_refunded_once():
+    coordinator = LyingCoordinator()
+    first, second, _ = coordinator.start_trials(3)
+    ledger = coordinator.sites[0].core.ledger
+    charged_units = ledger.spent_units
+    update = coordinator.create_update(
+        closed_ids=create_ids([first]),
+        outcomes=np.array([Outcome.PRUNED], np.uint8),
+        waiting_ids=create_ids([first, second, second]),
+    )
+    coordinator.send(update)
+    assert 3 * ledger.spent_units == charged_units > 0
+
+
 def test_dataset_that_the_policy_omits_counts_towards_every_budget():
     coordinator = create_two_datasets()
     split_first_group(coordinator, 0)
