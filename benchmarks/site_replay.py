@@ -80,7 +80,7 @@ class RecordedLeader:
             case "Barrier":
                 return messages.Barrier(0, messages.NO_IDS)
             case "Lease":
-                return messages.Lease()
+                return messages.Lease(0)
             case messages.Plan() as plan if event.kind == "Plan":
                 self._plan_digests[plan.round_id] = compute_plan_digest(plan, self._table.digest)
                 return replace(plan, digest=self._plan_digests[plan.round_id])

@@ -1,3 +1,4 @@
+import asyncio
 from collections import Counter
 from types import SimpleNamespace
 
@@ -8,6 +9,7 @@ from blindtune.protocol import messages
 from blindtune.simulation.campaign import build_studies
 from blindtune.simulation.conditions import compute_training_conditions
 from blindtune.simulation.scenario import load_scenario
+from blindtune.simulation.sites.backend import SyntheticBackend
 from blindtune.simulation.sites.checkpoints import CheckpointTable
 from blindtune.simulation.sites.dropouts import DropoutFilter
 from blindtune.simulation.sites.traced_core import SiteEnvironment
@@ -68,6 +70,20 @@ def test_training_continues_from_the_sites_own_checkpoint_after_a_restart(tmp_pa
     site.assign_trials([0, 1, 9000], epochs=3)
     assert site.collect_trials(20) == [9000]
     assert site.collect_trials(30) == [0, 1]
+
+
+async def test_new_trainings_start_at_once_and_cause_no_report_before_the_next_tick(tmp_path):
+    """The agent would hold such a report, and later results would then wait for both timers."""
+    site, reports = VirtualSite(tmp_path), []
+    backend = SyntheticBackend(site.trainer, tick_seconds=3600)
+    await backend.open(SimpleNamespace(report_results=lambda ids, _: reports.append(ids.tolist())))
+    site.trainer, task = backend, asyncio.create_task(backend.run_trainings())
+    for trial in (0, 1):
+        site.submit_batch([trial], epochs=0)
+        for _ in range(10):
+            await asyncio.sleep(0)
+    task.cancel()
+    assert (len(site.events), reports) == (2, [[0]])
 
 
 def test_a_slow_training_fault_applies_to_the_trainings_that_start_during_it(tmp_path):
