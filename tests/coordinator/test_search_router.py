@@ -6,10 +6,10 @@ from collections import Counter
 
 import pytest
 
-from blindtune.coordinator.leader.drivers import StudyDrivers
 from blindtune.coordinator.runtime import proposal_pool, proposal_worker, search_router
 from blindtune.coordinator.runtime.search_router import SearchRouter
 from blindtune.coordinator.runtime.search_service import serve_request
+from blindtune.coordinator.studies.drivers import StudyDrivers
 from blindtune.search.search import Search
 from tests.studies.support import ScriptedCampaign
 

@@ -115,7 +115,7 @@ class ObservedSite:
             replay_ledger(self.entries),
             self._rng.randbytes,
             self._sample_noise,
-            get_time=lambda: 0.0,
+            get_time=lambda: sum(isinstance(item, messages.Barrier) for item in self.received),
         )
 
     def get_session(self):

@@ -33,9 +33,11 @@ def check_plans_skip_no_pooled_round():
         if isinstance(message, messages.Escrow):
             late_ids.append(message.round_id)
             return [] if message.round_id == late_ids[0] else [message]
-        return [message]
+        # An answer to a barrier would show that the escrow is omitted, which also ends the round.
+        return [] if isinstance(message, messages.BarrierAnswer) else [message]
 
     campaign = Campaign(drop_first_escrows)
+    campaign.leader.sites.barriers.round_trip = 1.0
     campaign.run_until_event(records.RoundPlanned)
     return late_ids[0] not in campaign.leader.state.rounds
 
@@ -139,11 +141,11 @@ RULES = {
         SecureRoundEngine.__init__, "_log_aborts"
     ),
     check_short_cohort_aborts_the_round: Mutation(
-        SubmissionPhase.advance_phase, "if not meets_floors:", "if False:"
+        SubmissionPhase.advance_phase, "if cohorts.meets_floors((survivors", "if len((survivors"
     ),
-    check_no_release_follows_the_deadline: Mutation(Scheduler.close_evaluations, "is_late | ", ""),
+    check_no_release_follows_the_deadline: Mutation(Scheduler._abandon_late, "_log_closing"),
     check_site_that_reconnects_at_the_commit_gets_a_late_plan: Mutation(
-        SubmissionPhase._log_commit, " & sites.is_synchronized", ""
+        SubmissionPhase._log_commit, "sites.is_synchronized"
     ),
     check_failed_append_sends_no_message: Mutation(
         Replica._run_step,

@@ -5,9 +5,9 @@ from msgspec.structs import replace
 
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.leader.commands import CreateStudy, convert_command
-from blindtune.coordinator.leader.drivers import StudyDrivers
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.studies.drivers import StudyDrivers
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, records

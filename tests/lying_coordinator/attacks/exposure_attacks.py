@@ -136,7 +136,7 @@ def lower_the_noise_with_a_factor(coordinator):
     _run_split_round(coordinator, coordinator.start_trials(), **changes)
 
 
-@register_checked_attack(rounds._check_plan_form, "form of version 1", **PAIRS)
+@register_checked_attack(rounds._check_plan_form, "form of version", **PAIRS)
 def send_a_plan_of_version_1(coordinator):
     coordinator.run_round(coordinator.start_trials(), version=1)
 

@@ -6,8 +6,6 @@ from msgspec.structs import replace
 from blindtune.coordinator.effects import LeaderEffects, Outbox, ProposalResult
 from blindtune.coordinator.leader.announcements import SyncBuilder, build_update
 from blindtune.coordinator.leader.commands import Command, convert_command
-from blindtune.coordinator.leader.decisions import prune_after_restore
-from blindtune.coordinator.leader.drivers import StudyDrivers
 from blindtune.coordinator.rounds.engine import SecureRoundEngine
 from blindtune.coordinator.rounds.interface import RoundEngineFactory
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
@@ -15,6 +13,8 @@ from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.scheduler import Scheduler
 from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.studies.decisions import prune_after_restore
+from blindtune.coordinator.studies.drivers import StudyDrivers
 from blindtune.protocol import messages, records
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_changes import validate_successor

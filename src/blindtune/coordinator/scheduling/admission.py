@@ -5,13 +5,13 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
-from blindtune.coordinator.leader.drivers import StudyDrivers
-from blindtune.coordinator.leader.study_driver import StudyDriver
 from blindtune.coordinator.scheduling.assignment import Assigner
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.progress import Progress
 from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.coordinator.scheduling.window import OfferWindow
+from blindtune.coordinator.studies.drivers import StudyDrivers
+from blindtune.coordinator.studies.study_driver import StudyDriver
 from blindtune.protocol.messages import MAX_OPEN_EVALUATIONS
 from blindtune.schema.arrays import BoolArray, FloatArray
 from blindtune.search.advice import Steps

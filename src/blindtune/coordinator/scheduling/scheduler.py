@@ -5,14 +5,14 @@ docs/explanation-scheduling.md states the numbered rules, and argues P4 from the
 
 import numpy as np
 
-from blindtune.coordinator.leader.drivers import StudyDrivers
-from blindtune.coordinator.leader.study_end import find_site_shortage
 from blindtune.coordinator.scheduling.admission import Admission
 from blindtune.coordinator.scheduling.context import SCAN_SECONDS, SchedulerContext
 from blindtune.coordinator.scheduling.deadlines import find_declined, find_overdue, start_deadlines
 from blindtune.coordinator.scheduling.planner import RoundPlanner
 from blindtune.coordinator.scheduling.progress import DECLINED, READY, Progress
 from blindtune.coordinator.scheduling.slots import SiteSlots
+from blindtune.coordinator.studies.drivers import StudyDrivers
+from blindtune.coordinator.studies.study_end import find_site_shortage
 from blindtune.protocol import messages, records
 from blindtune.protocol.deadlines import HEARTBEAT_SECONDS
 from blindtune.schema.arrays import BoolArray, IntArray

@@ -6,9 +6,9 @@ from collections.abc import Sequence
 import numpy as np
 
 from blindtune.coordinator.effects import Outbox, ProposalResult
-from blindtune.coordinator.leader.decisions import prune_trials, prune_waiting_trials
-from blindtune.coordinator.leader.study_driver import StudyDriver
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.studies.decisions import prune_trials, prune_waiting_trials
+from blindtune.coordinator.studies.study_driver import StudyDriver
 from blindtune.protocol import records
 from blindtune.schema.arrays import IntArray, UInt8Array
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, StudyState
