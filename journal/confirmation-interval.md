@@ -144,3 +144,72 @@ By objective, of 68 to 70 studies each: `SlowCliffRidge` 84% (median width 0.043
 
 Nine sites that score 0.9 and three slow ones that score 0.6 give 0.824 +- 0.003 in 30 studies of 30 trials, each with every site. With 5%
 dropouts they give 0.819 +- 0.004, and 27 of 30 intervals hold the true 0.825.
+
+## Revision: pooled finalists, and sites that are absent together
+
+The sections above describe `d339344`. This one replaces its selection interval and its independent groups.
+
+**Problem.** An independent run of the 40-study campaign with faults covered 29 of 40, and every miss was too good. Three further
+runs of the same commit (seeds 1, 9001 and 9102) covered 36, 37 and 39, so that run was not reproduced. Their logs, compared with
+every site's true score, show two faults. In units of 0.001:
+
+| Seed | Winner's privacy noise, mean | Its cohort's error, mean | Error of the estimate, mean | Median width |
+|---|---|---|---|---|
+| 1 | +1.05 | +0.69 | +1.68 | 6.6 |
+| 9001 | +1.61 | +0.39 | +2.20 | 6.8 |
+| 9102 | +1.14 | +0.50 | +1.76 | 6.3 |
+
+1. The four finalists of a large study are tied, so the winner's release is a standard deviation too good. For tied candidates the interval
+   of Fuentes, Casella and Wells puts all of its 10% on that side, so any further bias has no margin.
+2. The missing groups counted as independent. In these runs a random 6% of the sites were missing. When the confirmations of seed 1 are drawn again
+   without the slowest 5% of the sites, as after missed deadlines, the coverage is **65%**, with a bias of +3.8. That fits the report, but its logs were not available.
+
+The first guess was a wrong `noise_sd`. The standard scores of the 480 confirmations had deviations of 0.92 to 1.03 per run.
+
+**Method.** Two of those runs, and 508 virtual-time studies of 30 to 5,000 trials at 12 to 240 sites. Each study's dropouts and noise were
+drawn again 200 times. Cells are coverage in percent, and median width x 1000.
+
+| Interval | Seed 1 | Seed 9001 | Real training, 5,000 trials | Slow cliffs, 300 | Seed 1 without the slowest 5% |
+|---|---|---|---|---|---|
+| `d339344` | 92.0, 7.0 | 93.8, 6.0 | 95.6, 11.4 | 90.0, 51 | 65.1, 7.3 |
+| Plus the square of the correction | 94.9, 7.9 | 96.0, 6.5 | 97.2, 12.1 | 93.7, 57 | 75.9, 8.2 |
+| Plus a third of the variance along participation | 95.1, 7.7 | 95.6, 6.3 | 96.9, 12.3 | 92.6, 55 | 93.2, 11.1 |
+| Pooled finalists alone | 91.9, 5.6 | 93.8, 4.7 | 94.8, 10.1 | 91.3, 47 | 52.1, 5.9 |
+| Pooled, plus a third along participation | 94.6, 5.9 | 95.2, 4.9 | 95.8, 11.0 | 93.4, 50 | 91.0, 9.9 |
+| **Pooled, with a third moved to participation** | 92.6, 5.4 | 93.4, 4.7 | 93.7, 9.7 | 92.3, 45 | 88.9, 9.6 |
+
+Pooling lowers the bias from 1.6 to 1.1. With the model's own standard deviations as the prior it hardly pooled, and covered 89.5% of seed 9001: they are
+about five times the finalists' real differences. So they give only ratios, and the scale has a prior of its own. With exact variances and an uninformative
+model, the worst coverage over 12 patterns of true scores, always one candidate ahead of three tied ones, was:
+
+| Density of the scale s | From 0.25 standard errors | From 0.5 | From 1 |
+|---|---|---|---|
+| 1 / s | 70 | 76 | 81 |
+| 1 / sqrt(s) | 78 | **80** | 83 |
+| Uniform | 83 | 85 | 86 |
+
+A uniform prior hardly lets the model decide between two noisy finalists, and lost 5% more in the choice. The earlier interval had 90% in every pattern,
+so this trades a guarantee under exact variances for less bias and width.
+
+The shortfall term stays: without it, slow cliffs at 30 trials fall from 87 to 69%. **Still open:** if the slowest sites diverge *and* miss the only
+confirmation of a 30-trial study, the coverage is 45% (36% before). The result names those sites. Where slow sites differ by a known offset, it is 97%.
+
+**Split members.** Their weight of 0.1 in a confirmation gave them 1% of the cohort. Each paid 0.33% of its exposure budget per confirmation, and the pacing raised
+the mean noise from 1.2 to 1.8. They now get the lowest weight.
+
+**Check.** The three runs' own releases, replayed, cover 37, 39 and 35, at widths of 5.2, 5.6 and 5.0 and biases of 0.8, 1.4 and 1.2. Only the last
+was not used above. 468 new virtual-time studies, with seeds from 200, cover 94%.
+
+## Repeats
+
+`study confirm --repeats N` gives n = N + 1 releases with a known error variance v and an unknown variance between seeds. Coverage in percent, and median
+width relative to one release's interval, in 40,000 draws:
+
+| n | Seed deviation / sqrt(v) | Student's t on max(s², v) | **Normal on v, t on the excess of s²** |
+|---|---|---|---|
+| 2 | 0, 2 | 100, 2.71; 100, 4.10 | 93, 0.71; 83, 3.15 |
+| 3 | 0, 2 | 100, 1.02; 94, 1.91 | 93, 0.58; 86, 1.71 |
+| 5 | 0, 2 | 97, 0.58; 91, 1.20 | 93, 0.45; 88, 1.14 |
+| 9 | 0, 2 | 95, 0.38; 90, 0.81 | 92, 0.33; 89, 0.79 |
+
+So N is at least 2. Keeping a first confirmation that was the best of four costs at most 2 points from n = 3 on, so it is kept.

@@ -76,10 +76,7 @@ def test_a_better_last_rung_release_during_the_confirmation_decides_the_result(h
 
 
 def test_confirmations_that_agree_with_the_search_take_one_stage() -> None:
-    study, stage_sizes = DrivenStudy(Hill(), build_spec(Hill(), trial_count=100)), []
-    while study.run_step():
-        stage_sizes.append(study.advice.steps.is_confirmation.sum())
-    assert sum(stage_sizes) == 2
+    assert run_study(Hill(), trial_count=100).get_results().is_confirmation.sum() == 2
 
 
 @pytest.mark.parametrize(("lead", "is_replaced"), [(0.0002, False), (0.001, True)])
@@ -96,3 +93,11 @@ def test_a_new_search_replaces_the_logged_recommendation_only_on_a_lead(lead, is
     study.run_step()
 
     assert study.advice.recommendation.trial == (other if is_replaced else current)
+
+
+def test_a_large_study_keeps_the_epochs_to_confirm_a_challenger() -> None:
+    study = run_study(
+        Hill(), sampler="random", trial_count=1000, concurrent_trials=300, max_epochs=2000
+    )
+    assert study.get_results().is_confirmation.sum() == 4
+    assert 27 <= 2000 - study.epochs < 54

@@ -65,6 +65,8 @@ class Budget:
         # Promotions leave the precision to repeat a confirmation and one outage's open trials.
         retry_count = min(spec.concurrent_trials, spec.trial_count)
         self._retry_cost = (confirmation_cost + retry_count * self._costs[0]) * [0, 1, 0]
+        # Where it is a small share of `max_epochs`, they leave the epochs of a challenger too.
+        self._retry_cost[0] = confirmation_cost[0] * (plan_confirmations(spec) > 2)
 
         scale = min((spec.max_epochs or math.inf) / nominal_epochs, 1.0)
         self._start_count = limits.trial_count - math.floor((1 - scale) * spec.trial_count)

@@ -65,10 +65,12 @@ class Finalists:
             return steps, recommend_provisional(
                 spec, history, model, ranking, limits.recommendation
             )
-        trial = self._find_challenger(result, model, ranking) if self._may_challenge else None
-        if trial is not None:
-            budget = Budget(spec, history.results, limits, confirmation_count=1)
-            if budget.confirmation_count and limits.time_fraction < 1:
+        if not self._may_challenge:
+            return steps, result
+        budget = Budget(spec, history.results, limits, confirmation_count=1)
+        is_confirmable = budget.confirmation_count > 0 and limits.time_fraction < 1
+        if (trial := self._find_challenger(result, model, ranking, is_confirmable)) is not None:
+            if is_confirmable:
                 steps = _build_confirmations(history, history.codes[[trial]][: limits.step_count])
             elif spec.baseline is None:  # A gain needs a confirmation.
                 result = recommend_challenger(spec, history, model, trial, result)
@@ -97,17 +99,19 @@ class Finalists:
         return np.vstack([codes[:0], *unused.values()])[:count]
 
     def _find_challenger(
-        self, winner: Recommendation, model: TrialModel, ranking: Ranking
+        self, winner: Recommendation, model: TrialModel, ranking: Ranking, is_confirmable: bool
     ) -> int | None:
         """Return the unconfirmed trial that exceeds the interval of `winner` by most, if any does.
 
-        Either its forecast or its own release suffices, because the model can be what failed.
+        Either its forecast or its own release suffices, because the model can be what failed. A
+        forecast needs a standard deviation more if it spans several rungs, or cannot be confirmed.
         """
         history, forecast = self._history, ranking.forecast
         bounds = np.array([winner.lower_bound, winner.upper_bound])
         threshold = ((bounds - history.worst_score) / history.score_span).max()
-        is_unfinished = history.release_counts[ranking.trials] < history.rung_count
-        expected = model.convert_to_scores(forecast.means - is_unfinished * forecast.sds)
+        needs_margin = history.release_counts[ranking.trials] < history.rung_count - 1
+        needs_margin |= not is_confirmable
+        expected = model.convert_to_scores(forecast.means - needs_margin * forecast.sds)
         scores = _bound_scores_by_releases(history)
         np.maximum.at(scores, ranking.trials, (1 - forecast.risks) * expected)
         trials = np.flatnonzero(scores.clip(max=1) > threshold)
