@@ -22,6 +22,8 @@ Options that lost:
 - **Deferral.** Before the diagnosis, a site cannot tell a second pass from an unrelated configuration in the same cell. Reporting the second
   failure as a diverged run would let one record move the score by its whole range. A guard training with the failure's values doubles the cost
   of nearby trainings until a slot idles. So 12% of random configurations wait at 2 numeric settings, and 54% at 12. They hold no slot.
+  In a rehearsal with 4 slots, 8 settings, 8 s deadlines and one crash, 5 of 15 other configurations shared a cell. None was abandoned, and
+  the study took 47 s, against 15 s without such configurations and so without a diagnosis (one run each).
 - **Diverged runs.** Residuals of the 12 nearest runs failed both tests of the distribution. With 3 successes, the quadratic term raised the
   outliers of a power law from 35% to 80%, so it starts at 16. For bimodal times it raises them from 10% to 14%.
 
