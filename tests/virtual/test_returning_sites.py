@@ -30,7 +30,8 @@ def build_returning_site_cluster(absence_kind, has_failover):
     scenario = build_scenario(
         site_count=12,
         minimum_cohort_size=8,
-        studies=(build_study_spec(**STUDY_FIELDS),),
+        # The closing window begins at once, so the leader does not wait for a later round.
+        studies=(build_study_spec(**STUDY_FIELDS, deadline_base_seconds=10.0),),
         faults=(absence_kind(at_seconds=0.85, duration_seconds=0.2, sites=(0, 1)),),
         latency=0.3,
         training_seconds=(0.01,) * 12,

@@ -120,7 +120,8 @@ def test_a_holder_completes_a_round_with_closed_evaluations():
     plan = list_events(quorum.cluster, records.RoundPlanned)[0].plan
     closed = list_events(quorum.cluster, records.EvaluationsClosed)[0]
     assert closed.outcome == Outcome.CANCELLED
-    assert np.isin(closed.evaluation_ids, plan.evaluation_ids).all()
+    # A study's first evaluation is complete, and so waits for the holder.
+    assert np.isin(closed.evaluation_ids, plan.evaluation_ids).tolist() == [False, True, True, True]
 
 
 @pytest.mark.parametrize("dropout_step", [messages.SealedShares, messages.Reveal])
@@ -149,7 +150,8 @@ def test_holders_with_empty_disks_end_the_round_at_once_and_raise_no_alarm(has_f
     quorum = ExactQuorum(messages.Escrow, messages.SealedShares, restart_sites)
     history = run_without_failures(quorum.cluster).state.history
     is_abandoned = ~history["cohort"].any(axis=1)
-    assert is_abandoned.sum() == 4
+    plan = list_events(quorum.cluster, records.RoundPlanned)[0].plan
+    assert history.evaluation_id[is_abandoned].tolist() == plan.evaluation_ids.tolist()
     assert history["closed_time"][is_abandoned].max() < START_TIME + 10
 
 

@@ -109,5 +109,7 @@ def test_a_study_that_waits_for_the_slots_of_another_does_not_end():
     slow_fields = {"trial_count": 10, "deadline_base_seconds": RECOVERY_SECONDS}
     studies = build_study_spec("slow", **STUDY | slow_fields), build_study_spec("queued", **STUDY)
     cluster = VirtualCluster(build_scenario(studies=studies, training_slots=(10,) * 4))
-    withhold_results(cluster, range(4), end_seconds=RECOVERY_SECONDS)
-    check_completion(cluster)
+    for site in cluster.sites:
+        site.compute_seconds = lambda batch: 28.0 if batch.terms.name == "slow" else 0.5
+    counts = run_without_failures(cluster).counts
+    assert (counts["study_completed"], counts["abandoned"]) == (2, 0)
