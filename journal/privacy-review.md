@@ -1,7 +1,7 @@
 # Review of the privacy rules of 0.3.0
 
 Each claim of the threat model was derived again from the code, by a reviewer who wrote none of it, and then tested with other
-inputs than the authors'. This is no outside audit. The masking protocol and the noise sampler were not reviewed again.
+inputs than the authors'. This is no outside audit. The noise sampler was not reviewed again, and of the masking protocol only the derived shares were.
 
 ## Faults
 
@@ -51,6 +51,7 @@ Options that lost:
 | Repeated records | 512 and 1,000 rows for 500 | Refused. A bootstrap sample of 500 passes, as documented |
 | Compressed plans | 1,500 round trips, and 7,500 changed bytes | Equal digest input; no error but `RemoteProtocolError` |
 | `trainer_limits` | 20,000 malformed bounds from a site | No unhandled error in the leader's check |
+| Derived shares, which need one dealing per session, round id and table | 10,000 random opens, late plans, round ends and restarts at a site core | 5,315 dealings, none repeated |
 | Only colluders as mates | 40,000 draws of 24 in 240 | 18.1% |
 
 Only read, with no fault found: optional split members and `confirm --repeats` (sites charge them like any other), mirrored failure charges
