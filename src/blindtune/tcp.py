@@ -8,21 +8,32 @@ import sys
 # A replica echoes it. A connection that has never carried this much would be in slow start when its
 # replica becomes the leader. BBR keeps its estimate of the bandwidth while a connection is idle.
 WARM_UP_FRAME = b"warm-up".ljust(100_000)
-_WARM_UP_ROUND_TRIP_MICROSECONDS = 100_000
+_WARM_UP_ROUND_TRIP_MS = 100
 _TCP_INFO_ROUND_TRIP = struct.Struct("68xI")  # `tcpi_rtt` of Linux's `struct tcp_info`.
+_TCP_RTO_MAX_MS = 44  # Since Linux 6.15.
+_MIN_RETRANSMISSION_LIMIT_MS = 2000
+_RETRANSMISSION_LIMIT_ROUND_TRIPS = 3
+
+
+def _get_round_trip_ms(tcp_socket: socket.socket) -> float:
+    info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_ROUND_TRIP.size)
+    return float(_TCP_INFO_ROUND_TRIP.unpack(info)[0] / 1000)
 
 
 def needs_warm_up(tcp_socket: socket.socket) -> bool:
     """Return whether the kernel has measured a round trip at which slow start matters."""
-    if sys.platform != "linux":
-        return False
-    info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_ROUND_TRIP.size)
-    return bool(_TCP_INFO_ROUND_TRIP.unpack(info)[0] >= _WARM_UP_ROUND_TRIP_MICROSECONDS)
+    return sys.platform == "linux" and _get_round_trip_ms(tcp_socket) >= _WARM_UP_ROUND_TRIP_MS
 
 
 def configure_connection(tcp_socket: socket.socket) -> None:
     """Set the options that the kernel has, and allows this process to use."""
-    if sys.platform == "linux":
-        # CUBIC restarts from ten packets after each pause between rounds, and slows at every loss.
-        with contextlib.suppress(OSError):
-            tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+    if sys.platform != "linux":
+        return
+    # CUBIC restarts from ten packets after each pause between rounds, and slows at every loss.
+    with contextlib.suppress(OSError):
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+    # TCP takes an outage for one long round trip, and would then wait as long to retransmit.
+    with contextlib.suppress(OSError):
+        limit_ms = round(_RETRANSMISSION_LIMIT_ROUND_TRIPS * _get_round_trip_ms(tcp_socket))
+        limit_ms = max(limit_ms, _MIN_RETRANSMISSION_LIMIT_MS)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, limit_ms)

@@ -12,6 +12,7 @@ import pytest
 
 from blindtune import tcp
 from blindtune.concurrency import run_until_first_exit
+from blindtune.coordinator.runtime.gateway.connection import SiteConnection
 from blindtune.coordinator.runtime.gateway.worker import CONNECTION_LIMIT
 from blindtune.deployment.kits import load_site_kit, load_user_kit
 from blindtune.deployment.provisioning import provision_consortium
@@ -153,7 +154,7 @@ async def test_a_site_of_another_release_learns_who_must_upgrade(running, caplog
 
 
 async def test_a_warm_up_frame_is_echoed_and_reaches_neither_core(running, monkeypatch):
-    monkeypatch.setattr(tcp, "_WARM_UP_ROUND_TRIP_MICROSECONDS", 1)
+    monkeypatch.setattr(tcp, "_WARM_UP_ROUND_TRIP_MS", 0.001)
     kit, listener = running.site_kits[0], mock.Mock()
     settings = ConnectionSettings(warm_up_delay_seconds=0)
     connection = ReplicaConnection(
@@ -187,3 +188,11 @@ async def test_a_worker_verifies_a_submission_for_its_own_site_and_plan(running,
     assert (site_index, verified.plan_digest, verified.masked_values.tolist()) == (0, digest, [1])
     with pytest.raises(RemoteProtocolError, match="invalid signature"):
         verify_submission(kit.roster, 0, verified, b"e" * 32)
+
+
+async def test_a_silent_site_is_pinged_repeatedly():
+    connection = SiteConnection(mock.Mock(), mock.Mock())
+    with mock.patch.object(connection, "enqueue_frame") as enqueue_frame:
+        while connection.is_responsive:
+            connection.advance_tick(0.0)
+    assert enqueue_frame.mock_calls == [mock.call(b"", 0.0, aiohttp.WSMsgType.PING)] * 3

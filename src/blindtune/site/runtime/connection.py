@@ -74,7 +74,7 @@ class ConnectionSettings:
 
     proxy_url: str | None = None
     keepalive_seconds: float = 20.0
-    stall_timeout_seconds: float = 8.0
+    stall_timeout_seconds: float = 12.0
     ping_interval_seconds: float = 2.0
     warm_up_delay_seconds: float = 30.0
     tcp_timeout_seconds: float = 5.0

@@ -13,6 +13,8 @@ MAX_QUEUE_SECONDS = 30.0
 TICK_SECONDS = 0.25
 # A site with recent traffic pings every 2 s, so only idle or unreachable sites are pinged.
 _IDLE_TICKS = 10
+# After an outage, TCP finds its lost packets only when later ones arrive, so pings are repeated.
+_PING_TICKS = range(_IDLE_TICKS, 80, 2)
 _MIN_PONG_TIMEOUT_TICKS = 5
 _PONG_TIMEOUT_ROUND_TRIPS = 2
 _CLOSE_TIMEOUT_SECONDS = 5.0
@@ -60,7 +62,7 @@ class SiteConnection:
     def advance_tick(self, now: float) -> bool:
         """Ping the site if it has been idle. Return whether `is_responsive` has changed."""
         self._silent_ticks += 1
-        if self._silent_ticks == _IDLE_TICKS:
+        if self._silent_ticks in _PING_TICKS:
             self.enqueue_frame(b"", now, WSMsgType.PING)
         was_responsive = self.is_responsive
         self.is_responsive = self._silent_ticks < _IDLE_TICKS + self._timeout_ticks

@@ -202,9 +202,9 @@ async def serve_worker(kit: ReplicaKit, listener: socket.socket, hub_socket: soc
         await web.SockSite(
             runner, listener, ssl_context=kit.create_site_ssl_context(), backlog=LISTEN_BACKLOG
         ).start()
-        # Only elections use the liveness of the sites.
-        monitors = [worker.monitor_liveness()] if len(kit.replicas) > 1 else []
-        await run_until_first_exit(worker.execute_requests(), hub.write_batches(), *monitors)
+        await run_until_first_exit(
+            worker.execute_requests(), hub.write_batches(), worker.monitor_liveness()
+        )
     finally:
         hub_socket.close()
         await runner.cleanup()
