@@ -79,8 +79,9 @@ async def test_new_trainings_start_at_once_and_cause_no_report_before_the_next_t
     await backend.open(SimpleNamespace(report_results=lambda ids, _: reports.append(ids.tolist())))
     site.trainer, task = backend, asyncio.create_task(backend.run_trainings())
     for trial in (0, 1):
-        site.submit_batch([trial], epochs=0)
+        site.submit_batch([trial], epochs=1)
         for _ in range(10):
+            site.time += 10
             await asyncio.sleep(0)
     task.cancel()
     assert (len(site.events), reports) == (2, [[0]])
