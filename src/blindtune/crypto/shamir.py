@@ -70,11 +70,11 @@ def sample_shares(uniform_bytes: bytes) -> UInt16Array:
     return field.select_elements(words, SECRET_WIDTH)
 
 
-@functools.lru_cache(maxsize=32)
-def _build_completion_matrix(dealer: int, site_count: int, threshold: int) -> FloatArray:
+@functools.lru_cache(maxsize=1024)
+def _build_completion_matrix(dealer: int, site_count: int, threshold: int) -> UInt16Array:
     points = np.roll(np.arange(1, site_count + 1), -dealer - 1)
     given, targets = np.r_[0, points[: threshold - 1]], points[threshold - 1 :]
-    return field.build_interpolation_matrix(given, targets).astype(np.float64)
+    return field.build_interpolation_matrix(given, targets).astype(np.uint16)
 
 
 def complete_shares(
