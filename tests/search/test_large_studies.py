@@ -68,7 +68,8 @@ def measure_peak_distance(seed: int) -> float:
     ranked_codes = codes[np.argsort(-surrogate.predict_values(codes))]
     niches = Niches(surrogate.space, surrogate)
     niches.update_centers(ranked_codes, 1, rng)
-    assert surrogate.predict_values(niches.centers).max() < -0.1
+    if surrogate.predict_values(niches.centers).max() >= -0.1:
+        return np.inf  # A start on the narrow peak does not count.
     for _ in range(60):
         niches.count_trials(np.arange(len(niches.ages)).repeat(10))
         niches.update_centers(ranked_codes, 2, rng)
