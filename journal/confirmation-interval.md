@@ -197,8 +197,8 @@ confirmation of a 30-trial study, the coverage is 45% (36% before). The result n
 **Split members.** Their weight of 0.1 in a confirmation gave them 1% of the cohort. Each paid 0.33% of its exposure budget per confirmation, and the pacing raised
 the mean noise from 1.2 to 1.8. They now get the lowest weight.
 
-**Check.** The three runs' own releases, replayed, cover 37, 39 and 35, at widths of 5.2, 5.6 and 5.0 and biases of 0.8, 1.4 and 1.2. Only the last
-was not used above. 468 new virtual-time studies, with seeds from 200, cover 94%.
+**Check.** The three runs' own releases, replayed, cover 36, 40 and 35, at widths of 5.0, 5.6 and 4.7 and biases of 0.9, 1.2 and 1.1. Only the last
+was not used above. 468 new virtual-time studies, with seeds from 200, cover 94%. A campaign on real processes with seed 9203 covers 37, at a width of 4.3.
 
 ## Repeats
 

@@ -57,6 +57,13 @@ confirmations started, and 40.3 for the last provisional recommendation, to 37.8
 - With `max_epochs` spent, a trial that diverged at the slow sites replaced a confirmed winner: 0.063 for 0.003. Studies with more than two confirmations now keep
   the epochs for a challenger, and one that cannot be confirmed needs the last row's margin.
 
+With those corrections, 32 further real-training studies of 5,000 trials went from 53.2 and 43.1 to 40.8, and all ended confirmed. Half had a second stage. One result was
+worse than the last provisional recommendation by more than 0.01: 0.036 for 0.021.
+
+In a campaign on real processes, all four `SlowStepBowl` studies then had a useless second stage of 65 s. The first guess, a lucky cohort in a complete release, was wrong,
+though such a release now needs a lead of 0.05. Every forecast was 0.012 too high. Up to 0.025 of the winner's shortfall therefore counts as a common bias. A limit of
+one standard deviation of its forecast did not help.
+
 ## Starting the confirmations earlier
 
 In the campaign they start 6 to 8 s after the last trial, and the study ends 0.6 s after them. Not waiting for the last first rungs saved 2 to 3% of a large study's

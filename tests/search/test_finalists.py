@@ -101,3 +101,25 @@ def test_a_large_study_keeps_the_epochs_to_confirm_a_challenger() -> None:
     )
     assert study.get_results().is_confirmation.sum() == 4
     assert 27 <= 2000 - study.epochs < 54
+
+
+def test_a_release_that_is_only_lucky_in_its_cohort_causes_no_further_stage() -> None:
+    study = run_study(Hill(), trial_count=60, rung_epochs=(1,))
+    results, result = study.get_results(), study.advice.recommendation
+    is_other = (results.codes != results.codes[result.trial]).any(axis=1)
+    trial = np.flatnonzero(is_other & results.is_complete[:, -1])[-1]
+    results.means[trial, -1] = result.upper_bound + 0.009
+
+    study.run_step()
+
+    assert len(study.advice.steps) == 0
+
+
+@pytest.mark.parametrize(("shortfall", "step_count"), [(0.015, 0), (0.045, 1)])
+def test_only_a_large_shortfall_of_the_winner_causes_a_further_stage(shortfall, step_count):
+    study = run_study(Hill(), trial_count=60, rung_epochs=(1,))
+    study.get_results().means[study.advice.recommendation.trial] -= shortfall
+
+    study.run_step()
+
+    assert len(study.advice.steps) == step_count

@@ -13,6 +13,7 @@ from blindtune.search.intervals import QUANTILES
 from blindtune.search.model.forecast import TrialModel
 from blindtune.search.ranking import Ranking
 from blindtune.search.recommendation import (
+    predict_prior,
     recommend_challenger,
     recommend_finalist,
     recommend_provisional,
@@ -22,8 +23,8 @@ from blindtune.search.recommendation import (
 ATTEMPTS_PER_CONFIRMATION = 3
 # Confirmations start while the unreleased steps have up to this share of the search's epochs.
 OVERLAP_EPOCH_SHARE = 0.15
-# A score is assumed to fall by at most this fraction of the range before the last rung.
-OVERFITTING_MARGIN = 0.05
+# Overfitting and dropouts are assumed to explain at most this fraction of the range in a release.
+RELEASE_MARGIN = 0.05
 
 
 class Finalists:
@@ -112,6 +113,10 @@ class Finalists:
         needs_margin = history.release_counts[ranking.trials] < history.rung_count - 1
         needs_margin |= not is_confirmable
         expected = model.convert_to_scores(forecast.means - needs_margin * forecast.sds)
+        # A small shortfall of the winner is a bias of every forecast, and a larger one is its own.
+        (winner_forecast,) = predict_prior(history, model, history.codes[[winner.trial]]).means
+        shortfall = (winner_forecast - winner.estimate) / history.score_span
+        expected = expected - np.clip(shortfall, 0, RELEASE_MARGIN / 2)
         scores = _bound_scores_by_releases(history)
         np.maximum.at(scores, ranking.trials, (1 - forecast.risks) * expected)
         trials = np.flatnonzero(scores.clip(max=1) > threshold)
@@ -171,9 +176,8 @@ def _bound_scores_by_releases(history: History) -> FloatArray:
     trials = np.flatnonzero((history.release_counts > 0) & ~history.has_failed.any(axis=1))
     rungs = history.release_counts[trials] - 1
     margins = ndtri(QUANTILES[0] / max(len(trials), 1)) * history.noise_sds[trials, rungs]
-    margins -= OVERFITTING_MARGIN * (rungs < history.rung_count - 1)
     shares = results.unpack_cohorts(trials, rungs) @ weights / weights.sum()
     shares[results.is_complete[trials, rungs]] = 1
     bounds = np.zeros(len(history.codes))
-    bounds[trials] = (history.scores[trials, rungs] + margins) * shares
+    bounds[trials] = (history.scores[trials, rungs] + margins - RELEASE_MARGIN) * shares
     return bounds

@@ -39,8 +39,8 @@ def recommend_finalist(
     spec: StudySpec, history: History, model: TrialModel, is_eligible: BoolArray | bool = True
 ) -> Recommendation | None:
     """Return the best configuration, or None if no eligible confirmation has been released."""
-    predict_prior = partial(_predict_prior, history, model)
-    return recommend_confirmed(spec, history.results, predict_prior, is_eligible)
+    predictor = partial(predict_prior, history, model)
+    return recommend_confirmed(spec, history.results, predictor, is_eligible)
 
 
 def recommend_challenger(
@@ -77,7 +77,7 @@ def _recommend_forecast(
     return Recommendation(trial, score.estimate, score.lower_bound, score.upper_bound)
 
 
-def _predict_prior(history: History, model: TrialModel, codes: FloatArray) -> CandidatePrior:
+def predict_prior(history: History, model: TrialModel, codes: FloatArray) -> CandidatePrior:
     # Of several trials with one code, the one with the most releases comes last.
     trials = {history.codes[trial].tobytes(): trial for trial in np.argsort(history.release_counts)}
     forecast = model.forecast_trials(np.array([trials[row.tobytes()] for row in codes]))
