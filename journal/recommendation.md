@@ -62,7 +62,7 @@ worse than the last provisional recommendation by more than 0.01: 0.036 for 0.02
 
 In a campaign on real processes, all four `SlowStepBowl` studies then had a useless second stage of 65 s. The first guess, a lucky cohort in a complete release, was wrong,
 though such a release now needs a lead of 0.05. Every forecast was 0.012 too high. Up to 0.025 of the winner's shortfall therefore counts as a common bias. A limit of
-one standard deviation of its forecast did not help.
+one standard deviation of its forecast did not help. The chosen row above becomes 21.2, 7%; 24.8, 9%; 64.7, 3%; 3.3, 0%.
 
 ## Starting the confirmations earlier
 

@@ -269,3 +269,9 @@ def test_client_imports_only_base_dependencies():
 
     assert "aiohttp" in modules
     assert not {"grpc", "optuna", "pandas", "prometheus_client", "rich", "scipy"} & set(modules)
+
+
+def test_a_name_with_decomposed_accents_is_refused(campaign, run_command):
+    Path("study.toml").write_text(STUDY_FILE.replace('"chest"', r'"co\u0302te"'))
+    error = run_command("study", "create", "study.toml", expected_exit_code=2)
+    assert "must be in Unicode form NFC" in error

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import time
+import unicodedata
 from collections.abc import AsyncIterator, Callable
 from typing import Annotated
 
@@ -50,6 +51,11 @@ async def create_study(context: ApiContext, body: StudySpec) -> Study:
     """Create a study, or return the existing one if its definition is identical."""
     if body.name in (".", ".."):
         raise InputError(f"name = {body.name!r} must not be '.' or '..', which URLs cannot contain")
+    if not unicodedata.is_normalized("NFC", body.name):
+        raise InputError(
+            f"name = {body.name!a} must be in Unicode form NFC, as a keyboard types it: "
+            f"{unicodedata.normalize('NFC', body.name)!r}"
+        )
     await context.replica.execute_command(CreateStudy(body, context.user.name))
     return await get_study(context, body.name)
 
