@@ -126,3 +126,5 @@ One gate run, with 240 sites, on 12 cores that other jobs shared:
 | Assignments as arrays, not 100,000 objects | 2.0 s to 0.9 s, and less to copy to each worker |
 | Write `evaluations.csv` while the traces are merged | 8 s overlap |
 | No garbage collection meanwhile | Reading the file took 4.8 s under the profiler, and takes 2.6 s |
+
+After gate runs, the report took 56, 59 and 77 s before these changes, and 28 and 36 s after them (212,000 and 280,000 releases).
