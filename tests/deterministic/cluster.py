@@ -15,10 +15,10 @@ from blindtune.schema.errors import InputError
 from blindtune.schema.study import StudyState
 from blindtune.simulation import scenario_faults as faults
 from blindtune.simulation.fault_injector import FaultInjector
+from blindtune.simulation.virtual_election import VirtualElection
 from blindtune.simulation.virtual_loop import START_TIME, VirtualLoop
 from blindtune.store.etcd.election import HEARTBEAT_INTERVAL_SECONDS
 from tests.deterministic.disks import MemoryTraces, VirtualLog
-from tests.deterministic.election import VirtualElection
 from tests.deterministic.faults import (
     ChangeRoster,
     DelayMessages,

@@ -4,28 +4,18 @@ import math
 import random
 from collections import deque
 from collections.abc import Callable
-from typing import NamedTuple, Protocol
+from typing import Protocol
 
 from blindtune.protocol.messages import SiteMessage
-from blindtune.simulation.conditions import (
-    LinkConditions,
-    compute_link_conditions,
-    list_active_faults,
-)
+from blindtune.simulation import virtual_link
+from blindtune.simulation.conditions import list_active_faults
 from blindtune.simulation.scenario import ConsortiumScenario
 from blindtune.simulation.virtual_loop import START_TIME, VirtualLoop
-from blindtune.site.runtime.connection import ConnectionSettings
 from tests.deterministic.faults import DelayMessages, DuplicateMessages
 
 _DUPLICATE_PROBABILITY = 0.15
 _REPLAY_DEPTH = 6
 _JITTER_SECONDS = 0.004
-# The headers of a WebSocket frame and a TLS record.
-_FRAME_BYTES = 30
-# After this much silence, a gateway reports a site as not responsive.
-_UNRESPONSIVE_SECONDS = 3.75
-# A virtual time is a sum, so it can be slightly before the fault time that it stands for.
-_ROUNDING_SECONDS = 1e-9
 
 
 class Endpoint(Protocol):
@@ -60,37 +50,28 @@ class VirtualNetwork:
 
     def get_link(self, site_index: int) -> "_Link":
         if site_index not in self._links:
-            self._links[site_index] = self._create_link(site_index, [0.0, 0.0])
+            self._links[site_index] = _Link(self.loop, self.scenario, site_index)
         return self._links[site_index]
-
-    def _create_link(self, site_index: int, idle_times: list[float]) -> "_Link":
-        seconds = self.loop.get_elapsed_seconds() + _ROUNDING_SECONDS
-        faults = list_active_faults(self.scenario, site_index, seconds)
-        delay_ends = [fault.end_seconds for fault in faults if isinstance(fault, DelayMessages)]
-        return _Link(
-            compute_link_conditions(self.scenario, site_index, seconds),
-            START_TIME + max(delay_ends, default=0.0),
-            any(isinstance(fault, DuplicateMessages) for fault in faults),
-            idle_times,
-        )
 
     def update_links(self) -> None:
         """Apply the present faults. As in `SiteLink`, a cut is silent, and its end is a reset."""
-        for site_index, link in self._links.items():
-            self._links[site_index] = self._create_link(site_index, link.idle_times)
+        for link in self._links.values():
+            link.update_conditions(self.scenario)
         for connection in list(self.connections):
             connection.set_cut(self.is_cut(connection.site_index, connection.replica_index))
 
     def is_cut(self, site_index: int, replica_index: int) -> bool:
-        link = self.get_link(site_index).conditions
-        return link.is_cut or (replica_index in self.cut_replicas and not link.is_spared)
+        return self.get_link(site_index).is_cut(replica_index in self.cut_replicas)
 
 
-class _Link(NamedTuple):
-    conditions: LinkConditions
-    delayed_until: float
-    is_duplicating: bool
-    idle_times: list[float]
+class _Link(virtual_link.VirtualLink):
+    def update_conditions(self, scenario: ConsortiumScenario) -> None:
+        super().update_conditions(scenario)
+        seconds = self._loop.get_elapsed_seconds() + virtual_link.ROUNDING_SECONDS
+        faults = list_active_faults(scenario, self._site_index, seconds)
+        delay_ends = [fault.end_seconds for fault in faults if isinstance(fault, DelayMessages)]
+        self.delayed_until = START_TIME + max(delay_ends, default=0.0)
+        self.is_duplicating = any(isinstance(fault, DuplicateMessages) for fault in faults)
 
 
 class Connection:
@@ -119,7 +100,7 @@ class Connection:
 
     @property
     def is_responsive(self) -> bool:
-        return self._network.loop.now < self._silence_time + _UNRESPONSIVE_SECONDS
+        return self._network.loop.now < self._silence_time + virtual_link.UNRESPONSIVE_SECONDS
 
     def set_cut(self, is_cut: bool) -> None:
         """Lose all messages while `is_cut`, until the keepalive fails."""
@@ -127,22 +108,20 @@ class Connection:
             self.close()
         elif is_cut and self._silence_time == math.inf:
             self._silence_time = self._network.loop.now
-            self._network.loop.call_later(1.5 * ConnectionSettings.keepalive_seconds, self.close)
+            self._network.loop.call_later(virtual_link.KEEPALIVE_TIMEOUT_SECONDS, self.close)
 
     def send_to_site(self, payload: bytes) -> None:
-        self._send_payload(0, payload)
+        self._send_payload(virtual_link.TO_SITE, payload)
 
     def send_to_replica(self, payload: bytes) -> None:
-        self._send_payload(1, payload)
+        self._send_payload(virtual_link.TO_REPLICA, payload)
 
     def _send_payload(self, receiver: int, payload: bytes) -> None:
         if self._cut_times[receiver] < math.inf:
             return
         network = self._network
         now, rng, link = network.loop.now, network.rng, network.get_link(self.site_index)
-        transfer_seconds = (len(payload) + _FRAME_BYTES) / link.conditions.bytes_per_second
-        link.idle_times[receiver] = max(link.idle_times[receiver], now) + transfer_seconds
-        delay = link.idle_times[receiver] - now + link.conditions.delay_seconds
+        delay = link.enqueue_message(receiver, len(payload)) - now
         delay += network.added_delays.get(self.site_index, 0.0) + _JITTER_SECONDS * rng.random()
         if link.delayed_until > now:
             delay += (link.delayed_until - now) * rng.random() ** 2

@@ -17,6 +17,7 @@ from blindtune.simulation.conditions import compute_training_conditions
 from blindtune.simulation.sites.dropouts import DropoutFilter
 from blindtune.simulation.sites.traced_core import SiteEnvironment, TracedSiteCore
 from blindtune.simulation.trace.recorder import TraceRecorder, TraceSink
+from blindtune.simulation.virtual_link import RECONNECT_SECONDS, draw_reconnect_delay
 from blindtune.site.core.effects import TrainingBatch
 from blindtune.site.ledger.entries import LedgerEntry, PlanAccepted
 from tests.deterministic.crash_point import CrashPoint
@@ -26,7 +27,6 @@ from tests.deterministic.replica import VirtualReplica
 from tests.deterministic.scenario import VirtualScenario
 
 _BATCH_SECONDS = 0.005
-_RECONNECT_SECONDS = 0.3
 
 
 @dataclass(frozen=True)
@@ -148,7 +148,7 @@ class VirtualSite:
         if core is not self.core:
             return
         if self._network.is_cut(self.index, replica.index) or not replica.is_accepting:
-            self._loop.call_later(_RECONNECT_SECONDS, self._connect_replica, core, replica)
+            self._loop.call_later(RECONNECT_SECONDS, self._connect_replica, core, replica)
             return
         if self._scenario.handshake_round_trips and not has_waited:
             round_trip = 2 * self._network.get_link(self.index).conditions.delay_seconds
@@ -165,7 +165,7 @@ class VirtualSite:
         if self.core and self._connections.get(index) is connection:
             del self._connections[index]
             self.core.handle_disconnect(index)
-            delay = _RECONNECT_SECONDS * (0.1 + self._rng.random())
+            delay = draw_reconnect_delay(self._rng)
             self._loop.call_later(delay, self._connect_replica, self.core, self._replicas[index])
 
     def handle_payload(self, connection: Connection, payload: bytes) -> None:

@@ -14,6 +14,7 @@ from blindtune.search.advice import NEW_TRIAL, Advice, Steps
 from blindtune.simulation.campaign import build_studies
 from blindtune.simulation.model import ModelCampaign
 from blindtune.simulation.scenario import Scenario
+from blindtune.simulation.sites.dropouts import ROUND_STEP_COUNT
 
 
 class ConstantScores:
@@ -70,16 +71,26 @@ def build_campaign(
         "links": {"round_trip_ms": 100},
         "aggregation": {"minimum_cohort_size": minimum_size, "rung_epochs": [1]},
         "privacy": {"total_noise": total_noise},
-        "studies": [defaults | each | {"name": str(index)} for index, each in enumerate(studies)],
+        "studies": [
+            defaults | fields | {"name": str(index)} for index, fields in enumerate(studies)
+        ],
         "faults": faults,
     }
     scenario = msgspec.convert(tables, Scenario)
     objective = ConstantScores(len(site_costs), 0, np.array(site_costs, float), cost_base)
-    return ModelCampaign(
+    campaign = ModelCampaign(
         scenario,
         [dataclasses.replace(study, objective=objective) for study in build_studies(scenario)],
         answer_request=functools.partial(_propose_trials, kinds, np.random.default_rng(0)),
     )
+    campaign.loop.call_later(0, _set_dropout_rate, campaign, scenario.sites)
+    return campaign
+
+
+def _set_dropout_rate(campaign, sites):
+    """Start from the true rate, which the engine would learn only from thousands of requests."""
+    rate = sites.dropout_probability * sites.mid_round_dropout_fraction / ROUND_STEP_COUNT
+    campaign.leader._engine._context.dropout_rate = rate
 
 
 def run_campaign(*arguments, **fields):
@@ -96,7 +107,7 @@ def get_cohorts(result):
 
 def list_plan_times(result):
     logged = map(records.decode_record, result.payloads)
-    return [each.time for each in logged if isinstance(each.event, records.RoundPlanned)]
+    return [record.time for record in logged if isinstance(record.event, records.RoundPlanned)]
 
 
 def get_durations(result):

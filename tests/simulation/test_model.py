@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from blindtune.protocol import records
 from blindtune.protocol.bitmaps import unpack_rows
 from blindtune.simulation.model import ModelCampaign
 from blindtune.simulation.model.queues import TrainingQueues
@@ -24,20 +25,22 @@ def run_model(scenario):
     return result
 
 
-def create_queues(offer_times):
-    """One site with one slot and epochs of 10 s. Trial i has `offer_times[i]` at its first rung."""
+def create_queues(offer_indices):
+    """One site with one slot and epochs of 10 s. Trial i is offered at `offer_indices[i]`."""
     queues = TrainingQueues(np.array([1]), 0.0, np.random.default_rng(0))
-    queues.has_leader[:] = True
-    queues.add_trials(8 * np.arange(len(offer_times)), (1, 3), np.full((len(offer_times), 1), 10.0))
-    for trial_id, offer_time in enumerate(offer_times):
-        assign_evaluation(queues, 8 * trial_id, offer_time)
+    queues.has_leader[:], queues.log_indices[:] = True, 300
+    queues.add_trials(
+        8 * np.arange(len(offer_indices)), (1, 3), np.full((len(offer_indices), 1), 10.0)
+    )
+    for trial_id, offer_index in enumerate(offer_indices):
+        assign_evaluation(queues, 8 * trial_id, offer_index)
     queues.fill_slots(0.0)
     return queues
 
 
-def assign_evaluation(queues, evaluation_id, offer_time):
+def assign_evaluation(queues, evaluation_id, offer_index):
     queues.open_evaluations(np.array([evaluation_id]))
-    queues.assign_evaluations(np.array([evaluation_id]), ONE_SITE, offer_time)
+    queues.assign_evaluations(np.array([evaluation_id]), ONE_SITE, offer_index, 0.0)
 
 
 def list_finished_ids(queues, time):
@@ -54,6 +57,10 @@ def test_nothing_starts_without_a_leader():
     queues = create_queues([100, 200])
     queues.has_leader[:] = False
     assert list_finished_ids(queues, 99) == [0]
+
+
+def test_a_site_starts_only_the_offers_that_it_has_received():
+    assert list_finished_ids(create_queues([300, 301]), 99) == [0]
 
 
 def test_a_promoted_trial_keeps_its_progress_and_an_ended_one_frees_its_slot():
@@ -80,11 +87,77 @@ def test_releases_are_the_cohorts_means_with_the_stated_noise_and_replay_exactly
     assert run_model(load_scenario(path)).payloads == result.payloads
 
 
-def test_the_command_prints_a_summary_and_refuses_a_fault_of_a_process(tmp_path, run_cli):
+def test_the_command_prints_a_summary_and_refuses_a_fault_of_a_ledger(tmp_path, run_cli):
     faults = [{"kind": "disconnect_sites", "at_seconds": 0, "duration_seconds": 5}]
     assert "completed" in run_cli("simulation", "model", write_scenario(tmp_path, faults=faults))
-    path = write_scenario(tmp_path, faults=[{"kind": "kill_leader", "at_seconds": 1}])
-    assert "kill_leader" in run_cli("simulation", "model", path, expected_exit_code=2)
+    path = write_scenario(tmp_path, faults=[{"kind": "wipe_sites", "at_seconds": 1}])
+    assert "wipe_sites" in run_cli("simulation", "model", path, expected_exit_code=2)
+
+
+def run_with_faults(tmp_path, *faults, **links):
+    """Return the result of a study with several releases per second, at 12 sites with K = 8."""
+    study = create_study_table(trial_count=2000, concurrent_trials=100, seconds_per_epoch=1.0)
+    path = write_scenario(
+        tmp_path,
+        time_limit_seconds=25,
+        replica_count=3,
+        sites={"count": 12, "dropout_probability": 0.0},
+        links={"round_trip_ms": 600, "megabits_per_second": 2.0} | links,
+        aggregation={"minimum_cohort_size": 8, "rung_epochs": [1]},
+        studies=[study | {"sampler": "random"}],
+        faults=list(faults),
+    )
+    result = ModelCampaign(load_scenario(path)).run_campaign()
+    assert result.abandoned_count == 0 and result.release_times.max() > result.start_time + 22
+    return result
+
+
+def list_event_times(result, event_type):
+    logged = map(records.decode_record, result.payloads)
+    return np.array([record.time for record in logged if isinstance(record.event, event_type)])
+
+
+@pytest.mark.parametrize(
+    ("kind", "min_seconds", "max_seconds"),
+    [
+        ("kill_leader", 1.8, 4),
+        ("pause_leader", 1.8, 4),
+        ("isolate_leader", 1.8, 4),
+        ("disconnect_leader", 5.4, 7),
+        ("power_loss_replicas", 9, 13),
+    ],
+)
+def test_the_next_leader_releases_a_committed_round(tmp_path, kind, min_seconds, max_seconds):
+    """The lower bounds are the detection time or the outage, and two round trips."""
+    fault = {"kind": kind, "at_seconds": 5, "duration_seconds": 7, "at_message": "SealedShares"}
+    result = run_with_faults(tmp_path, fault)
+    [fault_time], commit_times = (
+        result.leader_fault_times,
+        list_event_times(result, records.RoundCommitted),
+    )
+    release_time = result.release_times[result.release_times > fault_time].min()
+    assert min_seconds < release_time - fault_time < max_seconds
+    assert release_time < commit_times[commit_times > fault_time].min()
+
+
+@pytest.mark.parametrize("kind", ["disconnect_sites", "restart_sites"])
+def test_releases_stop_during_an_outage_of_all_sites_and_replay_exactly(tmp_path, kind):
+    fault = {"kind": kind, "at_seconds": 5, "duration_seconds": 4}
+    result = run_with_faults(tmp_path, fault)
+    assert np.diff(result.release_times).max() > 4 + 3 * 0.6
+    join_times = list_event_times(result, records.SitesJoined)
+    assert (join_times.max() > result.start_time) == (kind == "restart_sites")
+    assert run_with_faults(tmp_path, fault).payloads == result.payloads
+
+
+def test_a_round_takes_the_link_time_of_its_messages(tmp_path):
+    """`Submit` and `SealedShares` have over 1,000 bytes together, or 0.16 s at 0.05 Mbit/s."""
+    fault = {"kind": "degrade_links", "at_seconds": 0, "megabits_per_second": 0.05}
+    override = {"sites": [0, 12], "megabits_per_second": 0.05}
+    latency = run_with_faults(tmp_path).release_latencies.min()
+    assert 2.5 * 0.6 < latency < 3 * 0.6
+    for result in run_with_faults(tmp_path, fault), run_with_faults(tmp_path, overrides=[override]):
+        assert result.release_latencies.min() > latency + 0.16
 
 
 def test_no_evaluation_expires_behind_the_epochs_of_another_study():

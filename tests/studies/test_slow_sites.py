@@ -2,6 +2,7 @@
 
 import numpy as np
 
+from blindtune.protocol.bitmaps import unpack_rows
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import StudySpec
 from blindtune.simulation.campaign import SimulatedStudy
@@ -29,8 +30,9 @@ def test_result_includes_the_slow_sites_that_partial_evaluations_lack():
     study = SimulatedStudy(spec, SlowLowSites(), SearchSpace(SPACE), 0.0, range(12))
     table = StudiesTable(name="study", objective="unused", trial_count=4)
     scenario = Scenario(time_limit_seconds=2000, sites=SitesTable(count=12), studies=(table,))
-    [study] = ModelCampaign(scenario, [study], tick_seconds=1.0).run_campaign().state.studies
-    result = study.recommendation
-    assert np.nanmean(study.trials.means[:, 0]) > 0.86
+    campaign = ModelCampaign(scenario, [study], tick_seconds=1.0).run_campaign()
+    result, columns = campaign.state.studies[0].recommendation, campaign.evaluations["study"]
+    is_partial = ~unpack_rows(columns.cohorts, 12)[:, 9:].any(axis=1)
+    assert is_partial.mean() > 0.5 and columns.means[is_partial].mean() > 0.86
     assert (result.confirmation_count, result.missing_site_indices) == (1, ())
     assert abs(result.estimate - 0.825) < 0.05

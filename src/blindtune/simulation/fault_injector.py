@@ -64,9 +64,8 @@ class FaultInjector(abc.ABC):
         if is_rollback:
             await self.copy_disks(fault, replicas)
             await clock.sleep_until(fault.at_seconds)
-        if isinstance(fault, faults.LeaderFault) and fault.at_message:
-            while clock.get_step_seconds()[fault.at_message] < fault.at_seconds:
-                await clock.sleep_until(clock.get_elapsed_seconds() + MESSAGE_POLL_SECONDS)
+        if isinstance(fault, faults.LeaderFault):
+            await self.wait_for_message(fault)
         self._fault_counts.update(replicas)
         async with self.apply_fault(fault, replicas):
             start_seconds = clock.get_elapsed_seconds()
@@ -78,6 +77,12 @@ class FaultInjector(abc.ABC):
             await clock.sleep_until(start_seconds + fault.end_seconds - fault.at_seconds)
         self._fault_counts.subtract(replicas)
         logger.info("%.1f s: %s ends", clock.get_elapsed_seconds(), fault.kind)
+
+    async def wait_for_message(self, fault: faults.LeaderFault | faults.DisconnectSites) -> None:
+        """Return once a site has sent the fault's `at_message`, if it has one."""
+        clock = self._clock
+        while fault.at_message and clock.get_step_seconds()[fault.at_message] < fault.at_seconds:
+            await clock.sleep_until(clock.get_elapsed_seconds() + MESSAGE_POLL_SECONDS)
 
     async def _select_replicas(self, fault: faults.Fault) -> list[int]:
         """Prefer the leader, then the followers that no other fault affects."""

@@ -1,4 +1,4 @@
-"""Runs the production leader and search in virtual time, over modelled sites and ideal rounds."""
+"""Runs the production leader, rounds and search in virtual time, over modelled sites and links."""
 
 from blindtune.simulation.model.campaign import ModelCampaign
 from blindtune.simulation.model.result import ModelResult

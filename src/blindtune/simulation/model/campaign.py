@@ -1,55 +1,43 @@
-"""Connects a production `LeaderCore` and its search to modelled sites, in virtual time."""
+"""Connects the production leader, rounds and search to modelled sites, and applies the faults."""
 
 import contextlib
-import functools
-import math
 import random
 from collections.abc import Callable, Sequence
+from typing import Any
 
 import numpy as np
 
 from blindtune.coordinator.effects import ProposalRequest, ProposalResult
 from blindtune.coordinator.leader.commands import Command, CreateStudy, SetStudyState
-from blindtune.coordinator.leader.core import ACTIVE_STEP_SECONDS, LeaderCore
+from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
-from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.keys import IdentityKey
-from blindtune.protocol.messages import CoordinatorMessage
-from blindtune.protocol.roster import build_roster
-from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableError
-from blindtune.schema.arrays import FloatArray
+from blindtune.protocol.roster import Roster, build_roster
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import StudyState
 from blindtune.simulation import scenario_faults as faults
 from blindtune.simulation.campaign import SimulatedStudy, build_studies, measure_site_speeds
+from blindtune.simulation.fault_injector import FaultInjector
 from blindtune.simulation.layout import get_site_name
+from blindtune.simulation.model.network import AddressedMessages, ModelNetwork
+from blindtune.simulation.model.replica import LeaderCosts, ModelReplica, ReplicaContext
 from blindtune.simulation.model.result import ModelResult
-from blindtune.simulation.model.rounds import IdealRoundEngine, RoundEnvironment
-from blindtune.simulation.model.sites import ModelSites, SiteMessages
+from blindtune.simulation.model.rounds import PlainAggregation
+from blindtune.simulation.model.sites import ModelSites
 from blindtune.simulation.provisioning import rank_sites
 from blindtune.simulation.scenario import Scenario
+from blindtune.simulation.virtual_election import VirtualElection
+from blindtune.simulation.virtual_link import TO_SITE
 from blindtune.simulation.virtual_loop import VirtualLoop
 from blindtune.site.runtime.result_batcher import compute_report_interval
 
-_OUTAGE_FAULTS = (faults.DisconnectSites, faults.RestartSites)
-_MODELLED_FAULTS = (
-    *_OUTAGE_FAULTS,
-    faults.SlowTraining,
-    faults.SetDropoutProbability,
-    faults.CancelStudy,
-)
 _TICKS_PER_EPOCH = 20
-# For this long before a deadline, the leader steps as often as it asks to.
-_EXACT_TIMER_SECONDS = 15.0
-_MIN_ROUND_TRIP_SECONDS = 0.01
-_HANDSHAKE_ROUND_TRIPS = 3
+# Before the scenario's time 0, the sites are synchronized and the first rounds are prepared.
+_STARTUP_ROUND_TRIPS, _STARTUP_SECONDS = 4, 2.0
 
 
-class ModelCampaign:
+class ModelCampaign(FaultInjector):
     """Call `run_campaign` once. The scenario's seed determines the whole run.
-
-    All links have the scenario's round trip and no bandwidth limit. The one leader never fails,
-    and neither it nor the search takes any time.
 
     Args:
         studies: Replace the scenario's studies.
@@ -65,28 +53,46 @@ class ModelCampaign:
         *,
         tick_seconds: float | None = None,
         answer_request: Callable[[ProposalRequest], ProposalResult] | None = None,
+        leader_costs: LeaderCosts | None = None,
     ) -> None:
         for index, fault in enumerate(scenario.faults):
-            if type(fault) not in _MODELLED_FAULTS:
-                raise InputError(f"faults[{index}].kind = {fault.kind!r} needs real processes")
+            if isinstance(fault, faults.WipeSites | faults.RollbackSites):
+                raise InputError(f"faults[{index}].kind = {fault.kind!r} needs real ledgers")
         self._scenario = scenario
         self._studies = studies = list(build_studies(scenario) if studies is None else studies)
-        self._tick_seconds = tick_seconds or max(
+        tick_seconds = tick_seconds or max(
             compute_report_interval(scenario.sites.count),
             min(study.spec.seconds_per_epoch for study in studies) / _TICKS_PER_EPOCH,
         )
-        self._answer_request = answer_request or ProposalWorker().answer_request
-        self.loop = VirtualLoop()
-        self._round_trip = max(scenario.links.round_trip_ms / 1000, _MIN_ROUND_TRIP_SECONDS)
-        self._start_time = self.loop.now + _HANDSHAKE_ROUND_TRIPS * self._round_trip
-        self._step_time = self._report_time = math.inf
-        self._is_connected = np.zeros(scenario.sites.count, np.bool_)
-        self._commands: list[Command] = []
-        self._payloads: list[bytes] = []
-        self._release_latencies: list[FloatArray] = [np.zeros(0)]
-        self.sites, self.leader = self._create_consortium()
+        self.loop = loop = VirtualLoop()
+        round_trip = scenario.links.round_trip_ms / 1000
+        loop.start_time += _STARTUP_ROUND_TRIPS * round_trip + _STARTUP_SECONDS
+        super().__init__(loop, scenario.replica_count)
+        self._network = ModelNetwork(loop, scenario, self._route_messages, self._route_connection)
+        roster, keys = self._create_roster()
+        by_name = {study.spec.name: study for study in studies}
+        site_rng, round_rng = np.random.default_rng(scenario.seed).spawn(2)
+        self.sites = ModelSites(
+            loop, self._network, tick_seconds, scenario, by_name, roster, keys, site_rng
+        )
+        self._context = context = ReplicaContext(
+            loop,
+            self._network,
+            roster,
+            PlainAggregation(self.sites.queues, by_name, round_rng),
+            answer_request or ProposalWorker().answer_request,
+            tick_seconds,
+            leader_costs or LeaderCosts(),
+        )
+        self._replicas = [ModelReplica(index, context) for index in range(scenario.replica_count)]
+        election_rng = random.Random(f"election {scenario.seed}")
+        self._election = VirtualElection(loop, context, self._replicas, election_rng)
 
-    def _create_consortium(self) -> tuple[ModelSites, LeaderCore]:
+    @property
+    def leader(self) -> LeaderCore | None:
+        return replica.core if (replica := self._election.find_leader()) else None
+
+    def _create_roster(self) -> tuple[Roster, list[IdentityKey]]:
         scenario, site_indices = self._scenario, range(self._scenario.sites.count)
         key_rng = random.Random(f"identity keys {scenario.seed}")
         keys = [IdentityKey.from_private_bytes(key_rng.randbytes(32)) for _ in site_indices]
@@ -99,132 +105,98 @@ class ModelCampaign:
             group_size=scenario.sites.group_size,
             relative_speeds=rank_sites(scenario, measure_site_speeds(scenario, self._studies)),
         )
-        studies_by_name = {study.spec.name: study for study in self._studies}
-        site_rng, round_rng = np.random.default_rng(scenario.seed).spawn(2)
-        sites = ModelSites(scenario, studies_by_name, roster, keys, site_rng)
-        environment = RoundEnvironment(
-            sites,
-            studies_by_name,
-            self._round_trip,
-            round_rng,
-            lambda time: self.loop.call_at(time, self._request_step),
-            self._release_latencies,
-        )
-        create_engine = functools.partial(IdealRoundEngine, environment)
-        return sites, LeaderCore(CampaignState(), roster, 1, self.loop.now, create_engine)
+        return roster, keys
 
     def run_campaign(self) -> ModelResult:
         """Run until every study has ended, or until the scenario's time limit."""
-        loop, state = self.loop, self.leader.state
-        self._schedule_scenario()
-        end_time = self._start_time + self._scenario.time_limit_seconds
+        loop, context, start_time = self.loop, self._context, self.loop.start_time
+        self._election.update_leadership(repeats=bool(self._scenario.faults))
+        for fault in self._scenario.faults:
+            loop.run_task(self.inject_fault(fault))
+        for study in self._studies:
+            command = CreateStudy(study.spec)
+            loop.call_at(start_time + study.arrival_seconds, self.submit_command, command)
+        end_time = start_time + self._scenario.time_limit_seconds
         while loop.now < end_time and not self._is_finished():
-            loop.run_until(min(loop.now + self._tick_seconds, end_time))
+            loop.run_until(min(loop.now + context.tick_seconds, end_time))
+        history, trained_times = context.state.history, context.aggregation.trained_times
+        is_released = history.cohort.any(axis=1)
+        released_ids = history.evaluation_id[is_released].tolist()
         return ModelResult(
             scenario=self._scenario,
             studies=self._studies,
-            state=state,
-            payloads=self._payloads,
+            state=context.state,
+            payloads=context.payloads,
             is_finished=self._is_finished(),
-            start_time=self._start_time,
-            duration_seconds=loop.now - self._start_time,
+            start_time=start_time,
+            duration_seconds=loop.now - start_time,
             busy_seconds=self.sites.queues.busy_seconds,
-            release_latencies=np.concatenate(self._release_latencies),
+            release_times=history.closed_time[is_released],
+            trained_times=np.array([trained_times[key] for key in released_ids]),
+            leader_fault_times=self.leader_fault_times,
         )
 
     def _is_finished(self) -> bool:
-        studies = self.leader.state.studies
+        studies = self._context.state.studies
         return len(studies) == len(self._studies) and all(
             study.progress.state.is_terminal for study in studies
         )
 
-    def _schedule_scenario(self) -> None:
-        call_at, start_time = self.loop.call_at, self._start_time
-        self._apply_faults(-math.inf)
-        for fault in self._scenario.faults:
-            if isinstance(fault, faults.CancelStudy):
-                command = SetStudyState(fault.study, StudyState.CANCELLED)
-                call_at(start_time + fault.at_seconds, self.submit_command, command)
-            else:
-                call_at(start_time + fault.at_seconds, self._apply_faults, fault.at_seconds)
-                call_at(start_time + fault.end_seconds, self._apply_faults, fault.end_seconds)
-        for study in self._studies:
-            call_at(
-                start_time + study.arrival_seconds, self.submit_command, CreateStudy(study.spec)
-            )
-
-    def _apply_faults(self, elapsed_seconds: float) -> None:
-        """A restart is modelled as a disconnection, which the leader notices at once."""
-        self.sites.apply_conditions(elapsed_seconds, self.loop.now)
-        is_connected = np.zeros_like(self._is_connected)
-        is_connected[self._scenario.list_online_sites()] = True
-        for fault in self._scenario.faults:
-            if isinstance(fault, _OUTAGE_FAULTS) and fault.is_active(elapsed_seconds):
-                is_connected[slice(*fault.sites or (None,))] = False
-        for site_index in np.flatnonzero(is_connected != self._is_connected).tolist():
-            if is_connected[site_index]:
-                self.leader.handle_connect(site_index)
-            else:
-                self.leader.handle_disconnect(site_index)
-        self._is_connected = is_connected
-        self.sites.queues.has_leader &= is_connected
-        self._request_step()
-
     def submit_command(self, command: Command) -> None:
-        """Execute `command` as soon as the leader can."""
-        self._commands.append(command)
-        self._request_step()
+        """Execute `command` as soon as a leader can."""
+        self._context.commands.append(command)
+        for replica in self._replicas:
+            replica.request_step()
 
-    def _execute_commands(self) -> None:
-        commands, self._commands = self._commands, []
-        for command in commands:
-            ignored = (StudyConflictError,) if isinstance(command, SetStudyState) else ()
-            try:
-                with contextlib.suppress(*ignored):
-                    self.leader.execute_command(command, self.loop.now)
-            except (UnavailableError, NotFoundError):
-                self._commands.append(command)
+    def _route_messages(self, direction: int, replica_index: int, sent: AddressedMessages) -> None:
+        if direction == TO_SITE:
+            self.sites.handle_messages(replica_index, sent)
+        else:
+            self._replicas[replica_index].handle_messages(sent)
 
-    def _request_step(self, delay: float = 0.0) -> None:
-        if (time := self.loop.now + float(delay)) < self._step_time:
-            self._step_time = time
-            self.loop.call_at(time, self._run_step, time)
+    def _route_connection(self, replica_index: int, site_index: int, is_open: bool) -> None:
+        self.sites.handle_disconnect(replica_index, site_index)
+        if core := self._replicas[replica_index].core:
+            (core.handle_connect if is_open else core.handle_disconnect)(site_index)
+            self._replicas[replica_index].request_step()
 
-    def _run_step(self, time: float) -> None:
-        if time != self._step_time:
-            return
-        self._step_time = math.inf
-        self._execute_commands()
-        effects = self.leader.run_step(time)
-        self._payloads += effects.payloads
-        if effects.messages:
-            self.loop.call_later(self._round_trip / 2, self._deliver_to_sites, effects.messages)
-        for request in effects.proposal_requests:
-            self.leader.handle_proposals(self._answer_request(request))
-        exact_time = self.leader.state.trials.deadline.min(initial=math.inf) - _EXACT_TIMER_SECONDS
-        tick_seconds = min(self._tick_seconds, exact_time - time)
-        self._request_step(max(self.leader.get_step_interval(), tick_seconds, ACTIVE_STEP_SECONDS))
+    async def list_leaders(self) -> list[int]:
+        return [replica.index] if (replica := self._election.find_leader()) else []
 
-    def _deliver_to_sites(self, sent: list[tuple[list[int], CoordinatorMessage]]) -> None:
-        for site_indices, message in sent:
-            sites = np.zeros_like(self._is_connected)
-            sites[site_indices] = True
-            self.sites.handle_message(sites & self._is_connected, message, self.loop.now)
-        self._send_reports(self._report_time)
+    async def copy_disks(self, fault: faults.Fault, replicas: Sequence[int]) -> None:
+        """A replica with an old disk catches up at once."""
 
-    def _send_reports(self, scheduled_time: float) -> None:
-        if scheduled_time != self._report_time:
-            return
-        loop = self.loop
-        if sent := self.sites.collect_messages(loop.now):
-            loop.call_later(self._round_trip / 2, self._deliver_to_leader, sent)
-        time = max(self.sites.queues.get_next_finish_time(), loop.now + self._tick_seconds)
-        if time != self._report_time and math.isfinite(time):
-            loop.call_at(time, self._send_reports, time)
-        self._report_time = time
+    def apply_fault(
+        self, fault: faults.Fault, replicas: Sequence[int]
+    ) -> contextlib.AbstractAsyncContextManager[Any]:
+        if isinstance(fault, faults.CancelStudy):
+            self.submit_command(SetStudyState(fault.study, StudyState.CANCELLED))
+        elif isinstance(fault, faults.RestartSites):
+            self.sites.restart_sites(range(*fault.sites or (self._scenario.sites.count,)))
+        elif isinstance(fault, faults.DisconnectSites):
+            self.loop.run_task(self._update_links_at_message(fault))
+        self._count_fault(fault, replicas, 1)
+        stack = contextlib.AsyncExitStack()
+        stack.push(lambda error, *_: None if error else self._count_fault(fault, replicas, -1))
+        return stack
 
-    def _deliver_to_leader(self, sent: SiteMessages) -> None:
-        for site_index, message in sent:
-            if self._is_connected[site_index]:
-                self.leader.handle_message(site_index, message, self.loop.now)
-        self._request_step()
+    async def _update_links_at_message(self, fault: faults.DisconnectSites) -> None:
+        await self.wait_for_message(fault)
+        self._network.update_links()
+
+    def _count_fault(self, fault: faults.Fault, replicas: Sequence[int], change: int) -> None:
+        """Start a fault with a `change` of 1, or end it with -1."""
+        network = self._network
+        for replica in (self._replicas[index] for index in replicas):
+            if isinstance(fault, faults.DisconnectLeader):
+                network.cut_replica_counts[replica.index] += change
+            elif isinstance(fault, faults.PauseLeader | faults.IsolateLeader):
+                replica.stall_count += change
+                replica.handle_messages([])
+            else:
+                network.stopped_replica_counts[replica.index] += change
+                replica.core = None
+        if isinstance(fault, faults.RestartSites):
+            network.stopped_site_counts[slice(*fault.sites or (None,))] += change
+        self.sites.update_conditions()
+        network.update_links()

@@ -35,6 +35,7 @@ class TrainingQueues:
 
     Attributes:
         has_leader: Per site, whether it may start a training.
+        log_indices: Per site, the log position up to which it knows the offers.
         cost_factors: Per site, multiplies the duration of the trainings that start from now on.
         has_changed: Per site, whether its running trainings changed. The caller clears it.
         busy_seconds: Per site, the slot time of its started trainings, until they end.
@@ -44,6 +45,7 @@ class TrainingQueues:
         """A slot count of 0 means no limit. `log_sigma` is the jitter of each duration."""
         site_count = len(slot_counts)
         self.has_leader = np.zeros(site_count, np.bool_)
+        self.log_indices = np.zeros(site_count)
         self.cost_factors: FloatArray = np.ones(site_count)
         self.has_changed = np.zeros(site_count, np.bool_)
         self.busy_seconds: FloatArray = np.zeros(site_count)
@@ -53,7 +55,7 @@ class TrainingQueues:
         self._rng = rng
         fields = [
             ("evaluation_id", np.int64, ()),
-            ("offer_time", np.float64, ()),
+            ("offer_index", np.float64, ()),
             ("next_finish_time", np.float64, ()),
             # The last element is 0, the epochs of `_NO_RUNG`.
             ("rung_epochs", np.int64, (MAX_RUNG_COUNT + 1,)),
@@ -87,26 +89,29 @@ class TrainingQueues:
         rows, trials = [self._free_rows.pop() for _ in evaluation_ids], self._trials
         self._rows_by_trial.update(zip(get_trial_ids(evaluation_ids).tolist(), rows, strict=True))
         trials["rung_epochs"][rows, : len(rung_epochs)] = rung_epochs
-        trials["epoch_seconds"][rows] = epoch_seconds
+        trials["epoch_seconds"][rows], trials["offer_index"][rows] = epoch_seconds, math.inf
         trials["checkpoint_rungs"][rows] = trials["running_rungs"][rows] = _NO_RUNG
 
     def open_evaluations(self, evaluation_ids: IntArray) -> None:
         rows = self._find_rows(evaluation_ids)
+        is_new = self._trials["evaluation_id"][rows] != evaluation_ids
         self._trials["evaluation_id"][rows] = evaluation_ids
-        self._trials["offer_time"][rows] = math.inf
+        self._trials["offer_index"][rows[is_new]] = math.inf
         self._trials["is_assigned"][rows] = False
 
     def dequeue_evaluations(self, evaluation_ids: IntArray) -> None:
         """Start no more trainings of these evaluations."""
         self._trials["is_assigned"][self._find_rows(evaluation_ids)] = False
 
-    def assign_evaluations(self, evaluation_ids: IntArray, sites: BoolArray, now: float) -> None:
+    def assign_evaluations(
+        self, evaluation_ids: IntArray, sites: BoolArray, log_index: int, now: float
+    ) -> None:
         """Replace the evaluations' sites. The other sites stop training them."""
         rows, trials = self._find_rows(evaluation_ids), self._trials
         is_running = trials["running_rungs"][rows] == get_rungs(evaluation_ids)[:, None]
         self._stop_trainings(rows, is_running & ~sites, now)
         trials["is_assigned"][rows] = sites
-        trials["offer_time"][rows] = np.minimum(trials["offer_time"][rows], now)
+        trials["offer_index"][rows] = np.minimum(trials["offer_index"][rows], log_index)
         trials["may_be_queued"][rows] = True
 
     def preempt_trainings(self, now: float) -> None:
@@ -118,6 +123,12 @@ class TrainingQueues:
             missing_counts = self._find_queued()[1].sum(axis=0) - self._free_counts
             is_unneeded &= is_unneeded.cumsum(axis=0) <= missing_counts
             self._stop_trainings(rows, is_unneeded, now)
+
+    def stop_sites(self, sites: BoolArray, now: float) -> None:
+        """Return the running trainings of `sites` to their queues."""
+        rows = np.flatnonzero(self._trials["is_running"])
+        self._stop_trainings(rows, (self._trials["running_rungs"][rows] != _NO_RUNG) & sites, now)
+        self._trials["may_be_queued"][rows] = True
 
     def end_trials(self, trial_ids: IntArray, now: float) -> None:
         rows = np.fromiter(map(self._rows_by_trial.pop, trial_ids.tolist()), np.int64)
@@ -141,10 +152,12 @@ class TrainingQueues:
         rows, site_indices = _find_cells(is_finished & trials["is_assigned"] & sites)
         return Trainings(trials["evaluation_id"][rows], site_indices)
 
-    def select_pending(self, evaluation_ids: IntArray) -> BoolArray:
-        """Return `BarrierAnswer.pending`, in the shape (sites, evaluations)."""
-        rungs = self._trials["checkpoint_rungs"][self._find_rows(evaluation_ids)]
-        return np.asarray(get_rungs(evaluation_ids) > rungs.T)
+    def select_pending(self, evaluation_ids: IntArray, report_time: float) -> BoolArray:
+        """Return what had not finished at `report_time`, in the shape (sites, evaluations)."""
+        trial_ids, trials = get_trial_ids(evaluation_ids).tolist(), self._trials
+        rows = np.array([self._rows_by_trial.get(key, -1) for key in trial_ids], np.int64)
+        is_pending = get_rungs(evaluation_ids) > trials["checkpoint_rungs"][rows].T
+        return np.asarray(is_pending | (report_time < trials["finish_times"][rows].T) | (rows < 0))
 
     def list_running(self, sites: BoolArray) -> Trainings:
         """Return `Ready.running_ids` of `sites`."""
@@ -184,7 +197,7 @@ class TrainingQueues:
         """Return rows in the order of their offers, and the sites that can start each."""
         trials = self._trials
         rows = np.flatnonzero(trials["may_be_queued"])
-        rows = rows[np.lexsort([trials["evaluation_id"][rows], trials["offer_time"][rows]])]
+        rows = rows[np.lexsort([trials["evaluation_id"][rows], trials["offer_index"][rows]])]
         rungs, running_rungs = (
             get_rungs(trials["evaluation_id"][rows]),
             trials["running_rungs"][rows],
@@ -192,6 +205,7 @@ class TrainingQueues:
         is_queued = np.maximum(trials["checkpoint_rungs"][rows], running_rungs) < rungs[:, None]
         is_queued &= trials["is_assigned"][rows]
         trials["may_be_queued"][rows] = is_queued.any(axis=1)
+        is_queued &= trials["offer_index"][rows, None] <= self.log_indices
         return rows, is_queued & (running_rungs == _NO_RUNG) & self.has_leader
 
     def _start_queued(self, sites: IntArray, start_times: FloatArray) -> None:

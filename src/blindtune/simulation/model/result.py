@@ -22,7 +22,7 @@ class ModelResult:
         payloads: The entries of the log, of which `state` is the fold.
         is_finished: Every study ended within the scenario's time limit.
         busy_seconds: Per site, the time that its slots trained.
-        release_latencies: Per release, the seconds since its cohort's last member had trained.
+        trained_times: Per release, when its cohort's last member finished training.
     """
 
     scenario: Scenario
@@ -33,7 +33,13 @@ class ModelResult:
     start_time: float
     duration_seconds: float
     busy_seconds: FloatArray
-    release_latencies: FloatArray
+    release_times: FloatArray
+    trained_times: FloatArray
+    leader_fault_times: list[float]
+
+    @property
+    def release_latencies(self) -> FloatArray:
+        return self.release_times - self.trained_times
 
     @cached_property
     def evaluations(self) -> dict[str, EvaluationColumns]:

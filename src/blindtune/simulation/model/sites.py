@@ -1,10 +1,13 @@
-"""All sites of a modelled campaign. They exchange the production messages outside rounds."""
+"""All sites of a modelled campaign. They exchange the production messages."""
 
+import itertools
+import math
 import random
 from collections.abc import Mapping, Sequence
 
 import numpy as np
 
+from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.crypto.keys import IdentityKey
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap, pack_rows
@@ -14,112 +17,196 @@ from blindtune.protocol.trial_table import get_trial_ids, group_indices_by_value
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.simulation.campaign import SimulatedStudy, build_site_rules
 from blindtune.simulation.conditions import compute_training_conditions
+from blindtune.simulation.model.network import AddressedMessages, ModelNetwork
 from blindtune.simulation.model.queues import TrainingQueues, Trainings
+from blindtune.simulation.model.site_rounds import ModelSiteRounds
 from blindtune.simulation.objectives import compute_site_costs
 from blindtune.simulation.scenario import Scenario
 from blindtune.simulation.sites.dropouts import hash_to_uniform
-
-SiteMessages = list[tuple[int, messages.SiteMessage]]
+from blindtune.simulation.virtual_link import ROUNDING_SECONDS, TO_REPLICA
+from blindtune.simulation.virtual_loop import VirtualLoop
 
 
 def _group_by_site(trainings: Trainings) -> dict[int, IntArray]:
-    groups = group_indices_by_value(trainings.site_indices)
-    return {site_index: trainings.evaluation_ids[indices] for site_index, indices in groups}
+    """Return each site's distinct evaluation ids, in increasing order."""
+    if not len(trainings.site_indices):
+        return {}
+    limit = trainings.evaluation_ids.max() + 1
+    keys = np.sort(trainings.site_indices * limit + trainings.evaluation_ids)
+    sites, ids = np.divmod(keys[np.r_[True, keys[1:] > keys[:-1]]], limit)
+    bounds = sites.searchsorted(np.arange(sites[-1] + 2)).tolist()
+    return {index: ids[start:end] for index, (start, end) in enumerate(itertools.pairwise(bounds))}
 
 
 class ModelSites:
     """A site declines the studies that do not enroll it. It keeps no ledger, and so no budget.
 
-    Attributes:
-        round_dropout_probabilities: Per site, of going silent at one of a round's three steps.
+    All sites share one copy of the trials, which the first message of a log position updates. A
+    site starts an offer only when it has received that position itself.
     """
 
     def __init__(
         self,
+        loop: VirtualLoop,
+        network: ModelNetwork,
+        report_interval: float,
         scenario: Scenario,
         studies_by_name: Mapping[str, SimulatedStudy],
         roster: Roster,
         identity_keys: Sequence[IdentityKey],
         rng: np.random.Generator,
     ) -> None:
-        self._scenario = scenario
+        self._loop, self._network, self._report_interval = loop, network, report_interval
+        self._scenario, self._roster, self._identity_keys = scenario, roster, identity_keys
         self._studies_by_name = studies_by_name
         self._site_count = site_count = roster.site_count
         self._profiles = [
             build_site_rules(scenario, studies_by_name, index).profile
             for index in range(site_count)
         ]
-        random_bytes = random.Random(scenario.seed).randbytes
-        self._sessions = [
-            SiteSession(roster, index, key, random_bytes).session
-            for index, key in enumerate(identity_keys)
-        ]
+        self._random_bytes = random.Random(scenario.seed).randbytes
+        self._sessions = list(map(self._create_session, range(site_count)))
         slot_counts = np.array([profile.training_slots for profile in self._profiles])
         self.queues = TrainingQueues(slot_counts, scenario.sites.training_time_log_sigma, rng)
-        self.round_dropout_probabilities: FloatArray = np.zeros(site_count)
+        self._rounds = ModelSiteRounds(roster, rng.spawn(1)[0])
         self._silence_probabilities: FloatArray = np.zeros(site_count)
         self._silence_key = rng.integers(2**64, dtype=np.uint64)
         self._studies: dict[int, SimulatedStudy] = {}
         self._declining_sites: dict[int, BoolArray] = {}
-        self._position = messages.LogPosition(0, bytes(32), roster.version)
-        self._trial_limit = 0
+        self._log_index = self._trial_limit = 0
+        # Per site, the position and the trial limit of its last update.
+        self._ledgers = [(messages.LogPosition(0, GENESIS_HASH, roster.version), 0)] * site_count
+        self._followers = [set[int]() for _ in range(scenario.replica_count)]
+        self._terms = [0] * site_count
         self._finished: list[Trainings] = []
-        self._messages: SiteMessages = []
-        self._answers: SiteMessages = []
+        self._declines: AddressedMessages = []
+        self._last_report_time, self._next_report_time = -math.inf, math.inf
+        self.update_conditions()
 
-    def apply_conditions(self, elapsed_seconds: float, now: float) -> None:
-        """Use the training speeds and dropout probabilities of the scenario's faults."""
-        self._finished.append(self.queues.finish_trainings(now))
+    def _create_session(self, site_index: int) -> messages.Session:
+        key = self._identity_keys[site_index]
+        return SiteSession(self._roster, site_index, key, self._random_bytes).session
+
+    def update_conditions(self) -> None:
+        """Use the training speeds and dropout probabilities of the active faults."""
+        self._finish_trainings()
+        elapsed_seconds = self._loop.get_elapsed_seconds() + ROUNDING_SECONDS
         for index in range(self._site_count):
             conditions = compute_training_conditions(self._scenario, index, elapsed_seconds)
             self.queues.cost_factors[index] = conditions.cost_factor
             self._silence_probabilities[index] = conditions.evaluation_dropout_probability
-            self.round_dropout_probabilities[index] = conditions.round_dropout_probability
+            self._rounds.dropout_probabilities[index] = conditions.round_dropout_probability
 
-    def handle_message(
-        self, sites: BoolArray, message: messages.CoordinatorMessage, now: float
-    ) -> None:
-        """Deliver one message to each of `sites`."""
-        self._finished.append(self.queues.finish_trainings(now))
-        if isinstance(message, messages.Lead):
-            self._add_studies(message.studies)
-            indices = np.flatnonzero(sites).tolist()
-            self._messages += [(index, self._create_hello(index, message)) for index in indices]
-        elif isinstance(message, messages.Update):
-            self._apply_update(message, get_trial_ids(message.closed_ids), now)
-        elif isinstance(message, messages.Barrier) and sites.any():
-            bitmaps = pack_rows(self.queues.select_pending(message.evaluation_ids))
-            self._answers += [
-                (index, messages.BarrierAnswer(message.barrier_index, bitmaps[index].tobytes()))
-                for index in np.flatnonzero(sites).tolist()
+    def restart_sites(self, site_indices: range) -> None:
+        """The sites lose their sessions and running trainings, and keep their scores and shares."""
+        self._finish_trainings()
+        self.queues.stop_sites(np.isin(np.arange(self._site_count), site_indices), self._loop.now)
+        self._rounds.restart_sites(set(site_indices))
+        for index in site_indices:
+            self._sessions[index] = self._create_session(index)
+
+    def handle_disconnect(self, replica_index: int, site_index: int) -> None:
+        if site_index in self._followers[replica_index]:
+            self._followers[replica_index].remove(site_index)
+            self._terms[site_index], self.queues.has_leader[site_index] = 0, False
+
+    def handle_messages(self, replica_index: int, received: AddressedMessages) -> None:
+        """Answer the messages that arrive now. Reports precede the answers to barriers."""
+        queues, now, followers = self.queues, self._loop.now, self._followers[replica_index]
+        responses: AddressedMessages = []
+        barriers, joined, has_update = [], np.zeros(self._site_count, np.bool_), False
+        for receivers, message in received:
+            if isinstance(message, messages.Lead):
+                responses += self._follow_leader(replica_index, receivers, message)
+            elif not (sites := followers.intersection(receivers)):
+                continue
+            elif isinstance(message, messages.Barrier):
+                barriers.append((sorted(sites), message))
+            elif isinstance(message, messages.Update | messages.Sync):
+                self._receive_update(indices := list(sites), message)
+                joined[indices] |= isinstance(message, messages.Sync)
+                has_update = True
+            elif not isinstance(message, messages.Lease):
+                responses += self._rounds.answer_request(sites, message)
+        for name in {type(response).__name__ for _, response in responses}:
+            self._loop.record_message(name.removeprefix("Verified"))
+        self._network.send_messages(TO_REPLICA, replica_index, responses)
+        if joined.any():
+            queues.has_changed |= joined
+            self._finished.append(queues.list_finished(joined))
+        if has_update:
+            queues.fill_slots(now)
+            self._schedule_reports()
+            if self._declines or (queues.has_changed & queues.has_leader).any():
+                self._send_reports(self._next_report_time)
+        for indices, barrier in barriers:
+            bitmaps = pack_rows(
+                queues.select_pending(barrier.evaluation_ids, self._last_report_time)
+            )
+            answers = [
+                ([index], messages.BarrierAnswer(barrier.barrier_index, bitmaps[index].tobytes()))
+                for index in indices
             ]
-        elif isinstance(message, messages.Sync):
-            self._apply_update(message.update, self.queues.list_trial_ids(), now)
-            self.queues.has_leader |= sites
-            self.queues.has_changed |= sites
-            self._finished.append(self.queues.list_finished(sites))
+            self._network.send_messages(TO_REPLICA, replica_index, answers)
+
+    def _finish_trainings(self) -> None:
+        if self.queues.get_next_finish_time() <= self._loop.now:
+            self._finished.append(self.queues.finish_trainings(self._loop.now))
 
     def _add_studies(self, studies: list[messages.StudyTerms]) -> None:
         self._studies |= {terms.index: self._studies_by_name[terms.name] for terms in studies}
 
-    def _create_hello(self, site_index: int, lead: messages.Lead) -> messages.Hello:
+    def _follow_leader(
+        self, replica_index: int, site_indices: list[int], lead: messages.Lead
+    ) -> AddressedMessages:
+        self._finish_trainings()
+        self._add_studies(lead.studies)
+        site_indices = [index for index in site_indices if lead.term >= self._terms[index]]
+        for followers in self._followers:
+            followers.difference_update(site_indices)
+        self._followers[replica_index].update(site_indices)
+        for index in site_indices:
+            self._terms[index], self.queues.has_leader[index] = lead.term, False
+        return [([index], self._create_hello(index)) for index in site_indices]
+
+    def _create_hello(self, site_index: int) -> messages.Hello:
+        position, trial_limit = self._ledgers[site_index]
         return messages.Hello(
-            term=lead.term,
+            term=self._terms[site_index],
             session=self._sessions[site_index],
             profile=self._profiles[site_index],
-            log_index=self._position.index,
-            ledger_roster_version=self._position.roster_version,
-            trial_limit=self._trial_limit,
+            log_index=position.index,
+            ledger_roster_version=position.roster_version,
+            trial_limit=trial_limit,
             study_count=len(self._studies),
+            held_round_ids=self._rounds.list_held_round_ids(site_index),
+            entry_hash=position.entry_hash,
         )
 
-    def _apply_update(
-        self, update: messages.Update, closed_trial_ids: IntArray, now: float
-    ) -> None:
-        """All sites share one copy of the trials, which the first message of a position updates."""
-        if update.position.index <= self._position.index:
-            return
-        self._position, queues = update.position, self.queues
+    def _receive_update(self, indices: list[int], message: messages.Update | messages.Sync) -> None:
+        self._finish_trainings()
+        update = message.update if isinstance(message, messages.Sync) else message
+        if update.position.index > self._log_index:
+            closed_ids = get_trial_ids(update.closed_ids)
+            self._apply_update(
+                update, closed_ids if update is message else self.queues.list_trial_ids()
+            )
+        self.queues.log_indices[indices] = update.position.index
+        self.queues.has_leader[indices] = True
+        for index in indices:
+            self._ledgers[index] = update.position, update.trial_limit
+        for assignment in update.assignments if self._declining_sites else []:
+            is_declined = self._select_declining(ids := assignment.evaluation_ids)
+            is_declined &= decode_bitmap(assignment.sites, self._site_count)
+            self._declines += [
+                ([index], messages.Decline(declined_ids, messages.DeclineReason.POLICY))
+                for index in indices
+                if len(declined_ids := ids[is_declined[:, index]])
+            ]
+
+    def _apply_update(self, update: messages.Update, closed_trial_ids: IntArray) -> None:
+        self._log_index, queues, now = update.position.index, self.queues, self._loop.now
+        self._rounds.end_rounds(update.ended_round_ids)
         self._add_studies(update.studies)
         ended_ids = closed_trial_ids[closed_trial_ids < self._trial_limit]
         queues.end_trials(np.setdiff1d(ended_ids, get_trial_ids(update.opened_ids)), now)
@@ -130,8 +217,8 @@ class ModelSites:
             ids = assignment.evaluation_ids
             sites = np.tile(decode_bitmap(assignment.sites, self._site_count), (len(ids), 1))
             if self._declining_sites:
-                self._decline_evaluations(ids, sites)
-            queues.assign_evaluations(ids, sites, now)
+                sites &= ~self._select_declining(ids)
+            queues.assign_evaluations(ids, sites, update.position.index, now)
         queues.preempt_trainings(now)
 
     def _add_trials(self, update: messages.Update) -> None:
@@ -154,19 +241,23 @@ class ModelSites:
                 trial_ids = get_trial_ids(ids[indices]).tolist()
                 self._declining_sites |= dict.fromkeys(trial_ids, declining)
 
-    def _decline_evaluations(self, evaluation_ids: IntArray, sites: BoolArray) -> None:
-        """Remove the sites that decline from `sites`, which has shape (evaluations, sites)."""
-        is_declined = np.zeros_like(sites)
-        for row, trial_id in enumerate(get_trial_ids(evaluation_ids).tolist()):
-            is_declined[row] = sites[row] & self._declining_sites.get(trial_id, False)
-        sites &= ~is_declined
-        for index in np.flatnonzero(is_declined.any(axis=0)).tolist():
-            ids = evaluation_ids[is_declined[:, index]]
-            self._messages.append((index, messages.Decline(ids, messages.DeclineReason.POLICY)))
+    def _select_declining(self, evaluation_ids: IntArray) -> BoolArray:
+        """Return the sites that the studies do not enroll, in the shape (evaluations, sites)."""
+        no_sites = np.zeros(self._site_count, np.bool_)
+        trial_ids = get_trial_ids(evaluation_ids).tolist()
+        return np.array([self._declining_sites.get(key, no_sites) for key in trial_ids])
 
-    def collect_messages(self, now: float) -> SiteMessages:
-        """Finish and start trainings, and return the messages that the sites send now."""
-        queues = self.queues
+    def _schedule_reports(self) -> None:
+        time = self._loop.now if self._finished else self.queues.get_next_finish_time()
+        time = max(time, self._last_report_time + self._report_interval)
+        if time < self._next_report_time:
+            self._next_report_time = time
+            self._loop.call_at(time, self._send_reports, time)
+
+    def _send_reports(self, scheduled_time: float) -> None:
+        if scheduled_time != self._next_report_time:
+            return
+        queues, now = self.queues, self._loop.now
         ids, sites = np.hstack([*self._finished, queues.finish_trainings(now)])
         queues.fill_slots(now)
         draws = hash_to_uniform(self._silence_key, ids * self._site_count + sites)
@@ -174,13 +265,15 @@ class ModelSites:
         queues.has_changed[sites] = True
         senders = queues.has_changed & queues.has_leader
         queues.has_changed[:] = False
-        sent, self._messages, self._finished = self._messages, [], []
-        if senders.any():
-            finished = _group_by_site(Trainings(ids[is_reported], sites[is_reported]))
-            running, no_ids = _group_by_site(queues.list_running(senders)), messages.NO_IDS
-            sent += [
-                (index, messages.Ready(finished.get(index, no_ids), running.get(index, no_ids)))
-                for index in np.flatnonzero(senders).tolist()
-            ]
-        answers, self._answers = self._answers, []
-        return sent + answers
+        sent, self._declines, self._finished = self._declines, [], []
+        finished = _group_by_site(Trainings(ids[is_reported], sites[is_reported]))
+        running, no_ids = _group_by_site(queues.list_running(senders)), messages.NO_IDS
+        sent += [
+            ([index], messages.Ready(finished.get(index, no_ids), running.get(index, no_ids)))
+            for index in np.flatnonzero(senders).tolist()
+        ]
+        for replica_index, followers in enumerate(self._followers):
+            reports = [pair for pair in sent if pair[0][0] in followers]
+            self._network.send_messages(TO_REPLICA, replica_index, reports)
+        self._last_report_time, self._next_report_time = now, math.inf
+        self._schedule_reports()

@@ -3,17 +3,44 @@
 import math
 import random
 from collections.abc import Sequence
+from typing import Generic, Protocol, TypeVar
 
+from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.simulation.virtual_loop import VirtualLoop
 from blindtune.store.etcd.election import FAILURE_TIMEOUT_SECONDS, HEARTBEAT_INTERVAL_SECONDS
-from tests.deterministic.disks import VirtualLog
-from tests.deterministic.replica import VirtualReplica
 
 # If the lost replica's etcd member led too, etcd first elects another.
 _ETCD_ELECTION_SECONDS = (0.5, 1.0)
 
 
-class VirtualElection:
+class Candidate(Protocol):
+    """A replica. It has a `core` while it believes that it leads."""
+
+    core: LeaderCore | None
+
+    @property
+    def is_voting(self) -> bool: ...
+
+    def load_state(self) -> CampaignState: ...
+
+    def compute_priority(self, state: CampaignState) -> int: ...
+
+    def resign_if_due(self, is_outranked: bool) -> bool: ...
+
+    def start_term(self) -> None: ...
+
+    def end_term(self, core: LeaderCore | None) -> None: ...
+
+
+class TermStore(Protocol):
+    term: int
+
+
+CandidateType = TypeVar("CandidateType", bound=Candidate)
+
+
+class VirtualElection(Generic[CandidateType]):
     """Call `update_leadership` once. It repeats at the interval of the heartbeats.
 
     Attributes:
@@ -23,8 +50,8 @@ class VirtualElection:
     def __init__(
         self,
         loop: VirtualLoop,
-        log: VirtualLog,
-        replicas: Sequence[VirtualReplica],
+        log: TermStore,
+        replicas: Sequence[CandidateType],
         rng: random.Random,
     ) -> None:
         self.majority_outages: list[tuple[float, float]] = []
@@ -34,17 +61,19 @@ class VirtualElection:
         self._rng = rng
         self._election_time = loop.now
 
-    def find_leader(self) -> VirtualReplica | None:
+    def find_leader(self) -> CandidateType | None:
         """Return the replica that leads the current term, and that the others reach."""
         for replica in self._replicas:
             if replica.core and replica.core.term == self._log.term and replica.is_voting:
                 return replica
         return None
 
-    def update_leadership(self) -> None:
+    def update_leadership(self, repeats: bool = True) -> None:
         """Let an outranked leader resign, and elect one if the last has timed out."""
         now, leader, rng = self._loop.now, self.find_leader(), self._rng
-        self._loop.call_later(interval := HEARTBEAT_INTERVAL_SECONDS, self.update_leadership)
+        interval = HEARTBEAT_INTERVAL_SECONDS
+        if repeats:
+            self._loop.call_later(interval, self.update_leadership)
         voters = [replica for replica in self._replicas if replica.is_voting]
         if 2 * len(voters) <= len(self._replicas):
             self.majority_outages.append((now - interval, now + interval))

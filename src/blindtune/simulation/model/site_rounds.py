@@ -1,0 +1,119 @@
+"""All sites' side of the rounds. Responses have their real sizes, and no cryptographic content."""
+
+from dataclasses import dataclass, field
+
+import numpy as np
+
+from blindtune.crypto.keys import KEY_SIZE, SIGNATURE_SIZE, TAG_SIZE
+from blindtune.crypto.shamir import COMMITMENT_SIZE, SHARE_SIZE
+from blindtune.protocol import messages
+from blindtune.protocol.roster import Roster
+from blindtune.protocol.round_submissions import VerifiedSubmit
+from blindtune.protocol.site_round import SHARE_CIPHERTEXT_SIZE
+from blindtune.schema.arrays import FloatArray
+from blindtune.simulation.model.network import AddressedMessages
+from blindtune.simulation.sites.dropouts import ROUND_STEP_COUNT
+
+
+@dataclass
+class _Round:
+    """Sets of site indices. Of these, a restarted site stays only in `share_holders`.
+
+    Attributes:
+        silent_sites: The dropouts at the submission, at the confirmation and at the reveal.
+        shares: As many bytes as one share per participant.
+    """
+
+    secret_holders: set[int] = field(default_factory=set)
+    share_holders: set[int] = field(default_factory=set)
+    plan_holders: set[int] = field(default_factory=set)
+    revealers: set[int] = field(default_factory=set)
+    silent_sites: list[set[int]] = field(default_factory=lambda: [set()] * ROUND_STEP_COUNT)
+    shares: bytes = b""
+
+
+class ModelSiteRounds:
+    """Follows `SiteRounds`: there is no response for a round or a plan that a site never got.
+
+    Attributes:
+        dropout_probabilities: Per site, of going silent at one of a round's three steps.
+    """
+
+    def __init__(self, roster: Roster, rng: np.random.Generator) -> None:
+        self.dropout_probabilities: FloatArray = np.zeros(roster.site_count)
+        self._site_count, self._rng = roster.site_count, rng
+        self._receiver_count = roster.site_count - roster.minimum_cohort_size
+        self._rounds: dict[int, _Round] = {}
+
+    def list_held_round_ids(self, site_index: int) -> list[int]:
+        return [key for key, round_ in self._rounds.items() if site_index in round_.share_holders]
+
+    def end_rounds(self, round_ids: list[int]) -> None:
+        for round_id in round_ids:
+            self._rounds.pop(round_id, None)
+
+    def restart_sites(self, sites: set[int]) -> None:
+        for round_ in self._rounds.values():
+            for holders in (round_.secret_holders, round_.plan_holders, round_.revealers):
+                holders.difference_update(sites)
+
+    def answer_request(
+        self, sites: set[int], request: messages.Open | messages.RoundRequest
+    ) -> AddressedMessages:
+        if isinstance(request, messages.Open):
+            self._rounds.setdefault(request.round_id, _Round())
+        round_ = self._rounds.get(request.round_id)
+        responses = self._create_responses(round_, sites, request) if round_ else []
+        return [(sorted(senders), response) for senders, response in responses if senders]
+
+    def _create_responses(
+        self, round_: _Round, sites: set[int], request: messages.Open | messages.RoundRequest
+    ) -> list[tuple[set[int], messages.RoundResponse]]:
+        round_id, site_count = request.round_id, self._site_count
+        match request:
+            case messages.Open():
+                round_.secret_holders |= sites
+                shares = bytes(self._receiver_count * SHARE_CIPHERTEXT_SIZE)
+                seeds = bytes(site_count * KEY_SIZE + TAG_SIZE)
+                escrow = messages.Escrow(round_id, shares, seeds, bytes(2 * COMMITMENT_SIZE))
+                return [(sites, escrow)]
+            case messages.Shares():
+                round_.share_holders |= (sites := sites & round_.secret_holders)
+                return [(sites, messages.Acknowledge(round_id, request.senders))]
+            case messages.Plan():
+                self._accept_plan(round_, sites := sites & round_.secret_holders, request)
+                values = self._rng.integers(2**64, size=request.value_count, dtype=np.uint64)
+                signature = bytes(SIGNATURE_SIZE)
+                submit = VerifiedSubmit(round_id, values, signature, round_.shares, request.digest)
+                return [(sites - round_.silent_sites[0], submit)]
+            case messages.LatePlan():
+                if request.sessions:
+                    round_.secret_holders |= sites - round_.share_holders
+                if request.shares:
+                    round_.share_holders |= sites & round_.secret_holders
+                self._accept_plan(round_, sites & round_.share_holders, request.plan)
+                return []
+        sites, shares = sites & round_.plan_holders, round_.shares
+        reveal = messages.Reveal(round_id, shares)
+        if not isinstance(request, messages.Commit):
+            round_.revealers |= sites - round_.silent_sites[2]
+            return [(sites & round_.revealers, reveal)]
+        sealers = sites & round_.secret_holders if request.is_sealed else set()
+        ciphertext = shares + bytes(SHARE_SIZE + TAG_SIZE)
+        sealed = messages.SealedShares(round_id, shares, shares, ciphertext)
+        confirm = messages.Confirm(round_id, bytes(site_count * TAG_SIZE))
+        return [
+            (sealers - round_.silent_sites[2], sealed),
+            (sites - sealers - round_.silent_sites[1], confirm),
+            (sites & round_.revealers, reveal),
+        ]
+
+    def _accept_plan(self, round_: _Round, sites: set[int], plan: messages.Plan) -> None:
+        round_.plan_holders |= sites
+        if not round_.shares:
+            round_.shares = bytes(int.from_bytes(plan.participants).bit_count() * SHARE_SIZE)
+            draws = ROUND_STEP_COUNT * self._rng.random(self._site_count)
+            round_.silent_sites = [
+                set(np.flatnonzero(draws < (step + 1) * self.dropout_probabilities).tolist())
+                for step in range(ROUND_STEP_COUNT)
+            ]

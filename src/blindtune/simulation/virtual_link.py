@@ -1,0 +1,49 @@
+"""A site's link in virtual time, and the times after which its faults are detected."""
+
+import random
+
+from blindtune.simulation.conditions import compute_link_conditions
+from blindtune.simulation.scenario import ConsortiumScenario
+from blindtune.simulation.virtual_loop import VirtualLoop
+from blindtune.site.runtime.connection import ConnectionSettings
+
+TO_SITE, TO_REPLICA = 0, 1
+# After this much silence, a gateway reports a site as not responsive, and the connection closes.
+UNRESPONSIVE_SECONDS = 3.75
+KEEPALIVE_TIMEOUT_SECONDS = 1.5 * ConnectionSettings.keepalive_seconds
+RECONNECT_SECONDS = 0.3
+# A virtual time is a sum, so it can be slightly before the fault time that it stands for.
+ROUNDING_SECONDS = 1e-9
+# The headers of a WebSocket frame and a TLS record.
+_FRAME_BYTES = 30
+
+
+def draw_reconnect_delay(rng: random.Random) -> float:
+    return RECONNECT_SECONDS * (0.1 + rng.random())
+
+
+class VirtualLink:
+    """The site's connections share one queue in each direction."""
+
+    def __init__(self, loop: VirtualLoop, scenario: ConsortiumScenario, site_index: int) -> None:
+        self._loop = loop
+        self._site_index = site_index
+        self._idle_times = [0.0, 0.0]
+        self.update_conditions(scenario)
+
+    def update_conditions(self, scenario: ConsortiumScenario) -> None:
+        """Apply the faults that are active now."""
+        seconds = self._loop.get_elapsed_seconds() + ROUNDING_SECONDS
+        self.conditions = compute_link_conditions(
+            scenario, self._site_index, seconds, self._loop.get_step_seconds()
+        )
+
+    def is_cut(self, is_replica_cut: bool) -> bool:
+        """`is_replica_cut` means that the replica is under a `disconnect_leader` fault."""
+        return self.conditions.is_cut or (is_replica_cut and not self.conditions.is_spared)
+
+    def enqueue_message(self, direction: int, byte_count: int) -> float:
+        """Return the arrival time of a message that is sent now."""
+        seconds = (byte_count + _FRAME_BYTES) / self.conditions.bytes_per_second
+        self._idle_times[direction] = max(self._idle_times[direction], self._loop.now) + seconds
+        return self._idle_times[direction] + self.conditions.delay_seconds
