@@ -12,6 +12,7 @@ from blindtune.coordinator.rounds.engine import SecureRoundEngine
 from blindtune.coordinator.rounds.pool_policy import PoolPolicy
 from blindtune.coordinator.rounds.reveal_exchange import RevealExchange
 from blindtune.coordinator.rounds.submission_phase import SubmissionPhase
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import messages
 from blindtune.simulation import scenario_faults
 from blindtune.simulation.checker.availability import IntervalSet
@@ -232,7 +233,8 @@ def test_a_returned_site_that_the_leader_left_without_shares_is_reported(monkeyp
     assert UNEXCUSED in find_violations(build_returning_site_cluster(absence_kind, True))
 
 
-def test_a_roster_change_is_no_excuse():
+def test_a_roster_change_is_no_excuse(monkeypatch):
+    monkeypatch.setattr(CampaignState, "select_committed", lambda self: self.trials.round_id >= 0)
     assert UNEXCUSED in find_violations(
         build_cluster(faults=(ChangeRoster(at_seconds=0.6, duration_seconds=1.0),))
     )

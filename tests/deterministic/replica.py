@@ -85,7 +85,7 @@ class VirtualReplica:
     def resign_if_due(self, is_outranked: bool) -> bool:
         """Return whether the production policy has ended the term."""
         assert self.core is not None
-        synchronized = self.core.sites.is_synchronized
+        synchronized = self.core.get_synchronized_mask()
         if self._resignation.should_resign(is_outranked, synchronized, self._loop.now):
             self.end_term(self.core)
         return self.core is None

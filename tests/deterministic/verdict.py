@@ -14,6 +14,7 @@ from blindtune.coordinator.runtime.snapshot import capture_snapshot
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.protocol import records
+from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.protocol.messages import Plan, StudyTerms
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
@@ -99,10 +100,6 @@ def _remove_known_gaps(
     Seeds include these cases because P0 to P3 must hold in them.
     """
     history, evidence = state.history, build_evidence(cluster)
-    logged = map(records.decode_record, cluster.log.payloads)
-    roster_times = [
-        record.time for record in logged if isinstance(record.event, records.RosterAdopted)
-    ]
     delays = [(time, time + evidence.closing_seconds) for time in cluster.leader_fault_times]
     delays += [
         (START_TIME + fault.at_seconds, START_TIME + fault.end_seconds)
@@ -110,6 +107,7 @@ def _remove_known_gaps(
         if isinstance(fault, DegradeLinks)
     ]
     gaps: Counter[str] = Counter()
+    orphaned_ids = set(_iterate_orphaned_ids(cluster))
     for row in np.flatnonzero(np.isin(history.evaluation_id, check.unexcused_ids)):
         opened_time, closed_time = history.opened_time[row], history.closed_time[row]
         is_delayed = any(
@@ -117,8 +115,8 @@ def _remove_known_gaps(
             for start, end in delays
         )
         base_seconds = state.studies[history.study_index[row]].spec.deadline_base_seconds
-        if closed_time in roster_times and closed_time < history.deadline[row]:
-            gaps["gap_roster_change"] += 1
+        if history.evaluation_id[row] in orphaned_ids:
+            gaps["gap_sites_left_committed_round"] += 1
         elif base_seconds < (
             MIN_FAILOVER_BASE_SECONDS if is_delayed else evidence.reaction_seconds
         ):
@@ -126,6 +124,31 @@ def _remove_known_gaps(
     counts.update(gaps, gap_lacks_shares=sum(LACKS_SHARES in text for text in check.violations))
     known = [LACKS_SHARES] + [UNEXCUSED] * (gaps.total() == len(check.unexcused_ids))
     return [text for text in check.violations if not any(gap in text for gap in known)]
+
+
+def _iterate_orphaned_ids(cluster: VirtualCluster) -> Iterator[int]:
+    """Yield the evaluations of committed rounds whose sites stopped during a roster change."""
+    plans, commits, aborted, roster = {}, {}, [], cluster.rosters[1]
+    skew = cluster.scenario.max_clock_skew
+    for record in map(records.decode_record, cluster.log.payloads):
+        match event := record.event:
+            case records.RoundPlanned():
+                plans[event.plan.round_id] = event.plan, record.time
+            case records.RoundCommitted():
+                commits[event.round_id] = decode_bitmap(event.survivors, roster.site_count)
+            case records.RosterAdopted():
+                for round_id in commits.keys() & aborted:
+                    plan, plan_time = plans[round_id]
+                    holders = commits[round_id] & event.roster.active_mask[: roster.site_count]
+                    for index in np.flatnonzero(holders):
+                        holders[index] = not any(
+                            plan_time - skew < stop_time < record.time + skew
+                            for stop_time, _ in cluster.sites[index].outages
+                        )
+                    if holders.sum() < roster.minimum_cohort_size:
+                        yield from plan.evaluation_ids.tolist()
+                roster = event.roster
+        aborted = event.round_ids if isinstance(event, records.RoundsAborted) else []
 
 
 def compute_state_digest(state: CampaignState) -> bytes:

@@ -134,9 +134,12 @@ class LogRules:
     def _adopt_roster(self, roster: Roster) -> None:
         if self._sessions and roster.version <= self.roster.version:
             raise RecordError("P1", f"roster version {roster.version} is not newer than the last")
-        if not self.trials.is_waiting.all() or self._rounds:
-            raise RecordError("P1", "the roster changes while an evaluation or a round is open")
-        if len(self.trials):  # Before format 3, none waited and each version's ids started at 0.
+        if self._rounds:
+            raise RecordError("P1", "the roster changes while a round is open")
+        if (is_committed := self.trials.is_committed & ~self.trials.is_waiting).any():
+            name = describe_evaluation(self.trials.evaluation_ids[is_committed][0])
+            raise RecordError("P1", f"{name} stays open under a new roster after a committed round")
+        if len(self.trials):  # Before format 3, none remained and each version's ids started at 0.
             self.trials.renumber_trials(roster.version)
         self.roster, self._sessions = roster, [None] * roster.site_count
 

@@ -46,7 +46,10 @@ class Event(msgspec.Struct, frozen=True, eq=False, tag=True):
 
 
 class RosterAdopted(Event, frozen=True):
-    """A roster comes into force. No evaluation or round is open. Waiting trials get new ids."""
+    """A roster comes into force. No round is open, and no open evaluation was ever committed.
+
+    Unfinished trials get new ids, and their open evaluations become offers again.
+    """
 
     roster: Roster
 

@@ -2,8 +2,8 @@
 
 `evaluation_id = trial_id * MAX_RUNG_COUNT + rung`. Trial ids and round ids only increase, and each
 roster version has its own range of both, so that no id is reused after a restore from a backup.
-A trial below `trial_limit` that is not in the table has therefore ended for good. A trial that
-waits at a roster change continues under a new id, with the same offset in the new version's range.
+A trial below `trial_limit` that is not in the table has therefore ended for good. After a roster
+change, an unfinished trial has a new id, with the same offset in the new version's range.
 """
 
 from typing import Any, TypeVar
@@ -34,6 +34,12 @@ def get_rungs(evaluation_ids: IntArray) -> IntArray:
 def convert_trial_ids(trial_ids: TrialIds, roster_version: int) -> TrialIds:
     """Return the ids that these trials have under `roster_version`."""
     return roster_version * IDS_PER_ROSTER_VERSION + trial_ids % IDS_PER_ROSTER_VERSION
+
+
+def convert_evaluation_ids(evaluation_ids: IntArray, roster_version: int) -> IntArray:
+    """Return the ids that these evaluations have under `roster_version`."""
+    trial_ids = convert_trial_ids(get_trial_ids(evaluation_ids), roster_version)
+    return trial_ids * MAX_RUNG_COUNT + get_rungs(evaluation_ids)
 
 
 def get_stable_trial_ids(evaluation_ids: IntArray) -> IntArray:
@@ -164,8 +170,7 @@ class TrialTable:
 
     def renumber_trials(self, roster_version: int) -> None:
         """Move the ids and `trial_limit` to the range of `roster_version`."""
-        trial_ids = convert_trial_ids(get_trial_ids(self.evaluation_ids), roster_version)
-        self.evaluation_ids = trial_ids * MAX_RUNG_COUNT + get_rungs(self.evaluation_ids)
+        self.evaluation_ids = convert_evaluation_ids(self.evaluation_ids, roster_version)
         self.trial_limit = convert_trial_ids(self.trial_limit, roster_version)
 
     def add_trials(

@@ -139,11 +139,9 @@ class SyncBuilder:
         self._trial_numbers = np.r_[trials.trial_number, state.waiting.trial_number][order]
         self._waiting_ids = state.waiting.evaluation_ids.copy()
         self._assignments = _list_assignments(trials, np.arange(len(trials)))
-        committed_ids = [round_id for round_id, logged in state.rounds.items() if logged.commit]
-        self._locked_ids = trials.evaluation_ids[np.isin(trials.round_id, committed_ids)]
+        self._locked_ids = trials.evaluation_ids[state.select_committed()]
         self._new_trials: dict[int, Update] = {}
         self._term_sizes: dict[int, int] = {}
-        self._archived_studies = [study.archived for study in state.studies if study.archived]
         self._read_history = functools.cache(state.read_history)
 
     def find_study_page(self, hello: Hello) -> list[StudyTerms]:
@@ -169,13 +167,12 @@ class SyncBuilder:
 
         histories = [
             self._read_history(archived)
-            for archived in self._archived_studies
-            if archived.last_plan_index > known_index
-            and any(
+            for archived in state.list_archived_studies(known_index)
+            if any(
                 int.from_bytes(archived.charged_sites, "little") >> index & 1 for index in indices
             )
         ]
-        for history in (*histories, state.history):
+        for history in (*histories, state.history, state.former_charges):
             # History is in the order of closing, and an evaluation closes after its last plan.
             start = history.closed_index.searchsorted(known_index)
             rows = start + find_rows(history.charged[start:], history.plan_index[start:])

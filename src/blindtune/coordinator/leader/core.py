@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from blindtune.coordinator.effects import LeaderEffects, Outbox, ProposalResult
 from blindtune.coordinator.leader.announcements import SyncBuilder, build_update
 from blindtune.coordinator.leader.commands import Command, convert_command
+from blindtune.coordinator.leader.roster_adoption import RosterAdoption, end_restored_trials
 from blindtune.coordinator.rounds.engine import SecureRoundEngine
 from blindtune.coordinator.rounds.interface import RoundEngineFactory
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
@@ -13,13 +14,11 @@ from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.scheduler import Scheduler
 from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.coordinator.studies.decisions import prune_after_restore
 from blindtune.coordinator.studies.drivers import StudyDrivers
 from blindtune.protocol import messages, records
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_changes import validate_successor
-from blindtune.schema.arrays import FloatArray, UInt64Array
-from blindtune.schema.study import Outcome
+from blindtune.schema.arrays import BoolArray, FloatArray, UInt64Array
 
 ACTIVE_STEP_SECONDS = 0.02
 
@@ -44,26 +43,28 @@ class LeaderCore:
         self.state = state
         self.term = term
         self._announced_index = state.log_index
-        self._study_pages: dict[int, list[messages.StudyTerms]] = {}
+        self._roster, self._create_round_engine = roster, create_round_engine
+        self._connected_indices: set[int] = set()
         self._failure_rho: dict[int, dict[str, float]] = {}
-        self._outbox = outbox = Outbox(state)
+        self._outbox = Outbox(state)
+        self._adoption: RosterAdoption | None = None
         if state.adopted_roster is None or state.roster.digest != roster.digest:
-            self._adopt_roster(roster, now)
-        self.sites = sites = SiteDirectory(roster)
-        self._engine = create_round_engine(state, sites, outbox, now)
+            adoption = RosterAdoption(state, self._outbox, roster, now)
+            self._adoption = None if adoption.try_adoption(now) else adoption
+        self._start_roster(now)
+
+    def _start_roster(self, now: float) -> None:
+        """Create the volatile state for the logged roster."""
+        state, outbox = self.state, self._outbox
+        self._study_pages: dict[int, list[messages.StudyTerms]] = {}
+        self.sites = sites = SiteDirectory(state.roster)
+        for site_index in self._connected_indices:
+            sites.set_connected(site_index, True)
+        self._engine = self._create_round_engine(state, sites, outbox, now)
         self._drivers = StudyDrivers(state, outbox)
         context = SchedulerContext(state, sites, self._engine, outbox, Serving(state))
         self.scheduler = Scheduler(context, self._drivers)
         self.scheduler.cancel_evaluations(now)
-
-    def _adopt_roster(self, roster: Roster, now: float) -> None:
-        """Quorums of different rosters need not intersect, so nothing stays open."""
-        state, outbox = self.state, self._outbox
-        if len(evaluation_ids := state.trials.evaluation_ids):
-            outbox.log_event(records.EvaluationsClosed(evaluation_ids, Outcome.ABANDONED), now)
-        if state.rounds:
-            outbox.log_event(records.RoundsAborted(list(state.rounds)), now)
-        outbox.log_event(records.RosterAdopted(roster), now)
 
     def get_step_interval(self) -> float:
         """Return the longest time until the next `run_step`, in seconds."""
@@ -74,19 +75,35 @@ class LeaderCore:
         slots = self.scheduler.slots
         is_known = self.sites.is_synchronized & np.isfinite(slots.counts)
         fractions = np.minimum(slots.count_running() / slots.counts, 1)
-        return np.where(is_known, fractions, np.nan)
+        padding = 0, self._roster.site_count - len(fractions)
+        return np.pad(np.where(is_known, fractions, np.nan), padding, constant_values=np.nan)
+
+    def get_synchronized_mask(self) -> BoolArray:
+        """Return whether each site of the replica's roster has been sent `Sync`."""
+        padding = 0, self._roster.site_count - self.state.roster.site_count
+        return np.pad(self.sites.is_synchronized, padding)
 
     def handle_connect(self, site_index: int) -> None:
         """Start a connection with an authenticated site. It replaces any earlier one."""
-        self.sites.set_connected(site_index, True)
+        self._connected_indices.add(site_index)
+        if site_index < self.state.roster.site_count:
+            self.sites.set_connected(site_index, True)
 
     def handle_disconnect(self, site_index: int) -> None:
         """End the site's connection."""
-        self.sites.set_connected(site_index, False)
+        self._connected_indices.discard(site_index)
+        if site_index < self.state.roster.site_count:
+            if self._adoption and not self.sites.is_synchronized[site_index]:
+                self._adoption.record_handshake(site_index, is_accepted=False)
+            self.sites.set_connected(site_index, False)
 
     def handle_message(self, site_index: int, message: messages.SiteMessage, now: float) -> None:
         """Process a message. On `RemoteProtocolError` the caller closes that site's connection."""
         sites = self.sites
+        if self._adoption:
+            if site_index >= self.state.roster.site_count:
+                return
+            self._adoption.record_handshake(site_index, is_accepted=True)
         sites.last_message_times[site_index] = now
         if isinstance(message, messages.Hello):
             if message.term == self.term:
@@ -122,8 +139,13 @@ class LeaderCore:
     def run_step(self, now: float) -> LeaderEffects:
         """Act on the events since the last step, and on the time."""
         self.sites.classify_sites(now)
+        if self._adoption:
+            self._finish_committed_rounds(self._adoption, now)
+        if self._adoption:
+            return self._outbox.collect_effects()
         self._start_handshakes()
-        prune_after_restore(self.state, self._outbox, self.sites.pending_hellos.values(), now)
+        if end_restored_trials(self.state, self._outbox, self.sites.pending_hellos.values(), now):
+            self._engine.abort_closed_rounds(now)
         if self._failure_rho:
             self._outbox.log_event(records.FailuresCharged(self._failure_rho), now)
             self._failure_rho = {}
@@ -135,6 +157,17 @@ class LeaderCore:
         # Plans follow the update, so that a site at an update's position has every earlier plan.
         self.scheduler.plan_rounds(now)
         return self._outbox.collect_effects()
+
+    def _finish_committed_rounds(self, adoption: RosterAdoption, now: float) -> None:
+        self._start_handshakes()
+        adoption.abandon_overdue_evaluations(now)
+        self._engine.abort_closed_rounds(now)
+        self._engine.advance_rounds(now)
+        self._announce_changes()
+        self._synchronize_sites(now)
+        if adoption.try_adoption(now):
+            self._adoption = None
+            self._start_roster(now)
 
     def _start_handshakes(self) -> None:
         if self.sites.needs_lead.any():

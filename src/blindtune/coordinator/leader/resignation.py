@@ -6,7 +6,7 @@ from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol.roster import Roster
 from blindtune.schema.arrays import BoolArray
-from blindtune.schema.study import MAX_STUDY_COUNT, StudyState
+from blindtune.schema.study import MAX_STUDY_COUNT
 
 # Replicas notice an outage of the sites, or its end, at slightly different times.
 _MIN_DELAY_SECONDS = 0.5
@@ -52,8 +52,7 @@ class ResignationPolicy:
         if self._priority and state.studies and state.roster.digest == self._roster.digest:
             serving = Serving(state)
             self._priority -= sum(
-                study.progress.state == StudyState.RUNNING and not serving.can_serve(study, sites)
-                for study in state.studies
+                not serving.can_serve(study, sites) for study in state.running_studies.values()
             )
         return self._priority
 

@@ -79,7 +79,7 @@ class Replica:
     def get_connected_mask(self) -> BoolArray:
         """Return the sites that the leader can use, or on a follower those connected to it."""
         if self._core is not None:
-            return self._core.sites.is_synchronized.copy()
+            return self._core.get_synchronized_mask()
         return self.gateway.get_connected_mask()
 
     def get_slot_utilization(self) -> FloatArray:
@@ -273,7 +273,7 @@ class Replica:
     def _find_resignation_reason(self, core: LeaderCore) -> str | None:
         if self._clock.is_ahead:
             return "the log's time is ahead of most replicas and sites"
-        is_outranked, synchronized = self.store.is_outranked(), core.sites.is_synchronized
+        is_outranked, synchronized = self.store.is_outranked(), core.get_synchronized_mask()
         if self._resignation.should_resign(is_outranked, synchronized, time.monotonic()):
             return "the sites that reach another replica can serve more studies"
         return None

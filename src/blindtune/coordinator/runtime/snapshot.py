@@ -91,7 +91,8 @@ def capture_snapshot(state: CampaignState) -> dict[str, AnyArray]:
     for prefix, table in (("open", state.trials), ("waiting", state.waiting)):
         for name in (*_TRIAL_FIELDS, *(column.name for column in list_columns(EvaluationTable))):
             arrays[f"{prefix}/{name}"] = getattr(table, name).copy()
-    arrays |= {f"history/{name}": array for name, array in state.history.get_columns().items()}
+    for prefix, history in (("history", state.history), ("former_charges", state.former_charges)):
+        arrays |= {f"{prefix}/{name}": array for name, array in history.get_columns().items()}
     for study in state.studies:
         if len(study.enqueued_codes):
             arrays[f"enqueued/{study.index}"] = study.enqueued_codes
@@ -156,6 +157,7 @@ def restore_snapshot(arrays: dict[str, AnyArray], archive: Archive | None = None
         _restore_table(study.trials, str(index), arrays)
         state.add_study(study)
     _restore_table(state.history, "history", arrays)
+    _restore_table(state.former_charges, "former_charges", arrays)
     _restore_evaluations(state.trials, "open", arrays)
     state.trials.trial_limit = header.trial_limit
     if header.format_version < 3:

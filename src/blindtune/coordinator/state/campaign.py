@@ -1,6 +1,7 @@
 """The coordinator's replicated state: a fold over the log. It runs no search."""
 
 import bisect
+from operator import attrgetter
 
 import msgspec
 import numpy as np
@@ -30,8 +31,10 @@ from blindtune.protocol.trial_table import (
     get_rungs,
     group_indices_by_value,
 )
-from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array, UInt64Array
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array, UInt64Array
 from blindtune.schema.study import Outcome, StudyState
+
+_get_last_plan_index = attrgetter("last_plan_index")
 
 
 class LoggedRound(msgspec.Struct):
@@ -57,6 +60,7 @@ class CampaignState:
         roster_indices: The log index at which each roster version came into force.
         spent_rho: By dataset, the log's mirror of each site's charges. Its ledger is the authority.
         history: The closed evaluations of the studies that are not archived.
+        former_charges: The planned evaluations that a roster change renumbered, by their old ids.
         entry_hashes: Those from the log index `first_hash_index` on.
         archive: The caller sets it before it archives anything.
     """
@@ -79,12 +83,15 @@ class CampaignState:
         self.fallback_release_count = 0
         self.studies: list[Study] = []
         self.studies_by_name: dict[str, Study] = {}
+        self.running_studies: dict[int, Study] = {}
+        self._archived_studies: list[ArchivedStudy] = []
         self.catalog = StudyCatalog()
         self.rounds: dict[int, LoggedRound] = {}
         self.highest_round_id = 0
         self.trials = EvaluationTable()
         self.waiting = EvaluationTable()
         self.history = History()
+        self.former_charges = History()
         self.study_change_index = 0
         self.study_ends: list[tuple[int, int]] = []
 
@@ -106,7 +113,7 @@ class CampaignState:
         return bytes(self.entry_hashes[start : start + len(GENESIS_HASH)])
 
     def count_closed_evaluations(self) -> int:
-        archived = (study.archived.evaluation_count for study in self.studies if study.archived)
+        archived = (study.evaluation_count for study in self._archived_studies)
         return len(self.history) + sum(archived)
 
     def archive_entry_hashes(self, end_index: int) -> None:
@@ -119,6 +126,7 @@ class CampaignState:
         """Free the tables of settled studies, which `archive` must have."""
         for index, archived in archived_by_index.items():
             self.studies[index].archive_trials(self.archive, archived)
+            bisect.insort(self._archived_studies, archived, key=_get_last_plan_index)
         if not (is_kept := ~np.isin(self.history.study_index, list(archived_by_index))).all():
             columns = self.history.get_columns().items()
             self.history.replace_rows({name: rows.compress(is_kept, 0) for name, rows in columns})
@@ -129,6 +137,7 @@ class CampaignState:
         if study.archived:
             history = self.history
             stored = self.read_history(study.archived)
+            self._archived_studies.remove(study.archived)
             study.restore_trials()
             history.append_rows(len(stored), **stored.get_columns())
             order = history.closed_index.argsort(kind="stable")
@@ -158,6 +167,16 @@ class CampaignState:
         start = bisect.bisect_right(self.study_ends, after_index, key=lambda end: end[0])
         studies = {index: self.studies[index] for _, index in self.study_ends[start:]}.values()
         return [study.create_end() for study in studies if study.progress.state.is_terminal]
+
+    def list_archived_studies(self, after_index: int) -> list[ArchivedStudy]:
+        """Return those with a plan above the log index `after_index`."""
+        start = bisect.bisect_right(self._archived_studies, after_index, key=_get_last_plan_index)
+        return self._archived_studies[start:]
+
+    def select_committed(self) -> BoolArray:
+        """Return whether each open evaluation is in a committed round."""
+        round_ids = [round_id for round_id, logged in self.rounds.items() if logged.commit]
+        return np.isin(self.trials.round_id, round_ids)
 
     def apply_payload(self, payload: bytes) -> None:
         """Fold the next log entry into the state."""
@@ -235,6 +254,13 @@ class CampaignState:
         self.studies.append(study)
         self.studies_by_name[study.spec.name] = study
         self.catalog.add_study(study.terms)
+        self._update_running_studies(study)
+
+    def _update_running_studies(self, study: Study) -> None:
+        if study.progress.state == StudyState.RUNNING:
+            self.running_studies[study.index] = study
+        else:
+            self.running_studies.pop(study.index, None)
 
     def _adopt_roster(self, roster: Roster) -> None:
         added_count = roster.site_count - len(self.profiles)
@@ -251,19 +277,20 @@ class CampaignState:
         self._site_costs = SiteCosts()
         self.site_release_counts = np.pad(self.site_release_counts, (0, added_count))
         self.highest_round_id = roster.version * IDS_PER_ROSTER_VERSION
-        self._create_fold().renumber_waiting_trials(roster.version)
         self.size_bitmaps()
         for study in self.studies:
             study.adopt_roster(roster)
+        self._create_fold().renumber_trials(roster.version, self.former_charges)
 
     def size_bitmaps(self) -> None:
         """Fit the tables to the roster."""
         bitmap_size = count_bitmap_bytes(self.roster.site_count)
-        for table in (self.trials, self.waiting, self.history):
+        for table in (self.trials, self.waiting, self.history, self.former_charges):
             table.widen_bitmaps(bitmap_size)
 
     def _change_study_state(self, event: records.StudyStateChanged) -> None:
         self.studies[event.study_index].progress.change_state(event, self.time)
+        self._update_running_studies(self.studies[event.study_index])
         self.study_change_index = self.log_index
         if event.state.is_terminal:
             self._site_costs.remove_study(event.study_index)

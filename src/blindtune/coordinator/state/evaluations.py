@@ -83,6 +83,7 @@ class EvaluationFold:
             study.store_release(numbers, rungs, release, positions)
             study.apply_decisions(numbers, rungs, outcomes[positions])
         self._append_history(
+            self.history,
             release.rows,
             cohort=pack_rows(release.cohorts),
             is_fallback=release.is_split,
@@ -103,16 +104,30 @@ class EvaluationFold:
             study.end_trials(numbers, rungs, event.outcome, is_refunded[positions])
             if event.has_failed:
                 study.record_failures(numbers, rungs)
-        self._append_history(rows)
+        self._append_history(self.history, rows)
         self.trials.close_evaluations(event.evaluation_ids, NO_IDS)
 
-    def renumber_waiting_trials(self, roster_version: int) -> None:
-        self.trials.renumber_trials(roster_version)
-        self.waiting.renumber_trials(roster_version)
-        trial_ids, rows = get_trial_ids(self.waiting.evaluation_ids), np.arange(len(self.waiting))
-        self.waiting.is_renumbered[:] = True
-        for study, positions, numbers, _ in self._update_studies(self.waiting, rows):
-            study.trials.trial_id[numbers] = trial_ids[positions]
+    def renumber_trials(self, roster_version: int, former_charges: History) -> None:
+        self._append_history(former_charges, np.flatnonzero(self.trials.plan_count))
+        for table in (self.trials, self.waiting):
+            table.renumber_trials(roster_version)
+            trial_ids, rows = get_trial_ids(table.evaluation_ids), np.arange(len(table))
+            table.is_renumbered[:] = True
+            for study, positions, numbers, _ in self._update_studies(table, rows):
+                study.trials.trial_id[numbers] = trial_ids[positions]
+        self._repeat_offers()
+
+    def _repeat_offers(self) -> None:
+        """Sites charge a new id again, and refund the old one unless a plan had it."""
+        trials = self.trials
+        for study, rows, numbers, rungs in self._update_studies(trials, np.arange(len(trials))):
+            is_planned = trials.plan_count[rows] > 0
+            study.add_charges(numbers[is_planned], rungs[is_planned], 1)
+            members = pack_rows(study.dataset.active_mask)
+            trials.assigned[rows] &= members
+            trials.assigned[rows[trials.is_confirmation[rows]]] = members
+        trials.opened_time[:], trials.deadline[:] = self.time, np.inf
+        trials.charged[:] = trials.plan_count[:] = trials.plan_index[:] = 0
 
     def _open_evaluations(self, rows: IntArray, kinds: UInt8Array) -> None:
         trials = self.trials
@@ -146,9 +161,11 @@ class EvaluationFold:
             study.trials.changed_index[numbers[positions]] = self.log_index
             yield study, positions, numbers[positions], rungs[positions]
 
-    def _append_history(self, rows: IntArray, **release_columns: AnyArray) -> None:
+    def _append_history(
+        self, history: History, rows: IntArray, **release_columns: AnyArray
+    ) -> None:
         trials = self.trials
-        self.history.append_rows(
+        history.append_rows(
             len(rows),
             evaluation_id=trials.evaluation_ids[rows],
             study_index=trials.study_indices[rows],

@@ -242,9 +242,9 @@ class Study:
         self.progress.open_count += len(numbers)
         self.progress.started_count += int(((rungs == 0) & ~is_confirmation).sum())
         self.progress.assigned_epochs += int(self.count_epochs(rungs, is_confirmation).sum())
-        self._add_charges(numbers, rungs, 1)
+        self.add_charges(numbers, rungs, 1)
 
-    def _add_charges(self, numbers: IntArray, rungs: IntArray, sign: int) -> None:
+    def add_charges(self, numbers: IntArray, rungs: IntArray, sign: int) -> None:
         indices = np.where(self.trials.is_confirmation[numbers], MAX_RUNG_COUNT, rungs)
         counts = sign * np.bincount(indices, minlength=MAX_RUNG_COUNT + 1)
         self.progress.charged_counts = (self.progress.charged_counts + counts).tolist()
@@ -288,7 +288,7 @@ class Study:
         self.trials.outcomes[numbers, rungs] = outcome.value
         self.progress.open_count -= len(numbers)
         self.progress.started_count -= int((~self.trials.is_confirmation[numbers]).sum())
-        self._add_charges(numbers[is_refunded], rungs[is_refunded], -1)
+        self.add_charges(numbers[is_refunded], rungs[is_refunded], -1)
 
     def record_failures(self, numbers: IntArray, rungs: IntArray) -> None:
         """Record that the sites' trainers failed at these evaluations."""

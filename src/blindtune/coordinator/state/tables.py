@@ -21,7 +21,7 @@ class EvaluationTable(TrialTable):
         plan_index: The log index of the latest plan.
         charged: The sites that any plan charged.
         checkpoint_sites: The sites that the trial's previous rung was assigned to.
-        is_renumbered: The evaluation waits since an earlier roster version.
+        is_renumbered: The evaluation opened under an earlier roster version.
     """
 
     opened_time = Column(np.float64)

@@ -63,16 +63,17 @@ class StudyDrivers:
         indices = frozenset(self._drivers)
         for driver in self._drivers.values():
             driver.active_study_indices = indices
-        return [each for each in self._drivers.values() if each.study.progress.ended_time is None]
+        drivers = self._drivers.values()
+        return [driver for driver in drivers if driver.study.progress.ended_time is None]
 
     def _add_drivers(self) -> None:
-        drivers, limit = self._drivers, compute_active_study_limit(self._state.roster.active_count)
-        counts = Counter(
-            each.study.terms.dataset
-            for each in drivers.values()
-            if each.study.progress.state == StudyState.RUNNING
-        )
-        for study in sorted(self._state.studies, key=lambda study: -study.spec.priority):
+        state, drivers = self._state, self._drivers
+        limit = compute_active_study_limit(state.roster.active_count)
+        running_indices = drivers.keys() & state.running_studies.keys()
+        counts = Counter(state.studies[index].terms.dataset for index in running_indices)
+        unfinished = np.union1d(state.trials.study_indices, state.waiting.study_indices).tolist()
+        studies = (state.studies[index] for index in {*state.running_studies, *unfinished})
+        for study in sorted(studies, key=lambda study: (-study.spec.priority, study.index)):
             progress, dataset = study.progress, study.terms.dataset
             may_run = progress.state == StudyState.RUNNING
             may_run &= counts[dataset] < limit

@@ -8,10 +8,11 @@ import msgspec
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.privacy.planner import SiteBudget
-from blindtune.protocol.messages.base import Digest, Exposure, Index, Message, Signature
+from blindtune.protocol.messages.base import NO_IDS, Digest, Exposure, Index, Message, Signature
 from blindtune.protocol.messages.updates import StudyTerms
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.trainer_limits import TrainerLimits
+from blindtune.schema.arrays import IntArray
 from blindtune.schema.study import Name
 
 Amount = TypeVar("Amount", int, float)
@@ -100,6 +101,7 @@ class Hello(Message, frozen=True):
     Attributes:
         held_round_ids: The rounds whose shares the site holds, also from its earlier sessions.
         entry_hash: The hash of the entry at `log_index`, as the site has seen it.
+        locked_ids: The ledger's locked evaluations, if it has an earlier roster version.
     """
 
     term: Index
@@ -111,3 +113,4 @@ class Hello(Message, frozen=True):
     study_count: Index
     held_round_ids: list[Index] = msgspec.field(default_factory=list)
     entry_hash: Digest = GENESIS_HASH
+    locked_ids: IntArray = NO_IDS

@@ -5,7 +5,12 @@ from collections.abc import Callable, Mapping, Sequence
 import numpy as np
 
 from blindtune.protocol.messages import Lead, StudyTerms, Sync, Update
-from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, find_sorted, get_stable_trial_ids
+from blindtune.protocol.trial_table import (
+    IDS_PER_ROSTER_VERSION,
+    convert_evaluation_ids,
+    find_sorted,
+    get_stable_trial_ids,
+)
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, StudySpec
 from blindtune.simulation.checker.assignments import AssignmentTable
@@ -34,6 +39,8 @@ class DecisionTable:
         outcomes: `UNKNOWN_OUTCOME` before the decision, or if only a `Sync` implied it.
         is_released: Whether a site saw the evaluation wait, or get an outcome that needs a total.
         is_renumbered: The row is the new id of an evaluation that an earlier roster released.
+        is_reopened: The evaluation had no total, and opened again under a later roster.
+        stable_ids: Equal for the rows of one trial and rung under different rosters.
         opened_times: When a site first saw the evaluation open, which is after it opened.
         closed_times: When a site first saw it released or ended, or infinity.
         closed_indices: The lowest log index at which a site saw that, or `NO_LOG_INDEX`.
@@ -74,6 +81,7 @@ class DecisionTable:
                 if isinstance(message, Sync):
                     snapshots.setdefault(update.position.index, (update, time))
         self.ids: IntArray = np.unique(concatenate_arrays(pair[0].opened_ids for pair in updates))
+        self.stable_ids = convert_evaluation_ids(self.ids, 1)
         self.rungs: IntArray = self.ids % MAX_RUNG_COUNT
         self.roster_versions: IntArray = self.ids // MAX_RUNG_COUNT // IDS_PER_ROSTER_VERSION
         self.outcomes = np.full(len(self.ids), UNKNOWN_OUTCOME, np.uint8)
@@ -103,6 +111,15 @@ class DecisionTable:
     def find_rows(self, evaluation_ids: IntArray) -> IntArray:
         """Return the row of each evaluation, or -1."""
         return find_sorted(self.ids, evaluation_ids)
+
+    def find_latest_rows(self, evaluation_ids: IntArray) -> IntArray:
+        """Like `find_rows`, but an id that no site saw gets the row of its id before that."""
+        rows = self.find_rows(evaluation_ids)
+        for version in sorted(self.roster_times, reverse=True):
+            rows[rows < 0] = self.find_rows(
+                convert_evaluation_ids(evaluation_ids[rows < 0], version)
+            )
+        return rows
 
     def get_rung_values(self, get_values: Callable[[StudyTerms], Sequence[float]]) -> FloatArray:
         """Return, for each row, the value at its rung of `get_values` of its study."""
@@ -248,27 +265,31 @@ class DecisionTable:
         )
 
     def _check_renumbered_trials(self, evidence: Evidence) -> None:
-        """Under a new roster version, a trial first appears waiting, where it waited before."""
-        self.is_renumbered: BoolArray = np.zeros(len(self.ids), np.bool_)
+        """Under a new roster version, a trial continues where it was: waiting or open."""
+        self.is_renumbered, self.is_reopened = np.zeros((2, len(self.ids)), np.bool_)
         if len(evidence.rosters) == 1:
             return
         order = np.argsort(stable_ids := get_stable_trial_ids(self.ids), kind="stable")
         is_same_trial = np.diff(stable_ids[order]) == 0
         positions = np.flatnonzero(is_same_trial & (np.diff(self.ids[order] // MAX_RUNG_COUNT) > 0))
         earlier_rows, rows = order[positions], order[positions + 1]
-        is_valid = self.is_released[rows] & (self.closed_times[rows] == self.opened_times[rows])
-        is_valid &= (self.outcomes[earlier_rows] == UNKNOWN_OUTCOME) & (
-            self.rungs[rows] == self.rungs[earlier_rows]
+        is_waiting = self.is_released[rows] & (self.closed_times[rows] == self.opened_times[rows])
+        is_same_rung = self.rungs[rows] == self.rungs[earlier_rows]
+        # The log can have one promotion that no site saw under the earlier roster.
+        is_promoted = ~is_waiting & (self.rungs[rows] == self.rungs[earlier_rows] + 1)
+        is_valid = is_promoted | (is_same_rung & (is_waiting | ~self.is_released[earlier_rows]))
+        is_valid &= self.outcomes[earlier_rows] == UNKNOWN_OUTCOME
+        self.violations += describe_evaluations(
+            "P3",
+            "a trial did not continue where a roster change left it",
+            self.ids[rows[~is_valid]],
         )
+        self.is_reopened[earlier_rows] = is_same_rung & ~is_waiting
+        earlier_rows, rows = earlier_rows[is_waiting], rows[is_waiting]
         self.is_renumbered[rows] = self.is_released[earlier_rows] = True
         # The decision belongs to the row that has the total.
         for earlier_row, row in zip(earlier_rows[::-1], rows[::-1], strict=True):
             self.outcomes[[earlier_row, row]] = self.outcomes[row], UNKNOWN_OUTCOME
-        self.violations += describe_evaluations(
-            "P3",
-            "a trial that did not wait continued under a new roster",
-            self.ids[rows[~is_valid]],
-        )
 
     def _check_site_order(self, site_index: int, history: SiteHistory) -> None:
         log_indices = [start.log_index for start in history.starts]

@@ -46,7 +46,7 @@ class Deadlines:
         results: PublishedResults,
     ) -> None:
         published = np.full((3, len(decisions.ids) + 1), np.nan)
-        published[:, decisions.find_rows(results.ids)] = (
+        published[:, decisions.find_latest_rows(results.ids)] = (
             results.deadline_times,
             results.closed_times,
             results.outcomes,

@@ -113,6 +113,10 @@ class ReleaseTable:
         self._load_plans(evidence, histories, decisions)
         for key, times in self._collect_reveal_times(evidence, histories).items():
             self._add_round(evidence, histories, decisions, key, sorted(times))
+        stable_ids, counts = np.unique(decisions.stable_ids[self.round_ids > 0], return_counts=True)
+        self.violations += describe_evaluations(
+            "P1", "two rosters unmask a total of one trial and rung", stable_ids[counts > 1]
+        )
         is_decided = np.isin(decisions.outcomes, RELEASED_OUTCOMES)
         self.violations += describe_evaluations(
             "P1",

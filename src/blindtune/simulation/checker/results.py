@@ -71,8 +71,9 @@ class ResultCheck:
         )
         is_missing = decisions.closed_times < evidence.end_time - evidence.clock_tolerance
         is_missing &= decisions.get_study_constants(lambda terms: terms.name in evidence.specs) > 0
-        is_missing &= ~decisions.is_renumbered
-        is_missing[self._rows[self._rows >= 0]] = False
+        is_missing &= ~decisions.is_renumbered & ~decisions.is_reopened
+        rows = decisions.find_latest_rows(results.ids)
+        is_missing[rows[rows >= 0]] = False
         self.violations += describe_evaluations(
             "P3", "the results lack a decision that a site saw", decisions.ids[is_missing]
         )

@@ -52,8 +52,9 @@ class StallCheck:
         self._decisions = decisions
         self._seconds = evidence.reaction_seconds + evidence.clock_tolerance
         start_times = deadlines.times - decisions.deadline_seconds
-        # Of an open evaluation's deadline, it is only known that it has not long passed.
-        open_starts = evidence.end_time - OVERDUE_SECONDS - decisions.deadline_seconds
+        # Of a deadline that the results lack, it is only known that it has not long passed.
+        end_times = decisions.closed_times.clip(max=evidence.end_time)
+        open_starts = end_times - OVERDUE_SECONDS - decisions.deadline_seconds
         start_times = np.minimum(
             start_times,
             np.where(np.isnan(deadlines.closed_times), open_starts, deadlines.closed_times),

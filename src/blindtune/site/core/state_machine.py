@@ -28,7 +28,7 @@ from blindtune.site.core.update_rules import (
     convert_sync_to_update,
 )
 from blindtune.site.ledger.entries import LedgerEntry, ScoresStored, UpdateReceived
-from blindtune.site.ledger.state import LedgerState
+from blindtune.site.ledger.state import LOCKED, LedgerState
 
 
 class _RosterVersionError(RemoteProtocolError):
@@ -208,6 +208,8 @@ class SiteCore:
         if lead.studies and lead.studies[0].index == study_count < MAX_STUDY_COUNT:
             self._paged_studies += lead.studies
             study_count += len(lead.studies)
+        trials = self.ledger.trials
+        locked_ids = trials.evaluation_ids[trials.flags & LOCKED > 0]
         hello = messages.Hello(
             term=lead.term,
             session=self._rounds.session.session,
@@ -218,6 +220,7 @@ class SiteCore:
             study_count=study_count,
             held_round_ids=self._rounds.list_held_round_ids(),
             entry_hash=position.entry_hash,
+            locked_ids=messages.NO_IDS if is_same_roster else locked_ids,
         )
         self._effects.messages.append((replica, hello))
         self._lease.start_connection()
