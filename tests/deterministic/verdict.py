@@ -35,6 +35,7 @@ from blindtune.simulation.scenario_faults import DegradeLinks
 from blindtune.simulation.trace.events import Alarm, Received
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
+from tests.deterministic.faults import DuplicateMessages
 
 # A leader of an earlier term is refused without having lied.
 _EXPECTED_ALARM = "its log ends at index"
@@ -174,9 +175,20 @@ def build_evidence(cluster: VirtualCluster) -> Evidence:
         majority_outages=cluster.majority_outages,
         leader_fault_times=cluster.leader_fault_times,
         disk_loss_times={site.index: site.disk_loss_times for site in cluster.sites},
-        site_outages={site.index: site.outages for site in cluster.sites},
+        site_outages={
+            site.index: site.outages + _list_replays(cluster, site.index) for site in cluster.sites
+        },
         clock_tolerance=2 * scenario.max_clock_skew,
     )
+
+
+def _list_replays(cluster: VirtualCluster, site_index: int) -> list[Interval]:
+    """TLS replays nothing, so a replayed handshake rightly costs a site its connection."""
+    return [
+        (START_TIME + fault.at_seconds, START_TIME + fault.end_seconds)
+        for fault in cluster.scenario.faults
+        if isinstance(fault, DuplicateMessages) and fault.includes_site(site_index)
+    ]
 
 
 def _list_running_intervals(cluster: VirtualCluster) -> dict[str, list[Interval]]:
