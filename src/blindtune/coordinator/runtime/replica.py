@@ -13,6 +13,7 @@ from blindtune.coordinator.effects import ProposalRequest
 from blindtune.coordinator.leader.commands import Command, NotLeaderError
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.leader.resignation import ResignationPolicy
+from blindtune.coordinator.runtime.gateway.channel import compute_batch_seconds
 from blindtune.coordinator.runtime.gateway.hub import SiteGateway
 from blindtune.coordinator.runtime.leader_clock import LeaderClock
 from blindtune.coordinator.runtime.log_writer import LogWriter
@@ -37,7 +38,6 @@ from blindtune.store.interface import LeadershipLostError, LogStore
 
 logger = logging.getLogger(__name__)
 
-_MIN_STEP_SECONDS = 0.008
 _PRIORITY_INTERVAL_SECONDS = 0.1
 
 
@@ -234,7 +234,7 @@ class Replica:
         self._start_workers()
         self._resignation.start_term(time.monotonic())
         while not (reason := self._find_resignation_reason(core)):
-            await asyncio.sleep(_MIN_STEP_SECONDS)
+            await asyncio.sleep(compute_batch_seconds(self.kit.roster.active_count))
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(core.get_step_interval()):
                     await self._has_events.wait()

@@ -20,6 +20,15 @@ _HEADER_SIZE = 8
 _MAX_BATCH_ITEMS = 64
 _BUFFER_BYTES = 4 * 2**20
 _MAX_QUEUE_BYTES = 128 * 2**20
+_MIN_BATCH_SECONDS, _MAX_BATCH_SECONDS, _BATCH_SECONDS_PER_SITE = 0.008, 0.05, 0.0001
+
+
+def compute_batch_seconds(site_count: int) -> float:
+    """Return the least time between a worker's batches, and between the leader's steps.
+
+    Waking the leader costs more than a small message does, and a large roster is never silent.
+    """
+    return min(max(site_count * _BATCH_SECONDS_PER_SITE, _MIN_BATCH_SECONDS), _MAX_BATCH_SECONDS)
 
 
 class _Item(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
@@ -116,17 +125,23 @@ class Channel(Generic[Incoming, Outgoing]):
         self._queued_bytes = 0
         self._has_items, self._has_capacity = asyncio.Event(), asyncio.Event()
         self._has_capacity.set()
+        self._is_due = asyncio.Event()
 
     def send_item(self, item: Outgoing, byte_count: int = 0) -> None:
         """Queue an item for `write_batches`. `byte_count` counts towards the capacity."""
         self._queue.append((item, byte_count))
         self._queued_bytes += byte_count
         self._has_items.set()
+        if isinstance(item, Barrier) or self._queued_bytes > _BUFFER_BYTES:
+            self._is_due.set()
         if self._queued_bytes > _MAX_QUEUE_BYTES:
             self._has_capacity.clear()
 
-    async def write_batches(self) -> None:
-        """Send the queued items, until cancelled or until the other end has closed."""
+    async def write_batches(self, interval_seconds: float = 0.0) -> None:
+        """Send the queued items, until cancelled or until the other end has closed.
+
+        After each write, items wait for `interval_seconds` or for a `Barrier`.
+        """
         encoder, buffer = msgspec.msgpack.Encoder(enc_hook=np.ndarray.tobytes), bytearray()
         with contextlib.suppress(ConnectionError):
             while await self._has_items.wait():
@@ -138,6 +153,11 @@ class Channel(Generic[Incoming, Outgoing]):
                     await self._loop.sock_sendall(self._socket, buffer)
                 self._has_items.clear()
                 self._has_capacity.set()
+                if interval_seconds:
+                    self._is_due.clear()
+                    timer = self._loop.call_later(interval_seconds, self._is_due.set)
+                    await self._is_due.wait()
+                    timer.cancel()
 
     async def wait_for_capacity(self) -> None:
         """Wait while the other end is far behind."""

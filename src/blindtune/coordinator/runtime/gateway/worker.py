@@ -203,7 +203,9 @@ async def serve_worker(kit: ReplicaKit, listener: socket.socket, hub_socket: soc
             runner, listener, ssl_context=kit.create_site_ssl_context(), backlog=LISTEN_BACKLOG
         ).start()
         await run_until_first_exit(
-            worker.execute_requests(), hub.write_batches(), worker.monitor_liveness()
+            worker.execute_requests(),
+            hub.write_batches(channel.compute_batch_seconds(kit.roster.active_count)),
+            worker.monitor_liveness(),
         )
     finally:
         hub_socket.close()
