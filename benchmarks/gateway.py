@@ -80,7 +80,7 @@ async def measure_exchanges(
     gateway: SiteGateway, counter: EventCounter, site_count: int, site_process_ids: set[int | None]
 ) -> None:
     await counter.wait_for_events(site_count)
-    workers = [each for each in psutil.Process().children() if each.pid not in site_process_ids]
+    workers = [child for child in psutil.Process().children() if child.pid not in site_process_ids]
 
     def read_clocks() -> list[float]:
         worker_seconds = sum(sum(worker.cpu_times()[:2]) for worker in workers)

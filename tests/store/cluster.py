@@ -97,7 +97,9 @@ class Cluster:
         return Cluster(
             directory,
             replica_count,
-            etcd_endpoints=tuple(f"{HOST}:{each.etcd_client_port}" for each in config.replicas),
+            etcd_endpoints=tuple(
+                f"{HOST}:{replica.etcd_client_port}" for replica in config.replicas
+            ),
             etcd_key_prefix="other/",
             etcd_ca_path=config.ca_path,
             etcd_certificate_path=config.certificate_path,
