@@ -8,6 +8,7 @@ from pathlib import Path
 import optuna
 import pytest
 from optuna.storages.journal import JournalFileBackend, JournalStorage
+from typer.testing import CliRunner
 
 from blindtune.cli import study as study_commands
 from blindtune.protocol.records import RecommendationChanged, StudyStateChanged
@@ -275,3 +276,12 @@ def test_a_name_with_decomposed_accents_is_refused(campaign, run_command):
     Path("study.toml").write_text(STUDY_FILE.replace('"chest"', r'"co\u0302te"'))
     error = run_command("study", "create", "study.toml", expected_exit_code=2)
     assert "must be in Unicode form NFC" in error
+
+
+def test_create_names_the_fault_that_a_deadline_does_not_cover(campaign, run_command):
+    Path("study.toml").write_text(
+        "deadline_base_seconds = 12\n" + STUDY_FILE.replace('"chest"', '"short"')
+    )
+    result = CliRunner().invoke(study_commands.app, ["create", "study.toml", "--json"])
+    assert json.loads(result.stdout)["state"] == "running"
+    assert "= 12 does not cover a leader that is silently cut off" in result.stderr

@@ -227,3 +227,14 @@ def test_noise_exceeds_the_smallest_gain_in_one_of_twenty_studies(run_plan):
     gains = np.diff(np.random.default_rng(0).normal(0, noise, (20_000, 2)))
     assert np.mean(gains > study["min_detectable_gain"]) == pytest.approx(0.05, abs=0.005)
     assert f"{study['min_detectable_gain']:.3g}" in run_plan(**files).stdout
+
+
+@pytest.mark.parametrize(
+    ("seconds", "expected"),
+    [(9.5, ["killed, paused or silently cut off"]), (10, ["silently cut off"]), (15, [])],
+)
+def test_plan_names_the_faults_that_a_deadline_does_not_cover(run_plan, seconds, expected):
+    result = run_plan("--json", study=f"deadline_base_seconds = {seconds}")
+    assert result.exit_code == 0 and json.loads(result.stdout)
+    pattern = f"deadline_base_seconds = {seconds} does not cover a leader that is (.*), so"
+    assert re.findall(pattern, result.stderr) == expected

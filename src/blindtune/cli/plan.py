@@ -7,6 +7,7 @@ import typer
 
 from blindtune.cli.connection import print_json
 from blindtune.cli.consortium import ColluderCount, GroupSize, MinimumCohortSize
+from blindtune.cli.deadline_warnings import warn_of_short_deadlines
 from blindtune.schema.errors import InputError
 
 
@@ -44,5 +45,6 @@ def show_plan(
         print_json(forecast)
     else:
         create_console().print(build_forecast_view(forecast))
+    warn_of_short_deadlines(spec.deadline_base_seconds for spec in campaign.specs)
     if forecast.warnings:
         raise typer.Exit(1)

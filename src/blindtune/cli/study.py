@@ -10,6 +10,7 @@ import msgspec
 import typer
 
 from blindtune.cli.connection import JsonOption, KitOption, StaleOption, open_client, print_json
+from blindtune.cli.deadline_warnings import warn_of_short_deadlines
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import load_toml_file, write_file_atomically
 
@@ -46,6 +47,7 @@ def create_study(
     from blindtune.schema.study import StudySpec
 
     spec = load_toml_file(study_file, StudySpec)
+    warn_of_short_deadlines([spec.deadline_base_seconds])
     with open_client(kit) as client:
         _report_study(client, client.create_study(spec), watch, as_json)
 
@@ -112,7 +114,7 @@ def extend_study(
     kit: KitOption,
     trial_count: Annotated[int | None, typer.Option(help="The new total of trials.")] = None,
     max_seconds: Annotated[
-        float | None, typer.Option(help="The new limit, counted from the study's creation.")
+        float | None, typer.Option(help="The new limit of the study's running time.")
     ] = None,
     max_epochs: Annotated[int | None, typer.Option(help="The new total of epochs.")] = None,
     watch: WatchOption = False,
