@@ -1,5 +1,8 @@
 """Pausing, cancelling, extending and enqueueing lose neither results nor time."""
 
+import itertools
+import re
+
 import numpy as np
 import pytest
 
@@ -111,3 +114,31 @@ def test_enqueueing_after_max_seconds_is_refused():
     campaign.now += 21
     with pytest.raises(StudyConflictError, match="max_seconds = 20"):
         campaign.execute_command(ENQUEUE)
+
+
+@pytest.mark.parametrize(
+    ("limit", "expected_causes"),
+    [
+        ({"plateau_trials": 3}, set()),
+        ({"max_epochs": 60}, {"max_epochs"}),
+        ({"max_seconds": 10}, {"max_seconds"}),
+    ],
+)
+def test_a_configuration_enqueued_at_any_step_runs_or_is_refused(limit, expected_causes):
+    causes = set()
+    for step_count in itertools.count():
+        campaign = ScriptedCampaign()
+        study = campaign.create_study(trial_count=60, sampler="random", **limit)
+        campaign.run_steps(step_count)
+        if study.progress.state.is_terminal:
+            break
+        try:
+            campaign.execute_command(ENQUEUE)
+        except StudyConflictError as error:
+            causes.update(re.findall(r"raise (\w+)", str(error)))
+        else:
+            campaign.now -= 0.99  # The next step follows the command at once.
+            campaign.run_to_end()
+            is_enqueued = study.trials.enqueued_index == 0
+            assert np.isfinite(study.trials.means[is_enqueued, 0]).tolist() == [True], step_count
+    assert causes == expected_causes

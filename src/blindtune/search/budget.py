@@ -69,7 +69,9 @@ class Budget:
         self._retry_cost[0] = confirmation_cost[0] * (plan_confirmations(spec) > 2)
 
         scale = min((spec.max_epochs or math.inf) / nominal_epochs, 1.0)
-        self._start_count = limits.trial_count - math.floor((1 - scale) * spec.trial_count)
+        start_count = limits.trial_count - math.floor((1 - scale) * spec.trial_count)
+        self._enqueued_count = min(len(limits.enqueued), limits.trial_count)
+        self._start_count = max(start_count, self._enqueued_count)
         self._trial_count = limits.trial_count
         self._is_late = limits.time_fraction >= LAST_STEP_TIME_FRACTION
 
@@ -101,12 +103,12 @@ class Budget:
         It runs once per step, and uses lists because NumPy's overhead would dominate.
         """
         costs, remaining = self._costs.tolist(), self._remaining.tolist()
-        start_count = max(self._start_count, 0) if 0 in gains else 0
+        start_count = self._start_count if 0 in gains else 0
         can_start = start_count and all(map(le, costs[0][:2], remaining))
         resources = zip(remaining, self._retry_cost.tolist(), costs[0], strict=True)
         spare = [total - retry - start_count * cost for total, retry, cost in resources]
         rungs = [rung for rung in gains if rung and all(map(le, costs[rung], spare))]
-        if can_start and (not rungs or self._is_start_due(spare)):
+        if can_start and (not rungs or self._enqueued_count > 0 or self._is_start_due(spare)):
             return 0
 
         def compute_index(rung: int) -> float:
@@ -128,6 +130,7 @@ class Budget:
         self.counts[rung] += 1
         self._remaining -= self._costs[rung]
         self._start_count -= rung == 0
+        self._enqueued_count -= rung == 0
         self._trial_count -= rung == 0
 
     def find_end_reason(self) -> EndReason | None:

@@ -34,6 +34,7 @@ class Search:
 
     _model: TrialModel
     _has_plateaued: bool
+    _retests_plateau: bool
     _deferred: tuple[History, SearchLimits] | None
     _first_release_count: float
 
@@ -61,10 +62,17 @@ class Search:
         budget = Budget(self._spec, results, limits, finalists.missing_count)
 
         end_reason: EndReason | None
-        if ranking is not None and limits.trial_count and not self._has_plateaued:
+        is_undecided = self._retests_plateau or not self._has_plateaued
+        if ranking is not None and limits.trial_count and is_undecided:
             self._has_plateaued = self._detect_plateau(history, ranking)
         if self._has_plateaued:
-            steps, end_reason = Steps.create_empty(len(self._space.names)), EndReason.PLATEAU
+            # Only enqueued configurations start, and their results can end the plateau.
+            self._retests_plateau |= len(limits.enqueued) > 0
+            codes = limits.enqueued[: limits.step_count]
+            rungs, _ = budget.charge_steps([], len(codes), len(codes))
+            trials, is_complete = np.full(len(rungs), NEW_TRIAL), np.ones(len(rungs), np.bool_)
+            steps = Steps(trials, rungs, codes[: len(rungs)], is_complete, ~is_complete)
+            end_reason = EndReason.PLATEAU
         else:
             steps, end_reason = self._plan_steps(history, ranking, limits, budget, promotions)
         if ranking is None:
@@ -158,7 +166,7 @@ class Search:
         self._deferred, self._first_release_count = None, np.inf
         self._ranker = Ranker(self._model)
         self._proposer = Proposer(self._space, surrogate, self._predictors)
-        self._has_plateaued = False
+        self._has_plateaued = self._retests_plateau = False
         self._seen_means = np.zeros((0, len(self._spec.rung_epochs)))
         self._last_key = b""
 

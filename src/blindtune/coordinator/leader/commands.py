@@ -20,6 +20,7 @@ from blindtune.schema.study import (
     StudySpec,
     StudyState,
 )
+from blindtune.search.budget import LAST_STEP_TIME_FRACTION, plan_confirmations
 from blindtune.search.confirmation import match_codes
 
 
@@ -186,15 +187,40 @@ def _enqueue_trials(
             f"study {spec.name!r} only repeats its confirmations; "
             "run more trials with `blindtune study extend`"
         )
-    if spec.max_seconds and study.progress.get_running_seconds(now) >= spec.max_seconds:
-        raise StudyConflictError(
-            f"study {spec.name!r} has reached max_seconds = {spec.max_seconds:g}; "
-            "raise it with `blindtune study extend`"
-        )
-    if len(added) > (free_count := spec.trial_count - _count_used_trials(study)):
-        raise StudyConflictError(
-            f"study {spec.name!r} has {free_count} trials left, "
-            f"fewer than the {len(added)} enqueued configurations; "
-            "raise trial_count with `blindtune study extend`"
-        )
+    _require_capacity(study, len(added), now)
     return records.TrialsEnqueued(study.index, np.concatenate(added))
+
+
+def _require_capacity(study: Study, added_count: int, now: float) -> None:
+    """A new trial needs its first rung, and the study confirms its result again afterwards."""
+    spec, progress = study.spec, study.progress
+    start_count = added_count + len(study.find_unstarted_enqueued_indices())
+    confirmation_count = plan_confirmations(spec)
+    epochs = start_count * spec.rung_epochs[0] + confirmation_count * spec.rung_epochs[-1]
+    precision = start_count * study.rung_precisions[0]
+    precision += confirmation_count * study.confirmation_precision
+    if progress.get_running_seconds(now) >= LAST_STEP_TIME_FRACTION * (spec.max_seconds or np.inf):
+        cause = f"has used {LAST_STEP_TIME_FRACTION:.0%} of max_seconds = {spec.max_seconds:g}"
+        limit_name = "max_seconds"
+    elif added_count > (free_count := spec.trial_count - _count_used_trials(study)):
+        cause = (
+            f"has {free_count} trials left, fewer than the {added_count} enqueued configurations"
+        )
+        limit_name = "trial_count"
+    elif progress.assigned_epochs + epochs > (spec.max_epochs or np.inf):
+        cause = (
+            f"has used {progress.assigned_epochs} of max_epochs = {spec.max_epochs}, and needs "
+            f"{epochs} more for the enqueued configurations and its confirmations"
+        )
+        limit_name = "max_epochs"
+    elif study.spent_precision + precision > study.precision_budget:
+        cause = (
+            f"has too little of budget_fraction = {spec.budget_fraction:g} left for the enqueued "
+            "configurations and its confirmations"
+        )
+        limit_name = "trial_count"
+    else:
+        return
+    raise StudyConflictError(
+        f"study {spec.name!r} {cause}; raise {limit_name} with `blindtune study extend`"
+    )

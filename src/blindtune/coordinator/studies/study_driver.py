@@ -41,6 +41,7 @@ class StudyDriver:
         self.active_study_indices = frozenset([study.index])
         self._queue = Steps.create_empty(len(study.space.names))
         self._enqueued_indices: IntArray = np.zeros(0, np.int64)
+        self._enqueued_count = len(study.enqueued_codes)
         self._overdue_streak = OverdueStreak(study)
         self._blocking_ending: Ending | None = None
         self._request: ProposalRequest | None = None
@@ -215,6 +216,9 @@ class StudyDriver:
             enqueued = np.setdiff1d(enqueued, self._enqueued_indices)
         if len(enqueued):
             self._keep_steps(~_select_regular_starts(self._queue) | (self._enqueued_indices >= 0))
+        if self._enqueued_count < len(study.enqueued_codes):  # Queued steps hold epochs and budget.
+            self._enqueued_count = len(study.enqueued_codes)
+            self._keep_steps(self._enqueued_indices >= 0)
         # An idle study asks for a step even without a free slot, to learn whether it has ended.
         missing_count = max(demand, int(not progress.open_count)) - len(self._queue)
         step_count = min(max(missing_count, 0), _MAX_STEPS_PER_REQUEST)
