@@ -1,6 +1,7 @@
 """Writes one encoded sample of every log event and ledger entry, also of those that faults cause.
 
-Run `python -m tests.stored_formats.create_record_samples DIRECTORY` when a type is added.
+`create_samples` calls it. When only a type is added, run
+`python -m tests.stored_formats.create_record_samples DIRECTORY`.
 """
 
 import itertools
@@ -18,8 +19,8 @@ from tests.deterministic.generator import generate_scenario
 
 SEED_LIMIT = 400
 TYPE_NAMES = {
-    "log": {each.__name__ for each in get_args(records.LogEvent)},
-    "ledger": {each.__name__ for each in get_args(entries.LedgerEntry)},
+    "log": {cls.__name__ for cls in get_args(records.LogEvent)},
+    "ledger": {cls.__name__ for cls in get_args(entries.LedgerEntry)},
 }
 # The seeded schedules do not produce these.
 OTHER_EVENTS = [
@@ -48,6 +49,10 @@ def create_record_samples():
     raise LookupError(f"no seed below {SEED_LIMIT} produces {missing_names}")
 
 
-if __name__ == "__main__":
+def write_record_samples(directory):
     text = json.dumps(create_record_samples(), indent=2, sort_keys=True)
-    Path(sys.argv[1], "records.json").write_text(text + "\n")
+    Path(directory, "records.json").write_text(text + "\n")
+
+
+if __name__ == "__main__":
+    write_record_samples(sys.argv[1])

@@ -12,16 +12,44 @@ import tempfile
 from contextlib import closing
 from pathlib import Path
 
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
+from msgspec.structs import replace
+
 from blindtune.coordinator.runtime.snapshot import capture_snapshot, write_snapshot
+from blindtune.coordinator.runtime.snapshot_archive import FileArchive, capture_ended_studies
+from blindtune.coordinator.runtime.state_loader import ARCHIVE_DIRECTORY_NAME
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.deployment.kit_files import load_manifest
 from blindtune.deployment.kits import load_site_kit
+from blindtune.protocol.roster import set_format_version
+from blindtune.protocol.roster_file import decode_signed_roster, sign_roster
 from blindtune.site.ledger.entries import encode_entry
 from blindtune.site.ledger.file import LedgerFile
 from blindtune.site.ledger.store import create_ledger_owner, restore_ledger_state
 from blindtune.store.archive import back_up_log, iterate_log_entries
 from tests.simulation.simulation_support import create_study_table, run_command, write_scenario
+from tests.stored_formats.create_record_samples import write_record_samples
 from tests.stored_formats.summaries import summarize_ledger, summarize_state
+
+
+def write_snapshot_and_archive(target, entries):
+    state = CampaignState()
+    for entry in entries:
+        state.apply_payload(entry.payload)
+    state.archive = archive = FileArchive(target / ARCHIVE_DIRECTORY_NAME, target / "log.sqlite")
+    (ended,) = capture_ended_studies(state)
+    state.archive_studies({ended.study.index: archive.write_study(ended)})
+    state.archive_entry_hashes(state.log_index // 2)
+    write_snapshot(target / "snapshot.npz", capture_snapshot(state))
+
+
+def write_extended_roster(target):
+    """A roster has the lowest format with its fields, so the campaign's has format 1."""
+    content = (Path(__file__).parent / "version_2/roster_with_datasets.json").read_bytes()
+    key = Ed25519PrivateKey.from_private_bytes(bytes(32))
+    roster = decode_signed_roster(content, key.public_key(), "sample")
+    roster = set_format_version(replace(roster, non_splitting_sites=(roster.sites[0].name,)))
+    (target / "roster_with_datasets.json").write_bytes(sign_roster(roster, key))
 
 
 def create_samples(target, scratch):
@@ -38,11 +66,15 @@ def create_samples(target, scratch):
     back_up_log(run / "data" / "replica-0", target / "log.sqlite")
 
     entries, state = list(iterate_log_entries(target / "log.sqlite")), CampaignState()
+    snapshot_index = 0
     for entry in entries:
         state.apply_payload(entry.payload)
         has_commit = any(logged.commit for logged in state.rounds.values())
         if has_commit and len(state.waiting) and entry.index < 0.8 * len(entries):
-            write_snapshot(target / "snapshot.npz", capture_snapshot(state))
+            snapshot_index = entry.index
+    write_snapshot_and_archive(target, entries[:snapshot_index])
+    write_extended_roster(target)
+    write_record_samples(target)
 
     ledger_path = run / "data" / "site-0" / "ledger.sqlite"
     with LedgerFile(

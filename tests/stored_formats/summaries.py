@@ -4,13 +4,14 @@ import numpy as np
 
 
 def summarize_state(state):
+    histories = [state.history, *map(state.read_history, state.list_archived_studies(0))]
     return {
         "log_index": state.log_index,
         "head_hash": state.get_entry_hash(state.log_index).hex(),
         "roster_digest": state.roster.digest.hex(),
         "release_count": state.release_count,
         "open_id_sum": int(state.trials.evaluation_ids.sum()),
-        "cohort_member_count": int(np.unpackbits(state.history["cohort"]).sum()),
+        "cohort_member_count": sum(int(np.unpackbits(table.cohort).sum()) for table in histories),
         "studies": [
             {
                 "name": study.spec.name,

@@ -7,13 +7,17 @@ from pathlib import Path
 import msgspec
 import numpy as np
 import pytest
+from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from blindtune.audit.verification import audit_log
 from blindtune.coordinator.runtime.snapshot import read_snapshot
+from blindtune.coordinator.runtime.snapshot_archive import FileArchive
+from blindtune.coordinator.runtime.state_loader import ARCHIVE_DIRECTORY_NAME
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.deployment.kit_files import load_roster
 from blindtune.protocol.codec import encode_struct
 from blindtune.protocol.records import decode_record
+from blindtune.protocol.roster_file import decode_signed_roster, sign_roster
 from blindtune.site.ledger.entries import decode_entry
 from blindtune.site.ledger.state import LedgerState
 from blindtune.site.ledger.store import create_ledger_owner, open_ledger
@@ -23,7 +27,7 @@ from tests.stored_formats.summaries import summarize_ledger, summarize_state
 from tests.support.ledgers import read_ledger_entries
 
 
-@pytest.fixture(params=["version_1", "version_2"])
+@pytest.fixture(params=["version_1", "version_2", "version_3"])
 def samples(request, tmp_path):
     return shutil.copytree(Path(__file__).parent / request.param, tmp_path / "samples")
 
@@ -38,6 +42,11 @@ def roster(samples, expected):
     return load_roster(samples, bytes.fromhex(expected["roster_key"]))
 
 
+def read_sample_snapshot(samples):
+    archive = FileArchive(samples / ARCHIVE_DIRECTORY_NAME, samples / "log.sqlite")
+    return read_snapshot(samples / "snapshot.npz", archive)
+
+
 def replay_log(path, state):
     for entry in iterate_log_entries(path, state.log_index):
         state.apply_payload(entry.payload)
@@ -48,22 +57,31 @@ def test_roster_keeps_its_signature_and_digest(roster, expected):
     assert roster.digest.hex() == expected["state"]["roster_digest"]
 
 
+def test_version_3_roster_keeps_its_signature_and_fields():
+    content = (Path(__file__).parent / "version_3/roster_with_datasets.json").read_bytes()
+    key = Ed25519PrivateKey.from_private_bytes(bytes(32))
+    roster = decode_signed_roster(content, key.public_key(), "sample")
+    assert (roster.format_version, roster.non_splitting_sites) == (3, (roster.sites[0].name,))
+    assert sign_roster(roster, key) == content
+
+
 def test_log_restores_and_replays(samples, expected, tmp_path):
     restore_log(samples / "log.sqlite", tmp_path / "restored")
     assert replay_log(tmp_path / "restored", CampaignState()) == expected["state"]
 
 
 def test_snapshot_continues_with_the_log(samples, expected):
-    state = read_snapshot(samples / "snapshot.npz")
+    state = read_sample_snapshot(samples)
     assert 0 < state.log_index < expected["state"]["log_index"]
     assert replay_log(samples / "log.sqlite", state) == expected["state"]
 
 
 def test_snapshot_restores_what_the_log_gives_at_its_index(samples):
-    restored, replayed = read_snapshot(samples / "snapshot.npz"), CampaignState()
+    restored, replayed = read_sample_snapshot(samples), CampaignState()
     for entry in iterate_log_entries(samples / "log.sqlite"):
         if entry.index <= restored.log_index:
             replayed.apply_payload(entry.payload)
+    assert restored.get_hash_prefixes(0) == replayed.get_hash_prefixes(0)
     np.testing.assert_equal(restored.trials.trial_number, replayed.trials.trial_number)
     for study, expected_study in zip(restored.studies, replayed.studies, strict=True):
         assert study.progress == expected_study.progress
@@ -98,10 +116,18 @@ def assert_fields_are_kept(stored, current):
         np.testing.assert_equal(current, stored)
 
 
+def read_record_samples(version):
+    return json.loads((Path(__file__).parent / version / "records.json").read_text())
+
+
+def test_every_record_type_has_a_sample():
+    samples = read_record_samples("version_3")
+    assert {kind: set(payloads) for kind, payloads in samples.items()} == TYPE_NAMES
+
+
+@pytest.mark.parametrize("version", ["version_2", "version_3"])
 @pytest.mark.parametrize(("kind", "decode"), [("log", decode_record), ("ledger", decode_entry)])
-def test_every_record_type_has_a_sample_that_decodes_whole(kind, decode):
-    samples = json.loads(Path(__file__).with_name("version_2").joinpath("records.json").read_text())
-    assert samples[kind].keys() == TYPE_NAMES[kind]
-    for payload in map(bytes.fromhex, samples[kind].values()):
+def test_every_record_sample_decodes_whole(version, kind, decode):
+    for payload in map(bytes.fromhex, read_record_samples(version)[kind].values()):
         stored, current = map(msgspec.msgpack.decode, (payload, encode_struct(decode(payload))))
         assert_fields_are_kept(stored, current)

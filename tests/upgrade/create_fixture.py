@@ -2,7 +2,9 @@
 
 Run it with the Python of the release to upgrade from, and never rewrite a shipped fixture:
 
-    OLD_VENV/bin/python -m tests.upgrade.create_fixture tests/upgrade/cf0e848.tar.xz
+    OLD_VENV/bin/python -m tests.upgrade.create_fixture tests/upgrade/d339344.tar.xz
+
+`cf0e848.tar.xz` comes from this script as it was at d339344.
 """
 
 import json
@@ -15,15 +17,22 @@ from pathlib import Path
 import msgspec
 
 from blindtune.client import Client
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.schema.study import StudySpec
+from blindtune.store.archive import iterate_log_entries
 from tests.upgrade.processes import REPLICA_NAMES, RESEARCHER_KIT, SITE_NAMES, Processes
 
-# The certificates last 100 years, and the replicas write a snapshot of this short log.
+# The certificates last 100 years, and the replicas write a snapshot of this short log. While the
+# file `drop-shares` exists, the leader releases no committed round.
 LAUNCHER = (
     sys.executable,
     "-c",
     "import datetime, blindtune.deployment.certificates as c;"
-    "import blindtune.coordinator.state_loader as s;"
+    "import blindtune.coordinator.runtime.state_loader as s;"
+    "import os; from blindtune.coordinator.leader.core import LeaderCore as L;"
+    "handle = L.handle_message; L.handle_message = lambda self, index, message, now: ("
+    "type(message).__name__ in ('SealedShares', 'Reveal') and os.path.exists('drop-shares')"
+    ") or handle(self, index, message, now);"
     "c.AUTHORITY_VALIDITY = c.CERTIFICATE_VALIDITY = datetime.timedelta(days=36500);"
     "s._MIN_LOG_BYTES = 20000; from blindtune.cli.main import main; main()",
 )
@@ -62,6 +71,14 @@ def create_study(client, name, trial_count):
     client.create_study(spec)
 
 
+def list_committed_rounds():
+    """Return the ids of the rounds that the log has committed and not ended."""
+    state = CampaignState()
+    for entry in iterate_log_entries(Path("data", REPLICA_NAMES[0])):
+        state.apply_payload(entry.payload)
+    return [round_id for round_id, logged in state.rounds.items() if logged.commit]
+
+
 def run_campaign(processes, client):
     def has_open_promotion():
         study = client.get_study("running")
@@ -69,12 +86,11 @@ def run_campaign(processes, client):
 
     processes.wait_until(lambda: client.get_status().connected_site_count == len(SITE_NAMES))
     create_study(client, "finished", 12)
-    processes.wait_until(lambda: client.get_status().release_count >= 8)
-    processes.stop_members(SITE_NAMES[-1])  # The following cohorts split the group.
     processes.wait_until(lambda: client.get_study("finished").state == "completed")
-    processes.start_members(SITE_NAMES[-1])
     create_study(client, "running", 40)
     processes.wait_until(has_open_promotion)
+    Path("drop-shares").touch()
+    processes.wait_until(list_committed_rounds)
     processes.stop_members(*SITE_NAMES)
     return {name: client.export_study(name) for name in ("finished", "running")}
 
@@ -96,7 +112,9 @@ def create_fixture(archive_path):
         processes.start_members(*REPLICA_NAMES, *SITE_NAMES)
         exports = run_campaign(processes, client)
     rho_spent = {name: read_rho_spent(name) for name in SITE_NAMES}
-    expected = msgspec.json.encode({"exports": exports, "rho_spent": rho_spent})
+    expected = msgspec.json.encode(
+        {"exports": exports, "rho_spent": rho_spent, "committed_round_ids": list_committed_rounds()}
+    )
     Path("expected.json").write_bytes(expected)
     paths = ["consortium", "data", "policy.toml", "trainer.py", "expected.json"]
     options = ["--sparse", "--hole-detection=raw", "--owner=0", "--group=0"]

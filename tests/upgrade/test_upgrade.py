@@ -11,7 +11,9 @@ import msgspec
 import pytest
 
 from blindtune.client import Client
+from blindtune.protocol.records import RoundReleased, decode_record
 from blindtune.site.runtime.status import read_status
+from blindtune.store.archive import iterate_log_entries
 from blindtune.store.etcd.process import find_etcd_program
 from tests.upgrade.processes import (
     REPLICA_NAMES,
@@ -21,14 +23,14 @@ from tests.upgrade.processes import (
     Processes,
 )
 
-EXACT_FIELDS = ("outcome", "cohort", "cohort_size", "opened_time", "closed_time", "params")
+EXACT_FIELDS = ("cohort", "cohort_size", "opened_time", "closed_time", "params")
 
 
-@pytest.fixture
-def expected(tmp_path, monkeypatch):
+@pytest.fixture(params=["cf0e848", "d339344"])
+def expected(request, tmp_path, monkeypatch):
     """Unpack the fixture into the working directory, and return what its release reported."""
     monkeypatch.chdir(tmp_path)
-    with tarfile.open(Path(__file__).with_name("cf0e848.tar.xz")) as archive:
+    with tarfile.open(Path(__file__).with_name(f"{request.param}.tar.xz")) as archive:
         archive.extraction_filter = lambda member, path: member
         archive.extractall()
     if find_etcd_program().version > (3, 5):  # It cannot open the data of etcd 3.4.
@@ -42,9 +44,13 @@ def expected(tmp_path, monkeypatch):
 
 def assert_results_are_unchanged(client, name, expected_export):
     export = msgspec.json.decode(msgspec.json.encode(client.export_study(name)))
-    evaluations = {(each["trial"], each["epochs"]): each for each in export["evaluations"]}
+    evaluations = {(row["trial"], row["epochs"]): row for row in export["evaluations"]}
     for before in expected_export["evaluations"]:
         after = evaluations[before["trial"], before["epochs"]]
+        if before["outcome"] in ("open", "waiting"):
+            assert after["outcome"] in ("promoted", "pruned", "completed")
+        else:
+            assert after["outcome"] == before["outcome"]
         if before["outcome"] != "open":
             assert [after[key] for key in EXACT_FIELDS] == [before[key] for key in EXACT_FIELDS]
             for key in ("mean", "noise_sd"):
@@ -52,7 +58,7 @@ def assert_results_are_unchanged(client, name, expected_export):
     return export
 
 
-def test_a_consortium_of_cf0e848_keeps_its_results_and_finishes_its_study(expected, run_cli):
+def test_a_consortium_of_a_release_keeps_its_results_and_finishes_its_study(expected, run_cli):
     exports = expected["exports"]
     for name in SITE_NAMES:
         assert read_status(Path("data", name)).rho_spent == expected["rho_spent"][name]
@@ -75,6 +81,12 @@ def test_a_consortium_of_cf0e848_keeps_its_results_and_finishes_its_study(expect
         processes.stop_members(*SITE_NAMES)
         client.download_log("exported-log")
 
+    events = [
+        decode_record(entry.payload).event for entry in iterate_log_entries(Path("exported-log"))
+    ]
+    released_ids = {event.round_id for event in events if isinstance(event, RoundReleased)}
+    if "committed_round_ids" in expected:  # The fixture of cf0e848 does not list them.
+        assert set() < set(expected["committed_round_ids"]) <= released_ids
     assert not Path("wrong-checkpoint").exists()
     for name in SITE_NAMES:
         status = read_status(Path("data", name))
