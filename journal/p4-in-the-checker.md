@@ -54,7 +54,7 @@ reports each when its fix is removed.
 - *Roster change.* A site cannot verify that an evaluation was never committed under the old roster; only an honest site in
   both quorums can. Two rosters' quorums need not share one: K can drop, sites can be replaced, and a restore from a backup
   forgets commits. Carrying an evaluation over would let a lying coordinator release it twice. A site that has installed the new
-  roster therefore no longer responds for the old one's evaluations. An operator who wants none abandoned pauses the studies first.
+  roster therefore no longer responds for the old one's evaluations. New ids later closed most of this gap (trials-across-rosters.md).
 
 ## What the first sweeps found
 
@@ -112,7 +112,7 @@ The checker reports all three as violations. The seeded schedules include them t
 
 | Count | Case |
 |---|---|
-| `gap_roster_change` | A roster changes without a pause, and ends open evaluations |
+| `gap_sites_left_committed_round` | A roster changes, and fewer than K sites of a committed round stay on the old one to finish it (trials-across-rosters.md) |
 | `gap_lacks_shares` | A committed round loses sites, and only sites that restarted after its preparation would complete K |
 | `gap_short_deadline` | `deadline_base_seconds` is below 10 with a failover or degraded links, or below 2 s + 6 round trips |
 
