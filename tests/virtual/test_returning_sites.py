@@ -25,13 +25,13 @@ DROPOUTS = range(8, 12)
 STUDY_FIELDS = {"trial_count": 1, "rung_epochs": (1,)}
 
 
-def build_returning_site_cluster(absence_kind, has_failover):
+def build_returning_site_cluster(absence_kind, has_failover, base_seconds=10.0):
     """Site 0 is back for the only trial. One of 12 sites is too few to make a round stale."""
     scenario = build_scenario(
         site_count=12,
         minimum_cohort_size=8,
-        # The closing window begins at once, so the leader does not wait for a later round.
-        studies=(build_study_spec(**STUDY_FIELDS, deadline_base_seconds=10.0),),
+        # With 10 s, the closing window begins at once, and the leader awaits no later round.
+        studies=(build_study_spec(**STUDY_FIELDS, deadline_base_seconds=base_seconds),),
         faults=(absence_kind(at_seconds=0.85, duration_seconds=0.2, sites=(0, 1)),),
         latency=0.3,
         training_seconds=(0.01,) * 12,
@@ -64,8 +64,12 @@ def build_returning_site_cluster(absence_kind, has_failover):
 
 @pytest.mark.parametrize("has_failover", [False, True])
 @pytest.mark.parametrize("absence_kind", [ResetConnections, RestartSites])
-def test_a_site_that_is_back_when_an_evaluation_opens_has_its_shares(absence_kind, has_failover):
-    verdict = run_without_failures(build_returning_site_cluster(absence_kind, has_failover))
+@pytest.mark.parametrize("base_seconds", [10.0, 16.0])
+def test_a_site_that_is_back_when_an_evaluation_opens_has_its_shares(
+    absence_kind, has_failover, base_seconds
+):
+    cluster = build_returning_site_cluster(absence_kind, has_failover, base_seconds)
+    verdict = run_without_failures(cluster)
     assert (verdict.counts["abandoned"], verdict.counts["study_completed"]) == (0, 1)
 
 
