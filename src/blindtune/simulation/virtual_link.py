@@ -44,6 +44,7 @@ class VirtualLink:
 
     def enqueue_message(self, direction: int, byte_count: int) -> float:
         """Return the arrival time of a message that is sent now."""
+        idle_time, now = self._idle_times[direction], self._loop.now
         seconds = (byte_count + _FRAME_BYTES) / self.conditions.bytes_per_second
-        self._idle_times[direction] = max(self._idle_times[direction], self._loop.now) + seconds
-        return self._idle_times[direction] + self.conditions.delay_seconds
+        self._idle_times[direction] = idle_time = (idle_time if idle_time > now else now) + seconds
+        return idle_time + self.conditions.delay_seconds

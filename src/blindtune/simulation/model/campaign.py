@@ -1,6 +1,7 @@
 """Connects the production leader, rounds and search to modelled sites, and applies the faults."""
 
 import contextlib
+import functools
 import random
 from collections.abc import Callable, Sequence
 from typing import Any
@@ -34,6 +35,13 @@ from blindtune.site.runtime.result_batcher import compute_report_interval
 _TICKS_PER_EPOCH = 20
 # Before the scenario's time 0, the sites are synchronized and the first rounds are prepared.
 _STARTUP_ROUND_TRIPS, _STARTUP_SECONDS = 4, 2.0
+
+
+def _answer_and_refit(worker: ProposalWorker, request: ProposalRequest) -> ProposalResult:
+    """A production worker runs the deferred step while it is idle."""
+    result = worker.answer_request(request)
+    worker.run_deferred_step()
+    return result
 
 
 class ModelCampaign(FaultInjector):
@@ -80,7 +88,7 @@ class ModelCampaign(FaultInjector):
             self._network,
             roster,
             PlainAggregation(self.sites.queues, by_name, round_rng),
-            answer_request or ProposalWorker().answer_request,
+            answer_request or functools.partial(_answer_and_refit, ProposalWorker()),
             tick_seconds,
             leader_costs or LeaderCosts(),
         )

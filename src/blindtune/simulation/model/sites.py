@@ -140,14 +140,18 @@ class ModelSites:
             if self._declines or (queues.has_changed & queues.has_leader).any():
                 self._send_reports(self._next_report_time)
         for indices, barrier in barriers:
-            bitmaps = pack_rows(
-                queues.select_pending(barrier.evaluation_ids, self._last_report_time)
-            )
-            answers = [
-                ([index], messages.BarrierAnswer(barrier.barrier_index, bitmaps[index].tobytes()))
-                for index in indices
-            ]
+            answers = self._answer_barrier(indices, barrier)
             self._network.send_messages(TO_REPLICA, replica_index, answers)
+
+    def _answer_barrier(self, indices: list[int], barrier: messages.Barrier) -> AddressedMessages:
+        is_pending = self.queues.select_pending(barrier.evaluation_ids, self._last_report_time)
+        senders: dict[bytes, list[int]] = {}
+        for index, bitmap in zip(indices, pack_rows(is_pending[indices]), strict=True):
+            senders.setdefault(bitmap.tobytes(), []).append(index)
+        return [
+            (indices, messages.BarrierAnswer(barrier.barrier_index, bitmap))
+            for bitmap, indices in senders.items()
+        ]
 
     def _finish_trainings(self) -> None:
         if self.queues.get_next_finish_time() <= self._loop.now:
