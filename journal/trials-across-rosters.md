@@ -1,4 +1,4 @@
-# Waiting trials across a roster change
+# Trials across a roster change
 
 ## Problem
 
@@ -31,3 +31,37 @@ earlier version. This needs one of the first K sites to have seen a lost entry. 
 The 264 seeds below 3,000 of `tests.deterministic` that schedule a roster change all pass. The promise checker first
 reported the decision of a renumbered trial as one without a total. It now attributes that decision to the
 earlier id, and requires the trial to reappear waiting, at the same rung.
+
+## Open evaluations
+
+Without a pause, a change still abandoned every open evaluation, which P4 does not allow.
+
+**Uncommitted ones** now get new ids too. No site has revealed a share for them, so no total exists. They become offers
+again, because sites may take days to restart: this is the one case in which a deadline is replaced. A site refunds the old id
+unless a plan had it. In that case the evaluation is charged twice, to the sites and to the study.
+
+**Committed ones** cannot get a new id: the coordinator may have their shares, and two cohorts could differ by just the revoked site.
+
+| Option | Result |
+|---|---|
+| Abandon them | Safe, but a busy campaign always has committed rounds |
+| Start the same settings as a new trial | Not built: it is a second total under another name |
+| Drain the rounds when a replica stops | Not built: a kill skips it |
+| Let sites answer for the old roster under the new one | Not built: sites would keep both rosters, and accept confirmations from revoked sites |
+| **Adopt the roster after the rounds end** | The new leader first leads under the logged roster, and plans nothing. It waits at most 10 s, and not at all once fewer than K sites can still run that roster. |
+
+A committed round is still lost if its sites switch before the new leader has finished it. The checker reports that, and the
+seeds count it as `gap_sites_left_committed_round`. Their sites restart within 2 s of the replicas, often before the election ends.
+Any other unexcused abandonment at a roster change fails a seed.
+
+| The 329 seeds below 3,000 with a roster change | Before | After |
+|---|---|---|
+| Abandoned, for any cause | 1,500 | 537 |
+| Abandoned at the change, and not excused | 411 | 30 |
+
+Two first guesses were wrong:
+
+- The log need not remember the charges of an aborted plan's old id. Five seeds broke P2, because a site that had lost its disk
+  did not get them back. `CampaignState.former_charges` keeps them.
+- The hash in `Hello` detects every restore. A site can confirm a round without receiving another update, so its hash matches a
+  backup that lacks the commit. `Hello` now also lists the site's locks of the earlier version.

@@ -35,6 +35,8 @@ class StudyCatalog:
         self.min_weights: FloatArray = np.zeros(0)
         self.reported_metric_counts: IntArray = np.zeros(0, np.int64)
         self.dataset_names: AnyArray = np.zeros(0, object)
+        self._codes_by_dataset: dict[str, int] = {}
+        self._dataset_codes: IntArray = np.zeros(0, np.int64)
 
     def add_study(self, terms: StudyTerms) -> None:
         """Append a study. A record cap of 1 stands for none, as it gives equal weights."""
@@ -52,12 +54,16 @@ class StudyCatalog:
         metric_count = len(terms.reported_metrics)
         self.reported_metric_counts = np.append(self.reported_metric_counts, metric_count)
         self.dataset_names = np.append(self.dataset_names, np.array([terms.dataset], object))
+        code = self._codes_by_dataset.setdefault(terms.dataset, len(self._codes_by_dataset))
+        self._dataset_codes = np.append(self._dataset_codes, code)
 
     def group_by_dataset(self, study_indices: IntArray) -> list[tuple[str, IntArray]]:
         """Return the name of each dataset of these studies, with its indices in `study_indices`."""
-        names = self.dataset_names
-        used_names = sorted(set(names[np.flatnonzero(np.bincount(study_indices))]))
-        return [(name, np.flatnonzero((names == name)[study_indices])) for name in used_names]
+        codes = self._dataset_codes[study_indices]
+        pairs = (
+            (name, np.flatnonzero(codes == code)) for name, code in self._codes_by_dataset.items()
+        )
+        return sorted(pair for pair in pairs if len(pair[1]))
 
     def get_total_noise(self, study_indices: IntArray, evaluation_ids: IntArray) -> FloatArray:
         """Return the guaranteed noise of each evaluation's total."""
