@@ -74,6 +74,7 @@ def run_waiting_for_all(settings: RunSettings, objective: Objective) -> StudyTra
 
     def answer_request(request: ProposalRequest) -> ProposalResult:
         result = worker.answer_request(request)
+        worker.run_deferred_step()
         steps = replace(
             result.advice.steps, is_complete=np.ones(len(result.advice.steps), np.bool_)
         )

@@ -32,7 +32,7 @@ def plan_rungs(gains: list[float], precision: float = np.inf) -> IntArray:
 
 @pytest.mark.parametrize("rung", [1, 2, 3])
 def test_rung_with_much_higher_gains_gets_most_epochs(rung: int) -> None:
-    rungs = plan_rungs([100.0 if each == rung else 1.0 for each in (1, 2, 3)])
+    rungs = plan_rungs([100.0 if other == rung else 1.0 for other in (1, 2, 3)])
     epochs = np.bincount(rungs, minlength=4) * ADDED_EPOCHS
     assert epochs[rung] > 0.8 * epochs[1:].sum()
     assert epochs[0] == TRIAL_COUNT

@@ -48,7 +48,7 @@ def test_trial_without_a_release_is_not_ranked() -> None:
 
 
 class TwoPeaks:
-    """An exact surrogate. Its peaks are closer than a young niche may be to another one."""
+    """An exact surrogate. Its peaks are closer than a new niche may be to another one."""
 
     space = SearchSpace({name: {"type": "float", "low": 0.0, "high": 1.0} for name in "abcdef"})
     encoder = FeatureEncoder(space)
@@ -67,18 +67,18 @@ def measure_peak_distance(seed: int) -> float:
     codes = surrogate.space.sample_codes(rng, 200)
     ranked_codes = codes[np.argsort(-surrogate.predict_values(codes))]
     niches = Niches(surrogate.space, surrogate)
-    niches.update_centers(ranked_codes, 1, rng)
+    niches.update_centers(ranked_codes, rng)
     if surrogate.predict_values(niches.centers).max() >= -0.1:
         return np.inf  # A start on the narrow peak does not count.
-    for _ in range(60):
-        niches.count_trials(np.arange(len(niches.ages)).repeat(10))
-        niches.update_centers(ranked_codes, 2, rng)
+    for _ in range(40):
+        niches.update_centers(ranked_codes, rng)
+        niches.trial_counts += 15
     return float(np.abs(niches.centers[:2] - surrogate.peaks[::-1]).max())
 
 
-def test_young_niche_reaches_a_narrow_peak_near_the_leader() -> None:
-    """Half of all seeds reach both peaks, so a single seed would test its own luck."""
-    assert sum(measure_peak_distance(seed) < 0.02 for seed in range(16)) >= 3
+def test_new_niche_reaches_a_narrow_peak_near_the_incumbent() -> None:
+    """Most seeds reach both peaks, so a single seed would test its own luck."""
+    assert sum(measure_peak_distance(seed) < 0.02 for seed in range(8)) >= 4
 
 
 def test_recommendation_is_good_before_the_last_rung_has_a_release() -> None:

@@ -106,7 +106,11 @@ def test_limit_ends_the_study_confirmed(fields: dict, precision: float, end_reas
 def test_plateau_does_not_end_a_study_that_improves(concurrent_trials: int, seed: int) -> None:
     objective = SmoothBowl(SITE_COUNT, seed)
     study = run_study(
-        objective, trial_count=80, concurrent_trials=concurrent_trials, plateau_trials=12, seed=seed
+        objective,
+        trial_count=60 + 3 * concurrent_trials,
+        concurrent_trials=concurrent_trials,
+        plateau_trials=12,
+        seed=seed,
     )
     assert len(study.get_results().codes) > MIN_MODELED_TRIAL_COUNT + 12
     assert study.compute_final_score() > study.compute_true_scores(range(13)).max()
@@ -182,9 +186,9 @@ def test_enqueued_run_first_and_the_baseline_is_confirmed(sampler: str) -> None:
 def test_search_finds_a_cliff_that_only_the_slowest_site_has() -> None:
     study = run_study(Hill(cliff=0.55), trial_count=150, concurrent_trials=16)
     assert study.compute_final_score() > 0.87
-    control = run_study(Hill(), trial_count=150, concurrent_trials=16).get_results()
-    assert control.is_complete[control.outcomes != Outcome.NOT_STARTED].mean() < 0.3
-    assert study.get_results().is_complete.sum() > control.is_complete.sum()
+    results = study.get_results()
+    assert results.is_complete[results.outcomes != Outcome.NOT_STARTED].mean() < 0.3
+    assert results.is_complete[~results.is_confirmation].any(axis=0)[:3].all()
 
 
 def test_related_source_helps_and_misleading_source_does_no_harm() -> None:

@@ -6,20 +6,17 @@ from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
 from blindtune.search.model.forecast import Forecast
 from blindtune.search.model.surrogate import Surrogate
-from blindtune.search.mutation import sample_neighbors
+from blindtune.search.mutation import SAMPLE_SIZE, redraw_points, sample_neighbors
 
-# The first parents are this many of the best trials.
+# Each generation has this many parents, and as many candidates that are drawn at random.
 PARENT_COUNT = 16
 GENERATION_COUNT = 2
-# Each generation has this many candidates, plus this many per requested proposal.
-BASE_CANDIDATE_COUNT = 100
-CANDIDATES_PER_PROPOSAL = 4
-# One in this many candidates becomes a parent, and one in this many is drawn uniformly.
-SELECTION_RATIO = 8
 # The expected improvement is multiplied by `Forecast.information` to this power.
-INFORMATION_POWER = 0.4
-# The factor of the standard deviations in the expected improvement.
-EXPLORATION = 1.3
+INFORMATION_POWER = 0.5
+# This share of the batches are jumps: they redraw a random part of a good configuration's settings.
+JUMP_BATCH_FRACTION = 0.25
+# The factor of the standard deviations in a jump's expected improvement or upper bound.
+JUMP_SDS = 6.0
 # A setting at a bound lowers the logarithm of a gain by this much, over the number of trials.
 BOUND_PENALTY = 40.0
 # The penalty is this power of the distance from the center, so it spares the inner two thirds.
@@ -28,12 +25,12 @@ BOUND_POWER = 6
 BOUND_EVIDENCE_COUNT = 5
 
 
-def compute_gains(forecast: Forecast, incumbent: float, exploration: float = 1.0) -> FloatArray:
+def compute_gains(forecast: Forecast, incumbent: float) -> FloatArray:
     """Return what each next release is worth: the augmented expected improvement.
 
     As in Huang et al. (2006), a release counts as far as it reveals the last rung's score.
     """
-    improvements = forecast.compute_improvements(incumbent, exploration)
+    improvements = forecast.compute_improvements(incumbent)
     return np.asarray(improvements * forecast.information**INFORMATION_POWER)
 
 
@@ -43,14 +40,14 @@ def search_candidates(
     ranked_codes: FloatArray,
     count: int,
     rng: np.random.Generator,
-    exploration: float | None = None,
 ) -> FloatArray:
     """Return candidates, of which the first `count` form a diverse batch.
 
     An evolution raises their expected improvement over the best of the first `ranked_codes`.
     """
-    exploration = exploration or EXPLORATION
-    size = BASE_CANDIDATE_COUNT + CANDIDATES_PER_PROPOSAL * count
+    is_jump = rng.random() < JUMP_BATCH_FRACTION
+    exploration = JUMP_SDS if is_jump else 1.0
+    size = SAMPLE_SIZE + 4 * count
     parents = ranked_codes[:PARENT_COUNT]
     forecast = surrogate.forecast_codes(parents)
     best = forecast.compute_values().argmax()
@@ -59,17 +56,18 @@ def search_candidates(
     codes, improvements = parents[[best]], np.zeros(1)
     for _ in range(GENERATION_COUNT):
         points = sample_neighbors(space, rng.choice(parents, size), rng)
-        rng.random(out=points[: size // SELECTION_RATIO])
-        children = space.convert_from_unit(points)
+        rates = is_jump * rng.random((size, 1))
+        rates[:PARENT_COUNT] = 1.0
+        children = space.convert_from_unit(redraw_points(space, points, rates, rng))
         gains = _compute_feasible_improvements(
             surrogate.forecast_codes(children), incumbent, exploration
         )
-        gains *= weigh_bounds(space, children, ranked_codes)
+        gains *= weigh_bounds(space, children, ranked_codes) ** (not is_jump)
         codes, improvements = np.vstack([codes, children]), np.r_[improvements, gains]
         rows = np.argsort(-improvements)[: size // 2]
         codes, improvements = codes[rows], improvements[rows]
-        parents = codes[: size // SELECTION_RATIO]
-    weights = weigh_bounds(space, codes, ranked_codes)
+        parents = codes[:PARENT_COUNT]
+    weights = weigh_bounds(space, codes, ranked_codes) ** (not is_jump)
     batch = _select_batch(surrogate, codes, weights, incumbent, count, exploration)
     return np.vstack([batch, codes])
 

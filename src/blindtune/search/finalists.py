@@ -92,7 +92,7 @@ class Finalists:
 
     def _select_codes(self, ranking: Ranking, count: int) -> FloatArray:
         """Return up to `count` codes: the best, the baseline, then the likeliest to be better."""
-        improvements = ranking.forecast.compute_improvements(ranking.incumbent)
+        improvements = ranking.forecast.compute_improvements(ranking.incumbent_mean)
         rows = np.r_[0, np.argsort(-improvements, kind="stable")]
         codes = self._history.codes[ranking.trials[rows[ranking.forecast.risks[rows] < 1]]]
         codes = np.vstack([codes[:1], encode_baseline(self._spec), codes[1:]])

@@ -64,7 +64,7 @@ class History:
         others = [
             scores[scores > low] for scores, low in zip(self.scores.T, cutoffs.T, strict=True)
         ]
-        medians = np.maximum.accumulate([np.median(each) if len(each) else 0.0 for each in others])
+        medians = np.maximum.accumulate([np.median(row) if len(row) else 0.0 for row in others])
         return np.asarray(is_worst & (3 * cutoffs < medians))
 
     @cached_property

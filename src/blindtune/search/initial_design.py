@@ -7,20 +7,17 @@ import numpy as np
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
 from blindtune.search.model.features import Predictor
-
-# Each row's offsets from the center of the space are multiplied by a scale from 0 to this value.
-MAX_SCALE = 1.2
-# With earlier studies, half of the rows are their choice among this many.
-WARM_START_CANDIDATE_COUNT = 100
+from blindtune.search.mutation import SAMPLE_SIZE
 
 
 def sample_initial_codes(
     space: SearchSpace, predictors: Sequence[Predictor], count: int, rng: np.random.Generator
 ) -> FloatArray:
+    """Return `count` codes. With `predictors`, half of them are their choice from a sample."""
     codes = _sample_hypercube(space, count, rng)
     if predictors:
         for row in np.flatnonzero(rng.integers(2, size=count)):
-            candidates = _sample_hypercube(space, WARM_START_CANDIDATE_COUNT, rng)
+            candidates = _sample_hypercube(space, SAMPLE_SIZE, rng)
             predict = predictors[int(rng.integers(len(predictors)))]
             codes[row] = candidates[predict(candidates).argmax()]
     return codes
@@ -30,10 +27,10 @@ def _sample_hypercube(space: SearchSpace, count: int, rng: np.random.Generator) 
     """Return a Latin hypercube (McKay et al., 1979) whose rows have stratified scales.
 
     Uniform points in many dimensions all have about the same distance from the center, so they do
-    not identify the curvature. Here the rows range from the center to the settings' bounds, where
-    they are clipped. Categorical settings are not scaled.
+    not identify the curvature. Here the rows range from the center to the settings' bounds.
+    Categorical settings are not scaled.
     """
     intervals = rng.permuted(np.tile(np.arange(count), (1 + len(space.names), 1)), axis=1).T
     points = (intervals + rng.random(intervals.shape)) / count
-    scales = np.where(space.choice_counts > 0, 1.0, MAX_SCALE * points[:, :1])
-    return space.convert_from_unit(np.clip(0.5 + scales * (points[:, 1:] - 0.5), 0.0, 1.0))
+    scales = np.where(space.choice_counts > 0, 1.0, points[:, :1])
+    return space.convert_from_unit(0.5 + scales * (points[:, 1:] - 0.5))

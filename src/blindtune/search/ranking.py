@@ -1,4 +1,4 @@
-"""Ranks a study's trials by their forecasts: which lead, which to promote and which to prune."""
+"""Ranks a study's trials by their forecasts: the incumbent, the promotions and the prunes."""
 
 from typing import NamedTuple
 
@@ -11,11 +11,9 @@ from blindtune.search.history import History
 from blindtune.search.model.forecast import Forecast, TrialModel
 
 # The forecasts of this many of the best trials are kept up to date.
-CONTENDER_COUNT = 32
-# Leaders are ordered by their mean less this many standard deviations.
-CAUTION_SDS = 0.5
-# What a failure loses for a leader, which unlike a proposal teaches nothing by failing.
-LEADER_FAILURE_LOSS = 15.0
+UPDATED_TRIAL_COUNT = 32
+# Trials are ranked by their mean less this many standard deviations.
+LOWER_BOUND_SDS = 0.5
 # A waiting trial is pruned if its mean plus this many standard deviations is below the best mean.
 PRUNING_SDS = 6.0
 # The waiting trials of a rung are limited to the larger of this and a third of `concurrent_trials`.
@@ -27,7 +25,7 @@ class Ranking(NamedTuple):
 
     Attributes:
         trials: Every waiting trial, and the best of the others.
-        scores: For every trial of the study, the cautious score of its latest forecast, or -inf.
+        scores: For every trial of the study, the lower bound of its latest forecast, or -inf.
     """
 
     trials: IntArray
@@ -35,7 +33,7 @@ class Ranking(NamedTuple):
     scores: FloatArray
 
     @property
-    def incumbent(self) -> float:
+    def incumbent_mean(self) -> float:
         return float(self.forecast.means[0])
 
 
@@ -55,7 +53,7 @@ class Ranker:
 
     def __init__(self, model: TrialModel) -> None:
         self._model = model
-        self._leader = 0
+        self._incumbent = 0
         self._scores: FloatArray = np.zeros(0)
         self._release_counts: IntArray = np.zeros(0, dtype=np.int64)
 
@@ -71,16 +69,16 @@ class Ranker:
         is_selected[history.find_trials(Outcome.WAITING)] = True
         is_eligible = history.release_counts > 0
         order = np.argsort(-self._scores)
-        is_selected[order[is_eligible[order]][:CONTENDER_COUNT]] = True
+        is_selected[order[is_eligible[order]][:UPDATED_TRIAL_COUNT]] = True
         trials = np.flatnonzero(is_selected & is_eligible)
-        self._model.set_reference(history.codes[self._leader])
+        self._model.set_reference(history.codes[self._incumbent])
         forecast = self._model.forecast_trials(trials)
         forecast.risks[(history.has_failed[trials] | history.has_diverged[trials]).any(axis=1)] = 1
-        values = forecast.means - LEADER_FAILURE_LOSS * forecast.risks - CAUTION_SDS * forecast.sds
+        values = forecast.compute_values() - LOWER_BOUND_SDS * forecast.sds
         values[forecast.risks == 1] = -np.inf
         self._scores[trials] = self._model.convert_to_scores(values)
         order = np.argsort(-values, kind="stable")
-        self._leader = int(trials[order[0]])
+        self._incumbent = int(trials[order[0]])
         return Ranking(
             trials[order], Forecast(*(column[order] for column in forecast)), self._scores
         )
@@ -95,11 +93,11 @@ def queue_promotions(
     forecast = ranking.forecast
     # Relative to itself the incumbent is certain, so without its own variance it would never run.
     sds = np.hypot(forecast.relative_sds, forecast.sds)
-    gains = compute_gains(forecast._replace(relative_sds=sds), ranking.incumbent)
-    is_kept = forecast.means + PRUNING_SDS * forecast.relative_sds >= ranking.incumbent
+    gains = compute_gains(forecast._replace(relative_sds=sds), ranking.incumbent_mean)
+    is_kept = forecast.means + PRUNING_SDS * forecast.relative_sds >= ranking.incumbent_mean
     is_kept &= (forecast.risks < 1) & np.isin(ranking.trials, waiting)
     rows = np.flatnonzero(is_kept)[np.argsort(-gains[is_kept], kind="stable")]
     limit = max(MIN_WAITING_COUNT, concurrent_trials // 3)
     rungs = history.release_counts[ranking.trials[rows]]
     queues = [rows[rungs == rung][:limit] for rung in range(history.rung_count)]
-    return Promotions([ranking.trials[each] for each in queues], [gains[each] for each in queues])
+    return Promotions([ranking.trials[rows] for rows in queues], [gains[rows] for rows in queues])

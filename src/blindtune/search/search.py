@@ -19,10 +19,8 @@ from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.proposals import MIN_MODELED_TRIAL_COUNT, Proposer
 from blindtune.search.ranking import Promotions, Ranker, Ranking, queue_promotions
 from blindtune.search.results import StudyResults
+from blindtune.search.tournaments import MIN_TRIAL_COUNT
 from blindtune.search.warm_start import Source, fit_predictors
-
-# A new instance that finds this many releases answers without a surrogate until it has fitted one.
-MIN_COLD_RELEASE_COUNT = 500
 
 
 class Search:
@@ -98,14 +96,17 @@ class Search:
         return True
 
     def _plan_cold_steps(self, history: History, limits: SearchLimits) -> Steps | None:
-        """Return all requested steps without a surrogate, or None if one must be fitted now."""
+        """Return all requested steps without a surrogate, or None if one must be fitted now.
+
+        A new instance of a large study does so until `concurrent_trials` further releases.
+        """
         is_confirming = limits.repeat_request or history.results.is_confirmation[-1:].any()
         if self._surrogate is None or self._surrogate.version or is_confirming:
             return None
         release_count = int(history.release_counts.sum())
         self._first_release_count = first_count = min(self._first_release_count, release_count)
         is_overdue = release_count >= first_count + self._spec.concurrent_trials
-        if first_count < MIN_COLD_RELEASE_COUNT or is_overdue:
+        if first_count < MIN_TRIAL_COUNT or is_overdue:
             return None
         ranking = Ranker(Extrapolation()).rank_trials(history)
         waiting = np.setdiff1d(history.find_trials(Outcome.WAITING), limits.queued.trials)
@@ -136,9 +137,7 @@ class Search:
             trials[rungs == rung] = promotions.trials[rung][: np.count_nonzero(rungs == rung)]
         codes = np.zeros((len(rungs), len(self._space.names)))
         codes[rungs == 0], codes[rungs > 0] = new_codes, history.codes[trials[rungs > 0]]
-        is_complete = select_complete(
-            rungs, ordinals, self._spec.rung_epochs, self._model.cohort_bias
-        )
+        is_complete = select_complete(rungs, ordinals, self._spec.rung_epochs)
         steps = Steps(trials, rungs, codes, is_complete, np.zeros(len(rungs), dtype=np.bool_))
         return steps, EndReason.SPACE_EXHAUSTED if is_exhausted else budget.find_end_reason()
 

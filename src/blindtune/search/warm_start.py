@@ -16,9 +16,8 @@ from blindtune.schema.study import StudySpec
 from blindtune.search.history import History
 from blindtune.search.model.features import FeatureEncoder, Predictor
 from blindtune.search.model.surrogate import Surrogate
+from blindtune.search.mutation import SAMPLE_SIZE
 from blindtune.search.results import StudyResults
-
-_REFERENCE_SAMPLE_SIZE = 256
 
 Source = tuple[StudySpec, StudyResults]
 
@@ -40,7 +39,7 @@ def _fit_predictor(spec: StudySpec, history: History, space: SearchSpace) -> Pre
     def predict_values(codes: FloatArray) -> FloatArray:
         return surrogate.predict_values(codes)
 
-    reference = predict_values(space.sample_codes(np.random.default_rng(0), _REFERENCE_SAMPLE_SIZE))
+    reference = predict_values(space.sample_codes(np.random.default_rng(0), SAMPLE_SIZE))
     center, scale = reference.mean(), reference.std() + 1e-9
     return lambda codes: np.asarray((predict_values(codes) - center) / scale)
 

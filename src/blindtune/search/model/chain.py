@@ -12,16 +12,12 @@ from blindtune.search.model.kernel import Points
 from blindtune.search.model.posterior import Prediction
 from blindtune.search.model.rung_model import RungModel
 
-# The mean and the standard deviation of the inputs' coefficients. The second rung's slope has a
-# wider prior, because first-rung scores often predict little.
-SECOND_SLOPE_PRIOR = (0.9, 0.5)
-SLOPE_PRIOR = (1.0, 0.25)
-DEVIATION_PRIOR = (1.0, 0.5)
+# The prior standard deviation of the inputs' coefficients. Twice this applies to the deviation, and
+# to the second rung's slope, because first-rung scores often predict little.
+COEFFICIENT_SD = 0.25
 # A gain is expected to continue only as far as the first two rungs agree: the prior mean of its
-# coefficient is the second rung's slope less this offset, from 0 to this limit.
+# coefficient is the second rung's slope less this offset, from 0 to 1.
 GAIN_SLOPE_OFFSET = 0.55
-MAX_GAIN_MEAN = 0.7
-GAIN_SD = 0.3
 
 
 class RungChain:
@@ -30,16 +26,15 @@ class RungChain:
     def __init__(self, encoder: FeatureEncoder, rung_count: int) -> None:
         self.models = [RungModel(encoder, np.zeros((0, 2)), None)]
         for rung in range(1, rung_count):
-            priors = [SLOPE_PRIOR, DEVIATION_PRIOR, (0.0, GAIN_SD)]
-            if rung == 1:
-                priors = [SECOND_SLOPE_PRIOR, DEVIATION_PRIOR]
-            self.models.append(RungModel(encoder, np.array(priors), self.models[-1]))
+            sds = COEFFICIENT_SD * np.array([1 + (rung == 1), 2, 1])
+            priors = np.column_stack([[1, 1, 0], sds])[: rung + 1]
+            self.models.append(RungModel(encoder, priors, self.models[-1]))
 
     def adapt_gain_prior(self, rung: int) -> None:
         """Call this after the lower rungs' `fit_releases`, and before that of `rung`."""
         if rung > 1 and self.models[rung - 1].is_rebuilt:
             mean = self.models[1].input_coefficients[0] - GAIN_SLOPE_OFFSET
-            self.models[rung].prior_means[-1] = np.clip(mean, 0.0, MAX_GAIN_MEAN)
+            self.models[rung].prior_means[-1] = np.clip(mean, 0.0, 1.0)
 
     def predict_inputs(self, points: Points, deviations: FloatArray, rung: int) -> FloatArray:
         return _build_inputs(self.predict_rungs(points, deviations, 0, rung)[0], deviations)

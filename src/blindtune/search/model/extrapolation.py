@@ -5,18 +5,16 @@ import numpy as np
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.search.history import History
 from blindtune.search.model.forecast import Forecast
-from blindtune.search.model.likelihood import OFFSET_VARIANCE_PRIOR
+from blindtune.search.model.likelihood import MEDIAN_OFFSET_VARIANCE
 
 
 class Extrapolation:
     """Adds the mean gain of the remaining rungs to a trial's latest score."""
 
-    cohort_bias = 0.0
-
     def update_model(self, history: History) -> None:
         self._history = history
         self.group_offsets: FloatArray = np.zeros(len(history.population_shares))
-        self.group_sds: FloatArray = self.group_offsets + np.sqrt(OFFSET_VARIANCE_PRIOR[0])
+        self.group_sds: FloatArray = self.group_offsets + np.sqrt(MEDIAN_OFFSET_VARIANCE)
         self._scores = np.where(history.is_precise, history.scores, np.nan)
         gains = np.diff(self._scores, axis=1)
         counts = np.count_nonzero(~np.isnan(gains), axis=0)

@@ -16,9 +16,8 @@ RUNG_PRIOR_SD = 3.0
 SQUARE_PRIOR_SDS = (3.0, 10.0, 100.0)
 # Predictions move a cliff by this distance in unit coordinates: a marginally unstable run survives
 # the rungs that most labels come from.
-CLIFF_MARGIN = 0.02
-_FIRST_NEWTON_STEP_LIMIT = 12
-_NEWTON_STEP_LIMIT = 4
+CLIFF_MARGIN = 0.01
+_NEWTON_STEP_LIMIT = 8
 _STEP_SIZES = 0.4 ** np.arange(8)
 
 
@@ -42,9 +41,7 @@ class FailureModel:
             return
         has_reached = rungs[:, None] >= np.arange(self._rung_count)
         design = np.hstack([self._expand_features(features), has_reached])
-        step_limit = _NEWTON_STEP_LIMIT
         if self._weights is None:
-            step_limit = _FIRST_NEWTON_STEP_LIMIT
             # Unequal intercepts let the first unit explain the most common cause.
             self._weights = np.zeros((len(self._precisions), design.shape[1]))
             self._weights[:, -self._rung_count] = -1 - 2.0 * np.arange(len(self._precisions))
@@ -52,7 +49,7 @@ class FailureModel:
             other_logits = np.delete(self._weights, unit, axis=0) @ design.T
             other_log_survival = log_expit(-other_logits).sum(axis=0)
             self._weights[unit] = _fit_unit(
-                design, has_failed, other_log_survival, precision, self._weights[unit], step_limit
+                design, has_failed, other_log_survival, precision, self._weights[unit]
             )
 
     def predict_risks(self, features: FloatArray, next_rungs: IntArray | int) -> FloatArray:
@@ -77,9 +74,8 @@ def _fit_unit(
     other_log_survival: FloatArray,
     precision: FloatArray,
     weights: FloatArray,
-    step_limit: int,
 ) -> FloatArray:
-    """Return one unit's weights after up to `step_limit` damped steps of Fisher scoring."""
+    """Return one unit's weights after some damped steps of Fisher scoring."""
 
     def compute_loss(trial_weights: FloatArray) -> tuple[float, FloatArray, FloatArray]:
         logits = design @ trial_weights
@@ -89,7 +85,7 @@ def _fit_unit(
         return 0.5 * precision @ trial_weights**2 - likelihood, logits, risks
 
     loss, logits, risks = compute_loss(weights)
-    for _ in range(step_limit):
+    for _ in range(_NEWTON_STEP_LIMIT):
         unit_risks = expit(logits)
         errors = unit_risks * (1 - has_failed / risks)
         gradient = errors @ design + precision * weights

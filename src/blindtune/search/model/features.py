@@ -9,8 +9,6 @@ from blindtune.schema.space import SearchSpace
 
 MAX_EMBEDDING_WIDTH = 16
 EMBEDDING_NORM = 0.5
-PRIOR_CURVATURE = 1.5
-PRIOR_SOURCE_WEIGHT = 1.0
 UNIFORM_SD = 12**-0.5
 
 # Maps codes to predictions with mean 0 and variance 1 over the search space.
@@ -48,12 +46,9 @@ class FeatureEncoder:
         return np.column_stack([numeric, *embedded, *predictions])
 
     def compute_prior_means(self, features: FloatArray) -> FloatArray:
-        """Return warped scores that favor the center of the space and the earlier studies."""
-        squares = features[:, : self.numeric_count] ** 2 - UNIFORM_SD**2
-        means = -PRIOR_CURVATURE * squares.sum(axis=1)
-        if self._predictors:
-            means += PRIOR_SOURCE_WEIGHT * features[:, -len(self._predictors) :].mean(axis=1)
-        return np.asarray(means)
+        """Return the earlier studies' mean prediction, or 0 without any."""
+        columns = features[:, features.shape[1] - len(self._predictors) :]
+        return np.asarray(columns.sum(axis=1) / max(len(self._predictors), 1))
 
 
 def _create_embedding(choice_count: int) -> FloatArray:

@@ -50,13 +50,10 @@ class TrialModel(Protocol):
     Attributes:
         group_offsets: Each group's expected score minus the true score, as in `History.scores`.
         group_sds: Their standard deviations.
-        cohort_bias: The variance over the settings of what the average cohort misses, relative to
-            that of what it measures.
     """
 
     group_offsets: FloatArray
     group_sds: FloatArray
-    cohort_bias: float
 
     def update_model(self, history: History) -> None:
         """Catch up with `history`, which has a release and extends the previous one."""

@@ -1,17 +1,16 @@
 """The prior covariance of one rung's Gaussian process: cohort factor x settings factor."""
 
-from collections.abc import Iterator
 from dataclasses import dataclass
 from typing import NamedTuple
 
 import numpy as np
 
-from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.arrays import AnyArray, FloatArray, IntArray
 
 # Each numeric setting has the additive terms cos(pi * order * coordinate), scaled by 2 / order.
 COSINE_ORDERS = np.arange(2, 8)
 # Blocks of this size stay in the processor's cache.
-_BLOCK_ELEMENT_COUNT = 16_000
+_BLOCK_ELEMENT_COUNT = 32_000
 
 
 class Points(NamedTuple):
@@ -36,7 +35,7 @@ def expand_terms(features: FloatArray, numeric_count: int) -> FloatArray:
     numeric = features[:, :numeric_count]
     angles = (np.pi * COSINE_ORDERS[:, None] * (numeric[:, None] + 0.5)).astype(np.float32)
     cosines = np.cos(angles) * (2 / COSINE_ORDERS[:, None])
-    return np.hstack([features, 3 * numeric**2, *cosines.swapaxes(0, 1)])
+    return np.hstack([features, 3 * numeric**2, *cosines.swapaxes(0, 1)], dtype=np.float32)
 
 
 def list_term_features(feature_count: int, numeric_count: int) -> IntArray:
@@ -56,7 +55,7 @@ class Kernel:
         nugget: The variance of a release that neither the settings nor the privacy noise explain.
         interaction_variance: Of the products of two scaled features, relative to `variance`.
         cohort_variance: Per squared cohort coordinate, relative to that of the settings factor.
-        shortfall_variance: The further variance per squared distance below the good scores.
+        shortfall_variance: The further variance per squared distance below the best score.
         offset_variance: The variance of a group's constant offset, before the warp.
     """
 
@@ -80,40 +79,29 @@ class Kernel:
 class KernelColumns:
     """The covariances with fixed `points`, whose cohort coordinates are `cohorts`.
 
-    They account for much of the search's CPU time, so they are computed in place.
+    They account for much of the search's CPU time, so they are computed in place, in float32.
     """
 
     def __init__(self, kernel: Kernel, points: Points, cohorts: FloatArray) -> None:
         self.kernel, self.points, self.cohorts = kernel, points, cohorts
         scaled = points.features * kernel.relevances
-        self._distance_factor = _expand_right_factor(scaled)
-        self._interaction_factor = np.sqrt(kernel.interaction_variance) * scaled.T
-        self._term_factor = (points.terms * kernel.term_variances).T
-        self._cohort_factor = kernel.variance * np.vstack(
-            [np.ones(len(cohorts)), kernel.cohort_variance * cohorts.T]
-        )
+        self._distance_factor = _to_single(_expand_right_factor(scaled))
+        self._interaction_factor = _to_single(np.sqrt(kernel.interaction_variance) * scaled.T)
+        self._term_factor = _to_single((points.terms * kernel.term_variances).T)
+        cohort_rows = np.vstack([np.ones(len(cohorts)), kernel.cohort_variance * cohorts.T])
+        self._cohort_factor = _to_single(kernel.variance * cohort_rows)
 
-    def compute_covariance(self, points: Points, cohorts: FloatArray) -> FloatArray:
+    def compute_covariance(self, points: Points, cohorts: FloatArray) -> AnyArray:
         """Return shape (`points`, fixed points). `cohorts` has a row per point, or one for all."""
-        covariance: FloatArray = points.terms @ self._term_factor
-        for rows, block in self._iterate_blocks(points):
-            covariance[rows] += block
-        covariance *= self._cohort_factor[0] + cohorts @ self._cohort_factor[1:]
+        covariance = self._compute_settings_factor(points)
+        covariance *= self._cohort_factor[0] + _to_single(cohorts) @ self._cohort_factor[1:]
         return covariance
 
-    def apply_weights(self, points: Points, cohorts: FloatArray, weights: FloatArray) -> FloatArray:
-        """Return `compute_covariance` times `weights`, at half of its cost."""
-        columns = (self._cohort_factor * weights).T
-        parts = points.terms @ (self._term_factor @ columns)
-        for rows, block in self._iterate_blocks(points):
-            parts[rows] += block @ columns
-        return np.asarray(parts[:, 0] + np.vecdot(parts[:, 1:], cohorts))
-
-    def _iterate_blocks(self, points: Points) -> Iterator[tuple[slice, FloatArray]]:
-        """Yield rows, and their Matern and interaction terms."""
+    def _compute_settings_factor(self, points: Points) -> AnyArray:
         scaled = points.features * self.kernel.relevances
-        left_factor = _expand_left_factor(scaled)
-        size = max(_BLOCK_ELEMENT_COUNT // len(self._term_factor.T), 1)
+        left_factor, scaled = _to_single(_expand_left_factor(scaled)), _to_single(scaled)
+        covariance: AnyArray = _to_single(points.terms) @ self._term_factor
+        size = max(_BLOCK_ELEMENT_COUNT // covariance.shape[1], 1)
         for start in range(0, len(scaled), size):
             rows = slice(start, start + size)
             distances = _take_roots(left_factor[rows] @ self._distance_factor)
@@ -124,7 +112,12 @@ class KernelColumns:
             block *= np.exp(np.negative(distances, out=distances), out=distances)
             products = np.matmul(scaled[rows], self._interaction_factor, out=distances)
             block += np.square(products, out=products)
-            yield rows, block
+            covariance[rows] += block
+        return covariance
+
+
+def _to_single(array: AnyArray) -> AnyArray:
+    return np.ascontiguousarray(array, np.float32)
 
 
 def compute_distances(rows: FloatArray) -> FloatArray:

@@ -10,21 +10,21 @@ from scipy.optimize import Bounds, minimize
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.search.model.kernel import Kernel, Points, compute_distances, list_term_features
 
-# Log-normal priors, as (median, standard deviation of the logarithm).
-RELEVANCE_PRIOR = (5.0, 0.6)  # The median is divided by the square root of the setting count.
-VARIANCE_PRIOR = (0.5, 1.4)  # In squared spreads of the rung's warped scores.
-TREND_VARIANCE_PRIOR = (0.3, 1.0)
-COSINE_VARIANCE_PRIOR = (0.06, 1.0)
-INTERACTION_VARIANCE_PRIOR = (0.03, 1.5)
-COHORT_VARIANCE_PRIOR = (1.0, 2.0)
-NUGGET_PRIOR = (0.005, 1.5)  # In squared spreads.
-SHORTFALL_VARIANCE_PRIOR = (0.005, 1.5)
-OFFSET_VARIANCE_PRIOR = (0.002, 1.5)  # Of a group's offset, in squared score ranges.
+# The median and the standard deviation of the logarithm of a relevance. The median is divided by
+# the square root of the setting count.
+RELEVANCE_PRIOR = (3.5, 0.6)
+# The medians of the variances' log-normal priors, and the standard deviation of their logarithms.
+MEDIAN_VARIANCE = 0.4  # Of the Matern term in squared spreads, and of the trend relative to that.
+MEDIAN_DETAIL_VARIANCE = 0.2  # Of the cosines. Its square is that of the interactions.
+MEDIAN_COHORT_VARIANCE = 1.0
+MEDIAN_NUGGET = 0.005  # Also that of `Kernel.shortfall_variance`.
+MEDIAN_OFFSET_VARIANCE = 0.002  # Of a group's offset, in squared score ranges.
+LOG_VARIANCE_SD = 1.5
 # The median of the variance that a rung adds, relative to the previous rung's.
 RUNG_VARIANCE_RATIO = 0.5
 # A higher rung's log medians move this fraction of the way to the previous rung's fit.
-INHERITANCE = 0.5
-EVALUATION_LIMIT = 12
+LOWER_RUNG_WEIGHT = 0.6
+EVALUATION_LIMIT = 8
 # In prior standard deviations. It keeps the covariance matrix well conditioned.
 _MAX_DEVIATION = 5.0
 _RELATIVE_JITTER = 1e-10
@@ -36,7 +36,7 @@ class Sample(NamedTuple):
     Attributes:
         cohorts: The cohort coordinates of `points`.
         noise: The variance of each target's known noise.
-        shortfalls: Each target's distance below the good ones.
+        shortfalls: Each target's distance below the best one.
         regressors: Their coefficients have standard normal priors.
         offset_design: Each target's derivative by the independent terms of the groups' offsets.
         spread: See `ScoreWarp`.
@@ -64,27 +64,27 @@ class KernelFitter:
         self._term_features = list_term_features(len(feature_settings), numeric_count)
         self._trend_count = len(feature_settings) + numeric_count
         self._setting_count = count = int(feature_settings.max()) + 1
-        priors = [
-            *[(RELEVANCE_PRIOR[0] / np.sqrt(count), RELEVANCE_PRIOR[1])] * count,
-            TREND_VARIANCE_PRIOR,
-            COSINE_VARIANCE_PRIOR,
-            VARIANCE_PRIOR,
-            NUGGET_PRIOR,
-            INTERACTION_VARIANCE_PRIOR,
-            COHORT_VARIANCE_PRIOR,
-            SHORTFALL_VARIANCE_PRIOR,
-            OFFSET_VARIANCE_PRIOR,
+        variances = [
+            MEDIAN_VARIANCE,
+            MEDIAN_DETAIL_VARIANCE,
+            MEDIAN_VARIANCE,
+            MEDIAN_NUGGET,
+            MEDIAN_DETAIL_VARIANCE**2,
+            MEDIAN_COHORT_VARIANCE,
+            MEDIAN_NUGGET,
+            MEDIAN_OFFSET_VARIANCE,
         ]
-        self._medians, self._log_sds = np.array(priors).T
-        self._centers: FloatArray = np.zeros(len(priors))
-        self.deviations: FloatArray = np.zeros(len(priors))
+        self._medians = np.r_[np.full(count, RELEVANCE_PRIOR[0] / np.sqrt(count)), variances]
+        self._log_sds = np.repeat([RELEVANCE_PRIOR[1], LOG_VARIANCE_SD], [count, len(variances)])
+        self._centers: FloatArray = np.zeros(len(self._medians))
+        self.deviations: FloatArray = np.zeros(len(self._medians))
         self._has_fitted = False
 
     def inherit_prior(self, lower: "KernelFitter") -> None:
         """Move the priors towards the fit of the previous rung, with a smaller variance."""
-        self._centers = INHERITANCE * lower.deviations
+        self._centers = LOWER_RUNG_WEIGHT * lower.deviations
         index = self._setting_count + 2
-        self._centers[index] += (1 - INHERITANCE) * lower._centers[index]
+        self._centers[index] += (1 - LOWER_RUNG_WEIGHT) * lower._centers[index]
         self._centers[index] += np.log(RUNG_VARIANCE_RATIO) / self._log_sds[index]
         if not self._has_fitted:
             self.deviations = self._centers

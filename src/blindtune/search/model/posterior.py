@@ -8,13 +8,13 @@ from typing import NamedTuple
 
 import numpy as np
 from scipy.linalg import cho_solve, cholesky
-from scipy.linalg.blas import dsyrk, dtrmm
-from scipy.linalg.lapack import dpstrf, dtrtri
+from scipy.linalg.blas import dsyrk, strmm
+from scipy.linalg.lapack import spstrf, strtri
 
 from blindtune.schema.arrays import AnyArray, FloatArray
 from blindtune.search.model.kernel import KernelColumns, Points
 
-_RANK_TOLERANCE = 1e-9
+_RANK_TOLERANCE = 1e-6
 
 
 class Prediction(NamedTuple):
@@ -24,6 +24,7 @@ class Prediction(NamedTuple):
         basis: One row per point. Inner products give the prior covariance that the inducing
             points explain.
         spreads: One row per point. Inner products give the posterior covariance of that part.
+            Without the last k columns, it is conditional on the last k coefficients.
         omitted_variances: The prior variance that the inducing points do not explain.
     """
 
@@ -57,17 +58,16 @@ class Posterior:
         covariance *= qualities
         covariance *= qualities[:, None]
         tolerance = _RANK_TOLERANCE * covariance.diagonal().max()
-        factor, pivots, rank, _ = dpstrf(covariance.T, tol=tolerance, lower=1, overwrite_a=1)
+        factor, pivots, rank, _ = spstrf(covariance.T, tol=tolerance, lower=1, overwrite_a=1)
         count = min(rank, inducing_count)
         rows = pivots[:count] - 1
         self._inducing = KernelColumns(
             self._kernel, candidates.points.select_rows(rows), candidates.cohorts[rows]
         )
         factor = np.tril(factor[:count, :count]) / qualities[rows, None]
-        self._whitening = dtrtri(factor, lower=1)[0]
+        self._whitening = strtri(factor, lower=1)[0]
         self._precision: AnyArray = np.eye(count, order="F")
-        self._buffer: FloatArray = np.zeros((0, count))
-        self._basis: FloatArray = self._buffer
+        self._basis: AnyArray = np.zeros((0, count))
         self.variances: FloatArray = np.zeros(0)
 
     def add_observations(self, points: Points, cohorts: FloatArray, noise: FloatArray) -> None:
@@ -75,12 +75,8 @@ class Posterior:
         basis, omitted_variances = self._project_points(points, cohorts)
         variances = noise + omitted_variances
         self.variances = np.concatenate([self.variances, variances])
-        if len(self.variances) > len(self._buffer):
-            self._buffer = np.empty((2 * len(self.variances), basis.shape[1]))
-            self._buffer[: len(self._basis)] = self._basis
-        self._basis = self._buffer[: len(self.variances)]
-        self._basis[-len(basis) :] = basis
-        basis /= np.sqrt(variances)[:, None]
+        self._basis = np.vstack([self._basis, basis], dtype=np.float64)
+        basis = basis / np.sqrt(variances)[:, None]
         self._precision = dsyrk(1.0, basis.T, 1.0, self._precision, lower=1, overwrite_c=1)
 
     def solve_weights(self, targets: FloatArray, regressors: FloatArray) -> None:
@@ -96,7 +92,7 @@ class Posterior:
         self._factor = cholesky(precision, lower=True, check_finite=False)
         solution = cho_solve((self._factor, True), products[0], check_finite=False)
         self._weights, self.coefficients = solution[:count], solution[count:]
-        self._covariance_weights = self._weights @ self._whitening
+        self._covariance_weights = (self._weights @ self._whitening).astype(np.float32)
 
     def expect_observations(
         self, points: Points, cohorts: FloatArray, regressors: FloatArray, noise: float
@@ -108,25 +104,26 @@ class Posterior:
             rows = np.hstack([basis, regressors]) / np.sqrt(noise + omitted_variances)[:, None]
             precision = dsyrk(1.0, rows.T, 1.0, self._joint_precision, lower=1)
             factor = cholesky(precision, lower=True, overwrite_a=True, check_finite=False)
-        self._inverse_factor = dtrtri(factor, lower=1)[0]
+        self._inverse_factor = strtri(factor, lower=1)[0]
 
     def compute_fitted_values(self, regressors: FloatArray) -> FloatArray:
-        """Return the means at the latest observations, whose regressors these are."""
-        basis = self._basis[len(self._basis) - len(regressors) :]
-        return np.asarray(basis @ self._weights + regressors @ self.coefficients)
+        """Return the means at the observations, whose regressors these are."""
+        return np.asarray(self._basis @ self._weights + regressors @ self.coefficients)
 
     def predict_means(
         self, points: Points, cohorts: FloatArray, regressors: FloatArray
     ) -> FloatArray:
-        means = self._inducing.apply_weights(points, cohorts, self._covariance_weights)
+        means = self._inducing.compute_covariance(points, cohorts) @ self._covariance_weights
         return np.asarray(means + regressors @ self.coefficients)
 
     def predict_points(
         self, points: Points, cohorts: FloatArray, regressors: FloatArray
     ) -> Prediction:
         basis, omitted_variances = self._project_points(points, cohorts)
-        means = basis @ self._weights + regressors @ self.coefficients
-        spreads = _multiply_triangular(self._inverse_factor, np.hstack([basis, regressors]))
+        means = basis @ self._weights.astype(np.float32) + regressors @ self.coefficients
+        spreads = _multiply_triangular(
+            self._inverse_factor, np.hstack([basis, regressors], dtype=np.float32)
+        )
         return Prediction(means, basis, spreads, omitted_variances)
 
     def _project_points(self, points: Points, cohorts: FloatArray) -> tuple[FloatArray, FloatArray]:
@@ -139,4 +136,4 @@ class Posterior:
 
 def _multiply_triangular(lower: FloatArray, rows: FloatArray) -> FloatArray:
     """Return `lower` times each row. May overwrite `rows`."""
-    return np.asarray(dtrmm(1.0, lower, rows.T, lower=1, overwrite_b=1).T)
+    return np.asarray(strmm(1.0, lower, rows.T, lower=1, overwrite_b=1).T)

@@ -13,20 +13,15 @@ from blindtune.search.model.offsets import extract_evidence
 from blindtune.search.model.posterior import Posterior, Prediction
 from blindtune.search.model.warp import ScoreWarp
 
-# By rung. Higher rungs use the last value.
-INDUCING_COUNTS = (256, 200, 128)
-# Those counts grow with the releases, to resolve the further optima that a large study finds.
-RELEASES_PER_INDUCING_POINT = 6
-MAX_INDUCING_COUNT = 448
+# Times the cube root of a rung's releases, this is the number of its inducing points.
+INDUCING_FACTOR = 30
 FITTED_RELEASE_COUNT = 220
 # The growth of the releases after which a sparse posterior gets new inducing points.
 REBUILD_GROWTH_FACTOR = 1.2
-# The same for the kernel's fit, while the posterior is exact and afterwards.
-REFIT_GROWTH_FACTORS = (1.15, 1.4)
+# The same for the kernel's fit.
+REFIT_GROWTH_FACTOR = 1.5
 # The mean and the standard deviation of the coefficient of `FeatureEncoder.compute_prior_means`.
-PRIOR_MEAN_WEIGHT = (0.7, 0.7)
-# Scores below this quantile of their rung count as noisier, so that the fit favors good ones.
-GOOD_QUANTILE = 0.9
+PRIOR_MEAN_WEIGHT = 0.7
 # The logarithm of the best release's sampling weight over the worst one's.
 SAMPLE_FOCUS = 3.0
 # An outlier is this many standard deviations below what the other releases predict.
@@ -82,7 +77,6 @@ class RungModel:
         is_rebuilt: The latest `fit_releases` replaced the warp and the inducing points.
         is_refitted: It replaced the kernel too.
         future_noise: The noise variance of a future release that is as good as the best one.
-        cohort_bias: See `TrialModel`.
     """
 
     warp: ScoreWarp
@@ -95,10 +89,8 @@ class RungModel:
     ) -> None:
         self._encoder, self._lower = encoder, lower
         self._fitter = KernelFitter(encoder.feature_settings, encoder.numeric_count)
-        own_priors = [(0.0, 1.0), (0.0, 0.0)] if lower else [(0.0, 2.0), PRIOR_MEAN_WEIGHT]
+        own_priors = [(0.0, 1.0), (0.0, 0.0)] if lower else [(0.0, 2.0), (PRIOR_MEAN_WEIGHT,) * 2]
         self.prior_means, self._prior_sds = np.vstack([own_priors, input_priors]).T
-        self._rung: int = lower._rung + 1 if lower else 0
-        self._inducing_count = INDUCING_COUNTS[: self._rung + 1][-1]
         self.trials: IntArray = np.zeros(0, dtype=np.int64)
         self._rebuilt_count = self._refitted_count = -1
         self.is_rebuilt = self.is_refitted = False
@@ -115,11 +107,11 @@ class RungModel:
             offsets: The groups' offsets that `releases.scores` lack.
         """
         count, lower = len(releases.trials), self._lower
-        is_exact, has_grown = count <= self._inducing_count, count > self._rebuilt_count
+        is_exact, has_grown = count <= INDUCING_FACTOR * np.cbrt(count), count > self._rebuilt_count
         has_new_inputs = lower is not None and lower.is_rebuilt
-        self.is_refitted = (
-            has_grown and count >= REFIT_GROWTH_FACTORS[not is_exact] * self._refitted_count
-        ) or (lower is not None and lower.is_refitted and count <= FEW_RELEASE_COUNT)
+        self.is_refitted = (has_grown and count >= REFIT_GROWTH_FACTOR * self._refitted_count) or (
+            lower is not None and lower.is_refitted and count <= FEW_RELEASE_COUNT
+        )
         self.is_rebuilt = self.is_refitted or (
             has_grown or has_new_inputs
             if is_exact
@@ -133,16 +125,13 @@ class RungModel:
         if self.is_rebuilt:
             self._rebuild_posterior(releases, default, offsets)
         else:
-            self.add_releases(releases.select_rows(slice(len(self.trials), None)))
+            added = releases.select_rows(slice(len(self.trials), None))
+            self._add_observations(added, self._measure_outliers(added, 0))
         self._solve_weights(releases)
         if is_first and count > FEW_RELEASE_COUNT:
-            # A new leader has no earlier posterior that would have shown the collapsed trials.
+            # A new instance has no earlier posterior that would have shown the collapsed trials.
             self.expect_releases(default.select_rows(slice(0)), releases.inputs[:0])
             self._deficits = self._measure_outliers(releases, count)
-
-    def add_releases(self, releases: Releases) -> None:
-        """Add new `releases`, which affect predictions after the next `fit_releases`."""
-        self._add_observations(releases, self._measure_outliers(releases, 0))
 
     def expect_releases(self, points: Points, inputs: FloatArray) -> None:
         """Make variances count these open evaluations."""
@@ -151,15 +140,14 @@ class RungModel:
         self._posterior.expect_observations(points, self._embed_cohorts(points), regressors, noise)
 
     def estimate_deviations(self, releases: Releases) -> tuple[FloatArray, FloatArray]:
-        """Return what the latest `releases` add to their own trials' means.
+        """Return what the fitted `releases` add to their own trials' means.
 
         Also return the fraction of each release's residual that this is.
         """
         means, regressors = self._build_regressors(releases.points, releases.inputs)
         means += self._posterior.compute_fitted_values(regressors)
-        rows = slice(len(self.trials) - len(means), None)
-        noise = self._noise[rows] + (1 - TRIAL_NUGGET_FRACTION) * self.kernel.nugget
-        fractions = 1 - noise / self._posterior.variances[rows]
+        noise = self._noise + (1 - TRIAL_NUGGET_FRACTION) * self.kernel.nugget
+        fractions = 1 - noise / self._posterior.variances
         return fractions * (self.warp.warp_scores(releases.scores) - means), fractions
 
     def find_collapsed_trials(self) -> IntArray:
@@ -172,6 +160,15 @@ class RungModel:
         return means + self._posterior.predict_means(points, cohorts, regressors)
 
     def predict_points(self, points: Points, inputs: FloatArray) -> Prediction:
+        """Return the distribution given the inputs' coefficients.
+
+        Their uncertainty grows with a score's distance below the best one. With it, the worst
+        trials would have the highest expected improvement until this rung has releases.
+        """
+        prediction = self._predict_marginal(points, inputs)
+        return prediction._replace(spreads=prediction.spreads[:, : -inputs.shape[1] or None])
+
+    def _predict_marginal(self, points: Points, inputs: FloatArray) -> Prediction:
         means, regressors = self._build_regressors(points, inputs)
         prediction = self._posterior.predict_points(points, self._embed_cohorts(points), regressors)
         return prediction._replace(means=means + prediction.means)
@@ -197,9 +194,9 @@ class RungModel:
         self._posterior.solve_weights(self.warp.warp_scores(releases.scores) - means, regressors)
 
     def _compute_noise(self, releases: Releases) -> tuple[FloatArray, FloatArray]:
-        """Return the variances of the privacy noise, and the distances below the good scores."""
+        """Return the variances of the privacy noise, and the distances below the best score."""
         noise = (releases.noise_sds * self.warp.compute_slopes(releases.scores)) ** 2
-        return noise, np.maximum(self._good_value - self.warp.warp_scores(releases.scores), 0.0)
+        return noise, np.maximum(-self.warp.warp_scores(releases.scores), 0.0)
 
     def _measure_outliers(self, releases: Releases, known_count: int) -> FloatArray:
         """Return how far each outlier is below its prediction, and 0 for other releases.
@@ -209,7 +206,7 @@ class RungModel:
         has_few = self._rebuilt_count < (0 if self._lower else FEW_RELEASE_COUNT)
         if has_few or not len(releases.trials):
             return np.zeros(len(releases.trials))
-        prediction = self.predict_points(releases.points, releases.inputs)
+        prediction = self._predict_marginal(releases.points, releases.inputs)
         variances = np.vecdot(prediction.spreads, prediction.spreads)
         leverages = np.zeros(len(variances))
         leverages[:known_count] = variances[:known_count] / self._posterior.variances[:known_count]
@@ -245,8 +242,7 @@ class RungModel:
         if self.is_refitted:
             self._refitted_count = len(deficits)
             self._fit_kernel(regular.select_rows(order[:FITTED_RELEASE_COUNT]), default, offsets)
-        inducing_count = min(len(ranks) // RELEASES_PER_INDUCING_POINT, MAX_INDUCING_COUNT)
-        inducing_count = max(inducing_count, self._inducing_count)
+        inducing_count = int(INDUCING_FACTOR * np.cbrt(len(ranks) + 1))
         rows = order[: 2 * inducing_count]
         candidates = regular.points.select_rows(rows) if len(rows) else default
         qualities = np.exp(SAMPLE_FOCUS * ranks[rows]) if len(rows) else np.ones(1)
@@ -257,10 +253,9 @@ class RungModel:
     def _fit_warp(self, releases: Releases) -> None:
         lower = self._lower
         if lower and not len(releases.trials):
-            self.warp, self.future_noise, self._good_value = lower.warp, lower.future_noise, 0.0
+            self.warp, self.future_noise = lower.warp, lower.future_noise
             return
         self.warp = ScoreWarp(releases.scores, releases.noise_sds, lower.warp if lower else None)
-        self._good_value = float(np.quantile(self.warp.warp_scores(releases.scores), GOOD_QUANTILE))
         self.future_noise = float(releases.noise_sds[releases.scores.argmax()]) ** 2
 
     def _fit_kernel(self, releases: Releases, default: Points, offsets: FloatArray) -> None:
@@ -281,6 +276,3 @@ class RungModel:
         )
         prior = self.kernel.offset_variance * basis @ basis.T
         self.offset_evidence = extract_evidence(prior, design, targets, inverse_covariance)
-        self.cohort_bias = self.kernel.cohort_variance * float(
-            np.sum(self._embed_cohorts(default) ** 2)
-        )

@@ -12,14 +12,13 @@ from blindtune.search.model.features import FeatureEncoder
 from blindtune.search.model.forecast import FAILURE_LOSS, Forecast
 from blindtune.search.model.kernel import Points, expand_terms
 from blindtune.search.model.offsets import estimate_offsets
-from blindtune.search.model.rung_model import TRIAL_NUGGET_FRACTION, Releases
+from blindtune.search.model.rung_model import REBUILD_GROWTH_FACTOR, TRIAL_NUGGET_FRACTION, Releases
 
 # New releases affect only their own trials until they are this fraction of all releases: the first
 # value for a refit between two advices, and the second for one that delays an advice.
-REFIT_FRACTIONS = (0.05, 0.3)
+REFIT_FRACTIONS = (0.05, 0.2)
 # With fewer open evaluations, no refit is deferred.
 MIN_DEFERRING_OPEN_COUNT = 32
-FAILURE_GROWTH_FACTOR = 1.15
 _MIN_VARIANCE = 1e-12
 
 
@@ -48,37 +47,39 @@ class Surrogate:
         self._failure_counts: IntArray = np.zeros(1, dtype=np.int64)
         self.version = self._solved_count = 0
         self.group_offsets: FloatArray = np.zeros(1)
-        self.cohort_bias = 0.0
 
     def update_model(self, history: History, is_deferred: bool = False) -> None:
         """Catch up with `history`. If `is_deferred`, no advice is waiting for the result."""
-        self._history, models = history, self._chain.models
+        self._history = history
         self._add_trials()
+        release_count, open_count = int(history.release_counts.sum()), len(history.open_trials)
+        due_count = REFIT_FRACTIONS[not is_deferred] * release_count
+        if open_count < MIN_DEFERRING_OPEN_COUNT:
+            due_count = max(min(REFIT_FRACTIONS[0] * release_count, open_count // 4), 1)
+        if release_count - self._solved_count >= due_count:
+            self.version, self._solved_count = self.version + 1, release_count
+            self._refit_model()
+        if (
+            is_deferred
+            or release_count == self._solved_count
+            or open_count < MIN_DEFERRING_OPEN_COUNT
+        ):
+            self._fit_failures()
+
+    def _refit_model(self) -> None:
+        history, models = self._history, self._chain.models
         is_new = ~np.isnan(history.scores) & ~history.has_diverged
         if not is_new[:, 0].any():
             is_new[:, 0] = ~np.isnan(history.scores[:, 0])
         for rung, model in enumerate(models):
             is_new[model.trials, rung] = False
-        release_count, open_count = int(history.release_counts.sum()), len(history.open_trials)
-        due_count = REFIT_FRACTIONS[not is_deferred] * release_count
-        if open_count < MIN_DEFERRING_OPEN_COUNT:
-            due_count = max(min(REFIT_FRACTIONS[0] * release_count, open_count // 4), 1)
-        is_due = release_count - self._solved_count >= due_count
-        for rung in range(self._rung_count):
-            self._update_rung(rung, np.flatnonzero(is_new[:, rung]), is_due)
-        if is_due or is_deferred or open_count < MIN_DEFERRING_OPEN_COUNT:
-            self._fit_failures()
-        if not is_due:
-            return
-        self.version, self._solved_count = self.version + 1, release_count
+            self._refit_rung(rung, np.flatnonzero(is_new[:, rung]))
         self._forecast_counts[:] = -1
         self._unit = models[-1].warp.spread
         self._loadings = self._chain.compute_loadings() / self._unit
         if any(model.is_refitted for model in models):
             evidence = [model.offset_evidence for model in models]
             self.group_offsets, self.group_sds = estimate_offsets(evidence, self._population[0])
-            counts = [len(model.trials) for model in models]
-            self.cohort_bias = float(np.average([m.cohort_bias for m in models], weights=counts))
         self._reference_code = history.codes[:0]
 
     def set_reference(self, code: FloatArray) -> None:
@@ -101,12 +102,14 @@ class Surrogate:
                 self._deviations[stale],
                 self._own_fractions[stale],
                 counts[stale],
+                self._warp_unfitted_scores(stale),
             )
         return Forecast(*self._forecasts[:, trials])
 
     def forecast_codes(self, codes: FloatArray) -> Forecast:
         points, zeros = self._build_points(codes)
-        return self._forecast_points(points, zeros, zeros, np.zeros(len(codes), dtype=np.int64))
+        counts = np.zeros(len(codes), dtype=np.int64)
+        return self._forecast_points(points, zeros, zeros, counts, zeros + np.nan)
 
     def predict_values(self, codes: FloatArray, sd_count: FloatArray | float = 0.0) -> FloatArray:
         """Return `Forecast.compute_values` of new trials, plus `sd_count` standard deviations."""
@@ -157,35 +160,28 @@ class Surrogate:
             self._forecasts = np.pad(self._forecasts, [(0, 0), (0, len(codes))])
             self._forecast_counts = np.append(self._forecast_counts, np.full(len(codes), -1))
 
-    def _update_rung(self, rung: int, new_trials: IntArray, is_due: bool) -> None:
+    def _refit_rung(self, rung: int, new_trials: IntArray) -> None:
         history, model = self._history, self._chain.models[rung]
         if len(new_trials):
             shares = history.compute_cohort_shares(new_trials, np.full(len(new_trials), rung))
             self._shares[rung] = np.vstack([self._shares[rung], shares])
-        if is_due:
-            releases = self._build_releases(np.r_[model.trials, new_trials], rung)
-            self._chain.adapt_gain_prior(rung)
-            model.fit_releases(releases, self._get_points(np.zeros(1, int)), self.group_offsets)
-            pending = history.open_trials[history.release_counts[history.open_trials] == rung]
-            points = self._get_points(pending)
-            inputs = self._chain.predict_inputs(points, self._deviations[pending], rung)
-            model.expect_releases(points, inputs)
-        elif len(new_trials):
-            releases = self._build_releases(new_trials, rung)
-            model.add_releases(releases)
-        else:
-            return
-        cells = releases.trials, rung
+        trials = np.r_[model.trials, new_trials]
+        points, cells = self._get_points(trials)._replace(shares=self._shares[rung]), (trials, rung)
+        releases = Releases(
+            trials,
+            points,
+            history.scores[cells] - points.shares @ self.group_offsets,
+            history.noise_sds[cells],
+            history.is_precise[cells],
+            self._chain.predict_inputs(points, self._deviations[trials], rung),
+        )
+        self._chain.adapt_gain_prior(rung)
+        model.fit_releases(releases, self._get_points(np.zeros(1, int)), self.group_offsets)
+        pending = history.open_trials[history.release_counts[history.open_trials] == rung]
+        points = self._get_points(pending)
+        inputs = self._chain.predict_inputs(points, self._deviations[pending], rung)
+        model.expect_releases(points, inputs)
         self._deviations[cells], self._own_fractions[cells] = model.estimate_deviations(releases)
-
-    def _build_releases(self, trials: IntArray, rung: int) -> Releases:
-        """`trials` are the last of those that `_shares` covers."""
-        history, shares = self._history, self._shares[rung][len(self._shares[rung]) - len(trials) :]
-        points = self._get_points(trials)._replace(shares=shares)
-        scores = history.scores[trials, rung] - shares @ self.group_offsets
-        inputs = self._chain.predict_inputs(points, self._deviations[trials], rung)
-        noise_sds, is_precise = history.noise_sds[trials, rung], history.is_precise[trials, rung]
-        return Releases(trials, points, scores, noise_sds, is_precise, inputs)
 
     def _fit_failures(self) -> None:
         history = self._history
@@ -194,7 +190,7 @@ class Surrogate:
         for rung, model in enumerate(self._chain.models):
             has_failed[model.find_collapsed_trials(), rung] = True
         counts = np.r_[np.count_nonzero(is_released), np.ones(len(has_failed)) @ has_failed]
-        if (counts > FAILURE_GROWTH_FACTOR * self._failure_counts).any():
+        if (counts > REBUILD_GROWTH_FACTOR * self._failure_counts).any():
             self._failure_counts, self._forecast_counts[:] = counts, -1
             trials, rungs = np.nonzero(is_released | has_failed)
             self._failures.fit_labels(self._features[trials], rungs, has_failed[trials, rungs])
@@ -208,15 +204,37 @@ class Surrogate:
     def _get_points(self, trials: IntArray) -> Points:
         return Points(self._features[trials], self._terms[trials], self._population)
 
+    def _warp_unfitted_scores(self, trials: IntArray) -> FloatArray:
+        """Return shape (trials, rungs): the releases since the latest refit, and otherwise NaN."""
+        is_unfitted = self._history.is_precise[trials] & (self._own_fractions[trials] == 0)
+        scores = np.where(is_unfitted, self._history.scores[trials], np.nan)
+        rows, rungs = np.nonzero(~np.isnan(scores))
+        if len(rows):
+            shares = self._history.compute_cohort_shares(trials[rows], rungs)
+            scores[rows, rungs] -= shares @ self.group_offsets
+            for rung, model in enumerate(self._chain.models):
+                scores[:, rung] = model.warp.warp_scores(scores[:, rung])
+        return scores
+
     def _forecast_points(
-        self, points: Points, deviations: FloatArray, own_fractions: FloatArray, counts: IntArray
+        self,
+        points: Points,
+        deviations: FloatArray,
+        own_fractions: FloatArray,
+        counts: IntArray,
+        unfitted_values: FloatArray,
     ) -> Forecast:
-        """`counts` are the release counts. The rungs' errors are independent, so variances add."""
+        """`counts` are the release counts. The rungs' errors are independent, so variances add.
+
+        Each of the `unfitted_values` updates only its own trial, by one Kalman step.
+        """
         if not len(self._reference_code):
             self.set_reference(self._history.codes[0])
-        means, predictions = self._chain.predict_rungs(points, deviations, self._rung_count)
+        rung_means, predictions = self._chain.predict_rungs(points, deviations, self._rung_count)
+        means, remainders = np.column_stack(rung_means), 1 - own_fractions
         nuggets = np.array([model.kernel.nugget for model in self._chain.models])
-        remainders = 1 - own_fractions
+        noise = (1 - TRIAL_NUGGET_FRACTION) * nuggets
+        noise += [model.future_noise for model in self._chain.models]
         variances, references = np.empty((2, *remainders.shape))
         for rung, (_, basis, spreads, omitted_variances) in enumerate(predictions):
             reference, columns = self._reference[rung], self._reference_columns[rung]
@@ -224,6 +242,11 @@ class Surrogate:
             variances[:, rung] += omitted_variances
             references[:, rung] = columns.compute_covariance(points, columns.cohorts)[:, 0]
             references[:, rung] += spreads @ reference.spreads[0] - basis @ reference.basis[0]
+            rows = np.flatnonzero(~np.isnan(unfitted_values[:, rung]))
+            own_variances = variances[rows, rung] + TRIAL_NUGGET_FRACTION * nuggets[rung]
+            remainders[rows, rung] = noise[rung] / (noise[rung] + own_variances)
+            shifts = (1 - remainders[rows, rung]) * (unfitted_values - means)[rows, rung]
+            means[rows] += np.outer(shifts, self._unit * self._loadings[:, rung])
         references *= remainders
         totals = remainders * (variances + TRIAL_NUGGET_FRACTION * nuggets)
         # A new trial's own term would reward near repeats of the best trial.
@@ -233,12 +256,10 @@ class Surrogate:
         following = self._loadings[next_rungs]
         relative_variances = (differences - references + self._reference_variances) @ last**2
         relative_variances = np.maximum(relative_variances, _MIN_VARIANCE)
-        noise = (1 - TRIAL_NUGGET_FRACTION) * nuggets
-        noise += [model.future_noise for model in self._chain.models]
         next_variances = np.vecdot(following**2, totals) + noise[next_rungs] / self._unit**2
         information = ((following * differences) @ last) ** 2 / next_variances / relative_variances
         return Forecast(
-            (means[-1] + deviations[:, -1]) / self._unit,
+            (means[:, -1] + deviations[:, -1]) / self._unit,
             np.sqrt(np.maximum(totals @ last**2, _MIN_VARIANCE)),
             np.sqrt(relative_variances),
             np.minimum(information, 1.0),

@@ -8,18 +8,16 @@ import numpy as np
 
 from blindtune.schema.arrays import FloatArray
 
-# The ceiling's distance from the best score: this fraction of the best score's lead over the
-# median, plus this many standard deviations of the noise.
-MARGIN_FRACTION = 4.0
-MARGIN_NOISE_SDS = 6.0
-# A higher rung has only promoted trials, so it keeps this part of `lower`'s margin and spread.
-MIN_RUNG_RATIO = 0.7
+# The ceiling's distance from the best score, in multiples of its noise and lead over the median.
+MARGIN_FACTOR = 6.0
 _MIN_SPREAD = 1e-15
 _MAX_LOGARITHM = 100.0
 
 
 class ScoreWarp:
     """Maps the best of `scores` to 0, with a slope of 1 there.
+
+    A higher rung has only promoted trials, so it keeps at least `lower`'s margin and spread.
 
     Attributes:
         spread: The standard deviation of the warped `scores`, or more. It scales the priors.
@@ -30,13 +28,13 @@ class ScoreWarp:
     ) -> None:
         self._best: float = scores.max()
         lead = self._best - np.median(scores)
-        margin = MARGIN_FRACTION * lead + MARGIN_NOISE_SDS * noise_sds[scores.argmax()]
-        self._margin: float = max(margin, MIN_RUNG_RATIO * lower._margin if lower else _MIN_SPREAD)
+        margin = MARGIN_FACTOR * (lead + noise_sds[scores.argmax()])
+        self._margin: float = max(margin, lower._margin if lower else _MIN_SPREAD)
         if lower:
             self._best = max(self._best, lower._best)
         noise = (noise_sds * self.compute_slopes(scores)) ** 2
         spread = float(np.sqrt(max(self.warp_scores(scores).var(), noise.mean())))
-        self.spread: float = max(spread, MIN_RUNG_RATIO * lower.spread if lower else _MIN_SPREAD)
+        self.spread: float = max(spread, lower.spread if lower else _MIN_SPREAD)
 
     def warp_scores(self, scores: FloatArray) -> FloatArray:
         """Return warped values. The map is linear above the best fitted score."""
