@@ -15,7 +15,7 @@ drifted from the leader's.
 | Give the benchmark a model of the leader | What existed. It measures the copy, not the product |
 | The production `LeaderCore` and search, with a replaceable round engine and sites as arrays | Chosen |
 
-`IdealRoundEngine` logs the same records as the real engine through the same two functions, and takes
+The first version's `IdealRoundEngine` logged the same records as the real engine, and took
 survivors, floors, weights and noise from the production `PlanCohorts` and `PlanValues`. The sites speak
 the real `Hello`, `Ready` and `Decline`, and read `Update` and `Sync`.
 
@@ -72,3 +72,61 @@ After the scheduler's and the search's last changes, real runs on seeds 701 to 7
 Measuring it from traces would count a site's repeated epochs as useful, and could not be applied to
 earlier commits. It is computed instead from the released cohorts and the objective's costs, by one
 function for real runs, modelled runs and runs of other commits (`benchmarks.campaign --python`).
+
+## Production rounds, links and failovers
+
+With ideal rounds, unlimited links and one leader, the model could show none of the abandonments of real
+240-site runs. It now runs `SecureRoundEngine`. `RoundCollectors` replaces three computations: the masked
+sum, the decryption of sealed shares, and the recovery of seeds. `RoundPreparation` only routes bytes, and
+stays. The link, the election and the fault injector are those of the deterministic simulation. Its
+`Connection` is not shared: it encodes, decodes and schedules each message singly, whereas the model
+batches arrivals. The site's queue rules still exist twice: the site processes of one real gate run used
+2,430 s of CPU time, and no cheaper way to run 240 `Assignments` was built.
+
+`LeaderCosts` takes 0.1 ms per received message and 2 ms per `Sync` from earlier measurements. Its other
+values are estimates, and none was fitted. Doubling all of them lowers the gate's rate by about a fifth, and
+abandons nothing.
+
+The gate, against two real runs on one machine with a load average of up to 80 on 32 cores:
+
+| | Model | Real |
+|---|---|---|
+| Plan to commit, minimum and median, s | 0.93, 1.02 | 1.04, 1.33 and 1.00, 1.64 |
+| Plan to release, minimum and median, s | 1.65, 1.78 | 1.85, 2.43 and 1.90, 3.05 |
+| Release latency p50 and p99, s | 2.7, 7.2 | about 4.3, 9.3 and 4.4, 8.6 |
+| Leader fault to release, s | 2.9, 2.8 | 2.5, 2.7 and 2.8, 3.1 |
+| Releases per second from 10 to 55 s | 2,890 | 2,150 and 1,810 |
+| Abandoned | 0 | 0 |
+
+The model is optimistic: it resembles the fastest real rounds. The probable reason is that its sites
+compute in no time, and share no processor. It costs 305 to 460 s of CPU time for the gate, 70% of it in the
+search, and about a minute for 55 s with random sampling. A benchmark study of 100 trials went from 5.9 and
+7.0 s to 10.0 and 9.3 s, and one of 1,500 from 8.6 and 8.1 s to 11.5 and 14.0 s, the search's deferred
+steps included.
+
+### What it found
+
+Counts are abandoned evaluations that had K ready, uncut sites when their closing window began. The runs
+used random sampling.
+
+| Fault | Abandoned | Cause |
+|---|---|---|
+| `near_k_with_dropouts` | 1,112 | Missed attempts make a cohort's tolerance negative. Such rounds sorted last, and the round limit dropped them at every attempt |
+| The gate with 60 sites cut | 1, 3, 29 | The same, and last attempts behind other rounds |
+| 60 sites cut, and the leader killed 9 s later | Up to 257 with default deadlines, 63 to 2,092 in the gate | The new leader still expects the silent sites, and batches unsafe cohorts for 3 s in the closing window. Risk classes of a few evaluations then take its four prepared rounds |
+| `disconnect_leader` with a base of 8 s, and of 10 s | 780 to 1,191, and 11 to 75 | Detection takes 4.7 s, the first plan 2.2 to 2.8 s and the round 1.7 to 2 s. With a silence limit of 2 s in place of 3.75 s: 1 to 20, and 0 |
+
+Two guesses about the last row were wrong: planning again at once after a shortage of rounds, and a
+shorter `base_round_trip` in the test of the remaining time, each changed nothing.
+
+Changes to the packing, added one at a time:
+
+| Change | Near K, seeds 2 and 4 | Cut and kill, default deadlines | Cut and kill in the gate |
+|---|---|---|---|
+| An urgent negative tolerance does not sort last | 16, 71 | 257 | 1,704, 2,162, 513 |
+| Last attempts come first | not run, 0 | 256 | 0, 209, 0, with 3 to 10% fewer releases |
+| Urgent cohorts are batched for one interval if none is safe | not run | 0 | 0, 209, 0 |
+| Fewer risk classes for cohorts that split every group | 0, 1 | 0 | 0, 2, 0 |
+| Larger rounds come first | 0, 0 | 0 | 3, 0, 0 |
+| All five, on four new seeds | 2, 0, 1, 8 | 0, 0, 0, 0 | 231, 110, 0, 0 |
+| None, on those seeds | not run | 133, 0, 0, 0 | 2,092, 175, 507, 63 |
