@@ -222,9 +222,9 @@ def test_confirmed_result_has_its_gain_metrics_and_missing_sites(client, confirm
         True,
         10,
     )
-    # A whole group of 6, and 4 sites with a weight of 1/256.
-    assert last_row.effective_cohort_size == round((6 + 4 / 256) ** 2 / (6 + 4 / 256**2), 2)
-    exposure = 4 * (1 / 256 / TOTAL_NOISE) ** 2 / 50
+    # A whole group of 6, and 4 sites with a weight of 1/1024.
+    assert last_row.effective_cohort_size == round((6 + 4 / 1024) ** 2 / (6 + 4 / 1024**2), 2)
+    exposure = 4 * (1 / 1024 / TOTAL_NOISE) ** 2 / 50
     fractions = [site.exposure_fraction_spent for site in client.list_sites()]
     assert fractions == pytest.approx([0] * 6 + [exposure] * 3 + [0, exposure])
     (curve,) = (each for each in client.get_analysis(confirmed_study).trials if each.is_recommended)

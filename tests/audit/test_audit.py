@@ -85,8 +85,8 @@ def test_honest_campaign_passes(campaign, forgery):
     # Each evaluation costs (1 / 1000 records) ** 2 / (2 * 0.25 ** 2).
     assert report["log_rho"] == pytest.approx(report["release_count"] * 8e-6, rel=1e-3)
     assert report["ledger_rho"] == report["log_rho"]
-    # Each also costs an exposure of (weight / 0.25) ** 2, at a weight of 1/256.
-    exposure = pytest.approx(report["split_release_count"] / 64**2)
+    # Each also costs an exposure of (weight / 0.25) ** 2, at a weight of 1/1024.
+    exposure = pytest.approx(report["split_release_count"] / 256**2)
     assert report["split_release_count"] == report["release_count"]
     assert report["exposure"] == {"default": {"ledger": exposure, "log": exposure, "budget": 50}}
     assert forgery.run_audit().findings == []

@@ -155,8 +155,8 @@ def test_shares_above_the_whole_budget_are_refused(run_plan, tmp_path):
 def test_output_says_when_the_floor_sets_the_noise(run_plan):
     output = run_plan(sites=SITES, study="trial_count = 10").stdout
     assert "minimum_total_noise sets this noise" in output
-    # 25 / (1 / 256 / 0.2)**2 releases spend half of the exposure budget.
-    assert re.search(r"0\.200\* .* 65,536\n", output) and "exposure budget of 50" in output
+    # 25 / (1 / 1024 / 0.2)**2 releases spend half of the exposure budget.
+    assert re.search(r"0\.200\* .* 1,048,576\n", output) and "exposure budget of 50" in output
     assert "sets this noise" not in run_plan(study="trial_count = 900000").stdout
 
 

@@ -116,20 +116,20 @@ def test_noise_follows_the_split_rate_of_the_evaluations_own_members():
     assert factors == pytest.approx([1, 10], rel=1e-3)
 
 
-@pytest.mark.parametrize(("margin", "expected"), [(0, 1 / 256), (4, 14 / 256)])
+@pytest.mark.parametrize(("margin", "expected"), [(0, 1 / 1024), (4, 55 / 1024)])
 def test_split_weight_is_the_lowest_that_is_safe_after_the_permitted_dropouts(margin, expected):
     leader, sites = Leader(24, 16), ~np.isin(np.arange(24), [0, 4, 8, 12])
     plan = leader.plan_first_attempt(leader.replace_trials(1), sites, margin)
     assert plan.split_weights == pytest.approx([expected])
     leader.check_plan(plan)
     with pytest.raises(RemoteProtocolError, match="split_weights"):
-        leader.check_plan(replace(plan, split_weights=plan.split_weights - 1 / 256))
+        leader.check_plan(replace(plan, split_weights=plan.split_weights - 1 / 1024))
 
 
 def test_a_confirmation_has_the_lowest_split_weight_too():
     leader, sites = Leader(12, 8), ~np.isin(np.arange(12), [0, 4])
     plan = leader.plan_first_attempt(leader.replace_trials(1), sites, is_confirmation=True)
-    assert plan.split_weights == 1 / 256
+    assert plan.split_weights == 1 / 1024
 
 
 def test_optional_members_are_outside_whole_groups_and_have_budget_to_spare():

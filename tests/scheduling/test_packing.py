@@ -7,7 +7,7 @@ from blindtune.coordinator.scheduling.cohorts import DueCohorts
 from blindtune.coordinator.scheduling.packing import pack_rounds
 from blindtune.protocol.messages import MAX_PLAN_EVALUATIONS
 
-FLAGS = ("is_urgent", "is_last_attempt", "splits_groups", "has_slow_links")
+FLAGS = ("is_first_attempt", "is_urgent", "is_last_attempt", "splits_groups", "has_slow_links")
 
 
 def list_rounds(tolerances, round_limit=9, cohort_labels=None, **fields):
@@ -28,6 +28,10 @@ def list_rounds(tolerances, round_limit=9, cohort_labels=None, **fields):
 
 def test_risky_cohorts_share_no_round_with_safer_ones():
     assert list_rounds([4, 0, 8, 2, 6, 3]) == [[0, 2, 4], [1], [3, 5]]
+
+
+def test_a_minority_of_risky_first_attempts_gets_one_round():
+    assert list_rounds([4, 0, 8, 2, 6], is_first_attempt=True) == [[0, 2, 4], [1, 3]]
 
 
 @pytest.mark.parametrize("flag", ["splits_groups", "has_slow_links"])

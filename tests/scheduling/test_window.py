@@ -21,7 +21,7 @@ def simulate_link(offers_per_second, get_round_trip=lambda now: 0.6):
         barriers.advance_quorum(now)
         window.apply_answers()
         count = window.count_free(0, 12.0) * (now > 1)
-        window.record_offers(count)
+        window.record_offers(count, now)
         free_time = max(free_time, now) + count / offers_per_second
         answers.append((free_time + get_round_trip(now), barriers.start_barrier(now)))
         samples.append((count, free_time - now))

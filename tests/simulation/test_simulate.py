@@ -139,6 +139,7 @@ def test_studies_end_without_budget_or_sites(tmp_path):
     overrides = [{"sites": [0, 1], "epsilon": 0}]
     path = write_scenario(
         tmp_path,
+        sites={"count": 6, "sites_per_process": 6, "group_size": 2},
         privacy={"total_noise": 0.2, "validation_records": 100, "overrides": overrides},
         studies=[
             create_study_table("costly", trial_count=1000),

@@ -10,7 +10,7 @@ from blindtune.schema.arrays import FloatArray, IntArray
 
 MIN_EFFECTIVE_FRACTION = 1 / 3
 # Split weights are multiples of this, so that they compress well.
-MIN_SPLIT_WEIGHT = 1 / 256
+MIN_SPLIT_WEIGHT = 1 / 1024
 # Any K weights whose lowest is at least this fraction of their highest have an effective size
 # above K / 3. Kantorovich's inequality gives the limit 5 - sqrt(24) = 0.10102.
 SAFE_WEIGHT_RATIO = 26 / 256

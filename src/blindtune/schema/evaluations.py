@@ -32,7 +32,7 @@ class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
     cohort: str | None
     is_fallback: bool
     opened_time: float
-    deadline_time: float
+    deadline_time: float | None
     closed_time: float | None
     params: dict[str, Any]
     effective_cohort_size: float | None = None
@@ -101,7 +101,7 @@ class EvaluationColumns:
             "is_confirmation": self.is_confirmation.tolist(),
             "is_fallback": self.is_fallback.tolist(),
             "opened_time": self.opened_times.tolist(),
-            "deadline_time": self.deadline_times.tolist(),
+            "deadline_time": replace_nan(self.deadline_times),
             "closed_time": replace_nan(self.closed_times),
             "params": SearchSpace(spec.search_space).decode_params(self.codes[self.trials]),
         }
@@ -123,7 +123,7 @@ class EvaluationColumns:
 
 
 def replace_nan(values: FloatArray) -> list[Any]:
-    """Return `values` as nested lists with None for NaN, which JSON cannot represent."""
+    """Return `values` as nested lists with None for NaN and infinity, which JSON lacks."""
     objects = values.astype(object)
-    objects[np.isnan(values)] = None
+    objects[~np.isfinite(values)] = None
     return list(objects.tolist())

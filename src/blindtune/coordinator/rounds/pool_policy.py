@@ -31,7 +31,7 @@ class PoolPolicy:
     """The pool is the list of the rounds without a plan, in the order of their ids.
 
     A prepared round is *stale* if a new one would have more sites. It is replaced, but serves
-    meanwhile if it lacks few sites, or if the replacements are late (P4).
+    meanwhile the evaluations that cannot wait for those sites (P4).
     """
 
     def __init__(self, context: RoundContext) -> None:
@@ -71,13 +71,8 @@ class PoolPolicy:
             for round_ in prepared
         }
         if not is_overdue:
-            fresh = {
-                round_: counts[round_] for round_ in prepared if round_ not in self._stale_rounds
-            }
-            least_count = (1 - _STALE_SITE_FRACTION) * responding.sum()
-            counts = fresh or {
-                round_: counts[round_] for round_ in counts if counts[round_] >= least_count
-            }
+            fresh = {key: count for key, count in counts.items() if key not in self._stale_rounds}
+            counts = fresh or counts
         # A plan aborts the earlier rounds, so usually only many more sites justify a later one.
         limit = max(counts.values(), default=0) * (1 - _STALE_SITE_FRACTION * (not is_overdue))
         return max(

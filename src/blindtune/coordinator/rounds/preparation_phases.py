@@ -36,7 +36,8 @@ class UnplannedPhase(PhaseHandler):
         awaited = has_request & ~answered & ~self._select_finished()
         if answered.sum() >= context.threshold:
             self._quorum_time = min(self._quorum_time, now)
-            lags = sites.barriers.lags[awaited & (sites.is_responding | sites.is_inherited)]
+            is_joining = sites.is_inherited & (sites.last_message_times > 0)
+            lags = sites.barriers.lags[awaited & (sites.is_responding | is_joining)]
             lags = lags[lags < _MAX_LAG_SECONDS] * (not context.has_overdue_plans)
             is_waiting = len(lags) and now < self._quorum_time + lags.max() + 2 * sites.max_lag
             return None if is_waiting else RoundEvent.COMPLETED

@@ -15,6 +15,7 @@ from blindtune.schema.study import MAX_TOTAL_NOISE
 
 # A site that is this many hard timeouts behind the others gets nothing more until it has caught up.
 _MAX_BACKLOG_TIMEOUTS = 2
+_RECONNECT_SECONDS = 1.5
 
 
 class SiteDirectory:
@@ -22,7 +23,7 @@ class SiteDirectory:
 
     Attributes:
         is_synchronized: The site has been sent `Sync` on its current connection.
-        is_expected: The site has not been silent for a hard timeout. It may be reconnecting.
+        is_expected: The site responds, or may be reconnecting.
         is_responding: It is synchronized, and has not been silent for longer than its link needs.
         is_prompt: It responds, and at most `max_lag` later than the K-th site.
         joined_times: When each site was last synchronized.
@@ -77,9 +78,9 @@ class SiteDirectory:
         lags = np.sort(barriers.lags[self.is_responding])
         self.max_lag = QUEUE_SECONDS + barriers.queueing_delay
         self.max_lag += float(lags[len(lags) // 2]) if len(lags) else 0.0
-        self.is_expected = silent_seconds <= timeout + barriers.lags
+        reconnect_seconds = _RECONNECT_SECONDS + 2 * barriers.base_round_trip
+        self.is_expected = silent_seconds <= reconnect_seconds + self.max_lag + barriers.lags
         self.is_responding = self.is_synchronized & (silent_seconds <= self.max_lag + barriers.lags)
-        self.is_responding &= self.is_expected
         self.is_prompt = self.is_responding & (np.maximum(backlogs, barriers.lags) <= self.max_lag)
 
     def select_reachable(self) -> BoolArray:

@@ -59,7 +59,8 @@ class SubmissionPhase(PhaseHandler):
             self._answer_count, self._progress_time = answer_count, now
             self._quorum_time = min(self._quorum_time, now)
         awaited = self._members & ~has_answered
-        if awaited.any() and now < min(self._quorum_time + max_lag, self._data.commit_time):
+        end_time = self._quorum_time + max_lag - context.sites.barriers.queueing_delay
+        if awaited.any() and now < min(end_time, self._data.commit_time):
             return None
         missing = self._members & ~has_submitted
         if cohorts.meets_floors(survivors := cohorts.select_survivors(has_submitted)):

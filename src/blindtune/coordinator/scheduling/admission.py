@@ -50,17 +50,18 @@ class Admission:
         counts = np.sort(self._slots.counts[self._context.state.roster.active_mask])
         return float(counts[len(counts) // 2])
 
-    def offer_steps(self, now: float) -> bool:
-        """Offer what the window and the queues admit. Return whether that fills the window."""
+    def offer_steps(self, now: float) -> int:
+        """Offer what the window and the queues admit, and return the count."""
         context, state, trials = self._context, self._context.state, self._context.state.trials
         assigner, seconds = Assigner(context, self._progress, self._slots), context.closing_seconds
         assigner.replace_lost_sites(now)
         is_closing = (trials.opened_time > now - seconds) | (trials.deadline < now + seconds)
         limit = self.window.count_free(int(is_closing.sum()), seconds)
+        limit = min(limit, math.ceil(self.window.count_paced(context.round_interval)))
         limit = min(limit, MAX_OPEN_EVALUATIONS - len(trials) - len(state.waiting))
         studies = self._collect_steps(assigner, now)
         offer_count = self._admit_steps(assigner, studies, limit)
-        self.window.record_offers(offer_count)
+        self.window.record_offers(offer_count, now)
         studies = [study for study in studies if study.admitted_count]
         selections = [(study.driver, np.arange(study.admitted_count)) for study in studies]
         opened_ids = self._drivers.open_steps(selections, now)
@@ -70,7 +71,7 @@ class Admission:
                 assigner.assign_sites(rest[:size], sites)
                 rest = rest[size:]
         assigner.log_assignments(now)
-        return 0 < limit <= offer_count
+        return offer_count
 
     def _collect_steps(self, assigner: Assigner, now: float) -> list[_StudySteps]:
         drivers, times = self._drivers.list_drivers(now), self._virtual_times
@@ -134,8 +135,9 @@ class Admission:
             for driver in self._drivers.list_drivers(now)
         }
         count = self._get_median_slot_count() * roster.active_count / roster.minimum_cohort_size
+        paced_count = self.window.count_paced(max(2 * self._context.round_interval, 1.0))
         priorities = sum(driver.study.spec.priority for driver in demands if demands[driver])
-        share = min(count, self.window.size) / (priorities or 1)
+        share = min(count, self.window.size, paced_count) / (priorities or 1)
         return {
             driver: min(demand, math.ceil(share * driver.study.spec.priority))
             for driver, demand in demands.items()

@@ -86,12 +86,12 @@ class ClosingRule:
         ready, expected = is_ready & usable, (is_ready | pending) & context.sites.is_expected
         whole_counts, expected_counts = groups.count_whole(ready), groups.count_whole(expected)
         has_all_sites = ~(expected > ready).any(axis=1)
-        has_all_groups = (whole_counts >= np.maximum(expected_counts, size)) & ~is_confirmation
         # A group is split only if waiting cannot avoid that.
         margins = groups.compute_margins(int(usable.sum()), context.engine.dropout_probability)
-        may_skip = np.where(
+        has_cohort = np.where(
             expected_counts >= size,
             whole_counts >= np.minimum(expected_counts, margins.first_size),
             ready.sum(axis=1) >= margins.first_size,
         )
-        return np.asarray(has_all_sites | has_all_groups | (may_skip & skips_stragglers))
+        awaits_no_group = skips_stragglers | (whole_counts >= expected_counts)
+        return np.asarray(has_all_sites | (has_cohort & awaits_no_group & ~is_confirmation))

@@ -25,6 +25,7 @@ class DueCohorts:
         sizes: Split members fill a cohort to this size. It is below K if there is no cohort.
         tolerances: How many dropouts leave K members, if all doubtful members drop out too.
         is_safe: It has `Margins.safe_size`, and no doubtful member.
+        is_first_attempt: It has not been planned before, and has time for a retry.
         is_urgent: It is in its closing window, or has had `RETRY_COUNT` aborted rounds.
         is_last_attempt: A retry may come too late, so the round's survivor floor is K.
         splits_groups: Every group is planned as split, so that any K survivors suffice.
@@ -38,6 +39,7 @@ class DueCohorts:
     is_safe: BoolArray
     slack: int
     remaining_seconds: FloatArray
+    is_first_attempt: BoolArray
     is_urgent: BoolArray
     is_last_attempt: BoolArray
     splits_groups: BoolArray
@@ -96,6 +98,7 @@ def choose_cohorts(
         is_safe=is_safe,
         slack=slack,
         remaining_seconds=remaining,
+        is_first_attempt=(plan_counts == 0) & ~is_last_attempt,
         is_urgent=is_urgent,
         is_last_attempt=is_last_attempt,
         splits_groups=splits_groups,

@@ -24,14 +24,17 @@ def pack_rounds(
 
     Safe cohorts share a round. Others share one only with cohorts of a similar tolerance and, if
     they are urgent and `round_limit` allows it, only with identical ones. An evaluation that may
-    expire within `round_seconds` would abort its round too.
+    expire within `round_seconds` would abort its round too. A minority of risky first attempts
+    gets one round: by a retry, most have more sites.
     """
     risks = np.where(due.is_safe, -2, np.frexp(due.tolerances.clip(0))[1] - (due.tolerances < 0))
+    is_merged = due.is_first_attempt & ~due.is_safe & (2 * due.is_safe.sum() > len(positions))
+    risks[is_merged] = 0
     is_expiring = due.remaining_seconds < round_seconds
     rounds = [positions[np.argsort(due.remaining_seconds[positions], kind="stable")]]
     for keys in (due.splits_groups, due.has_slow_links, is_expiring, risks):
         rounds = _split_rounds(rounds, keys)
-    if (is_isolated := due.is_urgent & ~due.is_safe).any():
+    if (is_isolated := due.is_urgent & ~due.is_safe & ~is_merged).any():
         keys = np.zeros(len(is_isolated), np.int64)
         bitmaps = pack_rows(due.sites[is_isolated])
         keys[is_isolated] = 1 + np.unique(bitmaps, axis=0, return_inverse=True)[1].ravel()

@@ -26,6 +26,7 @@ class RoundPlanner:
         self._context, self._progress = context, progress
         self.closing = ClosingRule(context, progress)
         self.attempt_time = self.next_plan_time = -np.inf
+        self.lacks_round = len(context.state.trials) > 0
 
     def plan_rounds(self, now: float) -> bool:
         """Start the rounds that are due. Return whether there were any."""
@@ -53,6 +54,7 @@ class RoundPlanner:
     def _plan_dataset(self, groups: Groups, rows: IntArray, now: float) -> int:
         context, engine, sites = self._context, self._context.engine, self._context.sites
         prepared, opened_times = engine.get_next_round(), context.state.trials.opened_time[rows]
+        self.lacks_round = prepared is None
         if not prepared or opened_times.max() >= prepared.opened_before:
             engine.request_rounds(1, now)
         if not prepared or not len(rows := rows[opened_times < prepared.opened_before]):
@@ -127,9 +129,7 @@ class RoundPlanner:
             optional = sites & is_confirmation[:, None]
             cohorts = plan_builder.add_optional_members(dataset, cohorts, optional, balances)
         # A confirmation is repeated rather than released without a late site, if that can succeed.
-        is_repeated = (
-            is_confirmation & (trials.plan_count[rows] == 0) & ~due.is_urgent[positions]
-        ).any()
+        is_repeated = (is_confirmation & (due.is_first_attempt & ~due.is_urgent)[positions]).any()
         loss_count = context.engine.dropout_probability * dataset.active_count
         slack = 0 if is_repeated and loss_count < _MAX_REPEATED_LOSS_COUNT else due.slack
         plan = plan_builder.create_plan(

@@ -31,7 +31,7 @@ class Scheduler:
         self.slots = SiteSlots(context, self.progress)
         self.admission = Admission(context, self.progress, self.slots, drivers)
         self._planner = RoundPlanner(context, self.progress)
-        self._scan_time = self._admission_time = -np.inf
+        self._scan_time = self._admission_time = self._next_offer_time = -np.inf
         self._change_time = np.inf
         self._log_index = self._release_count = 0
         self._has_traffic = self._needs_barrier = self._has_declines = False
@@ -109,20 +109,22 @@ class Scheduler:
             self._context.engine.abort_closed_rounds(now)
 
     def assign_evaluations(self, now: float) -> None:
-        """Offer new evaluations and advance the studies.
-
-        Each `Update` costs every site a write to its ledger, so offers join the one that announces
-        a release, and otherwise keep an interval.
-        """
+        """Offer new evaluations and advance the studies. A release reaches its search at once."""
         context, progress = self._context, self.progress
-        interval = max(SCAN_SECONDS, context.round_interval / 2)
         has_release = self._release_count < context.state.release_count
-        if now < self._admission_time + interval and not has_release:
+        self._planner.lacks_round = (
+            self._planner.lacks_round and not context.engine.get_next_round()
+        )
+        # A batch of offers costs every site a write to its ledger. The rounds' messages go first.
+        is_due = now >= self._next_offer_time and not self._planner.lacks_round
+        if not (is_due or has_release or now >= self._admission_time + context.round_interval):
             return
         self._admission_time, self._release_count = now, context.state.release_count
         context.serving.clear_balances()
         progress.expire_reservations()
-        self._needs_barrier |= self.admission.offer_steps(now)
+        if is_due:
+            fraction = 1 if self.admission.offer_steps(now) else 0.25
+            self._next_offer_time = now + max(SCAN_SECONDS, fraction * context.round_interval)
         start_deadlines(context, progress, np.isfinite(self.slots.counts), now)
         size = context.state.roster.minimum_cohort_size
         for driver, demand in self.admission.count_demands(now).items():

@@ -1,14 +1,18 @@
 """Rule 8: one window limits admission. The sites' answers open it, as in TCP Vegas."""
 
+import math
 from collections import deque
 from typing import NamedTuple
 
 from blindtune.coordinator.rounds.barriers import Barriers
 
-_INITIAL_SIZE, _MIN_SIZE = 2000.0, 16.0
+_INITIAL_SIZE, _MIN_SIZE = 4000.0, 16.0
 _MAX_GROWTH = 2.0
 # Rounds become fewer at a shorter delay, because most of their cost is fixed.
 _QUEUE_SECONDS = 1.0
+# Offers that leave together return together, as a large and slow round. So the window is spread
+# over time: at most this much faster than the offers of the last few seconds.
+_PACING_GAIN, _PACING_SECONDS = 1.25, 3.0
 
 
 class _Offers(NamedTuple):
@@ -28,11 +32,12 @@ class OfferWindow:
     """
 
     def __init__(self, barriers: Barriers, open_count: int) -> None:
-        """A new leader's sites have shown that they can carry the `open_count` evaluations."""
+        """A new leader starts no faster than the `open_count` evaluations of its log suggest."""
         self._barriers = barriers
         self._in_flight: deque[_Offers] = deque()
         self._in_flight_count = 0
-        self.size = max(_INITIAL_SIZE, min(open_count / 4, 2 * _INITIAL_SIZE))
+        self._recent_rate = self._offer_time = 0.0
+        self.size = min(max(open_count, _MIN_SIZE), _INITIAL_SIZE) if open_count else _INITIAL_SIZE
 
     def apply_answers(self) -> None:
         """Free the offers that K sites have read, and fit the size to how long that took."""
@@ -54,8 +59,15 @@ class OfferWindow:
         releasable_count = self.size * closing_seconds / seconds
         return int(max(min(self.size - self._in_flight_count, releasable_count - closing_count), 0))
 
-    def record_offers(self, offer_count: int) -> None:
+    def count_paced(self, seconds: float) -> float:
+        """Return how many offers may leave within `seconds`."""
+        initial_rate = _INITIAL_SIZE / (self._barriers.base_round_trip + _QUEUE_SECONDS)
+        return seconds * max(initial_rate, _PACING_GAIN * self._recent_rate)
+
+    def record_offers(self, offer_count: int, now: float) -> None:
         """Count offers that the next barrier follows."""
+        self._recent_rate *= math.exp((self._offer_time - now) / _PACING_SECONDS)
+        self._recent_rate, self._offer_time = self._recent_rate + offer_count / _PACING_SECONDS, now
         if offer_count:
             self._in_flight_count += offer_count
             index = self._barriers.sent_index + 1

@@ -161,7 +161,7 @@ class LedgerState:
         rows = self.trials.find_rows(entry.evaluation_ids)
         is_new = rows < 0
         is_new[~is_new] = self.trials.cost[rows[~is_new]] == 0
-        self.rho_units[entry.dataset] += count_rho_units(entry.costs[is_new])
+        self.rho_units += Counter({entry.dataset: count_rho_units(entry.costs[is_new])})
         self._mark_restored(entry)
         self._restored.append(entry)
 
