@@ -8,7 +8,7 @@ import pytest
 from msgspec.structs import replace
 
 from blindtune.coordinator.leader.core import LeaderCore
-from blindtune.coordinator.rounds.engine import SecureRoundEngine
+from blindtune.coordinator.rounds.engine import RoundEngine
 from blindtune.coordinator.rounds.pool_policy import PoolPolicy
 from blindtune.coordinator.rounds.reveal_exchange import RevealExchange
 from blindtune.coordinator.rounds.submission_phase import SubmissionPhase
@@ -117,9 +117,9 @@ def test_silence_is_an_excuse_without_a_fault_schedule(kind):
 )
 def test_a_leader_that_plans_no_round_is_reported_despite_other_faults(monkeypatch, faults):
     cluster = build_cluster(replica_count=3, faults=faults)
-    get_next_round = SecureRoundEngine.get_next_round
+    get_next_round = RoundEngine.get_next_round
     monkeypatch.setattr(
-        SecureRoundEngine,
+        RoundEngine,
         "get_next_round",
         lambda self: get_next_round(self) if cluster.loop.now > START_TIME + 20 else None,
     )

@@ -36,7 +36,7 @@ def test_p0_an_exposure_charge_that_is_too_low(monkeypatch):
 
 
 def test_p0_sites_that_ignore_their_exposure_budget():
-    profiles = [build_scenario(exposure_budget=1.0).build_rules(0).profile] * 4
+    profiles = [build_scenario(exposure_budget=1 / 16).build_rules(0).profile] * 4
     violations = find_violations(build_cluster(**SPLIT_GROUP), profiles=profiles)
     assert "P0: site 2 contributed to evaluations that cost exposure" in violations
 

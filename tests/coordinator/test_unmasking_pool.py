@@ -9,7 +9,7 @@ import numpy as np
 import pytest
 
 from blindtune.coordinator.rounds import unmasking_phases
-from blindtune.coordinator.rounds.engine import SecureRoundEngine
+from blindtune.coordinator.rounds.engine import RoundEngine
 from blindtune.coordinator.runtime.unmasking_pool import UnmaskingPool
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.crypto.masks import sum_masks
@@ -78,14 +78,14 @@ def test_totals_that_arrive_after_the_deadline_are_not_released(monkeypatch):
     monkeypatch.setattr(replica, "_MASK_REMOVAL_SECONDS", 60.0)
     cluster = build_cluster()
     late_round_ids = []
-    handle_totals = SecureRoundEngine.handle_totals
+    handle_totals = RoundEngine.handle_totals
 
     def record_totals(engine, round_id, totals):
         late_round_ids.append(round_id)
         monkeypatch.setattr(replica, "_MASK_REMOVAL_SECONDS", 0.1)
         handle_totals(engine, round_id, totals)
 
-    monkeypatch.setattr(SecureRoundEngine, "handle_totals", record_totals)
+    monkeypatch.setattr(RoundEngine, "handle_totals", record_totals)
     verdict = verify_campaign(cluster)
     # The injected delay exceeds the deadline, which violates P4 and must violate nothing else.
     assert all("P4" in failure for failure in verdict.failures), verdict.failures

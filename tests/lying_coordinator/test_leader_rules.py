@@ -5,7 +5,7 @@ from unittest import mock
 
 import pytest
 
-from blindtune.coordinator.rounds.engine import SecureRoundEngine
+from blindtune.coordinator.rounds.engine import RoundEngine
 from blindtune.coordinator.rounds.submission_phase import SubmissionPhase
 from blindtune.coordinator.runtime.log_writer import LogWriter
 from blindtune.coordinator.runtime.replica import Replica
@@ -129,17 +129,13 @@ def check_failed_append_sends_no_message():
 
 RULES = {
     check_round_ids_increase_across_leaders: Mutation(
-        SecureRoundEngine.__init__,
+        RoundEngine.__init__,
         "self._table_digest = b''",
         "self._table_digest = b''; state.highest_round_id = 2**32",
     ),
-    check_plans_skip_no_pooled_round: Mutation(SecureRoundEngine.start_round, "_fail_rounds"),
-    check_new_leader_finishes_a_committed_round: Mutation(
-        SecureRoundEngine.__init__, "_resume_round"
-    ),
-    check_new_leader_aborts_an_uncommitted_round: Mutation(
-        SecureRoundEngine.__init__, "_log_aborts"
-    ),
+    check_plans_skip_no_pooled_round: Mutation(RoundEngine.start_round, "_fail_rounds"),
+    check_new_leader_finishes_a_committed_round: Mutation(RoundEngine.__init__, "_resume_round"),
+    check_new_leader_aborts_an_uncommitted_round: Mutation(RoundEngine.__init__, "_log_aborts"),
     check_short_cohort_aborts_the_round: Mutation(
         SubmissionPhase.advance_phase, "if cohorts.meets_floors((survivors", "if len((survivors"
     ),

@@ -7,19 +7,26 @@ from blindtune.coordinator.scheduling.cohorts import DueCohorts
 from blindtune.coordinator.scheduling.packing import pack_rounds
 from blindtune.protocol.messages import MAX_PLAN_EVALUATIONS
 
-FLAGS = ("is_first_attempt", "is_urgent", "is_last_attempt", "splits_groups", "has_slow_links")
+FLAGS = (
+    "needs_doubtful",
+    "is_first_attempt",
+    "is_urgent",
+    "is_last_attempt",
+    "splits_groups",
+    "has_slow_links",
+)
 
 
-def list_rounds(tolerances, round_limit=9, cohort_labels=None, **fields):
-    """Pack evaluations. A tolerance of 4 is safe. Only equal labels give equal cohorts."""
-    positions = np.arange(len(tolerances))
+def list_rounds(margins, round_limit=9, cohort_labels=None, **fields):
+    """Pack evaluations. A margin of 4 is safe. Only equal labels give equal cohorts."""
+    positions = np.arange(len(margins))
     values = dict.fromkeys(FLAGS, False) | {"remaining_seconds": 10 + positions} | fields
     due = DueCohorts(
         rows=positions,
         sites=np.eye(8, dtype=bool)[cohort_labels or positions % 8],
         sizes=positions,
-        tolerances=np.array(tolerances),
-        is_safe=np.array(tolerances) >= 4,
+        margins=np.array(margins),
+        is_safe=np.array(margins) >= 4,
         slack=8,
         **{name: np.broadcast_to(value, len(positions)) for name, value in values.items()},
     )
@@ -27,7 +34,7 @@ def list_rounds(tolerances, round_limit=9, cohort_labels=None, **fields):
 
 
 def test_risky_cohorts_share_no_round_with_safer_ones():
-    assert list_rounds([4, 0, 8, 2, 6, 3]) == [[0, 2, 4], [1], [3, 5]]
+    assert list_rounds([4, 0, 8, 2, 6, 3]) == [[0, 2, 4], [3, 5], [1]]
 
 
 def test_a_minority_of_risky_first_attempts_gets_one_round():
@@ -43,17 +50,20 @@ def test_urgent_risky_cohorts_share_a_round_only_if_identical():
     assert list_rounds([0, 0, 0], cohort_labels=[0, 1, 0], is_urgent=True) == [[0, 2], [1]]
 
 
-def test_with_few_rounds_they_are_divided_by_tolerance():
-    assert list_rounds([0, 1, 0, 1, 0], 3, is_urgent=True) == [[0, 2, 4], [1, 3]]
+def test_with_few_rounds_they_are_divided_by_margin():
+    assert list_rounds([0, 1, 0, 1, 0], 2, is_urgent=True) == [[0, 2, 4], [1, 3]]
 
 
-def test_the_earliest_deadline_gets_the_extra_round():
-    fields = {"has_slow_links": [False, False, False, True], "remaining_seconds": [9, 9, 6, 5]}
-    assert list_rounds([4, 4, 0, 4], 2, **fields) == [[0, 1], [3]]
+def test_last_attempts_get_the_first_prepared_rounds():
+    assert list_rounds([4, 4, 0], is_last_attempt=[False, False, True]) == [[2], [0, 1]]
 
 
-def test_cohorts_that_need_a_site_that_has_failed_them_come_last():
-    assert list_rounds([-1, -1, 0]) == [[2], [0, 1]]
+def test_a_retry_that_needs_no_site_that_failed_it_gets_its_own_round():
+    assert list_rounds([0, 0, 0], needs_doubtful=[True, True, False]) == [[0, 1], [2]]
+
+
+def test_every_evaluation_gets_a_round_however_few_there_are():
+    assert list_rounds([4, 4, 4, 0, 1], 2) == [[0, 1, 2], [3, 4]]
 
 
 def test_an_evaluation_that_may_expire_before_the_commit_gets_another_round():

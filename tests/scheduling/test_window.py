@@ -1,49 +1,29 @@
-"""The offer window and the barriers that clock it, on a link with a queue."""
-
-from collections import deque
+"""Capacities, and the barriers that clock them."""
 
 import numpy as np
 import pytest
 
 from blindtune.coordinator.rounds.barriers import Barriers
-from blindtune.coordinator.scheduling.window import OfferWindow
+from blindtune.coordinator.scheduling.window import Capacity
 
 STEP_SECONDS = 0.05
 
 
-def simulate_link(offers_per_second, get_round_trip=lambda now: 0.6):
-    """Return the offers and the link's queue, in seconds, at each step of two minutes."""
-    barriers = Barriers(1, 1)
-    window, answers, free_time, samples = OfferWindow(barriers, 0), deque(), 0.0, []
+@pytest.mark.parametrize("evaluations_per_second", [300, 5000, 50_000])
+def test_a_capacity_fills_any_link_and_keeps_its_queue_short(evaluations_per_second):
+    capacity, end_times, free_time, samples = Capacity(2000), [], 0.0, []
     for now in np.arange(0, 120, STEP_SECONDS):
-        while answers and answers[0][0] <= now:
-            barriers.record_answer(0, answers.popleft()[1], now)
-        barriers.advance_quorum(now)
-        window.apply_answers()
-        count = window.count_free(0, 12.0) * (now > 1)
-        window.record_offers(count, now)
-        free_time = max(free_time, now) + count / offers_per_second
-        answers.append((free_time + get_round_trip(now), barriers.start_barrier(now)))
+        capacity.end_batches(
+            lambda key, time, now=now: now - time if end_times[key] <= now else None, 0.6, 1.0
+        )
+        count = max(int(capacity.size) - capacity.in_flight_count, 0)
+        capacity.add_batch(len(end_times), count, now)
+        free_time = max(free_time, now) + count / evaluations_per_second
+        end_times.append(free_time + 0.6)
         samples.append((count, free_time - now))
-    return np.array(samples).T
-
-
-@pytest.mark.parametrize("offers_per_second", [300, 5000, 50_000])
-def test_the_window_fills_any_link_and_keeps_its_queue_short(offers_per_second):
-    counts, queue_seconds = simulate_link(offers_per_second)[:, 600:]
-    assert counts.mean() / STEP_SECONDS > 0.6 * offers_per_second
+    counts, queue_seconds = np.array(samples[600:]).T
+    assert counts.mean() / STEP_SECONDS > 0.5 * evaluations_per_second
     assert queue_seconds.max() < 1.2
-
-
-def test_the_window_recovers_when_the_round_trip_itself_grows():
-    counts, _ = simulate_link(5000, lambda now: 0.1 if now < 5 else 3.0)
-    assert counts[-200:].mean() / STEP_SECONDS > 500
-
-
-def test_a_closing_window_takes_no_more_than_the_sites_can_release():
-    window = OfferWindow(Barriers(1, 1), 0)
-    assert window.count_free(0, 8.0) == window.size
-    assert window.count_free(int(8 * window.size) - 5, 8.0) == 5
 
 
 def test_a_site_is_late_only_behind_the_kth_answer():

@@ -71,10 +71,10 @@ def limit_offer_rate(monkeypatch, offers_per_second):
     """Start trials evenly, so that every plan has work."""
     offer_steps = Admission.offer_steps
 
-    def offer_evenly(admission, now):
+    def offer_evenly(admission, lacks_round, now):
         total = int(offers_per_second * (now - START_TIME))
         count = total - getattr(admission, "offered_total", total)
-        admission.offered_total, admission.window.count_free = total, lambda *_: count
-        return offer_steps(admission, now)
+        admission.offered_total, admission.window.count_free_offers = total, lambda *_: count
+        return offer_steps(admission, lacks_round, now)
 
     monkeypatch.setattr(Admission, "offer_steps", offer_evenly)

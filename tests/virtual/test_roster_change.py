@@ -159,7 +159,7 @@ def list_released_ids(cluster):
 @pytest.mark.parametrize("revoked_site", [None, 0])
 @pytest.mark.parametrize("message_type", [messages.Ready, messages.Submit, messages.SealedShares])
 def test_every_open_evaluation_is_released_once(message_type, revoked_site):
-    change = RunningChange(message_type, 5.0, revoked_site)
+    change = RunningChange(message_type, 90.0, revoked_site)
 
     verdict = run_without_failures(change.cluster)
 

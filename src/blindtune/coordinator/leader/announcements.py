@@ -29,16 +29,21 @@ _MAX_SYNC_PREFIX_COUNT = 256
 MAX_STUDY_PAGE_BYTES = 2**20
 
 
-def _list_assignments(trials: EvaluationTable, rows: IntArray) -> list[Assignment]:
+def _list_assignments(state: CampaignState, rows: IntArray) -> list[Assignment]:
     """List the evaluations in the order of their offers, as far as their sites are equal."""
+    trials = state.trials
     rows = rows[np.argsort(trials.opened_time[rows], kind="stable")]
     bitmaps = trials.assigned[rows]
-    keys = bitmaps.view(f"V{bitmaps.shape[1]}").ravel()
+    has_queues = any(profile and profile.training_slots for profile in state.profiles)
+    deadlines = np.where(has_queues, trials.deadline[rows], np.inf)
+    keys = np.hstack([deadlines[:, None].view(np.uint8), bitmaps])
+    keys = keys.view(f"V{keys.shape[1]}").ravel()
     _, first_positions, batches = np.unique(keys, return_index=True, return_inverse=True)
     return [
         Assignment(
             evaluation_ids=trials.evaluation_ids[rows[positions]],
             sites=bitmaps[positions[0]].tobytes(),
+            deadline_time=float(deadlines[positions[0]]),
         )
         for _, positions in group_indices_by_value(first_positions[batches])
     ]
@@ -123,7 +128,7 @@ def build_update(
         ended_round_ids=ended_round_ids,
         hash_prefixes=state.get_hash_prefixes(announced_index),
         waiting_ids=state.waiting.evaluation_ids[state.waiting.find_open_rows(ids[is_waiting])],
-        assignments=_list_assignments(trials, assigned_rows),
+        assignments=_list_assignments(state, assigned_rows),
         study_ends=state.list_study_ends(announced_index),
     )
 
@@ -138,7 +143,7 @@ class SyncBuilder:
         self._opened_ids, order = np.unique(open_ids, return_index=True)
         self._trial_numbers = np.r_[trials.trial_number, state.waiting.trial_number][order]
         self._waiting_ids = state.waiting.evaluation_ids.copy()
-        self._assignments = _list_assignments(trials, np.arange(len(trials)))
+        self._assignments = _list_assignments(state, np.arange(len(trials)))
         self._locked_ids = trials.evaluation_ids[state.select_committed()]
         self._new_trials: dict[int, Update] = {}
         self._term_sizes: dict[int, int] = {}

@@ -7,8 +7,8 @@ from blindtune.coordinator.effects import LeaderEffects, Outbox, ProposalResult
 from blindtune.coordinator.leader.announcements import SyncBuilder, build_update
 from blindtune.coordinator.leader.commands import Command, convert_command
 from blindtune.coordinator.leader.roster_adoption import RosterAdoption, end_restored_trials
-from blindtune.coordinator.rounds.engine import SecureRoundEngine
-from blindtune.coordinator.rounds.interface import RoundEngineFactory
+from blindtune.coordinator.rounds.context import SECURE_COLLECTORS, RoundCollectors
+from blindtune.coordinator.rounds.engine import RoundEngine
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.scheduler import Scheduler
@@ -20,7 +20,7 @@ from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_changes import validate_successor
 from blindtune.schema.arrays import BoolArray, FloatArray, UInt64Array
 
-ACTIVE_STEP_SECONDS = 0.02
+ACTIVE_STEP_SECONDS = 0.05
 
 
 class LeaderCore:
@@ -37,13 +37,13 @@ class LeaderCore:
         roster: Roster,
         term: int,
         now: float,
-        create_round_engine: RoundEngineFactory = SecureRoundEngine,
+        collectors: RoundCollectors = SECURE_COLLECTORS,
     ) -> None:
         validate_successor(state.adopted_roster or roster, roster)
         self.state = state
         self.term = term
         self._announced_index = state.log_index
-        self._roster, self._create_round_engine = roster, create_round_engine
+        self._roster, self._collectors = roster, collectors
         self._connected_indices: set[int] = set()
         self._failure_rho: dict[int, dict[str, float]] = {}
         self._outbox = Outbox(state)
@@ -60,7 +60,7 @@ class LeaderCore:
         self.sites = sites = SiteDirectory(state.roster)
         for site_index in self._connected_indices:
             sites.set_connected(site_index, True)
-        self._engine = self._create_round_engine(state, sites, outbox, now)
+        self._engine = RoundEngine(state, sites, outbox, now, self._collectors)
         self._drivers = StudyDrivers(state, outbox)
         context = SchedulerContext(state, sites, self._engine, outbox, Serving(state))
         self.scheduler = Scheduler(context, self._drivers)
@@ -143,7 +143,7 @@ class LeaderCore:
             self._finish_committed_rounds(self._adoption, now)
         if self._adoption:
             return self._outbox.collect_effects()
-        self._start_handshakes()
+        self._start_handshakes(now)
         if end_restored_trials(self.state, self._outbox, self.sites.pending_hellos.values(), now):
             self._engine.abort_closed_rounds(now)
         if self._failure_rho:
@@ -159,7 +159,7 @@ class LeaderCore:
         return self._outbox.collect_effects()
 
     def _finish_committed_rounds(self, adoption: RosterAdoption, now: float) -> None:
-        self._start_handshakes()
+        self._start_handshakes(now)
         adoption.abandon_overdue_evaluations(now)
         self._engine.abort_closed_rounds(now)
         self._engine.advance_rounds(now)
@@ -169,9 +169,9 @@ class LeaderCore:
             self._adoption = None
             self._start_roster(now)
 
-    def _start_handshakes(self) -> None:
+    def _start_handshakes(self, now: float) -> None:
         if self.sites.needs_lead.any():
-            sites, roster = self.sites.start_handshakes(), self.state.roster
+            sites, roster = self.sites.start_handshakes(now), self.state.roster
             lead = messages.Lead(self.term, self.state.log_index, roster.version, roster.digest)
             pages, self._study_pages = self._study_pages, {}
             has_page = np.isin(np.arange(len(sites)), list(pages))

@@ -35,6 +35,7 @@ class Barriers:
         self.round_trip = self.last_round_trip = self.base_round_trip = 0.0
         self.lags: FloatArray = np.zeros(site_count)
         self.overdue_times: FloatArray = np.full(site_count, np.inf)
+        self.handshake_seconds: FloatArray = np.full(site_count, np.inf)
         self._answered_indices = np.zeros(site_count, np.int64)
         self._sent_times: dict[int, float] = {}
         self._quorum_times: dict[int, float] = {}
@@ -75,10 +76,13 @@ class Barriers:
         index = int(np.sort(self._answered_indices)[-self._minimum_cohort_size])
         if index <= self.quorum_index:
             return
+        self.last_round_trip = now - self.unanswered_time
         # One outage, also of the leader itself, must not hold back the rounds that follow it.
-        self.last_round_trip = seconds = min(now - self.unanswered_time, self.hard_timeout)
+        seconds = min(self.last_round_trip, self.hard_timeout)
         if not self.quorum_index:
-            self.round_trip = self.base_round_trip = seconds
+            # The first barrier follows `Sync`, so the handshakes have less of a queue.
+            handshake_seconds = np.sort(self.handshake_seconds)[self._minimum_cohort_size - 1]
+            self.round_trip = self.base_round_trip = min(seconds, float(handshake_seconds))
         self.round_trip += _SMOOTHING * (seconds - self.round_trip)
         self.base_round_trip = min(self.base_round_trip, seconds)
         for answered_index in range(self.quorum_index + 1, index + 1):

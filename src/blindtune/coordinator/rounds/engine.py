@@ -1,12 +1,12 @@
-"""The rounds of one term. `interface.RoundEngine` documents the public methods."""
+"""The rounds of one term. Times are in seconds."""
 
 from collections.abc import Iterable
+from typing import NamedTuple
 
 import numpy as np
 
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.rounds.context import SECURE_COLLECTORS, RoundCollectors, RoundContext
-from blindtune.coordinator.rounds.interface import FailedPlan, PreparedRound
 from blindtune.coordinator.rounds.log_events import log_plan
 from blindtune.coordinator.rounds.phase_handler import RoundData
 from blindtune.coordinator.rounds.phases import (
@@ -24,7 +24,7 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import messages, records
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.sessions import compute_table_digest
-from blindtune.schema.arrays import BoolArray, UInt64Array
+from blindtune.schema.arrays import BoolArray, IntArray, UInt64Array
 
 _UNCOMMITTED_RESPONSES = (messages.Escrow, messages.Acknowledge, messages.Submit, messages.Abstain)
 # A new leader takes about 2 ms per site to build `Sync`. It does that while its first reveal
@@ -32,8 +32,31 @@ _UNCOMMITTED_RESPONSES = (messages.Escrow, messages.Acknowledge, messages.Submit
 _MAX_SYNC_DEFERRAL_SECONDS = 0.4
 
 
-class SecureRoundEngine:
-    """Runs secure aggregation. All rounds are in one dictionary, in the order of their ids."""
+class PreparedRound(NamedTuple):
+    """A round that awaits its plan. Its `participants` hold each other's shares.
+
+    Attributes:
+        opened_before: The round must not have an evaluation that opened at or after this time. A
+            site that restarted then may be one of its K, and can never get the round's shares (P4).
+    """
+
+    round_id: int
+    participants: BoolArray
+    opened_before: float
+
+
+class FailedPlan(NamedTuple):
+    """A plan that fell below a floor, because `missing_members` did not submit."""
+
+    evaluation_ids: IntArray
+    missing_members: BoolArray
+
+
+class RoundEngine:
+    """Prepares rounds, and runs each plan to `RoundReleased` or `RoundsAborted`.
+
+    A new engine takes over the committed rounds of the log, and aborts all its other rounds.
+    """
 
     def __init__(
         self,
@@ -60,15 +83,21 @@ class SecureRoundEngine:
 
     @property
     def dropout_probability(self) -> float:
+        """The probability that a connected cohort member does not submit."""
         return self._context.dropout_rate
 
     @property
     def is_active(self) -> bool:
+        """Whether a timer runs, so that `advance_rounds` must be called at short intervals."""
         return self._pool_policy.is_deferring or any(
             round_.phase is not Phase.PREPARED for round_ in self._rounds.values()
         )
 
+    def count_prepared_rounds(self) -> int:
+        return len(self._list_rounds(Phase.PREPARED))
+
     def get_next_round(self) -> PreparedRound | None:
+        """Return the prepared round for the next plan."""
         prepared = self._pool_policy.select_next_round(self._list_rounds(Phase.PREPARED))
         if prepared is None:
             return None
@@ -77,6 +106,10 @@ class SecureRoundEngine:
         return PreparedRound(prepared.data.round_id, participants, opened_before)
 
     def start_round(self, plan: messages.Plan, max_lag: float, now: float) -> None:
+        """Add the digests to a plan for the next round, log it and send it.
+
+        The round waits at most `max_lag` for a submission that is later than the K-th one.
+        """
         # Sites accept plans only in the order of their round ids.
         pool = self._list_rounds(*UNPLANNED_PHASES)
         self._fail_rounds((round_ for round_ in pool if round_.data.round_id < plan.round_id), now)
@@ -90,28 +123,34 @@ class SecureRoundEngine:
         self._pool_policy.record_plan(now)
 
     def request_rounds(self, missing_count: int, now: float) -> None:
+        """Prepare `missing_count` more rounds, and replace those that lack a responding site."""
         self._pool_policy.record_shortage(missing_count, now)
 
     def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
+        """Pass a response to its round. One for a phase that has ended is ignored."""
         sites, addressed = self._sites, self._rounds.get(message.round_id)
         is_reachable = sites.is_synchronized[site_index] or sites.is_inherited[site_index]
         if addressed and (is_reachable or not isinstance(message, _UNCOMMITTED_RESPONSES)):
             addressed.handler.handle_response(site_index, message)
 
     def handle_totals(self, round_id: int, totals: UInt64Array) -> None:
+        """Take the result of a `MaskRemoval`."""
         if addressed := self._rounds.get(round_id):
             addressed.data.totals = totals
 
     def handle_handshakes(self, sites: BoolArray) -> None:
+        """Repeat the requests of committed rounds for `sites`, which have been sent `Lead`."""
         for round_ in self._rounds.values():
             round_.handler.handle_handshakes(sites)
 
     def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
+        """Include `sites`, which are being sent `Sync`. Those in `restarted` have new sessions."""
         self._has_table &= ~sites | self._sites.is_inherited
         for round_ in self._rounds.values():
             round_.handler.handle_synchronized(sites, restarted)
 
     def advance_rounds(self, now: float) -> list[FailedPlan]:
+        """End each phase that is complete or has timed out."""
         if self._sites.defers_hellos and self._may_synchronize_sites(now):
             self._sites.release_hellos()
         # An invalid escrow in a committed round must keep its owner out of this step's commits.
@@ -135,6 +174,7 @@ class SecureRoundEngine:
         ]
 
     def open_rounds(self, now: float) -> None:
+        """Open enough rounds for the plans that are expected while the new ones are prepared."""
         if self._is_first_step:
             has_session = np.array([session is not None for session in self._state.sessions])
             self._sites.inherit_sites(has_session, now)
@@ -143,9 +183,11 @@ class SecureRoundEngine:
             self._open_round(invited, now)
 
     def find_unfinishable_round_ids(self) -> list[int]:
+        """Return the committed rounds that can never be unmasked."""
         return [round_.data.round_id for round_ in self._list_rounds(Phase.UNFINISHABLE)]
 
     def abort_closed_rounds(self, now: float) -> None:
+        """After evaluations closed without a release, end the rounds that must not release."""
         for planned in self._list_rounds(Phase.SUBMISSION, *COMMITTED_PHASES):
             is_closed = self._state.trials.find_rows(planned.data.plan.evaluation_ids) < 0
             if planned.phase is Phase.SUBMISSION and is_closed.any():

@@ -15,7 +15,7 @@ from blindtune.schema.study import MAX_TOTAL_NOISE
 
 # A site that is this many hard timeouts behind the others gets nothing more until it has caught up.
 _MAX_BACKLOG_TIMEOUTS = 2
-_RECONNECT_SECONDS = 1.5
+_RECONNECT_SECONDS = 2.5
 
 
 class SiteDirectory:
@@ -60,7 +60,7 @@ class SiteDirectory:
         self.first_hello_time = math.inf
         self._rejected_sessions: dict[int, Session | None] = {}
         self._held_round_ids: dict[int, frozenset[int]] = {}
-        self._awaits_hello = np.zeros(site_count, np.bool_)
+        self._lead_times: dict[int, float] = {}
         self.last_message_times = np.zeros(site_count)
 
     def classify_sites(self, now: float) -> None:
@@ -105,7 +105,8 @@ class SiteDirectory:
         self.is_synchronized[site_index] = self.is_inherited[site_index] = False
         self.pending_hellos.pop(site_index, None)
         self._deferred_hellos.pop(site_index, None)
-        self._awaits_hello[site_index], self.lease_requests[site_index] = False, 0
+        self._lead_times.pop(site_index, None)
+        self.lease_requests[site_index] = 0
         self.has_corrupt_seal[site_index] = self.has_wrong_pads[site_index] = False
         self.rejected_macs.pop(site_index, None)
         for senders in self.rejected_macs.values():
@@ -120,15 +121,15 @@ class SiteDirectory:
         self._rejected_sessions[site_index] = session
         self.set_connected(site_index, bool(self.is_connected[site_index]))
 
-    def start_handshakes(self) -> BoolArray:
+    def start_handshakes(self, now: float) -> BoolArray:
         """Return the sites to which `Lead` must be sent."""
         sites, self.needs_lead = self.needs_lead, np.zeros_like(self.needs_lead)
-        self._awaits_hello |= sites
+        self._lead_times.update(dict.fromkeys(np.flatnonzero(sites).tolist(), now))
         return sites
 
     def accept_hello(self, site_index: int, hello: Hello, now: float) -> None:
         """Validate the one `Hello` that answers a `Lead`. Repetitions are ignored."""
-        if not self._awaits_hello[site_index]:
+        if site_index not in self._lead_times:
             return
         verify_session(self._roster, site_index, hello.session)
         if hello.session == self._rejected_sessions.get(site_index):
@@ -140,7 +141,7 @@ class SiteDirectory:
                 and 0 <= budget.minimum_total_noise <= MAX_TOTAL_NOISE
             ):
                 raise RemoteProtocolError(f"the site declared an invalid budget: {budget}")
-        self._awaits_hello[site_index] = False
+        self.barriers.handshake_seconds[site_index] = now - self._lead_times.pop(site_index)
         hellos = self._deferred_hellos if self.defers_hellos else self.pending_hellos
         hellos[site_index] = hello
         self.first_hello_time = min(self.first_hello_time, now)

@@ -9,7 +9,7 @@ from blindtune.coordinator.scheduling.assignment import Assigner
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.progress import Progress
 from blindtune.coordinator.scheduling.slots import SiteSlots
-from blindtune.coordinator.scheduling.window import OfferWindow
+from blindtune.coordinator.scheduling.window import Window
 from blindtune.coordinator.studies.drivers import StudyDrivers
 from blindtune.coordinator.studies.study_driver import StudyDriver
 from blindtune.protocol.messages import MAX_OPEN_EVALUATIONS
@@ -18,6 +18,8 @@ from blindtune.search.advice import Steps
 
 # Steps that fill up to this fraction of the median site's slots get the same sites.
 _BATCH_SLOT_FRACTION = 0.25
+# While plans wait for a prepared round, its messages go before new work.
+_STARVED_RATE_FRACTION = 0.1
 
 
 @dataclass
@@ -42,7 +44,7 @@ class Admission:
             slots,
             drivers,
         )
-        self.window = OfferWindow(context.sites.barriers, len(context.state.trials))
+        self.window = Window(context, progress)
         self._virtual_times: dict[int, float] = {}
         self._virtual_time = 0.0
 
@@ -50,14 +52,14 @@ class Admission:
         counts = np.sort(self._slots.counts[self._context.state.roster.active_mask])
         return float(counts[len(counts) // 2])
 
-    def offer_steps(self, now: float) -> int:
+    def offer_steps(self, lacks_round: bool, now: float) -> int:
         """Offer what the window and the queues admit, and return the count."""
         context, state, trials = self._context, self._context.state, self._context.state.trials
-        assigner, seconds = Assigner(context, self._progress, self._slots), context.closing_seconds
+        assigner = Assigner(context, self._progress, self._slots)
         assigner.replace_lost_sites(now)
-        is_closing = (trials.opened_time > now - seconds) | (trials.deadline < now + seconds)
-        limit = self.window.count_free(int(is_closing.sum()), seconds)
-        limit = min(limit, math.ceil(self.window.count_paced(context.round_interval)))
+        limit = self.window.count_free_offers(now)
+        seconds = context.round_interval * (_STARVED_RATE_FRACTION if lacks_round else 1)
+        limit = min(limit, math.ceil(self.window.count_paced(seconds)))
         limit = min(limit, MAX_OPEN_EVALUATIONS - len(trials) - len(state.waiting))
         studies = self._collect_steps(assigner, now)
         offer_count = self._admit_steps(assigner, studies, limit)
@@ -137,7 +139,7 @@ class Admission:
         count = self._get_median_slot_count() * roster.active_count / roster.minimum_cohort_size
         paced_count = self.window.count_paced(max(2 * self._context.round_interval, 1.0))
         priorities = sum(driver.study.spec.priority for driver in demands if demands[driver])
-        share = min(count, self.window.size, paced_count) / (priorities or 1)
+        share = min(count, paced_count) / (priorities or 1)
         return {
             driver: min(demand, math.ceil(share * driver.study.spec.priority))
             for driver, demand in demands.items()

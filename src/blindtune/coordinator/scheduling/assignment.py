@@ -116,7 +116,7 @@ class Assigner:
                 continue
             statuses = progress.get_statuses(rows)
             ready = (statuses & READY > 0) & context.sites.is_expected
-            pending = progress.select_pending(rows, statuses) & context.sites.is_expected
+            pending = progress.select_pending(rows, statuses) & context.sites.is_responding
             # A training that has taken half of the deadline may not finish within it.
             is_late = now > trials.deadline[rows] - progress.deadline_seconds[rows] / 2
             viable = ready | (pending & ~is_late[:, None])

@@ -23,7 +23,8 @@ class DueCohorts:
     Attributes:
         sites: Shape (evaluations, sites): those that a cohort may have.
         sizes: Split members fill a cohort to this size. It is below K if there is no cohort.
-        tolerances: How many dropouts leave K members, if all doubtful members drop out too.
+        margins: The size above K.
+        needs_doubtful: It has fewer than K sites without the doubtful ones.
         is_safe: It has `Margins.safe_size`, and no doubtful member.
         is_first_attempt: It has not been planned before, and has time for a retry.
         is_urgent: It is in its closing window, or has had `RETRY_COUNT` aborted rounds.
@@ -35,7 +36,8 @@ class DueCohorts:
     rows: IntArray
     sites: BoolArray
     sizes: IntArray
-    tolerances: IntArray
+    margins: IntArray
+    needs_doubtful: BoolArray
     is_safe: BoolArray
     slack: int
     remaining_seconds: FloatArray
@@ -83,10 +85,7 @@ def choose_cohorts(
     is_filled = (whole_counts < size) | ((counts >= target_sizes) & (target_sizes > size))
     sizes = np.minimum(counts, target_sizes + np.maximum(counts - reliable_counts, 0))
     sizes = np.maximum(whole_counts, is_filled * sizes)
-    # A dropout takes its group with it, unless no cohort of the round has a whole group.
-    margins = sizes - size - (whole_counts - reliable_whole_counts)
-    margins -= (counts - reliable_counts) * (sizes > whole_counts)
-    is_safe = (margins >= safe_size - size) & (counts == reliable_counts)
+    is_safe = (sizes >= safe_size) & (counts == reliable_counts)
     can_split = context.serving.get_balances(groups.dataset.name).can_split
     splits_groups = is_last_attempt & ~is_safe
     splits_groups[splits_groups] = (sites[splits_groups] & can_split).sum(axis=1) >= size
@@ -94,7 +93,8 @@ def choose_cohorts(
         rows=rows,
         sites=sites,
         sizes=sizes,
-        tolerances=np.where(splits_groups, reliable_counts - size, margins // groups.largest_size),
+        margins=np.where(splits_groups, counts, sizes) - size,
+        needs_doubtful=reliable_counts < size,
         is_safe=is_safe,
         slack=slack,
         remaining_seconds=remaining,

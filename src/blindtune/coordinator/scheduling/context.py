@@ -3,7 +3,7 @@
 from dataclasses import dataclass
 
 from blindtune.coordinator.effects import Outbox
-from blindtune.coordinator.rounds.interface import RoundEngine
+from blindtune.coordinator.rounds.engine import RoundEngine
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.coordinator.scheduling.groups import Groups
 from blindtune.coordinator.scheduling.serving import Serving
@@ -16,7 +16,7 @@ from blindtune.schema.arrays import BoolArray, IntArray, UInt8Array
 SCAN_SECONDS = 0.1
 # At these intervals, rounds take a quarter of a site's uplink, and most of the leader's link.
 _INTERVAL_PER_SITE, _INTERVAL_PER_PAIR = 0.0022, 3.2e-6
-_MAX_CONGESTED_INTERVAL = 1.5
+_MAX_CONGESTED_INTERVAL = 3.0
 
 
 @dataclass(frozen=True)
@@ -30,11 +30,15 @@ class SchedulerContext:
     serving: Serving
 
     @property
+    def min_round_interval(self) -> float:
+        count = self.state.roster.active_count
+        return max(SCAN_SECONDS, count * _INTERVAL_PER_SITE, count**2 * _INTERVAL_PER_PAIR)
+
+    @property
     def round_interval(self) -> float:
         """Most of a round's cost is fixed, so congested links or processors get fewer rounds."""
-        count = self.state.roster.active_count
-        seconds = max(SCAN_SECONDS, count * _INTERVAL_PER_SITE, count**2 * _INTERVAL_PER_PAIR)
-        return max(seconds, min(self.sites.barriers.queueing_delay, _MAX_CONGESTED_INTERVAL))
+        seconds = min(self.sites.barriers.queueing_delay, _MAX_CONGESTED_INTERVAL)
+        return max(self.min_round_interval, seconds)
 
     @property
     def closing_seconds(self) -> float:

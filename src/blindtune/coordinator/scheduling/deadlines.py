@@ -9,21 +9,26 @@ from blindtune.schema.arrays import BoolArray, IntArray
 
 
 def start_deadlines(
-    context: SchedulerContext, progress: Progress, has_queue: BoolArray, now: float
+    context: SchedulerContext, progress: Progress, has_queue: BoolArray, limit: int, now: float
 ) -> None:
-    """Start the deadline of each offer that waits in no queue, or that has K results."""
+    """Start the deadlines of up to `limit` offers that wait in no queue, or have K results."""
     trials, size = context.state.trials, context.state.roster.minimum_cohort_size
     if not len(rows := np.flatnonzero(np.isinf(trials.deadline))):
         return
     statuses, is_expected = progress.get_statuses(rows), context.sites.is_expected
     pending = progress.select_pending(rows, statuses) & is_expected
-    is_served = (pending | (is_expected & (statuses & READY > 0))).sum(axis=1) >= size
+    serving = (pending | (is_expected & (statuses & READY > 0))) & context.sites.is_synchronized
+    is_served = serving.sum(axis=1) >= size
     unserved_times = np.minimum(progress.unserved_time[rows], now)
-    progress.unserved_time[rows] = np.where(is_served, np.inf, unserved_times)
+    # Sites install a new roster at their own pace, so an offer from the last one waits for them.
+    progress.unserved_time[rows] = np.where(
+        is_served | trials.is_renumbered[rows], np.inf, unserved_times
+    )
     is_queued = (pending & has_queue & (statuses & STARTED == 0)).any(axis=1)
     is_started = is_served & (~is_queued | (progress.ready_count[rows] >= size))
-    if is_started.any():
-        event = records.DeadlinesStarted(trials.evaluation_ids[rows[is_started]])
+    rows = rows[is_started]
+    if len(rows := np.sort(rows[np.argsort(trials.opened_time[rows], kind="stable")[:limit]])):
+        event = records.DeadlinesStarted(trials.evaluation_ids[rows])
         context.outbox.log_event(event, now)
 
 

@@ -1,5 +1,7 @@
 """Rule 6: packs cohorts into rounds by their risk, because one short cohort aborts its round."""
 
+from collections.abc import Iterator
+
 import numpy as np
 
 from blindtune.coordinator.scheduling.cohorts import DueCohorts
@@ -8,13 +10,29 @@ from blindtune.protocol.messages import MAX_PLAN_EVALUATIONS
 from blindtune.protocol.trial_table import group_indices_by_value
 from blindtune.schema.arrays import AnyArray, IntArray
 
+# Cohorts are divided at these margins above K, in this order. A dropout takes its group with it.
+_MARGIN_THRESHOLDS = (4, 1, 8, 2)
 
-def _split_rounds(rounds: list[IntArray], keys: AnyArray) -> list[IntArray]:
-    return [
-        positions[indices]
-        for positions in rounds
-        for _, indices in group_indices_by_value(keys[positions])
-    ]
+
+def _divide_rounds(rounds: list[IntArray], keys: AnyArray, round_limit: int) -> list[IntArray]:
+    divided: list[IntArray] = []
+    for index, positions in enumerate(rounds):
+        parts = [positions[indices] for _, indices in group_indices_by_value(keys[positions])]
+        has_room = len(divided) + len(parts) + len(rounds) - index - 1 <= round_limit
+        divided += parts if has_room else [positions]
+    return divided
+
+
+def _list_keys(due: DueCohorts, positions: IntArray, round_seconds: float) -> Iterator[AnyArray]:
+    yield from (due.splits_groups, due.is_safe, due.remaining_seconds < round_seconds)
+    yield due.has_slow_links
+    # A minority of risky first attempts gets one round: by a retry, most have more sites.
+    is_risky = ~due.is_safe & ~(due.is_first_attempt & (2 * due.is_safe.sum() > len(positions)))
+    if is_risky[positions].any():
+        yield from (is_risky & (due.margins >= margin) for margin in _MARGIN_THRESHOLDS)
+        yield is_risky & due.needs_doubtful
+        bitmaps = pack_rows(due.sites) * (is_risky & due.is_urgent)[:, None]
+        yield np.unique(bitmaps.view(f"V{bitmaps.shape[1]}").ravel(), return_inverse=True)[1]
 
 
 def pack_rounds(
@@ -22,36 +40,16 @@ def pack_rounds(
 ) -> list[IntArray]:
     """Divide `positions` of `due` into rounds, in the order of their need.
 
-    Safe cohorts share a round. Others share one only with cohorts of a similar tolerance and, if
-    they are urgent and `round_limit` allows it, only with identical ones. An evaluation that may
-    expire within `round_seconds` would abort its round too. A minority of risky first attempts
-    gets one round: by a retry, most have more sites.
+    Safe cohorts share a round. An evaluation that may expire within `round_seconds` would abort its
+    round, and a slow link would delay it. As far as `round_limit` allows, risky cohorts share a
+    round only with those of a similar margin and, if they are urgent, only with identical ones.
     """
-    risks = np.where(due.is_safe, -2, np.frexp(due.tolerances.clip(0))[1] - (due.tolerances < 0))
-    is_merged = due.is_first_attempt & ~due.is_safe & (2 * due.is_safe.sum() > len(positions))
-    risks[is_merged] = 0
-    is_expiring = due.remaining_seconds < round_seconds
     rounds = [positions[np.argsort(due.remaining_seconds[positions], kind="stable")]]
-    for keys in (due.splits_groups, due.has_slow_links, is_expiring, risks):
-        rounds = _split_rounds(rounds, keys)
-    if (is_isolated := due.is_urgent & ~due.is_safe & ~is_merged).any():
-        keys = np.zeros(len(is_isolated), np.int64)
-        bitmaps = pack_rows(due.sites[is_isolated])
-        keys[is_isolated] = 1 + np.unique(bitmaps, axis=0, return_inverse=True)[1].ravel()
-        if keys.max() <= round_limit and len(finer := _split_rounds(rounds, keys)) <= round_limit:
-            rounds = finer
-    rounds = [
-        members[start : start + MAX_PLAN_EVALUATIONS]
+    for keys in _list_keys(due, positions, round_seconds):
+        rounds = _divide_rounds(rounds, keys, round_limit)
+        rounds.sort(key=lambda members: (not due.is_last_attempt[members].any(), -len(members)))
+    return [
+        np.sort(members[start : start + MAX_PLAN_EVALUATIONS])
         for members in rounds
         for start in range(0, len(members), MAX_PLAN_EVALUATIONS)
     ]
-    # Prepared rounds can run out. Cohorts that need a site that has failed them come last.
-    largest = max(rounds, key=len, default=None)
-    rounds.sort(
-        key=lambda members: (
-            due.tolerances[members[0]] < 0,
-            members is not largest,
-            due.remaining_seconds[members[0]],
-        )
-    )
-    return [np.sort(members) for members in rounds[:round_limit]]

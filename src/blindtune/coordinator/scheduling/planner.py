@@ -3,29 +3,30 @@
 import numpy as np
 
 from blindtune.coordinator.rounds.barriers import QUEUE_SECONDS
-from blindtune.coordinator.rounds.interface import PreparedRound
+from blindtune.coordinator.rounds.engine import PreparedRound
 from blindtune.coordinator.scheduling.closing import ClosingRule
 from blindtune.coordinator.scheduling.cohorts import DueCohorts, choose_cohorts
 from blindtune.coordinator.scheduling.context import SCAN_SECONDS, SchedulerContext
 from blindtune.coordinator.scheduling.groups import Groups
 from blindtune.coordinator.scheduling.packing import pack_rounds
 from blindtune.coordinator.scheduling.progress import Progress
+from blindtune.coordinator.scheduling.window import Capacity
 from blindtune.protocol import plan_builder
 from blindtune.protocol.bitmaps import pack_rows
 from blindtune.schema.arrays import BoolArray, IntArray
 
 # Simultaneous rounds take the link time of this many seconds of intervals, within these counts.
-_BURST_SECONDS, _BURST_RANGE = 3.0, (2, 16)
+_BURST_SECONDS, _BURST_RANGE = 3.5, (3, 16)
 _MAX_REPEATED_LOSS_COUNT = 0.3
 
 
 class RoundPlanner:
     """Plans each dataset's rounds once per interval, while the sites keep up with the last ones."""
 
-    def __init__(self, context: SchedulerContext, progress: Progress) -> None:
-        self._context, self._progress = context, progress
+    def __init__(self, context: SchedulerContext, progress: Progress, capacity: Capacity) -> None:
+        self._context, self._progress, self._capacity = context, progress, capacity
         self.closing = ClosingRule(context, progress)
-        self.attempt_time = self.next_plan_time = -np.inf
+        self.attempt_time = self.next_plan_time = self._retry_time = -np.inf
         self.lacks_round = len(context.state.trials) > 0
 
     def plan_rounds(self, now: float) -> bool:
@@ -46,10 +47,17 @@ class RoundPlanner:
         is_open = (trials.round_id == 0) & np.isfinite(trials.deadline)
         datasets = context.split_by_dataset(np.flatnonzero(has_sites & has_time & is_open))
         datasets.sort(key=lambda pair: trials.deadline[pair[1]].min())
-        if not sum(self._plan_dataset(groups, rows, now) for groups, rows in datasets):
-            return False
-        self.next_plan_time = now + max(context.round_interval, barriers.round_trip / 2)
-        return True
+        round_count = sum(self._plan_dataset(groups, rows, now) for groups, rows in datasets)
+        if round_count:
+            link_seconds = round_count * context.round_interval / 4
+            self._retry_time = now + link_seconds
+            interval = max(context.round_interval, 2 * link_seconds, barriers.round_trip / 2)
+            self.next_plan_time = self._retry_time if self.lacks_round else now + interval
+        return round_count > 0
+
+    def expedite_retry(self) -> None:
+        """Plan the evaluations of an aborted round once the links have sent the last plans."""
+        self.next_plan_time = self._retry_time
 
     def _plan_dataset(self, groups: Groups, rows: IntArray, now: float) -> int:
         context, engine, sites = self._context, self._context.engine, self._context.sites
@@ -69,11 +77,14 @@ class RoundPlanner:
         positions = np.flatnonzero(self._select_planned(groups, due, now))
         round_limit = int(np.clip(_BURST_SECONDS / context.round_interval, *_BURST_RANGE))
         round_seconds = 2 * sites.barriers.round_trip + QUEUE_SECONDS
+        if (due.remaining_seconds[positions] < 2 * round_seconds).any():  # No time to prepare more.
+            round_limit = min(round_limit, max(engine.count_prepared_rounds(), 2))
         rounds = pack_rounds(due, positions, round_limit, round_seconds)
         for count, positions in enumerate(rounds):
             prepared = engine.get_next_round()
             if not prepared or not self._start_round(groups, prepared, due, positions, now):
                 engine.request_rounds(len(rounds) - count, now)
+                self.lacks_round = prepared is None
                 return count
         return len(rounds)
 
@@ -90,8 +101,9 @@ class RoundPlanner:
         expected = trials.assigned[rows] & pack_rows(context.sites.is_expected)
         possible_counts = np.bitwise_count(expected).sum(axis=1) - progress.lost_count[rows]
         is_batched = ~due.is_safe & ((possible_counts > due.sites.sum(axis=1)) | due.is_safe.any())
-        seconds = 2 * context.sites.barriers.base_round_trip + context.round_interval
-        has_waited = (now >= due_times + seconds) | (due.remaining_seconds < 2 * seconds)
+        round_trip = context.sites.barriers.base_round_trip
+        seconds = np.where(due.is_urgent, 1, 2) * round_trip + context.min_round_interval
+        has_waited = (now >= due_times + seconds) | (due.remaining_seconds < 3 * seconds)
         return np.asarray(has_cohort & (~is_batched | (has_waited & is_batched & has_cohort).any()))
 
     def _start_round(
@@ -148,6 +160,7 @@ class RoundPlanner:
         lag = float(context.sites.barriers.lags[sites.any(axis=0)].max())
         lag *= 2 * bool(due.has_slow_links[positions[0]])
         context.engine.start_round(plan, context.sites.max_lag + lag, now)
+        self._capacity.add_batch(plan.round_id, len(rows), now)
         if plan.split_members:
             context.serving.clear_balances()
         return True

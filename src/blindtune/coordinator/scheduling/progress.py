@@ -14,7 +14,7 @@ READY, MISSED, STARTED, LOST, DECLINED, FAILED = (1 << bit for bit in range(6))
 ENDED = READY | LOST | DECLINED | FAILED
 
 _MAX_QUERY_SIZE = 2048
-_KEPT_QUERY_COUNT = 16
+_KEPT_QUERY_COUNT = 8
 
 
 class Progress:
@@ -46,7 +46,7 @@ class Progress:
         self._trials = context.state.trials
         self._trials.add_declared_columns(Progress)
         self._statuses = np.zeros((1, context.state.roster.site_count), np.uint8)
-        self._queries: dict[int, tuple[IntArray, IntArray]] = {}
+        self._queries: dict[int, tuple[IntArray, BoolArray]] = {}
         self._study_declines: dict[int, IntArray] = {}
         self._reservation_times: dict[int, float] = {}
         self.add_offers()
@@ -129,16 +129,16 @@ class Progress:
         )
         rows = rows[np.argsort(-fractions[rows])[:_MAX_QUERY_SIZE]]
         rows.sort()
-        self._queries[barrier_index] = trials.evaluation_ids[rows], self.status_index[rows]
+        is_unreported = (self.get_statuses(rows) & ENDED == 0).T.copy()
+        self._queries[barrier_index] = trials.evaluation_ids[rows], is_unreported
         self._queries.pop(barrier_index - _KEPT_QUERY_COUNT, None)
         return self._queries[barrier_index][0]
 
     def add_answer(self, site_index: int, answer: BarrierAnswer) -> None:
         """An evaluation that the site has neither pending nor reported is lost."""
         if query := self._queries.get(answer.barrier_index):
-            ids, indices = query
-            is_lost = ~decode_bitmap(answer.pending, len(ids))
-            is_lost &= self._statuses[:, site_index][indices] & ENDED == 0
+            ids, is_unreported = query
+            is_lost = is_unreported[site_index] > decode_bitmap(answer.pending, len(ids))
             if is_lost.any():
                 self.add_report(site_index, ids[is_lost], LOST)
 

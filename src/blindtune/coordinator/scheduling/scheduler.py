@@ -30,7 +30,7 @@ class Scheduler:
         self.progress = Progress(context)
         self.slots = SiteSlots(context, self.progress)
         self.admission = Admission(context, self.progress, self.slots, drivers)
-        self._planner = RoundPlanner(context, self.progress)
+        self._planner = RoundPlanner(context, self.progress, self.admission.window.plans)
         self._scan_time = self._admission_time = self._next_offer_time = -np.inf
         self._change_time = np.inf
         self._log_index = self._release_count = 0
@@ -69,7 +69,7 @@ class Scheduler:
 
     def close_evaluations(self, now: float) -> None:
         """Close the evaluations that can get no release, and advance the rounds."""
-        self.admission.window.apply_answers()
+        self.admission.window.apply_answers(now)
         if now >= self._scan_time + SCAN_SECONDS:
             self._scan_time = now
             self._abandon_late(now)
@@ -77,7 +77,7 @@ class Scheduler:
             self._close_declined(now)
         for failed in self._context.engine.advance_rounds(now):
             self.progress.add_failed_plan(*failed)
-            self._planner.next_plan_time = -np.inf
+            self._planner.expedite_retry()
 
     def _abandon_late(self, now: float) -> None:
         context, progress, trials = self._context, self.progress, self._context.state.trials
@@ -115,17 +115,18 @@ class Scheduler:
         self._planner.lacks_round = (
             self._planner.lacks_round and not context.engine.get_next_round()
         )
-        # A batch of offers costs every site a write to its ledger. The rounds' messages go first.
-        is_due = now >= self._next_offer_time and not self._planner.lacks_round
+        # A batch of offers costs every site a write to its ledger.
+        is_due = now >= self._next_offer_time
         if not (is_due or has_release or now >= self._admission_time + context.round_interval):
             return
         self._admission_time, self._release_count = now, context.state.release_count
         context.serving.clear_balances()
         progress.expire_reservations()
         if is_due:
-            fraction = 1 if self.admission.offer_steps(now) else 0.25
+            fraction = 1 if self.admission.offer_steps(self._planner.lacks_round, now) else 0.25
             self._next_offer_time = now + max(SCAN_SECONDS, fraction * context.round_interval)
-        start_deadlines(context, progress, np.isfinite(self.slots.counts), now)
+        limit = min(self.admission.window.count_free_deadlines(now))
+        start_deadlines(context, progress, np.isfinite(self.slots.counts), limit, now)
         size = context.state.roster.minimum_cohort_size
         for driver, demand in self.admission.count_demands(now).items():
             declines = progress.get_study_declines(driver.study.index)

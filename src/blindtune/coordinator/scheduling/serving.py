@@ -31,7 +31,9 @@ class Serving:
     def get_balances(self, dataset_name: str) -> ExposureBalances:
         state = self._state
         if dataset_name not in self._balances:
-            balances = state.exposure.get_balances(dataset_name, state.profiles, state.studies)
+            balances = state.exposure.get_balances(
+                dataset_name, state.profiles, state.running_studies.values()
+            )
             # A site that has never connected must not count as one that has spent its budget.
             is_unknown = np.array([profile is None for profile in state.profiles])
             balances.budgets[is_unknown] = balances.remaining[is_unknown] = MAX_EXPOSURE_BUDGET

@@ -1,74 +1,127 @@
-"""Rule 8: one window limits admission. The sites' answers open it, as in TCP Vegas."""
+"""Rule 8: admission follows what the sites have shown that they can read and release."""
 
 import math
-from collections import deque
-from typing import NamedTuple
+from collections.abc import Callable
+from dataclasses import dataclass
 
-from blindtune.coordinator.rounds.barriers import Barriers
+from blindtune.coordinator.scheduling.context import SchedulerContext
+from blindtune.coordinator.scheduling.progress import Progress
 
-_INITIAL_SIZE, _MIN_SIZE = 4000.0, 16.0
-_MAX_GROWTH = 2.0
+_MIN_SIZE, _MAX_GROWTH = 64.0, 4.0
+# Before any answer, this many offers leave, and this many releases are assumed to be possible.
+_INITIAL_OFFER_COUNT, _INITIAL_RELEASE_COUNT = 2000, 1500
 # Rounds become fewer at a shorter delay, because most of their cost is fixed.
 _QUEUE_SECONDS = 1.0
-# Offers that leave together return together, as a large and slow round. So the window is spread
-# over time: at most this much faster than the offers of the last few seconds.
+# What an offer, each of its settings, and a release cost a link.
+_OFFER_BYTES, _SETTING_BYTES, _RELEASE_BYTES = 4, 1.25, 10
+# After a failover and the round that it aborts, this much of a closing window is left for bytes.
+_RELEASE_FRACTION = 0.2
+# Offers that leave together return together, as a large and slow round. So they are spread over
+# time: at most this much faster than the offers of the last few seconds.
 _PACING_GAIN, _PACING_SECONDS = 1.25, 3.0
 
 
-class _Offers(NamedTuple):
-    """The offers of one step, with the number in flight and the window's size after them."""
+@dataclass
+class _Batch:
+    """`seconds` is the longest time that it, or a batch in flight ahead of it, has taken."""
 
-    barrier_index: int
-    offer_count: int
+    count: int
     in_flight_count: int
     window_size: float
+    start_time: float
+    seconds: float = 0.0
 
 
-class OfferWindow:
-    """`size` is how many offers the sites can read within a round trip and `_QUEUE_SECONDS`.
+class Capacity:
+    """How many evaluations can be in flight with a bounded queue, as in TCP Vegas."""
 
-    As many releases share their links and processors meanwhile. Releases alone are more than twice
-    as fast, so half of a closing window releases what the whole of it admits.
-    """
+    def __init__(self, size: float) -> None:
+        self.size, self.in_flight_count = max(size, _MIN_SIZE), 0
+        self._batches: list[tuple[int, _Batch]] = []
 
-    def __init__(self, barriers: Barriers, open_count: int) -> None:
-        """A new leader starts no faster than the `open_count` evaluations of its log suggest."""
-        self._barriers = barriers
-        self._in_flight: deque[_Offers] = deque()
-        self._in_flight_count = 0
-        self._recent_rate = self._offer_time = 0.0
-        self.size = min(max(open_count, _MIN_SIZE), _INITIAL_SIZE) if open_count else _INITIAL_SIZE
+    def add_batch(self, key: int, count: int, now: float) -> None:
+        self.in_flight_count += count
+        self._batches.append((key, _Batch(count, self.in_flight_count, self.size, now)))
 
-    def apply_answers(self) -> None:
-        """Free the offers that K sites have read, and fit the size to how long that took."""
-        barriers = self._barriers
-        while self._in_flight and self._in_flight[0].barrier_index <= barriers.quorum_index:
-            offers = self._in_flight.popleft()
-            self._in_flight_count -= offers.offer_count
-            ratio = (barriers.base_round_trip + _QUEUE_SECONDS) / (barriers.last_round_trip or 1)
-            if ratio >= 1:
-                self.size = max(self.size, offers.in_flight_count * min(ratio, _MAX_GROWTH))
-            elif offers.window_size > _MIN_SIZE:
-                self.size = max(min(self.size, offers.window_size * ratio), _MIN_SIZE)
-            else:  # So few offers cause no queue: the round trip itself has grown.
-                barriers.base_round_trip = barriers.last_round_trip
+    def end_batches(
+        self, measure_seconds: Callable[[int, float], float | None], base: float, queue: float
+    ) -> None:
+        """Fit the size to the batches that have ended, which may take `base` + `queue` seconds."""
+        batches, self._batches, longest_seconds = self._batches, [], 0.0
+        for key, batch in batches:
+            seconds = measure_seconds(key, batch.start_time)
+            longest_seconds = max(longest_seconds, seconds or 0)
+            batch.seconds = max(batch.seconds, longest_seconds)
+            if seconds is None:
+                self._batches.append((key, batch))
+                continue
+            self.in_flight_count -= batch.count
+            if (load := (batch.seconds - base) / queue) <= 1:
+                self.size = max(self.size, batch.in_flight_count / max(load, 1 / _MAX_GROWTH))
+            elif seconds > base + queue:
+                size = max(batch.window_size, batch.in_flight_count) * (base + queue) / seconds
+                self.size = max(size, _MIN_SIZE)
 
-    def count_free(self, closing_count: int, closing_seconds: float) -> int:
-        """Return how many offers may join the `closing_count` that share a closing window."""
-        seconds = self._barriers.base_round_trip + _QUEUE_SECONDS
-        releasable_count = self.size * closing_seconds / seconds
-        return int(max(min(self.size - self._in_flight_count, releasable_count - closing_count), 0))
+
+class Window:
+    """Offers are in flight until K sites have read them, and plans until their round ends."""
+
+    def __init__(self, context: SchedulerContext, progress: Progress) -> None:
+        """A new leader infers both capacities from the open evaluations of its log."""
+        self._context, self._progress, self._barriers = context, progress, context.sites.barriers
+        self._queue_seconds = max(_QUEUE_SECONDS, context.min_round_interval)
+        open_count = len(context.state.trials)
+        self._offers = Capacity(open_count / 2)
+        self.plans = Capacity(open_count / 2 or _INITIAL_RELEASE_COUNT)
+        self._initial_count = 0 if open_count else _INITIAL_OFFER_COUNT
+        self._recent_rate = self._offer_time = self._round_trip = 0.0
+
+    def apply_answers(self, now: float) -> None:
+        barriers, rounds = self._barriers, self._context.state.rounds
+        seconds, queue = barriers.last_round_trip, self._queue_seconds
+        # The smallest window causes no queue, so the round trip itself has grown.
+        is_smallest = self._offers.size == _MIN_SIZE >= self._offers.in_flight_count
+        self._round_trip = seconds if is_smallest else min(self._round_trip, seconds)
+        base = max(self._round_trip, barriers.base_round_trip)
+        self._offers.end_batches(
+            lambda index, _: seconds if index <= barriers.quorum_index else None, base, queue
+        )
+        self.plans.end_batches(
+            lambda round_id, time: None if round_id in rounds else now - time, 2 * base, 2 * queue
+        )
+
+    def count_free_deadlines(self, now: float) -> tuple[int, int]:
+        """Return how many more evaluations the links, and the rounds, can close in one window."""
+        state, seconds = self._context.state, self._context.closing_seconds
+        remaining, lengths = state.trials.deadline - now, self._progress.deadline_seconds
+        counts = [len(study.space.names) for study in state.running_studies.values()]
+        offer_bytes = _OFFER_BYTES + _SETTING_BYTES * sum(counts) / max(len(counts), 1)
+        rate = self._offers.size / (self._barriers.base_round_trip + self._queue_seconds)
+        link_count = _RELEASE_FRACTION * seconds * rate * offer_bytes / _RELEASE_BYTES
+        is_recent = (remaining > lengths - seconds) & (remaining < math.inf)
+        link_count -= (is_recent | (remaining < seconds)).sum()
+        # Evaluations with distant deadlines can wait for several windows.
+        round_count = 2 * self.plans.size - (2 * seconds / remaining.clip(2 * seconds)).sum()
+        return max(int(link_count), 0), max(int(round_count), 0)
+
+    def count_free_offers(self, now: float) -> int:
+        """Return how many offers may leave. Only a term's first ones may wait for a deadline."""
+        state, (link_count, round_count) = self._context.state, self.count_free_deadlines(now)
+        count = min(link_count, round_count + (not state.release_count) * 4 * _INITIAL_OFFER_COUNT)
+        count -= int((state.trials.deadline == math.inf).sum())
+        count = min(count, int(self._offers.size) - self._offers.in_flight_count)
+        return max(count, self._initial_count, 0)
 
     def count_paced(self, seconds: float) -> float:
         """Return how many offers may leave within `seconds`."""
-        initial_rate = _INITIAL_SIZE / (self._barriers.base_round_trip + _QUEUE_SECONDS)
-        return seconds * max(initial_rate, _PACING_GAIN * self._recent_rate)
+        rate = 2 * _INITIAL_OFFER_COUNT / (self._barriers.base_round_trip + self._queue_seconds)
+        count = seconds * max(rate, _PACING_GAIN * self._recent_rate)
+        return min(count, max(self._offers.size, self._initial_count))
 
     def record_offers(self, offer_count: int, now: float) -> None:
         """Count offers that the next barrier follows."""
         self._recent_rate *= math.exp((self._offer_time - now) / _PACING_SECONDS)
         self._recent_rate, self._offer_time = self._recent_rate + offer_count / _PACING_SECONDS, now
         if offer_count:
-            self._in_flight_count += offer_count
-            index = self._barriers.sent_index + 1
-            self._in_flight.append(_Offers(index, offer_count, self._in_flight_count, self.size))
+            self._initial_count -= offer_count
+            self._offers.add_batch(self._barriers.sent_index + 1, offer_count, now)

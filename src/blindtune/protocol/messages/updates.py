@@ -1,6 +1,7 @@
 """The messages that carry the log to a site, and the site's reports on its assignments."""
 
 import enum
+import math
 from typing import Annotated, Any
 
 import msgspec
@@ -84,10 +85,15 @@ class StudyTerms(msgspec.Struct, frozen=True):
 
 
 class Assignment(msgspec.Struct, frozen=True, array_like=True, eq=False):
-    """The sites that train some evaluations, which replace any earlier set."""
+    """The sites that train some evaluations, which replace any earlier set.
+
+    Attributes:
+        deadline_time: On the leader's clock, once it runs. It only orders a site's queue.
+    """
 
     evaluation_ids: IntArray
     sites: bytes
+    deadline_time: float = math.inf
 
 
 class StudyEnd(msgspec.Struct, frozen=True, eq=False):

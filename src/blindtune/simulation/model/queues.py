@@ -56,6 +56,7 @@ class TrainingQueues:
         fields = [
             ("evaluation_id", np.int64, ()),
             ("offer_index", np.float64, ()),
+            ("deadline_time", np.float64, ()),
             ("next_finish_time", np.float64, ()),
             # The last element is 0, the epochs of `_NO_RUNG`.
             ("rung_epochs", np.int64, (MAX_RUNG_COUNT + 1,)),
@@ -104,7 +105,12 @@ class TrainingQueues:
         self._trials["is_assigned"][self._find_rows(evaluation_ids)] = False
 
     def assign_evaluations(
-        self, evaluation_ids: IntArray, sites: BoolArray, log_index: int, now: float
+        self,
+        evaluation_ids: IntArray,
+        sites: BoolArray,
+        log_index: int,
+        now: float,
+        deadline_time: float = math.inf,
     ) -> None:
         """Replace the evaluations' sites. The other sites stop training them."""
         rows, trials = self._find_rows(evaluation_ids), self._trials
@@ -112,6 +118,7 @@ class TrainingQueues:
         self._stop_trainings(rows, is_running & ~sites, now)
         trials["is_assigned"][rows] = sites
         trials["offer_index"][rows] = np.minimum(trials["offer_index"][rows], log_index)
+        trials["deadline_time"][rows] = deadline_time
         trials["may_be_queued"][rows] = True
 
     def preempt_trainings(self, now: float) -> None:
@@ -197,7 +204,8 @@ class TrainingQueues:
         """Return rows in the order of their offers, and the sites that can start each."""
         trials = self._trials
         rows = np.flatnonzero(trials["may_be_queued"])
-        rows = rows[np.lexsort([trials["evaluation_id"][rows], trials["offer_index"][rows]])]
+        keys = [trials[name][rows] for name in ("evaluation_id", "offer_index", "deadline_time")]
+        rows = rows[np.lexsort(keys)]
         rungs, running_rungs = (
             get_rungs(trials["evaluation_id"][rows]),
             trials["running_rungs"][rows],

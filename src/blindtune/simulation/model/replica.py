@@ -1,7 +1,6 @@
 """The shell around a `LeaderCore`. A cost model, and not the host's clock, times its work."""
 
 import contextlib
-import functools
 import math
 from collections.abc import Callable
 from dataclasses import dataclass, field
@@ -10,7 +9,6 @@ from blindtune.coordinator.effects import LeaderEffects, ProposalRequest, Propos
 from blindtune.coordinator.leader.commands import Command, SetStudyState
 from blindtune.coordinator.leader.core import ACTIVE_STEP_SECONDS, LeaderCore
 from blindtune.coordinator.leader.resignation import ResignationPolicy
-from blindtune.coordinator.rounds.engine import SecureRoundEngine
 from blindtune.coordinator.runtime.snapshot import capture_snapshot, restore_snapshot
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol.mask_removal import MaskRemoval
@@ -108,8 +106,7 @@ class ModelReplica:
             arrays = capture_snapshot(context.state)
             context.state = restore_snapshot({name: array.copy() for name, array in arrays.items()})
         collectors = context.aggregation.create_collectors(context.state)
-        create_engine = functools.partial(SecureRoundEngine, collectors=collectors)
-        self.core = LeaderCore(context.state, context.roster, context.term, now, create_engine)
+        self.core = LeaderCore(context.state, context.roster, context.term, now, collectors)
         self._resignation.start_term(now)
         for site_index in context.network.list_connected_sites(self.index):
             self.core.handle_connect(site_index)

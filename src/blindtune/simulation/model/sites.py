@@ -222,7 +222,9 @@ class ModelSites:
             sites = np.tile(decode_bitmap(assignment.sites, self._site_count), (len(ids), 1))
             if self._declining_sites:
                 sites &= ~self._select_declining(ids)
-            queues.assign_evaluations(ids, sites, update.position.index, now)
+            queues.assign_evaluations(
+                ids, sites, update.position.index, now, assignment.deadline_time
+            )
         queues.preempt_trainings(now)
 
     def _add_trials(self, update: messages.Update) -> None:

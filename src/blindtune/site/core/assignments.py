@@ -56,6 +56,7 @@ class _VolatileColumns:
     status = Column(np.uint8, _Status.UNASSIGNED)
     is_reported = Column(np.bool_)
     offer_number = Column(np.int64)
+    deadline_time = Column(np.float64)
 
     def __init__(self, trials: LedgerTrials) -> None:
         self._trials = trials
@@ -128,9 +129,10 @@ class Assignments:
         """Return whether the site may still report a result for each evaluation."""
         return ~self._find_status(evaluation_ids, _Status.READY)[0]
 
-    def number_offers(self, evaluation_ids: IntArray) -> None:
-        """Order offers by their first assignment to any site, so that replacements come first."""
-        rows = self._ledger.trials.find_open_rows(evaluation_ids)
+    def record_order(self, assignment: Assignment) -> None:
+        """Number offers by their first assignment to any site, so that replacements come first."""
+        rows = self._ledger.trials.find_open_rows(assignment.evaluation_ids)
+        self._columns.deadline_time[rows] = assignment.deadline_time
         rows = rows[self._columns.offer_number[rows] == 0]
         self._columns.offer_number[rows] = self._offer_count + 1 + np.arange(len(rows))
         self._offer_count += len(rows)
@@ -264,7 +266,7 @@ class Assignments:
         return self._spaces.setdefault(encode_struct(terms.search_space), space)
 
     def start_trainings(self) -> list[TrainingBatch]:
-        """Fill the free slots, oldest offer first. A trial runs one training at a time."""
+        """Fill the free slots by deadline, then by age. A trial runs one training at a time."""
         trials = self._ledger.trials
         if not len(rows := self._drop_locked(self._find_rows(_Status.QUEUED))):
             return []
@@ -273,7 +275,8 @@ class Assignments:
         if slot_count := self._rules.training_slots:
             free_count = slot_count - len(self._list_running_ids())
             rows = rows[~self._select_configurations(rows, self._rules.select_deferred)]
-            rows = rows[np.argsort(self._columns.offer_number[rows])[:free_count]]
+            keys = self._columns.offer_number[rows], self._columns.deadline_time[rows]
+            rows = rows[np.lexsort(keys)[:free_count]]
         self._columns.status[rows] = _Status.RUNNING.value
         return self._create_batches(rows) if len(rows) else []
 

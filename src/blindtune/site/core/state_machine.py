@@ -266,7 +266,7 @@ class SiteCore:
         self._persist(UpdateReceived(replace(update, assignments=[])))
         cancelled = [self._cancelled_ids, cancelled_ids]
         for assignment in update.assignments:
-            self._assignments.number_offers(assignment.evaluation_ids)
+            self._assignments.record_order(assignment)
             if decode_bitmap(assignment.sites, self._roster.site_count)[self._site_index]:
                 self._assignments.add_assignment(assignment)
             else:
