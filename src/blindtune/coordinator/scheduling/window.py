@@ -58,9 +58,9 @@ class Capacity:
             self.in_flight_count -= batch.count
             if (load := (batch.seconds - base) / queue) <= 1:
                 self.size = max(self.size, batch.in_flight_count / max(load, 1 / _MAX_GROWTH))
-            elif seconds > base + queue:
-                size = max(batch.window_size, batch.in_flight_count) * (base + queue) / seconds
-                self.size = max(size, _MIN_SIZE)
+            else:
+                size = max(batch.window_size, batch.in_flight_count)
+                self.size = max(size * (base + queue) / batch.seconds, _MIN_SIZE)
 
 
 class Window:
