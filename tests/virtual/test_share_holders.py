@@ -120,8 +120,9 @@ def test_a_holder_completes_a_round_with_closed_evaluations():
     plan = list_events(quorum.cluster, records.RoundPlanned)[0].plan
     closed = list_events(quorum.cluster, records.EvaluationsClosed)[0]
     assert closed.outcome == Outcome.CANCELLED
-    # A study's first evaluation is complete, and so waits for the holder.
-    assert np.isin(closed.evaluation_ids, plan.evaluation_ids).tolist() == [False, True, True, True]
+    # A study's first and fourth evaluations are complete, and so wait for the holder.
+    is_planned = np.isin(closed.evaluation_ids, plan.evaluation_ids)
+    assert is_planned.tolist() == [False, True, True, False]
 
 
 @pytest.mark.parametrize("dropout_step", [messages.SealedShares, messages.Reveal])
