@@ -68,7 +68,7 @@ def test_invalid_study_file_is_named_with_the_key(run_command, old, new, expecte
 
 def test_enumerated_values_ignore_letter_case(campaign, run_command):
     text = STUDY_FILE.replace('"maximize"', '"MINIMIZE"').replace('"chest"', '"Chest"')
-    Path("study.toml").write_text(text)
+    Path("study.toml").write_text(text.replace('metric = "accuracy"', ""))
 
     created = json.loads(run_command("study", "create", "study.toml", "--json"))
 
