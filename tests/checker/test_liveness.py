@@ -12,8 +12,10 @@ from blindtune.coordinator.rounds.engine import RoundEngine
 from blindtune.coordinator.rounds.pool_policy import PoolPolicy
 from blindtune.coordinator.rounds.reveal_exchange import RevealExchange
 from blindtune.coordinator.rounds.submission_phase import SubmissionPhase
+from blindtune.coordinator.scheduling import scheduler
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import messages
+from blindtune.schema.study import Outcome
 from blindtune.simulation import scenario_faults
 from blindtune.simulation.checker.availability import IntervalSet
 from blindtune.simulation.checker.liveness import UNEXCUSED
@@ -124,6 +126,20 @@ def test_a_leader_that_plans_no_round_is_reported_despite_other_faults(monkeypat
         lambda self: get_next_round(self) if cluster.loop.now > START_TIME + 20 else None,
     )
     assert UNEXCUSED in find_violations(cluster)
+
+
+def test_a_leader_that_marks_a_missed_deadline_as_cancelled_is_reported(monkeypatch):
+    outcomes = SimpleNamespace(ABANDONED=Outcome.CANCELLED, CANCELLED=Outcome.CANCELLED)
+    monkeypatch.setattr(scheduler, "Outcome", outcomes)
+    test_a_leader_that_plans_no_round_is_reported_despite_other_faults(monkeypatch, ())
+
+
+def test_sites_that_afford_only_the_lowest_split_weight_count(monkeypatch):
+    fields = {"site_count": 12, "minimum_cohort_size": 9, "group_size": 4, "exposure_budget": 0.2}
+    fields |= {"faults": (ResetConnections(at_seconds=0, sites=(0, 1)),), "time_limit_seconds": 20}
+    assert get_excuses(build_cluster({"total_noise": 0.2}, **fields)) == set()
+    monkeypatch.setattr(SecureRoundEngine, "get_next_round", lambda self: None)
+    assert UNEXCUSED in find_violations(build_cluster({"total_noise": 0.2}, **fields))
 
 
 def alter_hellos(monkeypatch, alter_hello):

@@ -98,7 +98,11 @@ def run_site_with_wrong_messages(wrong_type, rng):
                 site.core.leader, site.core.is_synchronized = connection
     checkpoint = encode_entry(site.core.ledger.create_checkpoint())
     for entries in (site.entries, [checkpoint]):
-        assert encode_entry(replay_ledger(entries).create_checkpoint()) == checkpoint
+        replayed = replay_ledger(entries)
+        # Counters are equal whether a dataset without a charge has no item, or the value 0.
+        assert replayed.rho_units == site.core.ledger.rho_units
+        replayed.rho_units = site.core.ledger.rho_units
+        assert encode_entry(replayed.create_checkpoint()) == checkpoint
     assert site.core.ledger.spent_units >= 0
     site.restart()
 

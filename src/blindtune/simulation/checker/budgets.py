@@ -5,7 +5,6 @@ from collections import defaultdict
 import numpy as np
 
 from blindtune.crypto.fixed_point import SCALE
-from blindtune.privacy.exposure import BASE_SPLIT_WEIGHT
 from blindtune.protocol.messages import DatasetProfile
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.simulation.checker.decisions import DecisionTable
@@ -83,12 +82,10 @@ class BudgetCheck:
                     affordable_indices.append(index)
         return np.isin(study_indices, affordable_indices)
 
-    def select_splittable(self, rows: IntArray, times: FloatArray) -> BoolArray:
-        """Return whether the site could pay, at `times`, for releases that split its group."""
+    def select_splittable(self, rows: IntArray, times: FloatArray, weight: float) -> BoolArray:
+        """Return whether the site could pay, at `times`, for releases at the split `weight`."""
         decisions, is_splittable = self._decisions, np.zeros(len(rows), np.bool_)
-        charges = (BASE_SPLIT_WEIGHT**2 * decisions.precisions[rows] - self._exposures[rows]).clip(
-            0
-        )
+        charges = (weight**2 * decisions.precisions[rows] - self._exposures[rows]).clip(0)
         for names in self._budget_datasets:
             is_selected = decisions.select_datasets(names)
             paid_rows = np.flatnonzero(is_selected & (self._exposures > 0))

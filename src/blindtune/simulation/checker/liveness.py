@@ -10,6 +10,8 @@ from typing import NamedTuple
 
 import numpy as np
 
+from blindtune.privacy.effective_size import MIN_EFFECTIVE_FRACTION, MIN_SPLIT_WEIGHT
+from blindtune.privacy.exposure import BASE_SPLIT_WEIGHT
 from blindtune.protocol.trial_table import find_sorted
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import Outcome
@@ -25,6 +27,8 @@ from blindtune.simulation.checker.releases import ReleaseTable
 from blindtune.simulation.checker.site_history import SiteHistory
 
 OVERDUE_SECONDS = 10.0
+# Published times are rounded.
+_CANCELLATION_TOLERANCE_SECONDS = 0.01
 UNEXCUSED = "abandoned although K sites were ready and kept responding"
 LACKS_SHARES = "abandoned after a commit, because sites that had restarted lacked its shares"
 
@@ -36,6 +40,7 @@ class Deadlines:
         times: Infinity for an offer. A deadline has started by the first plan, whatever the
             results say.
         closed_times: NaN for an evaluation that was open at the end.
+        is_withdrawn: The leader cancelled it while its study ran. It counts as abandoned.
     """
 
     def __init__(
@@ -54,7 +59,14 @@ class Deadlines:
         limits = releases.planned_times + decisions.deadline_seconds + evidence.clock_tolerance
         self.times: FloatArray = np.minimum(np.fmin(published[0, :-1], np.inf), limits)
         self.closed_times: FloatArray = published[1, :-1]
-        self.is_abandoned: BoolArray = published[2, :-1] == Outcome.ABANDONED.value
+        is_running = np.zeros(len(decisions.ids), np.bool_)
+        for index, terms in decisions.studies.items():
+            rows = decisions.study_indices == index
+            intervals = IntervalSet(evidence.running_intervals.get(terms.name, ()))
+            times = self.closed_times[rows] + _CANCELLATION_TOLERANCE_SECONDS
+            is_running[rows] = intervals.find_last_ends(times) > times
+        self.is_withdrawn: BoolArray = is_running & (published[2, :-1] == Outcome.CANCELLED.value)
+        self.is_abandoned = self.is_withdrawn | (published[2, :-1] == Outcome.ABANDONED.value)
 
 
 def select_with_cohort(
@@ -64,15 +76,16 @@ def select_with_cohort(
     study_indices: IntArray,
     sites: BoolArray,
     can_split: BoolArray,
+    fraction: float = 1.0,
 ) -> BoolArray:
-    """Return whether each column of `sites` has K sites that are in whole groups or `can_split`."""
+    """Return whether each column has `fraction` * K `sites` in whole groups or `can_split`."""
     has_cohort = np.zeros(len(study_indices), np.bool_)
     for version, study_index in set(zip(roster_versions, study_indices, strict=True)):
         roster = evidence.rosters[version]
         dataset = roster.get_dataset(decisions.studies[study_index].dataset)
         is_selected = (roster_versions == version) & (study_indices == study_index)
         counts = count_cohort_sites(dataset, sites[:, is_selected], can_split[:, is_selected])
-        has_cohort[is_selected] = counts >= roster.minimum_cohort_size
+        has_cohort[is_selected] = counts >= fraction * roster.minimum_cohort_size
     return has_cohort
 
 
@@ -104,6 +117,7 @@ class LivenessCheck:
         is_abandoned = deadlines.is_abandoned & np.isfinite(decisions.deadline_seconds)
         self._rows = rows = np.flatnonzero(is_overdue | is_abandoned)
         self._is_overdue, self._is_abandoned = is_overdue[rows], is_abandoned[rows]
+        self._is_withdrawn = deadlines.is_withdrawn[rows]
         self._is_offer = np.isinf(deadlines.times[rows])
         # An offer may be abandoned once it could not be served for the length of one deadline.
         offer_ends = np.fmax(
@@ -164,10 +178,10 @@ class LivenessCheck:
     def examine_site(
         self, site_index: int, history: SiteHistory, activity: SiteActivity, budgets: BudgetCheck
     ) -> BoolArray:
-        """Return if the site counts, affords a split group, sees the closing, and lacks shares."""
+        """Return if it counts, affords each split weight, sees the closing, and lacks shares."""
         rows, end_times = self._rows, self._end_times
         if not len(rows):
-            return np.zeros((4, 0), np.bool_)
+            return np.zeros((5, 0), np.bool_)
         absences = IntervalSet(activity.absences)
         return_times = absences.find_last_ends(end_times)
         possible_times = self._compute_possible_times(site_index, activity, budgets, return_times)
@@ -193,8 +207,9 @@ class LivenessCheck:
                 lacks_shares[positions] &= (
                     history.plan_times[digest] < self._final_plan_times[positions]
                 )
-        can_split = budgets.select_splittable(rows, end_times)
-        return np.array([is_counted, can_split, sees_closing, lacks_shares])
+        weights = BASE_SPLIT_WEIGHT, MIN_SPLIT_WEIGHT
+        can_split = [budgets.select_splittable(rows, end_times, weight) for weight in weights]
+        return np.array([is_counted, *can_split, sees_closing, lacks_shares])
 
     def _compute_possible_times(
         self,
@@ -227,15 +242,22 @@ class LivenessCheck:
     def judge_evaluations(self, site_results: BoolArray) -> LivenessResult:
         """Combine the results of `examine_site`, which are stacked along axis 1."""
         evidence, decisions, rows = self._evidence, self._decisions, self._rows
-        is_counted, can_split, sees_closing, lacks_shares = site_results
+        is_counted, can_split, affords_min_weight, sees_closing, lacks_shares = site_results
         versions, studies = decisions.roster_versions[rows], decisions.study_indices[rows]
+        # Any split weight is safe beside whole groups that have the effective size alone.
+        allows_min_weight = select_with_cohort(
+            evidence, decisions, versions, studies, is_counted, ~is_counted, MIN_EFFECTIVE_FRACTION
+        )
+        can_split = can_split | (affords_min_weight & allows_min_weight)
+        # A leader may withdraw what only split groups could release, because that can be useless.
+        can_split &= ~self._is_withdrawn
         has_cohort, has_shares = (
             select_with_cohort(evidence, decisions, versions, studies, sites, can_split)
             for sites in (is_counted, is_counted & ~lacks_shares)
         )
         outage_ends = IntervalSet(evidence.majority_outages).find_last_ends(self._end_times)
         is_excused, has_outage = (
-            self._is_abandoned & ~has_cohort,
+            self._is_abandoned & ~has_cohort & ~self._is_withdrawn,
             outage_ends >= self._closing_times,
         )
         unexcused_ids = decisions.ids[rows[self._is_abandoned & has_shares]]
