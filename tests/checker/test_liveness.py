@@ -138,7 +138,7 @@ def test_sites_that_afford_only_the_lowest_split_weight_count(monkeypatch):
     fields = {"site_count": 12, "minimum_cohort_size": 9, "group_size": 4, "exposure_budget": 0.2}
     fields |= {"faults": (ResetConnections(at_seconds=0, sites=(0, 1)),), "time_limit_seconds": 20}
     assert get_excuses(build_cluster({"total_noise": 0.2}, **fields)) == set()
-    monkeypatch.setattr(SecureRoundEngine, "get_next_round", lambda self: None)
+    monkeypatch.setattr(RoundEngine, "get_next_round", lambda self: None)
     assert UNEXCUSED in find_violations(build_cluster({"total_noise": 0.2}, **fields))
 
 

@@ -39,3 +39,14 @@ def test_a_site_is_late_only_behind_the_kth_answer():
     assert barriers.lags.tolist() == [0, 0, 3, 0]
     assert barriers.overdue_times.tolist() == [np.inf] * 3 + [60]
     assert barriers.round_trip < 3
+
+
+@pytest.mark.parametrize(
+    ("count", "seconds", "expected_size"),
+    [(1, 0.5, 1000), (1000, 0.5, 4000), (1000, 1.0, 2000), (1, 3.0, 500), (1000, 600.0, 64)],
+)
+def test_one_answer_changes_a_capacity_within_limits(count, seconds, expected_size):
+    capacity = Capacity(1000)
+    capacity.add_batch(0, count, 0.0)
+    capacity.end_batches(lambda key, start_time: seconds, 0.5, 1.0)
+    assert capacity.size == expected_size

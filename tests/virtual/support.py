@@ -17,6 +17,12 @@ def build_cluster(study=None, **fields):
     return VirtualCluster(build_scenario(studies=(build_study_spec(**study or {}),), **fields))
 
 
+def create_study(trial_count, **fields):
+    """Return the fields of a study whose trials have one rung, and all run at once."""
+    defaults = {"trial_count": trial_count, "concurrent_trials": trial_count, "rung_epochs": (1,)}
+    return defaults | fields
+
+
 def run_without_failures(cluster):
     """Run `cluster`. The verdict includes the comparison of each total with its plaintext sum."""
     verdict = verify_campaign(cluster)

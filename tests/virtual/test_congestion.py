@@ -7,18 +7,11 @@ from blindtune.simulation.scenario_faults import DegradeLinks, DisconnectSites, 
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.virtual.support import (
     build_cluster,
+    create_study,
     limit_offer_rate,
     list_times,
     run_without_failures,
 )
-
-
-def create_study(trial_count, **fields):
-    return {
-        "trial_count": trial_count,
-        "concurrent_trials": trial_count,
-        "rung_epochs": (1,),
-    } | fields
 
 
 def test_congestion_makes_rounds_fewer(monkeypatch):
@@ -82,3 +75,23 @@ def test_a_late_submitter_is_no_dropout():
         run_without_failures(cluster)
         probabilities[cluster] = cluster.find_leader().core._engine.dropout_probability
     assert probabilities[late] < 1.02 * probabilities[prompt] < probabilities[silent]
+
+
+def test_a_round_trip_has_at_most_two_plans(monkeypatch):
+    limit_offer_rate(monkeypatch, 10)
+    cluster = build_cluster(create_study(60), latency=0.5)
+    run_without_failures(cluster)
+    assert 0.49 < np.diff(np.unique(list_times(cluster, records.RoundPlanned))).min() < 1
+
+
+def test_no_plan_queues_behind_requests_that_no_site_has_answered(monkeypatch):
+    """Only the answers to barriers and plans stop. Results still arrive."""
+    limit_offer_rate(monkeypatch, 10)
+    cluster = build_cluster(create_study(60), time_limit_seconds=6.0)
+    cluster.network.intercept_message = lambda site_index, message: (
+        message
+        if cluster.loop.now < START_TIME + 3 or isinstance(message, messages.Ready)
+        else None
+    )
+    cluster.run_campaign()
+    assert 2.5 < list_times(cluster, records.RoundPlanned).max() - START_TIME < 3.8

@@ -1,0 +1,44 @@
+"""Rule 1: how a replica ranks itself, and how long an outranked leader waits."""
+
+import numpy as np
+
+from blindtune.coordinator.leader.resignation import ResignationPolicy
+from tests.scheduling.support import build_campaign
+
+
+def create_policy():
+    """Return a replica of 6 sites in groups of 2, with K = 3 and a running study."""
+    state = build_campaign([1] * 6, 3, 1).run_campaign().state
+    return ResignationPolicy(state.roster), state
+
+
+def select_sites(*indices):
+    return np.isin(np.arange(6), indices)
+
+
+def test_a_replica_with_whole_groups_outranks_one_with_k_sites_of_split_groups():
+    policy, state = create_policy()
+    too_few, split, whole, everyone = (
+        policy.compute_priority(state, select_sites(*indices))
+        for indices in ((0, 1), (0, 2, 4), range(4), range(6))
+    )
+    assert too_few < split < whole == everyone
+
+
+def test_a_leader_whose_connected_sites_refuse_it_resigns_at_once():
+    policy, state = create_policy()
+    policy.compute_priority(state, select_sites(*range(6)))
+    policy.start_term(0.0)
+    assert [policy.should_resign(True, select_sites(), now) for now in (0, 0.5)] == [False, True]
+
+
+def test_a_short_undisputed_term_does_not_reset_the_backoff():
+    policy, _ = create_policy()
+    term_seconds = []
+    for _ in range(3):
+        policy.start_term(0.0)
+        times = np.arange(0, 60, 0.5)
+        term_seconds.append(
+            next(now for now in times if policy.should_resign(now >= 5, select_sites(), now))
+        )
+    assert term_seconds == [5.5, 6, 7]

@@ -1,0 +1,129 @@
+"""Rules 1, 7 and 8: what is offered, when its deadline starts, and when it is withdrawn."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from blindtune.coordinator.scheduling import admission
+from blindtune.coordinator.scheduling.serving import Serving
+from blindtune.protocol import records
+from blindtune.schema.study import EndReason, Outcome
+from blindtune.simulation.scenario_faults import DegradeLinks, DisconnectSites
+from blindtune.simulation.virtual_loop import START_TIME
+from tests.deterministic.scenario import LARGE_BUDGET
+from tests.virtual.support import build_cluster, create_study, list_events, run_without_failures
+from tests.virtual.test_liveness import build_budgets, build_default_cluster
+
+SINGLE_SLOTS = {"training_slots": (1,) * 4, "training_seconds": (8.0,) * 4}
+DEADLINE_SECONDS = 17.0
+
+
+def run_until_time_limit(cluster):
+    cluster.run_campaign()
+    return cluster.find_leader().core.state
+
+
+def test_an_offer_without_k_sites_gets_no_deadline_and_is_abandoned_after_the_length_of_one():
+    cut = DisconnectSites(at_seconds=1, duration_seconds=60, sites=(0, 2))
+    cluster = build_cluster(create_study(2), faults=(cut,), **SINGLE_SLOTS)
+    history = run_without_failures(cluster).state.history
+    [closed_seconds] = history.closed_time[np.isinf(history.deadline)] - START_TIME
+    assert 1 + DEADLINE_SECONDS < closed_seconds < 8 + DEADLINE_SECONDS
+
+
+def test_a_deadline_starts_once_the_responding_sites_have_started():
+    cut = DisconnectSites(at_seconds=1, sites=(0, 1))
+    cluster = build_cluster(create_study(2), faults=(cut,), **SINGLE_SLOTS)
+    first_deadline, second_deadline = run_without_failures(cluster).state.history.deadline[:2]
+    assert second_deadline - first_deadline == pytest.approx(8, abs=0.5)
+
+
+@pytest.mark.parametrize("slow_site_count", [2, 4])
+def test_trainings_that_outlast_their_deadlines_in_a_slot_end_the_study(slow_site_count):
+    fields = SINGLE_SLOTS | {"training_seconds": (100.0,) * slow_site_count}
+    cluster = build_cluster(create_study(4, deadline_base_seconds=4.0), **fields)
+    progress = run_without_failures(cluster).state.studies[0].progress
+    assert progress.end_reason == EndReason.DEADLINE_TOO_SHORT
+
+
+def test_no_more_evaluations_open_than_a_site_accepts(monkeypatch):
+    monkeypatch.setattr(admission, "MAX_OPEN_EVALUATIONS", 30)
+    cluster = build_cluster(create_study(50), training_seconds=(9.0,) * 4, time_limit_seconds=3.0)
+    assert len(run_until_time_limit(cluster).trials) == 30
+
+
+def run_large_study(seconds, **fields):
+    """Return the open evaluations after `seconds`, before any training has finished."""
+    fields |= {"training_seconds": (15.0,) * 4, "time_limit_seconds": seconds}
+    return run_until_time_limit(build_cluster(create_study(30_000), **fields)).trials
+
+
+def test_few_deadlines_start_before_the_sites_have_shown_how_many_they_can_release():
+    trials = run_large_study(7.0, latency=0.3)
+    assert 1000 < np.isfinite(trials.deadline).sum() <= 3000 < len(trials) < 12_000
+    assert np.histogram(trials.opened_time - START_TIME, range(8))[0].max() < 4500
+
+
+def test_slow_links_get_no_more_evaluations_than_a_closing_window_can_release():
+    trials = run_large_study(10.0, latency=0.3, megabits_per_second=0.03)
+    assert 0 < np.isfinite(trials.deadline).sum() <= len(trials) <= 2000
+
+
+def test_offers_continue_when_the_round_trip_itself_grows():
+    study = create_study(10**5, concurrent_trials=400, deadline_base_seconds=30.0)
+    faults = (DegradeLinks(at_seconds=2, round_trip_ms=3000),)
+    state = run_until_time_limit(build_cluster(study, faults=faults, time_limit_seconds=150.0))
+    assert state.release_count == len(state.history)
+    assert (state.history.closed_time > START_TIME + 90).sum() > 1000
+
+
+def test_a_study_that_sites_decline_takes_no_evaluation_of_another_with_it():
+    strict_budget = replace(LARGE_BUDGET, minimum_total_noise=0.3)
+    cluster = build_default_cluster({}, {"total_noise": 0.3}, budgets=(strict_budget,) * 2)
+    declined, accepted = run_without_failures(cluster).state.studies
+    assert set(declined.trials.outcomes[:, 0]) == {Outcome.CANCELLED}
+    assert set(accepted.trials.outcomes[:, 0]) == {Outcome.COMPLETED}
+
+
+def test_a_single_group_with_one_empty_budget_ends_its_study_without_a_charge():
+    """K sites have a budget, but the noise of their releases would be 0.4 of the score range."""
+    budgets = build_budgets([0] + [1e4] * 5)
+    cluster = build_default_cluster({}, site_count=6, minimum_cohort_size=4, budgets=budgets)
+    progress = run_without_failures(cluster).state.studies[0].progress
+    assert progress.end_reason == EndReason.SITE_BUDGETS
+    assert "fewer than K = 4 in whole groups" in progress.end_detail
+    cluster.loop.run_until(cluster.loop.now + 2)
+    assert {site.core.ledger.spent_units for site in cluster.sites} == {0}
+
+
+def test_no_site_is_named_as_awaited_while_the_others_can_serve_the_study():
+    state = run_until_time_limit(build_cluster(time_limit_seconds=1.0))
+    serving, study = Serving(state), state.studies[0]
+    assert serving.find_awaited_sites(study, np.arange(4) < 3).tolist() == []
+    assert serving.find_awaited_sites(study, np.arange(4) < 2).tolist() == [2, 3]
+
+
+def test_trainer_failures_end_their_trials_and_not_the_study():
+    cluster = build_cluster({"trial_count": 20}, training_fault_probability=0.25)
+    verdict = run_without_failures(cluster)
+    assert verdict.counts["study_completed"] == 1
+    assert verdict.state.studies[0].trials.has_failed.sum() == verdict.counts["abandoned"] > 0
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [{"rho_budget": np.inf}, {"validation_records": 10**13}, {"minimum_total_noise": -1.0}],
+)
+def test_a_site_that_declares_an_invalid_budget_never_joins(fields):
+    cluster = build_cluster(create_study(1))
+
+    def replace_budget(site_index, message):
+        if site_index or not hasattr(message, "profile"):
+            return message
+        rules = replace(cluster.scenario, budgets=(replace(LARGE_BUDGET, **fields),)).build_rules(0)
+        return replace(message, profile=rules.profile)
+
+    cluster.network.intercept_message = replace_budget
+    state = run_until_time_limit(cluster)
+    assert [profile is None for profile in state.profiles] == [True, False, False, False]
+    assert list_events(cluster, records.RoundReleased)
