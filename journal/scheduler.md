@@ -5,7 +5,7 @@
 At `cf0e848` every site started every evaluation, and the leader kept at most one open per slot. With 1 or 2
 slots, about a third of the slot time went into a released score. Short deadlines expired behind long
 trainings, and overload abandoned 23,000 evaluations. The slowest tenth of the sites was in 1% of the
-last-rung cohorts. docs/explanation-architecture.md describes the result; this entry has the choices.
+last-rung cohorts. This entry has the choices for the scheduler of `d339344`. journal/p4-by-construction.md has its replacement.
 
 All runs shared 32 cores with other work, at load averages of 50 to 360. *Model* figures come from
 `blindtune.simulation.model` in virtual time, which load cannot change. Real runs are single runs, and were
