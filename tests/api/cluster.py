@@ -13,8 +13,10 @@ from blindtune.coordinator.api.app import create_api_application
 from blindtune.coordinator.leader.commands import NotLeaderError, convert_command
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.hash_chain import GENESIS_HASH
-from blindtune.deployment.kits import ReplicaAddress, User, load_replica_kit, load_user_kit
+from blindtune.deployment.addresses import ReplicaAddress
+from blindtune.deployment.kits import load_replica_kit, load_user_kit
 from blindtune.deployment.provisioning import provision_consortium
+from blindtune.deployment.users import User
 from blindtune.protocol.records import RosterAdopted, encode_record
 from blindtune.store.log_file import chain_payloads
 

@@ -10,8 +10,9 @@ import pytest
 
 from blindtune.deployment import changes
 from blindtune.deployment.addresses import parse_replica_address
-from blindtune.deployment.kits import User, load_replica_kit, load_site_kit, load_user_kit
+from blindtune.deployment.kits import load_replica_kit, load_site_kit, load_user_kit
 from blindtune.deployment.provisioning import provision_consortium
+from blindtune.deployment.users import User
 from blindtune.schema.errors import InputError
 
 NAMES = ["Hôpital Nord/Sud", "Hopital Nord Sud", "../../etc", "東京病院", "大阪病院", "=1+1 $(id)"]

@@ -143,7 +143,7 @@ def forge_change(roster, rng):
         sites=tuple(sites),
         former_groups=tuple(former_groups),
         non_splitting_sites=tuple(sorted({*roster.non_splitting_sites, *keys} ^ toggled)),
-        minimum_cohort_size=sum(site.is_grouped for site in sites),
+        minimum_cohort_size=sum(not (site.revoked or site.standby) for site in sites),
     )
 
 

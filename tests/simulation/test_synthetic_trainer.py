@@ -48,8 +48,10 @@ class VirtualSite:
         trial_ids = np.array(trials)
         codes = np.tile([0.6, 0.0], (len(trials), 1))
         terms, total_epochs = SimpleNamespace(name="main"), np.full(len(trials), epochs)
+        ids = trial_ids * 8 + (epochs > 1)
+        numbers, is_confirmation = np.zeros_like(ids), np.zeros(len(ids), np.bool_)
         self.trainer.start_trainings(
-            TrainingBatch(terms, trial_ids * 8 + (epochs > 1), trial_ids, codes, total_epochs)
+            TrainingBatch(terms, ids, trial_ids, codes, total_epochs, numbers, is_confirmation)
         )
 
     def collect_trials(self, time):

@@ -37,6 +37,7 @@ class BackendDriver:
         params = {"behavior": params} if isinstance(params, str) else params
         codes = SearchSpace(self.terms.search_space).encode_params([params])
         trial_ids, epochs = np.array([trial_id]), np.array([self.terms.rung_epochs[rung]])
+        columns = {"trial_numbers": 0, "is_confirmation": False} | columns
         columns = {name: np.array([value]) for name, value in columns.items()}
         batch = TrainingBatch(self.terms, trial_ids * 8 + rung, trial_ids, codes, epochs, **columns)
         self.results.pop(trial_id * 8 + rung, None)

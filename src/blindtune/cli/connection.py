@@ -5,10 +5,10 @@ import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
-import msgspec
 import typer
 
 from blindtune.cli.numpy_import import load_numpy_with_one_thread
+from blindtune.schema.files import format_json
 
 if TYPE_CHECKING:
     from blindtune.client import Client
@@ -45,4 +45,4 @@ def open_client(kit_directory: Path, allow_stale: bool = False) -> "Client":
 
 
 def print_json(value: object) -> None:
-    sys.stdout.buffer.write(msgspec.json.format(msgspec.json.encode(value)) + b"\n")
+    sys.stdout.buffer.write(format_json(value))

@@ -18,7 +18,7 @@ from blindtune.deployment.names import (
 )
 from blindtune.deployment.site_list import ListedSite
 from blindtune.schema.errors import InputError
-from blindtune.schema.files import write_file_atomically
+from blindtune.schema.files import format_json, write_file_atomically
 
 REQUEST_SUFFIX = ".request.json"
 
@@ -51,7 +51,7 @@ def create_join_request(name: str, kit_directory: Path) -> tuple[Path, JoinReque
         1, name, key.public_key().public_bytes_raw(), key.sign(_encode_statement(name))
     )
     request_path = kit_directory / f"{derive_directory_name(name)}{REQUEST_SUFFIX}"
-    write_file_atomically(request_path, kit_files.encode_json(request), mode=0o644)
+    write_file_atomically(request_path, format_json(request), mode=0o644)
     return request_path, request
 
 

@@ -12,7 +12,7 @@ from blindtune.deployment.site_kit_files import SiteKitFileWriter
 from blindtune.deployment.users import UserTable, hash_token
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_file import sign_roster
-from blindtune.schema.files import write_file_atomically
+from blindtune.schema.files import format_json, write_file_atomically
 
 KITS_DIRECTORY = "kits"
 
@@ -60,7 +60,7 @@ def export_kits(directory: Path, authority: Authority, *, include_sites: bool = 
             kit_files.PEER_CA_FILE: authority.peer_ca.certificate.encode(),
             kit_files.PEER_CERTIFICATE_FILE: record.peer.certificate.encode(),
             kit_files.PEER_KEY_FILE: record.peer.key.encode(),
-            kit_files.USERS_FILE: kit_files.encode_json(UserTable(1, users)),
+            kit_files.USERS_FILE: format_json(UserTable(1, users)),
         }
         writer.write_kit(
             consortium.replica_kit_directories[name], "replica", name, files | roster_file
@@ -99,7 +99,7 @@ class _KitWriter:
         self._site_file_writer = SiteKitFileWriter()
 
     def write_kit(self, directory: Path, kind: KitKind, name: str, files: dict[str, bytes]) -> None:
-        manifest = kit_files.encode_json(self._create_manifest(kind=kind, name=name))
+        manifest = format_json(self._create_manifest(kind=kind, name=name))
         files = self._common_files | files | {kit_files.MANIFEST_FILE: manifest}
         if kind == "site":
             self._site_file_writer.write_files(directory, files)

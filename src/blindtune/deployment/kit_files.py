@@ -49,10 +49,6 @@ class KitManifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     replicas: tuple[ReplicaAddress, ...]
 
 
-def encode_json(value: object) -> bytes:
-    return msgspec.json.format(msgspec.json.encode(value)) + b"\n"
-
-
 def load_json_file(path: Path, struct_type: type[T], max_bytes: int = MAX_FILE_BYTES) -> T:
     try:
         return msgspec.json.decode(read_file_bytes(path, max_bytes), type=struct_type)

@@ -15,18 +15,6 @@ from blindtune.protocol.roster import Roster
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import read_text_file
 
-__all__ = [
-    "ReplicaAddress",
-    "ReplicaKit",
-    "SiteKit",
-    "User",
-    "UserKit",
-    "find_site_index",
-    "load_replica_kit",
-    "load_site_kit",
-    "load_user_kit",
-]
-
 
 @dataclass(frozen=True)
 class SiteKit:

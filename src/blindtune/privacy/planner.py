@@ -230,15 +230,13 @@ def plan_rungs(
     return np.clip(noise, 1 / SCALE, MAX_TOTAL_NOISE), capacity
 
 
-def divide_capacity(
-    capacity: float, counts: FloatArray, floor: float, exponent: float = RUNG_SHARE_EXPONENT
-) -> FloatArray:
+def divide_capacity(capacity: float, counts: FloatArray, floor: float) -> FloatArray:
     """Return each rung's noise, at least `floor`, with `sum(counts / noise**2) <= capacity`.
 
     What a rung at the floor cannot spend goes to the other rungs.
     """
     noise = np.full(len(counts), floor, dtype=np.float64)
-    remaining_shares = counts**exponent
+    remaining_shares = counts**RUNG_SHARE_EXPONENT
     for rung in np.argsort(counts / remaining_shares):
         rung_capacity = capacity * remaining_shares[rung] / remaining_shares.sum()
         noise[rung] = max(math.sqrt(counts[rung] / rung_capacity), floor)

@@ -30,10 +30,6 @@ class RosterSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     standby: bool = False
     region: str = ""
 
-    @property
-    def is_grouped(self) -> bool:
-        return not (self.revoked or self.standby)
-
 
 class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknown_fields=True):
     """A site's index is its position in `sites`. It is stable across versions and never reused.
@@ -121,14 +117,11 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
         groups = (group for dataset in self.datasets for group in dataset.list_all_groups())
         return list(dict.fromkeys(groups))
 
-    def get_dataset_index(self, name: str) -> int:
+    def get_dataset(self, name: str) -> Dataset:
         names = [dataset.name for dataset in self.datasets]
         if name not in names:
             raise InputError(f"dataset is {name!r}; the roster has {', '.join(map(repr, names))}")
-        return names.index(name)
-
-    def get_dataset(self, name: str) -> Dataset:
-        return self.datasets[self.get_dataset_index(name)]
+        return self.datasets[names.index(name)]
 
     @property
     def site_count(self) -> int:

@@ -33,10 +33,8 @@ def sign_roster(roster: Roster, signing_key: Ed25519PrivateKey) -> bytes:
     fields: dict[str, object] = {"roster": msgspec.Raw(encode_signed_fields(roster))}
     if roster.format_version > 1:
         names = ["format_version", "consortium", "version", "minimum_cohort_size", "colluder_count"]
-        placeholder: dict[str, object] = {name: getattr(roster, name) for name in names} | {
-            "sites": []
-        }
-        fields = {"roster": placeholder, "content": fields["roster"]}
+        placeholder = {name: getattr(roster, name) for name in names}
+        fields = {"roster": placeholder | {"sites": []}, "content": fields["roster"]}
     return msgspec.json.encode(fields | {"signature": signing_key.sign(roster.digest)})
 
 

@@ -102,6 +102,11 @@ def _describe_validation_error(mapping: Mapping[str, Any], message: str) -> str:
     return f"{key} = {reprlib.repr(value)}: {reason}"
 
 
+def format_json(value: object) -> bytes:
+    """Return indented JSON with a final newline."""
+    return msgspec.json.format(msgspec.json.encode(value)) + b"\n"
+
+
 def write_file_atomically(path: Path, data: bytes, mode: int = 0o600) -> None:
     """Replace `path` durably: after a crash it holds either its previous content or `data`."""
     descriptor, temporary_name = tempfile.mkstemp(dir=path.parent, prefix=".", suffix=".tmp")

@@ -14,8 +14,8 @@ _STEP_INDICES = {name: index for index, name in enumerate(get_args(RoundStep))}
 class CampaignClock:
     """Measures seconds since all sites had connected. Pass it to a child process as an argument."""
 
-    def __init__(self, start_time: float = math.inf) -> None:
-        self._start_time = multiprocessing.RawValue("d", start_time)
+    def __init__(self) -> None:
+        self._start_time = multiprocessing.RawValue("d", math.inf)
         self._step_seconds = multiprocessing.RawArray("d", [-math.inf] * len(_STEP_INDICES))
 
     @property

@@ -8,7 +8,8 @@ from blindtune.coordinator.api.peers import PeerClient
 from blindtune.coordinator.leader.commands import Command
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
-from blindtune.deployment.kits import ReplicaKit, User
+from blindtune.deployment.kits import ReplicaKit
+from blindtune.deployment.users import User
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.store.interface import LogStore
 

@@ -15,7 +15,7 @@ from aiohttp.typedefs import Handler
 from blindtune.coordinator.api.context import ApiContext, ReplicaInterface
 from blindtune.coordinator.api.peers import FORWARDED_HEADER, PeerClient
 from blindtune.coordinator.api.route import JSON_MEDIA_TYPE, Access, Route, Server
-from blindtune.deployment.kits import User
+from blindtune.deployment.users import User
 from blindtune.schema.api import (
     ALLOW_STALE_HEADER,
     AuthenticationError,

@@ -7,7 +7,8 @@ import aiohttp
 import msgspec
 from yarl import URL
 
-from blindtune.deployment.kits import ReplicaAddress, ReplicaKit
+from blindtune.deployment.addresses import ReplicaAddress
+from blindtune.deployment.kits import ReplicaKit
 from blindtune.schema.api import (
     ALLOW_STALE_HEADER,
     API_PREFIX,

@@ -8,7 +8,7 @@ import numpy as np
 
 from blindtune.coordinator.state.archive import Archive, ArchivedStudy
 from blindtune.coordinator.state.evaluations import EvaluationFold
-from blindtune.coordinator.state.exposure import ExposureMirror
+from blindtune.coordinator.state.exposure import ExposureMirror, extend_spending
 from blindtune.coordinator.state.release import Release, decode_release
 from blindtune.coordinator.state.site_costs import SiteCosts
 from blindtune.coordinator.state.study import Study, StudyProgress
@@ -268,11 +268,7 @@ class CampaignState:
         self.roster_indices.append((roster.version, self.log_index))
         self.sessions = [None] * roster.site_count
         self.profiles += [None] * added_count
-        for dataset in roster.datasets:
-            spent = self.spent_rho.get(dataset.name, np.zeros(0))
-            by_name = {site.name: amount for site, amount in zip(roster.sites, spent, strict=False)}
-            added = [by_name.get(site.name, 0.0) for site in roster.sites[len(spent) :]]
-            self.spent_rho[dataset.name] = np.append(spent, added)
+        extend_spending(self.spent_rho, roster)
         self.exposure.adopt_roster(roster)
         self._site_costs = SiteCosts()
         self.site_release_counts = np.pad(self.site_release_counts, (0, added_count))

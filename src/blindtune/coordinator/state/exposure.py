@@ -24,6 +24,15 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.schema.study import StudyState
 
 
+def extend_spending(spent_by_dataset: dict[str, FloatArray], roster: Roster) -> None:
+    """Add the new sites and datasets. A site that rejoins under its name keeps its charges."""
+    for dataset in roster.datasets:
+        spent = spent_by_dataset.get(dataset.name, np.zeros(0))
+        by_name = {site.name: amount for site, amount in zip(roster.sites, spent, strict=False)}
+        added = [by_name.get(site.name, 0.0) for site in roster.sites[len(spent) :]]
+        spent_by_dataset[dataset.name] = np.append(spent, added)
+
+
 class _Attempt(msgspec.Struct, frozen=True, eq=False):
     """The charge of each evaluation of one plan to each of its `Plan.split_members`."""
 
@@ -52,13 +61,8 @@ class ExposureMirror(msgspec.Struct, eq=False):
     failure_rho: dict[str, dict[str, float]] = {}
 
     def adopt_roster(self, roster: Roster) -> None:
-        """Add the new sites and datasets. A site that rejoins under its name keeps its charges."""
         self.attempts, self.split_rates = [], {}
-        for dataset in roster.datasets:
-            spent = self.spent.get(dataset.name, np.zeros(0))
-            by_name = {site.name: amount for site, amount in zip(roster.sites, spent, strict=False)}
-            added = [by_name.get(site.name, 0.0) for site in roster.sites[len(spent) :]]
-            self.spent[dataset.name] = np.append(spent, added)
+        extend_spending(self.spent, roster)
 
     def record_profile(self, site_index: int, profile: SiteProfile) -> None:
         """Adopt the charges that a site's ledger has and the log lacks."""

@@ -116,7 +116,3 @@ def _copy_existing_file(source: str, destination: str) -> None:
     """Copy a regular file. SIGSTOP is asynchronous, so a listed file may just have been deleted."""
     if Path(source).is_file():
         shutil.copy2(source, destination)
-
-
-def _describe_sites(fault: faults.SiteFault) -> str:
-    return "all sites" if fault.sites is None else f"sites [{fault.sites[0]}, {fault.sites[1]})"

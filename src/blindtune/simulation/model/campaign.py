@@ -21,7 +21,7 @@ from blindtune.simulation.campaign import SimulatedStudy, build_studies, measure
 from blindtune.simulation.fault_injector import FaultInjector
 from blindtune.simulation.layout import get_site_name
 from blindtune.simulation.model.network import AddressedMessages, ModelNetwork
-from blindtune.simulation.model.replica import LeaderCosts, ModelReplica, ReplicaContext
+from blindtune.simulation.model.replica import ModelReplica, ReplicaContext
 from blindtune.simulation.model.result import ModelResult
 from blindtune.simulation.model.rounds import PlainAggregation
 from blindtune.simulation.model.sites import ModelSites
@@ -61,7 +61,6 @@ class ModelCampaign(FaultInjector):
         *,
         tick_seconds: float | None = None,
         answer_request: Callable[[ProposalRequest], ProposalResult] | None = None,
-        leader_costs: LeaderCosts | None = None,
     ) -> None:
         for index, fault in enumerate(scenario.faults):
             if isinstance(fault, faults.WipeSites | faults.RollbackSites):
@@ -90,7 +89,6 @@ class ModelCampaign(FaultInjector):
             PlainAggregation(self.sites.queues, by_name, round_rng),
             answer_request or functools.partial(_answer_and_refit, ProposalWorker()),
             tick_seconds,
-            leader_costs or LeaderCosts(),
         )
         self._replicas = [ModelReplica(index, context) for index in range(scenario.replica_count)]
         election_rng = random.Random(f"election {scenario.seed}")

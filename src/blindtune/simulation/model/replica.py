@@ -22,27 +22,18 @@ from blindtune.simulation.virtual_loop import VirtualLoop
 
 # For this long before a deadline, the leader steps as often as it asks to.
 _EXACT_TIMER_SECONDS = 15.0
-
-
-@dataclass(frozen=True)
-class LeaderCosts:
-    """Seconds of the leader's one core. See journal/virtual-time-model.md.
-
-    Attributes:
-        open_evaluation: In every step.
-        search_step: Per step that the search advises, in the worker processes.
-        mask_word: Per unit of `MaskRemoval.estimate_cost`, in the worker processes.
-        append: Until a step's records are durable. The core is free meanwhile.
-    """
-
-    received_message: float = 1e-4
-    sent_message: float = 3e-5
-    sync: float = 2e-3
-    open_evaluation: float = 2e-7
-    release: float = 5e-5
-    search_step: float = 1e-3
-    mask_word: float = 1e-9
-    append: float = 0.01
+# Costs on the leader's one core. An open evaluation costs its time in every step. See
+# journal/virtual-time-model.md.
+_RECEIVED_MESSAGE_SECONDS = 1e-4
+_SENT_MESSAGE_SECONDS = 3e-5
+_SYNC_SECONDS = 2e-3
+_OPEN_EVALUATION_SECONDS = 2e-7
+_RELEASE_SECONDS = 5e-5
+# Costs in the worker processes: per step of the search, and per unit of `estimate_cost`.
+_SEARCH_STEP_SECONDS = 1e-3
+_MASK_WORD_SECONDS = 1e-9
+# Until a step's records are durable. The core is free meanwhile.
+_APPEND_SECONDS = 0.01
 
 
 @dataclass
@@ -60,7 +51,6 @@ class ReplicaContext:
     aggregation: PlainAggregation
     answer_request: Callable[[ProposalRequest], ProposalResult]
     tick_seconds: float
-    costs: LeaderCosts
     commands: list[Command] = field(default_factory=list)
     payloads: list[bytes] = field(default_factory=list)
     state: CampaignState = field(default_factory=CampaignState)
@@ -133,7 +123,7 @@ class ModelReplica:
                 for site_index in site_indices:
                     core.handle_message(site_index, message, now)
             count = sum(len(site_indices) for site_indices, _ in received)
-            self._add_work(count * self._context.costs.received_message)
+            self._add_work(count * _RECEIVED_MESSAGE_SECONDS)
             self.request_step()
 
     def request_step(self, delay: float = 0.0) -> None:
@@ -157,16 +147,16 @@ class ModelReplica:
         self._step_time = math.inf
         if not (core := self._get_active_core()):
             return
-        context, costs, state = self._context, self._context.costs, core.state
+        context, state = self._context, core.state
         self._execute_commands(core)
         release_count, effects = state.release_count, core.run_step(time)
         context.payloads += effects.payloads
-        seconds = costs.release * (state.release_count - release_count)
+        seconds = _RELEASE_SECONDS * (state.release_count - release_count)
         for site_indices, message in effects.messages:
             is_sync = isinstance(message, Sync)
-            seconds += len(site_indices) * (costs.sync if is_sync else costs.sent_message)
-        self._add_work(seconds + costs.open_evaluation * len(state.trials))
-        durable_time = self._idle_time + costs.append
+            seconds += len(site_indices) * (_SYNC_SECONDS if is_sync else _SENT_MESSAGE_SECONDS)
+        self._add_work(seconds + _OPEN_EVALUATION_SECONDS * len(state.trials))
+        durable_time = self._idle_time + _APPEND_SECONDS
         self._loop.call_at(durable_time, self._perform_effects, core, effects)
         exact_time = state.trials.deadline.min(initial=math.inf) - _EXACT_TIMER_SECONDS
         tick_seconds = min(context.tick_seconds, exact_time - time)
@@ -175,14 +165,13 @@ class ModelReplica:
     def _perform_effects(self, core: LeaderCore, effects: LeaderEffects) -> None:
         if core is not self.core:
             return
-        costs = self._context.costs
         self._context.network.send_messages(TO_SITE, self.index, effects.messages)
         for request in effects.proposal_requests:
             result = self._context.answer_request(request)
-            seconds = costs.search_step * len(result.advice.steps) if result.advice else 0.0
+            seconds = _SEARCH_STEP_SECONDS * len(result.advice.steps) if result.advice else 0.0
             self._loop.call_later(seconds, core.handle_proposals, result)
         for removal in effects.mask_removals:
-            seconds = costs.mask_word * removal.estimate_cost()
+            seconds = _MASK_WORD_SECONDS * removal.estimate_cost()
             self._loop.call_later(seconds, self._remove_masks, core, removal)
 
     def _remove_masks(self, core: LeaderCore, removal: MaskRemoval) -> None:

@@ -5,13 +5,13 @@ import gc
 from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
-import msgspec
 import numpy as np
 
 from blindtune.privacy.accounting import convert_budget_to_units
 from blindtune.protocol.bitmaps import count_bitmap_bytes
 from blindtune.protocol.trial_table import find_sorted
 from blindtune.schema.evaluations import EvaluationColumns
+from blindtune.schema.files import format_json
 from blindtune.simulation.campaign import SimulatedStudy, build_site_budgets
 from blindtune.simulation.campaign_record import CampaignRecord, load_campaign
 from blindtune.simulation.checker.evidence import concatenate_arrays
@@ -53,7 +53,7 @@ def write_results(
         check = check_simulation(scenario, studies, layout, record, pending.result)
     measured_studies, measurements = pending.result()
     report = _build_report(scenario, studies, record, measured_studies, measurements, check)
-    layout.report_path.write_bytes(msgspec.json.format(msgspec.json.encode(report)) + b"\n")
+    layout.report_path.write_bytes(format_json(report))
     return report
 
 
@@ -107,17 +107,12 @@ def _build_report(
         max(ended_times) <= start_time + scenario.time_limit_seconds
     )
     duration_seconds = (max(ended_times) if is_finished else record.end_time) - start_time
-    is_released = concatenate_arrays(study.is_released for study in measured_studies).astype(
-        np.bool_
-    )
+    is_released = np.isfinite(concatenate_arrays(study.columns.means for study in measured_studies))
     opened_times = concatenate_arrays(study.columns.opened_times for study in measured_studies)
     closed_times = concatenate_arrays(study.columns.closed_times for study in measured_studies)
-    trained_seconds = concatenate_arrays(study.trained_seconds for study in measured_studies)[
-        is_released
-    ]
-    decided_seconds = concatenate_arrays(study.decided_seconds for study in measured_studies)[
-        is_released
-    ]
+    trained_seconds = concatenate_arrays(study.trained_seconds for study in measured_studies)
+    decided_seconds = concatenate_arrays(study.decided_seconds for study in measured_studies)
+    trained_seconds, decided_seconds = trained_seconds[is_released], decided_seconds[is_released]
     released_seconds = closed_times[is_released] - start_time
     study_reports = build_study_reports(
         scenario, studies, {study.study.name: study for study in measured_studies}, start_time

@@ -13,6 +13,7 @@ import msgspec
 import numpy as np
 
 from blindtune.deployment.kits import load_site_kit
+from blindtune.protocol.bitmaps import count_bitmap_bytes
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.study import Outcome
 from blindtune.simulation.campaign import SimulatedStudy, build_site_rules
@@ -114,7 +115,7 @@ def read_results(path: Path, site_count: int, start_time: float) -> PublishedRes
         return np.array([float(value or "nan") for value in columns[name]])
 
     outcomes = {outcome.name.lower(): outcome.value for outcome in Outcome}
-    bitmap_size = (site_count + 7) // 8
+    bitmap_size = count_bitmap_bytes(site_count)
     cohorts = b"".join(
         int(value or "0", 16).to_bytes(bitmap_size, "little") for value in columns["cohort"]
     )

@@ -4,7 +4,7 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from blindtune.protocol.bitmaps import select_rows_with_member
+from blindtune.protocol.bitmaps import select_rows_with_member, unpack_rows
 from blindtune.schema.evaluations import EvaluationColumns
 from blindtune.simulation.campaign import SimulatedStudy, measure_site_speeds
 from blindtune.simulation.scenario import Scenario
@@ -46,7 +46,7 @@ def compute_slow_site_share(
         if (columns := columns_by_name.get(study.spec.name)) is not None:
             order = measure_site_speeds(scenario, [study])[sites].argsort()
             cohorts = columns.cohorts[np.isfinite(columns.means)]
-            members = np.unpackbits(cohorts, axis=1, count=scenario.sites.count, bitorder="little")
+            members = unpack_rows(cohorts, scenario.sites.count)
             shares += members[:, sites[order[: -(-len(sites) // 10)]]].mean(axis=1).tolist()
     return round(sum(shares) / len(shares), 4) if shares else None
 

@@ -10,9 +10,9 @@ from blindtune.schema.arrays import AnyArray, IntArray
 
 
 class CheckpointTable:
-    """An array indexed by trial. With `path` it is a mapped file, which survives SIGKILL."""
+    """An array indexed by trial, in a mapped file, which survives SIGKILL."""
 
-    def __init__(self, path: Path | None = None) -> None:
+    def __init__(self, path: Path) -> None:
         self._path = path
         self._epochs: AnyArray = np.zeros(0, np.int32)
 
@@ -29,11 +29,8 @@ class CheckpointTable:
         highest_row = int(rows.max(initial=0))
         if highest_row >= len(self._epochs):
             capacity = max(2 * highest_row, 4096)
-            if self._path is None:
-                self._epochs = np.pad(self._epochs, (0, capacity - len(self._epochs)))
-            else:
-                self._path.touch()
-                byte_count = max(capacity * self._epochs.itemsize, self._path.stat().st_size)
-                os.truncate(self._path, byte_count)
-                self._epochs = np.asarray(np.memmap(self._path, np.int32, "r+"))
+            self._path.touch()
+            byte_count = max(capacity * self._epochs.itemsize, self._path.stat().st_size)
+            os.truncate(self._path, byte_count)
+            self._epochs = np.asarray(np.memmap(self._path, np.int32, "r+"))
         return rows

@@ -63,13 +63,8 @@ class TrainingBatch:
     trial_ids: IntArray
     codes: FloatArray
     epochs: IntArray
-    trial_numbers: IntArray = field(default_factory=lambda: NO_IDS)
-    is_confirmation: BoolArray = field(default_factory=lambda: np.zeros(0, np.bool_))
-
-    def __post_init__(self) -> None:
-        for name in ("trial_numbers", "is_confirmation"):
-            if not len(omitted := getattr(self, name)):
-                object.__setattr__(self, name, np.zeros(len(self.evaluation_ids), omitted.dtype))
+    trial_numbers: IntArray
+    is_confirmation: BoolArray
 
     def select_rows(self, rows: BoolArray) -> "TrainingBatch":
         """Return a part of the batch."""

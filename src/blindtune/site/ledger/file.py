@@ -186,11 +186,11 @@ class LedgerFile:
         A site that replaces its key rejoins under its name at a higher index. It continues its
         ledger, because an empty one would reset its spent budget.
         """
-        is_same_name = (self.owner.consortium, self.owner.site_name) == (
-            owner.consortium,
-            owner.site_name,
+        has_rejoined = (
+            owner.consortium == self.owner.consortium
+            and owner.site_name == self.owner.site_name
+            and owner.site_index > self.owner.site_index
         )
-        has_rejoined = is_same_name and owner.site_index > self.owner.site_index
         if not has_rejoined and self.owner._replace(site_name=owner.site_name) != owner:
             raise LedgerError(
                 f"{self.path} belongs to site {self.owner.site_name!r} of consortium "

@@ -11,6 +11,7 @@ import zlib
 from collections.abc import KeysView, Mapping
 from pathlib import Path
 
+from blindtune.schema.files import sync_path
 from blindtune.site.ledger.file import LedgerError
 
 SECRETS_DIRECTORY_NAME = "round-secrets"
@@ -38,7 +39,7 @@ class SecretFiles:
         try:
             if not self._directory.exists():
                 self._directory.mkdir(mode=0o700)
-                _sync_directory(self._directory.parent)
+                sync_path(self._directory.parent)
             for path in sorted(self._directory.glob("*.slot")):
                 content = path.read_bytes().ljust(_HEADER.size, b"\0")
                 round_id, size, _ = _HEADER.unpack_from(content)
@@ -71,7 +72,7 @@ class SecretFiles:
         paths = {self._directory / f"{index}.slot" for index in range(len(self._paths) + 1)}
         path = min(paths.difference(self._paths.values()))
         path.touch(mode=0o600)
-        _sync_directory(self._directory)
+        sync_path(self._directory)
         return path
 
 
@@ -86,11 +87,3 @@ def _overwrite_file(path: Path, content: bytes) -> None:
         file.write(content.ljust(os.fstat(file.fileno()).st_size, b"\0"))
         file.flush()
         _sync_data(file.fileno())
-
-
-def _sync_directory(directory: Path) -> None:
-    descriptor = os.open(directory, os.O_RDONLY)
-    try:
-        os.fsync(descriptor)
-    finally:
-        os.close(descriptor)

@@ -7,7 +7,12 @@ import msgspec
 from msgspec.structs import replace
 
 from blindtune.schema.errors import InputError
-from blindtune.schema.files import create_private_directory, sync_path, write_file_atomically
+from blindtune.schema.files import (
+    create_private_directory,
+    format_json,
+    sync_path,
+    write_file_atomically,
+)
 from blindtune.site.training.checkpoints import compute_path_key, copy_directory
 from blindtune.site.training.training import Training
 
@@ -114,10 +119,9 @@ class StudyStore:
         if (model := record.find_winning_model()) is None:
             reason = "the agent has yet to train it" if record.winner else "it has no winner"
             raise InputError(f"there is no model of study {study_name!r}: {reason}")
-        description = msgspec.json.format(msgspec.json.encode(describe_model(model)))
         try:
             copy_directory(self.get_model_path(model), output_directory / "checkpoint")
-            (output_directory / "model.json").write_bytes(description + b"\n")
+            (output_directory / "model.json").write_bytes(format_json(describe_model(model)))
         except OSError as error:
             raise InputError(f"cannot export to {output_directory}: {error}") from error
 
