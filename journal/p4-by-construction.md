@@ -6,7 +6,7 @@ At `d339344` the leader promised deadlines on forecasts of training time, patche
 admission to hide the rest (journal/scheduler.md, journal/deadlines-under-stress.md). It still abandoned evaluations when a leader
 died at peak load. docs/explanation-scheduling.md has the eight rules that replace this. This entry has the choices and the failures.
 
-## The gate, step by step
+## The reference campaign, step by step
 
 The rules share one set of data structures, so the first step has all eight, and their separate gains were not measured. Each row is
 one run with a new seed. Except for the first, they had 20 of 32 cores while other work used the rest. Rates are releases a
@@ -33,7 +33,7 @@ The code of the fourth row abandoned 1,480 evaluations on separate machines, aft
 | Spreading offers | Pacing at 1.25 times the recent rate | The window alone: offers that leave together return as one large, slow round |
 | Evidence for the window | Two capacities: offers until K sites have read them, and plans until their round ends | See the next table |
 | A last attempt | Every group is split, so any K survivors suffice | Partitions with their own self-mask secrets: they need a new argument for P1 (not built) |
-| Exposure at admission | The predicate checks the balances at each admission | A reservation per offer: the gate spends 0.3% of the budget (not built) |
+| Exposure at admission | The predicate checks the balances at each admission | A reservation per offer: the reference campaign spends 0.3% of the budget (not built) |
 | Scans | Counts change as reports arrive, and vectorized passes run at most every 0.1 s | A timer queue: a Python object per evaluation (not built) |
 
 The load of `scenarios/faults/overload.toml`, with all processes on one core:
@@ -57,7 +57,8 @@ In the model of `near_k_with_dropouts.toml`, a site that missed one attempt made
 
 Before the faults, an evaluation waits 1.0 s for its plan and 2.1 s for its round, on average. The slowest 4% wait 1.9 s. A silent
 dropout shows only in the answer to the next barrier, and the plan after that answer is up to another interval away. In the model,
-larger, earlier and more frequent queries changed the p99 of 3.7 s by at most 0.2 s, in both directions.
+larger, earlier and more frequent queries changed the p99 of 3.7 s by at most 0.2 s, in both directions. So did a faster
+initial pace and a round interval of 0.43 s.
 
 Over the whole run, 3.7% of the releases take more than 6 s. A plan that was not committed when its leader failed is released 5.5 s
 after the failure: 0.6 s for the election, 2.6 s for the handshake and a preparation, and 2.3 s for the round. Handing prepared rounds

@@ -80,7 +80,7 @@ class VirtualReplica:
         )
 
     def compute_priority(self, state: CampaignState) -> int:
-        return self._resignation.compute_priority(state, self.get_responsive_mask())
+        return self._resignation.compute_priority(state, self.get_responsive_mask(), self.core)
 
     def resign_if_due(self, is_outranked: bool) -> bool:
         """Return whether the production policy has ended the term."""

@@ -1,6 +1,9 @@
 """Rule 1: how a replica ranks itself, and how long an outranked leader waits."""
 
+from unittest.mock import Mock
+
 import numpy as np
+import pytest
 
 from blindtune.coordinator.leader.resignation import ResignationPolicy
 from tests.scheduling.support import build_campaign
@@ -22,7 +25,16 @@ def test_a_replica_with_whole_groups_outranks_one_with_k_sites_of_split_groups()
         policy.compute_priority(state, select_sites(*indices))
         for indices in ((0, 1), (0, 2, 4), range(4), range(6))
     )
-    assert too_few < split < whole == everyone
+    assert too_few < split < whole < everyone
+
+
+@pytest.mark.parametrize("needs_absent_sites", [False, True])
+def test_more_sites_outrank_a_leader_only_if_declines_make_it_need_them(needs_absent_sites):
+    policy, state = create_policy()
+    core = Mock(**{"scheduler.needs_absent_sites.return_value": needs_absent_sites})
+    leader = policy.compute_priority(state, select_sites(*range(4)), core)
+    follower = policy.compute_priority(state, select_sites(*range(6)))
+    assert (follower > leader) == needs_absent_sites
 
 
 def test_a_leader_whose_connected_sites_refuse_it_resigns_at_once():

@@ -43,3 +43,14 @@ def test_seeds_replay_exactly_under_any_hash_seed():
             [sys.executable, "-c", program], env=environment, text=True
         )
         assert output.split() == expected
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(1000097, id="a renumbered offer lacks K sites"),
+        pytest.param(1004460, id="a declining site is one of the leader's K"),
+    ],
+)
+def test_a_rare_schedule_keeps_the_promises(seed):
+    assert not run_seed(seed).failures

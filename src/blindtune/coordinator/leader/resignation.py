@@ -2,8 +2,10 @@
 
 import math
 
+from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.crypto.fixed_point import MAX_SITE_COUNT
 from blindtune.protocol.roster import Roster
 from blindtune.schema.arrays import BoolArray
 from blindtune.schema.study import MAX_STUDY_COUNT
@@ -34,27 +36,36 @@ class ResignationPolicy:
         self._roster = roster
         self._delay = _MIN_DELAY_SECONDS
         self._outranked_time = self._start_time = math.inf
-        self._priority_key: tuple[bytes, int] | None = None
-        self._priority = self._site_count = 0
+        self._rank_key: tuple[bytes, int] | None = None
+        self._rank = self._site_count = 0
 
-    def compute_priority(self, state: CampaignState, sites: BoolArray) -> int:
+    def compute_priority(
+        self, state: CampaignState, sites: BoolArray, core: LeaderCore | None = None
+    ) -> int:
         """Return the election priority of a replica that `sites` reach.
 
-        It counts the studies that they cannot serve, so that a replica whose state lacks the
-        newest study, or its end, ranks the same as the others.
+        The count of sites breaks ties. Only a leader knows the declines, so its count matters only
+        if declines make it need an absent site.
         """
-        if (key := (sites.tobytes(), state.study_change_index)) == self._priority_key:
-            return self._priority
+        is_sufficient = core and not core.scheduler.needs_absent_sites()
+        site_count = MAX_SITE_COUNT if is_sufficient else int(sites.sum())
+        rank = self._compute_rank(state, sites)
+        return rank and rank * (MAX_SITE_COUNT + 1) + site_count
+
+    def _compute_rank(self, state: CampaignState, sites: BoolArray) -> int:
+        """Subtract unservable studies, so that a replica that lacks the newest ranks the same."""
+        if (key := (sites.tobytes(), state.study_change_index)) == self._rank_key:
+            return self._rank
         if (site_count := int(sites.sum())) > self._site_count:
             self._outranked_time = math.inf  # The sites are returning, here too.
-        self._priority_key, self._site_count = key, site_count
-        self._priority = (MAX_STUDY_COUNT + 1) * count_reachable_datasets(self._roster, sites)
-        if self._priority and state.studies and state.roster.digest == self._roster.digest:
+        self._rank_key, self._site_count = key, site_count
+        self._rank = (MAX_STUDY_COUNT + 1) * count_reachable_datasets(self._roster, sites)
+        if self._rank and state.studies and state.roster.digest == self._roster.digest:
             serving = Serving(state)
-            self._priority -= sum(
+            self._rank -= sum(
                 not serving.can_serve(study, sites) for study in state.running_studies.values()
             )
-        return self._priority
+        return self._rank
 
     def start_term(self, now: float) -> None:
         """Begin to observe a new term."""
@@ -67,7 +78,7 @@ class ResignationPolicy:
             if now >= self._start_time + _MAX_DELAY_SECONDS:
                 self._delay = _MIN_DELAY_SECONDS
             return False
-        has_quorum = self._priority > 0 and count_reachable_datasets(self._roster, synchronized) > 0
+        has_quorum = self._rank > 0 and count_reachable_datasets(self._roster, synchronized) > 0
         if now < self._outranked_time + self._delay + has_quorum * _QUORUM_DELAY_SECONDS:
             return False
         self._delay = min(2 * self._delay, _MAX_DELAY_SECONDS)

@@ -167,7 +167,8 @@ class Replica:
     async def _publish_priority(self) -> None:
         while True:
             sites = self.gateway.get_responsive_mask()
-            self.store.set_priority(self._resignation.compute_priority(self._loader.state, sites))
+            priority = self._resignation.compute_priority(self._loader.state, sites, self._core)
+            self.store.set_priority(priority)
             await asyncio.sleep(_PRIORITY_INTERVAL_SECONDS)
 
     async def _apply_next_entries(self) -> None:

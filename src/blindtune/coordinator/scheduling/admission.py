@@ -38,12 +38,8 @@ class Admission:
     def __init__(
         self, context: SchedulerContext, progress: Progress, slots: SiteSlots, drivers: StudyDrivers
     ) -> None:
-        self._context, self._progress, self._slots, self._drivers = (
-            context,
-            progress,
-            slots,
-            drivers,
-        )
+        self._context, self._progress = context, progress
+        self._slots, self._drivers = slots, drivers
         self.window = Window(context, progress)
         self._virtual_times: dict[int, float] = {}
         self._virtual_time = 0.0

@@ -1,7 +1,5 @@
 """Chooses the groups that train an offer, and replaces those that drop out (rule 7)."""
 
-import math
-
 import numpy as np
 
 from blindtune.coordinator.scheduling.context import SchedulerContext
@@ -16,8 +14,6 @@ from blindtune.search.advice import Steps
 
 # A site holds a running and a queued offer per slot.
 _OFFERS_PER_SLOT = 2
-# An assignment exceeds K by this fraction.
-_MARGIN = 0.1
 
 
 class Assigner:
@@ -25,7 +21,7 @@ class Assigner:
 
     def __init__(self, context: SchedulerContext, progress: Progress, slots: SiteSlots) -> None:
         self._context, self._progress, self._slots = context, progress, slots
-        self._has_limit = np.isfinite(slots.counts)
+        self._has_limit = slots.has_limit
         self._is_reserved = np.zeros_like(self._has_limit)
         self._slowness = slots.compute_slowness()
         self._loads, self._seconds = np.zeros((2, len(slots.counts)))
@@ -64,20 +60,17 @@ class Assigner:
 
         A group with free slots for the whole `demand` of evaluations trains even if not needed.
         """
-        groups, eligible = (
-            self._context.serving.groups[study.terms.dataset],
-            self.select_eligible(study),
-        )
+        groups = self._context.serving.groups[study.terms.dataset]
+        eligible = self.select_eligible(study)
         # An offer costs nothing at a site without a queue. One that declined may accept it later.
         is_free = ~self._has_limit | (self._progress.get_study_declines(study.index) > 0)
         sites: BoolArray = is_free & study.dataset.active_mask
         if not self.has_queues:
             return sites
-        deadline = study.compute_deadline_seconds(
-            study.count_epochs(steps.rungs, steps.is_confirmation)
-        )
+        epochs = study.count_epochs(steps.rungs, steps.is_confirmation)
+        deadline_seconds = study.compute_deadline_seconds(epochs)[0]
         whole_size = min(groups.minimum_size, int(groups.count_whole(eligible)))
-        capable = eligible & (work * self._slowness < deadline[0] / 2) & ~self._is_reserved
+        capable = eligible & (work * self._slowness < deadline_seconds / 2) & ~self._is_reserved
         if groups.count_whole(capable) < groups.minimum_size:
             capable = eligible
         spare_counts = _OFFERS_PER_SLOT * self._slots.counts - self._loads
@@ -86,15 +79,15 @@ class Assigner:
             return None
         if steps.is_confirmation[0]:
             # Its deadline starts with K results, so it must not be far back in a slow site's queue.
-            is_slow = eligible & (work * self._slowness < deadline[0])
-            is_slow &= self._predict_finish_times(work, eligible) > deadline[0] / 2
+            is_slow = eligible & (work * self._slowness < deadline_seconds)
+            is_slow &= self._predict_finish_times(work, eligible) > deadline_seconds / 2
             if not (is_slow & (spare_counts <= 0)).any():
                 return study.dataset.active_mask
             self._is_reserved |= is_slow
             return None
         # The margin, and the slow groups of a complete evaluation, may queue one more offer.
         has_room = capable & (spare_counts >= 0)
-        sites |= _select_earliest(groups, self._predict_finish_times(work, has_room))
+        sites |= groups.select_earliest(self._predict_finish_times(work, has_room))
         is_optional = spare_counts >= 0 if steps.is_complete[0] else self._select_idle(demand)
         return sites | groups.select_whole(eligible & is_optional & ~self._is_reserved)
 
@@ -121,27 +114,25 @@ class Assigner:
             is_late = now > trials.deadline[rows] - progress.deadline_seconds[rows] / 2
             viable = ready | (pending & ~is_late[:, None])
             is_short = groups.count_whole(viable) < groups.minimum_size
-            is_short |= viable.sum(axis=1) < _get_assignment_size(groups)
+            is_short |= viable.sum(axis=1) < groups.assignment_size
             is_short &= groups.count_whole(ready) < groups.minimum_size
             for index in np.flatnonzero(is_short).tolist():
                 self._replace_sites(groups, rows[index : index + 1], viable[index])
 
     def _replace_sites(self, groups: Groups, row: IntArray, viable: BoolArray) -> None:
         context, trials = self._context, self._context.state.trials
-        assigned, status = (
-            context.unpack_sites(trials.assigned[row])[0],
-            self._progress.get_statuses(row)[0],
-        )
+        assigned = context.unpack_sites(trials.assigned[row])[0]
+        status = self._progress.get_statuses(row)[0]
         eligible = self.select_eligible(context.state.studies[trials.study_indices[row[0]]])
         work = self._slots.compute_row_work(row)
         times = np.where(viable, 0, self._predict_finish_times(work[0], eligible & ~assigned))
-        added = _select_earliest(groups, times) & ~assigned
+        added = groups.select_earliest(times) & ~assigned
         # The other members of a group with a dropout start nothing that will close without them.
         is_intact = groups.select_whole(status & (ENDED & ~READY) == 0)
         kept = added | (assigned & (is_intact | (status > 0) | ~self._has_limit))
         remaining = kept & (viable | added)
         has_cohort = groups.count_whole(remaining) >= groups.minimum_size
-        if not has_cohort or remaining.sum() < _get_assignment_size(groups):
+        if not has_cohort or remaining.sum() < groups.assignment_size:
             kept = added | assigned
         if (kept != assigned).any():
             self.assign_sites(trials.evaluation_ids[row], kept)
@@ -157,11 +148,3 @@ class Assigner:
         for sites, parts in self._assignments.items():
             event = records.EvaluationsAssigned(np.sort(np.concatenate(parts)), sites)
             self._context.outbox.log_event(event, now)
-
-
-def _get_assignment_size(groups: Groups) -> int:
-    return groups.minimum_size + math.ceil(_MARGIN * groups.minimum_size)
-
-
-def _select_earliest(groups: Groups, times: FloatArray) -> BoolArray:
-    return groups.select_earliest(times, _get_assignment_size(groups))

@@ -46,9 +46,7 @@ class ClosingRule:
         # Where slots are short, only groups that keep up are assigned, and all of them are awaited.
         skips_stragglers &= ~trials.is_complete[rows] & (assigned_counts == members.sum())
         # By the counts alone, most evaluations still await a group that has lost no member.
-        absent_count = int(
-            (groups.dataset.active_mask & ~(members & (self.exempt_times < now))).sum()
-        )
+        absent_count = groups.dataset.active_count - (members & (self.exempt_times < now)).sum()
         unawaited_counts = groups.largest_size * (progress.lost_count[rows] + absent_count)
         unawaited_counts += members.sum() * (assigned_counts < members.sum())
         may_be_due = serving_counts - progress.ready_count[rows] <= unawaited_counts
@@ -75,11 +73,8 @@ class ClosingRule:
         skips_stragglers: BoolArray,
         now: float,
     ) -> BoolArray:
-        context, size, statuses = (
-            self._context,
-            groups.minimum_size,
-            self._progress.get_statuses(rows),
-        )
+        context, size = self._context, groups.minimum_size
+        statuses = self._progress.get_statuses(rows)
         is_ready, pending = statuses & READY > 0, self._progress.select_pending(rows, statuses)
         is_confirmation = context.state.trials.is_confirmation[rows]
         pending[~is_confirmation] &= self.exempt_times < now

@@ -68,15 +68,13 @@ def choose_cohorts(
 
     statuses = progress.get_statuses(rows)
     sites = (statuses & READY > 0) & usable
-    sites &= context.serving.get_balances(groups.dataset.name).can_split | groups.select_whole(
-        sites
-    )
+    can_split = context.serving.get_balances(groups.dataset.name).can_split
+    sites &= can_split | groups.select_whole(sites)
     reliable = sites & is_prompt & (statuses & MISSED == 0)
     reliable_counts, reliable_whole_counts = reliable.sum(axis=1), groups.count_whole(reliable)
     omits_doubtful = (reliable_whole_counts >= safe_size) & ~trials.is_complete[rows]
-    omits_doubtful |= (reliable_counts >= safe_size) & (
-        is_urgent | (groups.count_whole(sites) < size)
-    )
+    needs_split = groups.count_whole(sites) < size
+    omits_doubtful |= (reliable_counts >= safe_size) & (is_urgent | needs_split)
     sites[omits_doubtful] = reliable[omits_doubtful]
 
     counts, whole_counts = sites.sum(axis=1), groups.count_whole(sites)
@@ -86,7 +84,6 @@ def choose_cohorts(
     sizes = np.minimum(counts, target_sizes + np.maximum(counts - reliable_counts, 0))
     sizes = np.maximum(whole_counts, is_filled * sizes)
     is_safe = (sizes >= safe_size) & (counts == reliable_counts)
-    can_split = context.serving.get_balances(groups.dataset.name).can_split
     splits_groups = is_last_attempt & ~is_safe
     splits_groups[splits_groups] = (sites[splits_groups] & can_split).sum(axis=1) >= size
     return DueCohorts(

@@ -20,10 +20,9 @@ def start_deadlines(
     serving = (pending | (is_expected & (statuses & READY > 0))) & context.sites.is_synchronized
     is_served = serving.sum(axis=1) >= size
     unserved_times = np.minimum(progress.unserved_time[rows], now)
-    # Sites install a new roster at their own pace, so an offer from the last one waits for them.
-    progress.unserved_time[rows] = np.where(
-        is_served | trials.is_renumbered[rows], np.inf, unserved_times
-    )
+    # Sites install a new roster at their own pace, so an offer from the last one waits for K sites.
+    awaits_sites = trials.is_renumbered[rows] & (context.sites.is_synchronized.sum() < size)
+    progress.unserved_time[rows] = np.where(is_served | awaits_sites, np.inf, unserved_times)
     is_queued = (pending & has_queue & (statuses & STARTED == 0)).any(axis=1)
     is_started = is_served & (~is_queued | (progress.ready_count[rows] >= size))
     rows = rows[is_started]

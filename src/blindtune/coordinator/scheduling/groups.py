@@ -11,6 +11,8 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
 # A group keeps up if it takes at most this many times as long as most.
 STRAGGLER_FACTOR = 1.5
+# An assignment exceeds K by this fraction.
+_ASSIGNMENT_MARGIN = 0.1
 # A safe cohort aborts its round with at most this probability.
 _ABORT_PROBABILITY = 2e-3
 # A margin costs time or exposure, so a first attempt has none if it aborts less often than this.
@@ -55,6 +57,7 @@ class Groups:
     def __init__(self, dataset: Dataset, minimum_size: int) -> None:
         self.dataset = dataset
         self.minimum_size = minimum_size
+        self.assignment_size = minimum_size + math.ceil(_ASSIGNMENT_MARGIN * minimum_size)
         self._indices = dataset.group_indices
         self._is_grouped = dataset.active_mask & dataset.has_groups
         groups = [
@@ -85,13 +88,13 @@ class Groups:
         """Return the number of sites in `select_whole`."""
         return np.asarray(self._select_groups(sites).astype(np.float32) @ self._sizes, np.int64)
 
-    def select_earliest(self, times: FloatArray, size: int) -> BoolArray:
-        """Return at least `size` sites, or all whose finish `times` are finite.
+    def select_earliest(self, times: FloatArray) -> BoolArray:
+        """Return at least `assignment_size` sites, or all whose finish `times` are finite.
 
         These are the earliest whole groups that reach K. Further groups that keep up with them
         fill the margin as far as they fit in it, and the earliest single sites fill the rest.
         """
-        group_times = np.zeros(len(self._sizes))
+        size, group_times = self.assignment_size, np.zeros(len(self._sizes))
         np.maximum.at(group_times, self._indices[self._is_grouped], times[self._is_grouped])
         order = np.argsort(group_times, kind="stable")[: np.isfinite(group_times).sum()]
         ends = self._sizes[order].cumsum()

@@ -31,11 +31,8 @@ class RoundPlanner:
 
     def plan_rounds(self, now: float) -> bool:
         """Start the rounds that are due. Return whether there were any."""
-        context, trials, barriers = (
-            self._context,
-            self._context.state.trials,
-            self._context.sites.barriers,
-        )
+        context, trials = self._context, self._context.state.trials
+        barriers = context.sites.barriers
         # A plan would only wait behind the unanswered requests, while its cohorts go stale.
         is_congested = now > barriers.unanswered_time + barriers.round_trip + QUEUE_SECONDS
         if now < self.next_plan_time or is_congested:
@@ -78,7 +75,7 @@ class RoundPlanner:
         round_limit = int(np.clip(_BURST_SECONDS / context.round_interval, *_BURST_RANGE))
         round_seconds = 2 * sites.barriers.round_trip + QUEUE_SECONDS
         if (due.remaining_seconds[positions] < 2 * round_seconds).any():  # No time to prepare more.
-            round_limit = min(round_limit, max(engine.count_prepared_rounds(), 2))
+            round_limit = min(round_limit, max(engine.count_prepared_rounds(), _BURST_RANGE[0]))
         rounds = pack_rounds(due, positions, round_limit, round_seconds)
         for count, positions in enumerate(rounds):
             prepared = engine.get_next_round()
@@ -117,14 +114,10 @@ class RoundPlanner:
         """Return False if the round's participants give no evaluation its cohort."""
         context, dataset, size = self._context, groups.dataset, groups.minimum_size
         trials, balances = context.state.trials, context.serving.get_balances(dataset.name)
-        sites, splits_groups = (
-            due.sites[positions] & prepared.participants,
-            due.splits_groups[positions[0]],
-        )
+        sites = due.sites[positions] & prepared.participants
+        splits_groups, sizes = due.splits_groups[positions[0]], due.sizes[positions]
         # A cohort of whole groups gets no split members for a site that this round lacks.
-        sizes = due.sizes[positions] * (
-            due.sizes[positions] > groups.count_whole(due.sites[positions])
-        )
+        sizes *= sizes > groups.count_whole(due.sites[positions])
         members = sites & balances.can_split
         if not splits_groups:
             members = groups.select_whole(sites) | (members & (sizes > 0)[:, None])

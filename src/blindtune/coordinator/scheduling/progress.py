@@ -124,9 +124,8 @@ class Progress:
         """Return what a barrier asks about: offers, and evaluations that await few sites."""
         trials, ended_counts = self._trials, self.ready_count + self.lost_count
         fractions = ended_counts / np.bitwise_count(trials.assigned).sum(axis=1).clip(1)
-        rows = np.flatnonzero(
-            ((fractions >= 0.5) | np.isinf(trials.deadline)) & (trials.round_id == 0)
-        )
+        is_queried = (fractions >= 0.5) | np.isinf(trials.deadline)
+        rows = np.flatnonzero(is_queried & (trials.round_id == 0))
         rows = rows[np.argsort(-fractions[rows])[:_MAX_QUERY_SIZE]]
         rows.sort()
         is_unreported = (self.get_statuses(rows) & ENDED == 0).T.copy()

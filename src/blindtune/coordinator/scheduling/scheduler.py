@@ -67,6 +67,16 @@ class Scheduler:
         self.slots.reset_sites(sites)
         self._needs_barrier = True
 
+    def needs_absent_sites(self) -> bool:
+        """Return whether declines keep the connected sites, but not all, from serving a study."""
+        can_serve, present = self._context.serving.can_serve, self._context.sites.is_responding
+        return any(
+            can_serve(study, serving) and can_serve(study, present)
+            for study in self._context.state.running_studies.values()
+            if not (serving := self.progress.get_study_declines(study.index) == 0).all()
+            and not can_serve(study, serving & present)
+        )
+
     def close_evaluations(self, now: float) -> None:
         """Close the evaluations that can get no release, and advance the rounds."""
         self.admission.window.apply_answers(now)
@@ -81,7 +91,7 @@ class Scheduler:
 
     def _abandon_late(self, now: float) -> None:
         context, progress, trials = self._context, self.progress, self._context.state.trials
-        rows = find_overdue(context, progress, np.isfinite(self.slots.counts), now)
+        rows = find_overdue(context, progress, self.slots.has_limit, now)
         for driver in self._drivers.list_drivers(now) if len(rows) else []:
             if len(own_rows := rows[trials.study_indices[rows] == driver.study.index]):
                 driver.record_overdue_trainings(trials.opened_time[own_rows], now)
@@ -112,9 +122,8 @@ class Scheduler:
         """Offer new evaluations and advance the studies. A release reaches its search at once."""
         context, progress = self._context, self.progress
         has_release = self._release_count < context.state.release_count
-        self._planner.lacks_round = (
-            self._planner.lacks_round and not context.engine.get_next_round()
-        )
+        if self._planner.lacks_round:
+            self._planner.lacks_round = not context.engine.get_next_round()
         # A batch of offers costs every site a write to its ledger.
         is_due = now >= self._next_offer_time
         if not (is_due or has_release or now >= self._admission_time + context.round_interval):
@@ -126,7 +135,7 @@ class Scheduler:
             fraction = 1 if self.admission.offer_steps(self._planner.lacks_round, now) else 0.25
             self._next_offer_time = now + max(SCAN_SECONDS, fraction * context.round_interval)
         limit = min(self.admission.window.count_free_deadlines(now))
-        start_deadlines(context, progress, np.isfinite(self.slots.counts), limit, now)
+        start_deadlines(context, progress, self.slots.has_limit, limit, now)
         size = context.state.roster.minimum_cohort_size
         for driver, demand in self.admission.count_demands(now).items():
             declines = progress.get_study_declines(driver.study.index)
@@ -176,9 +185,8 @@ class Scheduler:
     def get_step_interval(self) -> float:
         """Return the longest time until the next step, in seconds."""
         is_current = self._change_time < min(self._admission_time, self._planner.attempt_time)
-        return (
-            self._compute_idle_interval() if is_current and not self._has_traffic else SCAN_SECONDS
-        )
+        is_idle = is_current and not self._has_traffic
+        return self._compute_idle_interval() if is_idle else SCAN_SECONDS
 
     def _compute_idle_interval(self) -> float:
         seconds = _IDLE_STEP_FRACTION * self.progress.deadline_seconds.min(initial=np.inf)

@@ -33,6 +33,7 @@ class SiteSlots:
         for index in np.flatnonzero(sites).tolist():
             profile, self._running[index] = self._context.state.profiles[index], {}
             self.counts[index] = (profile and profile.training_slots) or np.inf
+        self.has_limit = np.isfinite(self.counts)
 
     def count_running(self) -> IntArray:
         return np.array(list(map(len, self._running)))

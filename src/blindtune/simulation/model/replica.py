@@ -81,7 +81,7 @@ class ModelReplica:
 
     def compute_priority(self, state: CampaignState) -> int:
         sites = self._context.network.get_responsive_mask(self.index)
-        return self._resignation.compute_priority(state, sites)
+        return self._resignation.compute_priority(state, sites, self.core)
 
     def resign_if_due(self, is_outranked: bool) -> bool:
         if self.core and self._resignation.should_resign(
