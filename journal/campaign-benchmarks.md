@@ -3,6 +3,12 @@
 The question: how close do whole campaigns come to the targets for capacity, latency, uneven traffic
 and cost, and how do they compare with the [baseline](baseline.md), commit `f54e3e9`?
 
+## The reference campaign
+
+Other entries use this name for a harder variant of `scenarios/consortium.toml`. Its 40 studies have 5,000 trials each, with 300 to 1,000
+open, epochs of 0.25 to 0.9 s and `deadline_base_seconds = 10`. Twelve of them have objectives whose slow sites differ. Twelve sites have
+links of 1.4 Mbit/s and 750 ms. The leader is paused at 55 s for 9 s, 30 sites are cut at 80 s for 20 s, and the leader is killed at 102 s for 15 s.
+
 ## Method
 
 A fresh virtual machine for each section, running nothing else: 32 virtual AMD EPYC cores, 125 GiB,

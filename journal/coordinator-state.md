@@ -2,7 +2,7 @@
 
 ## Problem
 
-The design asks for a fold over the log, snapshots that keep disk and memory flat, an exportable
+The coordinator needs a fold over the log, snapshots that keep disk and memory flat, an exportable
 hash chain for audits, and sites that restore their charges and locks. A campaign has 296,000
 evaluations of about 190 bytes of history each, so the history is as large as the log.
 

@@ -23,5 +23,5 @@ The leader bisects for the lowest accepted split weight, in steps of 1/256. Both
   sites have an accepted cohort. A stored study with weights of 0.1 at nine tenths of K sites can lack one. It is not served.
 - Sites still refuse a split weight below 1/256. Without any floor, a product of weights could underflow to 0, and a member with
   weight 0 adds no noise.
-- Confirmations gave split members a weight of 0.1. In a gate run they carried 1% of the cohort's weight, caused most of the exposure
+- Confirmations gave split members a weight of 0.1. In a run of the reference campaign they carried 1% of the cohort's weight, caused most of the exposure
   spending, and through the pacing raised the confirmations' noise from 0.0012 to 0.0018. They now get the lowest weight too.

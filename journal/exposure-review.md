@@ -1,6 +1,6 @@
 # Review of the exposure budget and the other new privacy rules
 
-A model that wrote none of the code did this review, in one short session. It read the site's code against
+A model that wrote none of the code did this short review. It read the site's code against
 the design and wrote tests. It is no outside audit, and nobody has reviewed its fixes.
 
 ## Scope

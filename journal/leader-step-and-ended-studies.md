@@ -4,7 +4,7 @@ Five loops ran over all studies: the choice of drivers, the election priority, t
 `Sync`, and `StudyCatalog.group_by_dataset`, which only the profile showed. The state now indexes the running studies, and orders the
 archived ones by their last plan. The catalog compares integer codes of the selected studies.
 
-`python -m benchmarks.leader_step`: ten running studies, 212 steps, three runs side by side on a shared host.
+`python -m experiments.leader_step`: ten running studies, 212 steps, three runs side by side on a shared host.
 
 | Ended studies | Mean step, ms | p99, ms |
 |---|---|---|

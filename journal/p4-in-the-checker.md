@@ -103,7 +103,7 @@ earlier rule reported. So without a failover the window stays at 2 s + 6 round t
 A site does not count if it cannot pay a split group's exposure at the base split weight. An abandoned offer is judged as if every willing site had been assigned.
 
 A deadline that starts after the offer would let a leader keep P4 by never starting one, or by opening nothing. So the checker
-reports *stalls*. With the scheduler of `d339344`, 3 of 200 seeds had one, and in a gate run 6 studies opened nothing for 9 to 11 s.
+reports *stalls*. With the scheduler of `d339344`, 3 of 200 seeds had one, and in a run of the reference campaign 6 studies opened nothing for 9 to 11 s.
 The first version called a deadline late although one of the K sites had refused the evaluation.
 
 ### Gaps that the seeds count
@@ -118,7 +118,7 @@ The checker reports all three as violations. The seeded schedules include them t
 
 ### The report's time
 
-One gate run, with 240 sites, on 12 cores that other jobs shared:
+One run of the reference campaign, with 240 sites, on 12 cores that other jobs shared:
 
 | Change | Gain |
 |---|---|
@@ -127,4 +127,4 @@ One gate run, with 240 sites, on 12 cores that other jobs shared:
 | Write `evaluations.csv` while the traces are merged | 8 s overlap |
 | No garbage collection meanwhile | Reading the file took 4.8 s under the profiler, and takes 2.6 s |
 
-After gate runs, the report took 56, 59 and 77 s before these changes, and 28 and 36 s after them (212,000 and 280,000 releases).
+After runs of the reference campaign, the report took 56, 59 and 77 s before these changes, and 28 and 36 s after them (212,000 and 280,000 releases).

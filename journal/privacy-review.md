@@ -1,6 +1,6 @@
 # Review of the privacy rules of 0.3.0
 
-Each claim of the threat model was derived again from the code, by a reviewer who wrote none of it, and then tested with other
+Each claim of the threat model was derived again from the code, by a model that wrote none of it, and then tested with other
 inputs than the authors'. This is no outside audit. The noise sampler was not reviewed again, and of the masking protocol only the derived shares were.
 
 ## Faults

@@ -13,7 +13,7 @@ the release or until the decision. An offer takes the slot at once, and the inte
 nothing. Real trainers save a checkpoint only at the end of a rung, so the prototype favors the idea.
 Wasted time is the slot time that no promotion used, relative to that of all assigned trainings.
 
-240 sites without a slot limit, 40 studies, and the gate's faults. Medians over the studies, in seconds, for
+240 sites without a slot limit, 40 studies, and the reference campaign's faults. Medians over the studies, in seconds, for
 seeds 1 to 4. A dash is a run that was stopped unfinished.
 
 | Trains ahead until | Time to target | Time until a study ends | Wasted time |

@@ -80,14 +80,14 @@ With ideal rounds, unlimited links and one leader, the model could show none of 
 sum, the decryption of sealed shares, and the recovery of seeds. `RoundPreparation` only routes bytes, and
 stays. The link, the election and the fault injector are those of the deterministic simulation. Its
 `Connection` is not shared: it encodes, decodes and schedules each message singly, whereas the model
-batches arrivals. The site's queue rules still exist twice: the site processes of one real gate run used
+batches arrivals. The site's queue rules still exist twice: the site processes of one real run of the reference campaign used
 2,430 s of CPU time, and no cheaper way to run 240 `Assignments` was built.
 
 `LeaderCosts` takes 0.1 ms per received message and 2 ms per `Sync` from earlier measurements. Its other
-values are estimates, and none was fitted. Doubling all of them lowers the gate's rate by about a fifth, and
+values are estimates, and none was fitted. Doubling all of them lowers the reference campaign's rate by about a fifth, and
 abandons nothing.
 
-The gate, against two real runs on one machine with a load average of up to 80 on 32 cores:
+The reference campaign, against two real runs on one machine with a load average of up to 80 on 32 cores:
 
 | | Model | Real |
 |---|---|---|
@@ -99,7 +99,7 @@ The gate, against two real runs on one machine with a load average of up to 80 o
 | Abandoned | 0 | 0 |
 
 The model is optimistic: it resembles the fastest real rounds. The probable reason is that its sites
-compute in no time, and share no processor. It costs 305 to 460 s of CPU time for the gate, 70% of it in the
+compute in no time, and share no processor. It costs 305 to 460 s of CPU time for the reference campaign, 70% of it in the
 search, and about a minute for 55 s with random sampling. A benchmark study of 100 trials went from 5.9 and
 7.0 s to 10.0 and 9.3 s, and one of 1,500 from 8.6 and 8.1 s to 11.5 and 14.0 s, the search's deferred
 steps included.
@@ -112,8 +112,8 @@ used random sampling.
 | Fault | Abandoned | Cause |
 |---|---|---|
 | `near_k_with_dropouts` | 1,112 | Missed attempts make a cohort's tolerance negative. Such rounds sorted last, and the round limit dropped them at every attempt |
-| The gate with 60 sites cut | 1, 3, 29 | The same, and last attempts behind other rounds |
-| 60 sites cut, and the leader killed 9 s later | Up to 257 with default deadlines, 63 to 2,092 in the gate | The new leader still expects the silent sites, and batches unsafe cohorts for 3 s in the closing window. Risk classes of a few evaluations then take its four prepared rounds |
+| The reference campaign with 60 sites cut | 1, 3, 29 | The same, and last attempts behind other rounds |
+| 60 sites cut, and the leader killed 9 s later | Up to 257 with default deadlines, 63 to 2,092 in the reference campaign | The new leader still expects the silent sites, and batches unsafe cohorts for 3 s in the closing window. Risk classes of a few evaluations then take its four prepared rounds |
 | `disconnect_leader` with a base of 8 s, and of 10 s | 780 to 1,191, and 11 to 75 | Detection takes 4.7 s, the first plan 2.2 to 2.8 s and the round 1.7 to 2 s. With a silence limit of 2 s in place of 3.75 s: 1 to 20, and 0 |
 
 Two guesses about the last row were wrong: planning again at once after a shortage of rounds, and a
@@ -121,7 +121,7 @@ shorter `base_round_trip` in the test of the remaining time, each changed nothin
 
 Changes to the packing, added one at a time:
 
-| Change | Near K, seeds 2 and 4 | Cut and kill, default deadlines | Cut and kill in the gate |
+| Change | Near K, seeds 2 and 4 | Cut and kill, default deadlines | Cut and kill in the reference campaign |
 |---|---|---|---|
 | An urgent negative tolerance does not sort last | 16, 71 | 257 | 1,704, 2,162, 513 |
 | Last attempts come first | not run, 0 | 256 | 0, 209, 0, with 3 to 10% fewer releases |

@@ -1,4 +1,4 @@
-"""Time a leader's steps beside ended studies: `uv run python -m benchmarks.leader_step`.
+"""Time a leader's steps beside ended studies: `uv run python -m experiments.leader_step`.
 
 The production cores run ten short studies in virtual time. Steps count once a trial has started.
 """
