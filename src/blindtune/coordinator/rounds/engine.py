@@ -29,7 +29,7 @@ from blindtune.schema.arrays import BoolArray, IntArray, UInt64Array
 _UNCOMMITTED_RESPONSES = (messages.Escrow, messages.Acknowledge, messages.Submit, messages.Abstain)
 # A new leader takes about 2 ms per site to build `Sync`. It does that while its first reveal
 # requests travel, unless they are not sent within this time from the first `Hello`.
-_MAX_SYNC_DEFERRAL_SECONDS = 0.4
+_SYNC_DEFERRAL_SECONDS, _SYNC_DEFERRAL_SECONDS_PER_SITE = 0.4, 0.0017
 
 
 class PreparedRound(NamedTuple):
@@ -200,7 +200,8 @@ class RoundEngine:
         return [round_ for round_ in self._rounds.values() if round_.phase in phases]
 
     def _may_synchronize_sites(self, now: float) -> bool:
-        return now >= self._sites.first_hello_time + _MAX_SYNC_DEFERRAL_SECONDS or all(
+        seconds = _SYNC_DEFERRAL_SECONDS_PER_SITE * self._state.roster.active_count
+        return now >= self._sites.first_hello_time + max(seconds, _SYNC_DEFERRAL_SECONDS) or all(
             round_.data.exchange.has_requested_reveals for round_ in self._list_rounds(Phase.REVEAL)
         )
 
