@@ -61,7 +61,9 @@ def main(scenario_path: Path, output_directory: Path) -> None:
             f"{sizes.min() if len(sizes) else '':16} {backlogs[is_sampled].max():16.0f}"
         )
 
-    faults = [each for each in load_scenario(scenario_path).faults if isinstance(each, LeaderFault)]
+    faults = [
+        fault for fault in load_scenario(scenario_path).faults if isinstance(fault, LeaderFault)
+    ]
     for fault, failover_seconds in zip(faults, report["failover_seconds"], strict=False):
         offsets = times - fault.at_seconds
         usual_backlog = backlogs[(offsets >= -INTERVAL_SECONDS) & (offsets <= 0)].max()

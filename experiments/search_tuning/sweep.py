@@ -115,10 +115,10 @@ def print_effects(runs):
             effects[:, 0] += 0.7 * np.linalg.lstsq(design, ratios - 1)[0]
         errors = ratios.std() * np.sqrt(np.linalg.pinv(design.T @ design).diagonal())
         regret, target, duration, cpu = np.exp(effects[: len(problems)].mean(axis=0))
-        each = np.round(1000 * np.exp(effects[: len(problems), 0]), 1) if family != "all" else ""
+        regrets = np.round(1000 * np.exp(effects[: len(problems), 0]), 1) if family != "all" else ""
         print(
             f"{family:9} n={len(rows)} regret {1000 * regret:.1f} target {target:.0f} s "
-            f"duration {duration:.0f} s cpu {cpu:.2f} s {each}"
+            f"duration {duration:.0f} s cpu {cpu:.2f} s {regrets}"
         )
         columns.append(100 * effects[len(problems) :, 0])
     columns += [100 * errors[len(problems) :], *(100 * effects[len(problems) :, 1:].T)]
@@ -139,10 +139,10 @@ if __name__ == "__main__":
     selectors = [name for name in options.problems if name not in variants]
     pairs = itertools.product(seeds, select_problems(selectors) + variants)
     jobs = [(index, problem, seed) for index, (seed, problem) in enumerate(pairs)]
-    deadline, runs = time.monotonic() + options.seconds, []
+    deadline_time, runs = time.monotonic() + options.seconds, []
     with multiprocessing.Pool(options.process_count) as pool:
         for run in pool.imap_unordered(run_study, jobs):
             runs.append(run)
-            if time.monotonic() > deadline:
+            if time.monotonic() > deadline_time:
                 break
     print_effects(runs)

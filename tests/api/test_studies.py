@@ -227,7 +227,9 @@ def test_confirmed_result_has_its_gain_metrics_and_missing_sites(client, confirm
     exposure = 4 * (1 / 1024 / TOTAL_NOISE) ** 2 / 50
     fractions = [site.exposure_fraction_spent for site in client.list_sites()]
     assert fractions == pytest.approx([0] * 6 + [exposure] * 3 + [0, exposure])
-    (curve,) = (each for each in client.get_analysis(confirmed_study).trials if each.is_recommended)
+    (curve,) = (
+        trial for trial in client.get_analysis(confirmed_study).trials if trial.is_recommended
+    )
     assert curve.params == best.params
     assert export.build_optuna_study().trials[best.trial].params == best.params
 

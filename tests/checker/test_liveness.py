@@ -154,7 +154,7 @@ def alter_hellos(monkeypatch, alter_hello):
 
 def test_time_in_a_queue_that_the_leader_filled_is_reported(monkeypatch):
     alter_hellos(
-        monkeypatch, lambda each: replace(each, profile=replace(each.profile, training_slots=0))
+        monkeypatch, lambda hello: replace(hello, profile=replace(hello.profile, training_slots=0))
     )
     study = {"trial_count": 60, "concurrent_trials": 60, "rung_epochs": (1,)}
     assert UNEXCUSED in find_violations(build_cluster(study, training_slots=(1,) * 4))

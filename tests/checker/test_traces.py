@@ -45,18 +45,31 @@ def change_position(update, **fields):
 @pytest.mark.parametrize(
     ("get_changes", "expected"),
     [
-        (lambda each: change_position(each, entry_hash=bytes(32)), "different entries at log"),
-        (lambda each: change_position(each, index=999 - each.position.index), "accepted log index"),
         (
-            lambda each: {"studies": [replace(terms, trainer="other") for terms in each.studies]},
+            lambda message: change_position(message, entry_hash=bytes(32)),
+            "different entries at log",
+        ),
+        (
+            lambda message: change_position(message, index=999 - message.position.index),
+            "accepted log index",
+        ),
+        (
+            lambda message: {
+                "studies": [replace(terms, trainer="other") for terms in message.studies]
+            },
             "different terms",
         ),
         (
-            lambda each: {"studies": [replace(terms, dataset="other") for terms in each.studies]},
+            lambda message: {
+                "studies": [replace(terms, dataset="other") for terms in message.studies]
+            },
             "another dataset's groups",
         ),
-        (lambda each: {"codes": each.codes / 2}, "different settings"),
-        (lambda each: {"outcomes": each.outcomes * 0 + Outcome.PRUNED.value}, "two decisions"),
+        (lambda message: {"codes": message.codes / 2}, "different settings"),
+        (
+            lambda message: {"outcomes": message.outcomes * 0 + Outcome.PRUNED.value},
+            "two decisions",
+        ),
     ],
 )
 def test_updates_that_differ_at_one_site(finished_run, get_changes, expected):
@@ -85,35 +98,50 @@ def select_new_trials(update):
         (
             Update,
             "opened_ids",
-            lambda each: np.r_[each.closed_ids, each.opened_ids],
+            lambda message: np.r_[message.closed_ids, message.opened_ids],
             "opened again",
         ),
         (
             Update,
             "opened_ids",
-            lambda each: np.r_[each.waiting_ids + 1, each.opened_ids],
+            lambda message: np.r_[message.waiting_ids + 1, message.opened_ids],
             "before the decision",
         ),
-        (Update, "opened_ids", lambda each: np.r_[8, each.opened_ids], "ran without settings"),
+        (
+            Update,
+            "opened_ids",
+            lambda message: np.r_[8, message.opened_ids],
+            "ran without settings",
+        ),
         (Update, "opened_ids", select_new_trials, "did not get its next rung"),
         (
             Update,
             "outcomes",
-            lambda each: each.outcomes * 0 + Outcome.PRUNED.value,
+            lambda message: message.outcomes * 0 + Outcome.PRUNED.value,
             "ran again after it had ended",
         ),
         (
             Update,
             "outcomes",
-            lambda each: each.outcomes * 0 + Outcome.ABANDONED.value,
+            lambda message: message.outcomes * 0 + Outcome.ABANDONED.value,
             "two decisions",
         ),
-        (Update, "confirmation_ids", lambda each: each.opened_ids, "a confirmation is not a new"),
-        (Update, "assignments", lambda each: [], "more often than it was assigned"),
-        (Plan, "evaluation_ids", lambda each: each.evaluation_ids + 4, "an unassigned evaluation"),
-        (Commit, "survivors", lambda each: bytes([0b011111]), "a part of a group"),
-        (Commit, "survivors", lambda each: bytes([0b000011]), "fewer than K = 4 sites"),
-        (Plan, "slack", lambda each: 0, "another noise_sd"),
+        (
+            Update,
+            "confirmation_ids",
+            lambda message: message.opened_ids,
+            "a confirmation is not a new",
+        ),
+        (Update, "assignments", lambda message: [], "more often than it was assigned"),
+        (
+            Plan,
+            "evaluation_ids",
+            lambda message: message.evaluation_ids + 4,
+            "an unassigned evaluation",
+        ),
+        (Commit, "survivors", lambda message: bytes([0b011111]), "a part of a group"),
+        (Commit, "survivors", lambda message: bytes([0b000011]), "fewer than K = 4 sites"),
+        (Plan, "slack", lambda message: 0, "another noise_sd"),
     ],
 )
 def test_messages_that_break_a_rule(finished_run, message_type, field_name, get_value, expected):

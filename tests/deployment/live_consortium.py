@@ -122,10 +122,10 @@ class LiveConsortium:
         self._reservations.close()
 
     def wait_until(self, condition):
-        deadline = time.monotonic() + TIMEOUT_SECONDS
+        deadline_time = time.monotonic() + TIMEOUT_SECONDS
         while not condition():
             has_exited = any(process.poll() is not None for process in self.processes.values())
-            if has_exited or time.monotonic() > deadline:
+            if has_exited or time.monotonic() > deadline_time:
                 logs = (f"{path}:\n{path.read_text()[-3000:]}" for path in Path().glob("*.log"))
                 raise AssertionError("\n".join(["a process exited or timed out", *logs]))
             time.sleep(0.25)

@@ -85,7 +85,9 @@ def run_site_with_wrong_messages(wrong_type, rng):
         for version in versions:
             is_plan = isinstance(version, messages.Plan)
             if isinstance(version, messages.LatePlan) and rng.random() < 0.7:
-                (state,) = [each for each in honest.rounds if each.round_id == message.round_id]
+                (state,) = [
+                    round_ for round_ in honest.rounds if round_.round_id == message.round_id
+                ]
                 digest = compute_plan_digest(version.plan, state.table.digest)
                 version = replace(version, plan=replace(version.plan, digest=digest))
             connection = site.core.leader, site.core.is_synchronized

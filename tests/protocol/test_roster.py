@@ -290,7 +290,7 @@ def test_format_version_rises_only_with_regions_or_datasets():
     plain = create_roster(8)
     names = [site.name for site in plain.sites]
     changes = [{}, {"regions": {"site-0": "north"}}, {"dataset_members": {"ct": names}}]
-    assert [change_roster(plain, **each).format_version for each in changes] == [1, 2, 2]
+    assert [change_roster(plain, **change).format_version for change in changes] == [1, 2, 2]
     assert (plain.format_version, create_roster(8, regions="aaaabbbb").format_version) == (1, 2)
 
 

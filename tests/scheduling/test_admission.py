@@ -40,7 +40,7 @@ def test_studies_share_slot_time_by_priority():
 
 
 def test_no_trial_starts_while_no_group_is_whole_and_the_missing_sites_are_named():
-    outages = [build_fault("disconnect_sites", 1, 40, sites=[each, each + 1]) for each in (0, 4)]
+    outages = [build_fault("disconnect_sites", 1, 40, sites=[site, site + 1]) for site in (0, 4)]
     campaign = build_campaign(
         [1] * 8, 5, 30, studies=[{"arrival_seconds": 10}], group_size=4, faults=outages
     )

@@ -47,7 +47,7 @@ def test_a_group_that_slows_down_is_awaited_again():
 
 
 def test_a_short_cohort_gets_the_fewest_split_members_with_the_most_budget_left():
-    outages = [build_fault("disconnect_sites", 1, sites=[each, each + 1]) for each in (0, 4)]
+    outages = [build_fault("disconnect_sites", 1, sites=[site, site + 1]) for site in (0, 4)]
     result = run_campaign([1] * 16, 10, 60, group_size=4, faults=outages)
     cohorts = get_cohorts(result)
     assert cohorts[:, 8:].all() and set(cohorts.sum(axis=1)) == {10}
@@ -123,7 +123,7 @@ def test_a_small_study_beside_a_large_one_does_not_await_silent_sites_until_the_
 
 @pytest.mark.parametrize(("site_cost", "has_margin"), [(1, False), (12.7, True)])
 def test_a_cohort_of_k_gets_split_members_only_in_the_closing_window(site_cost, has_margin):
-    faults = [build_fault("disconnect_sites", 0, sites=[each, each + 1]) for each in (0, 4)]
+    faults = [build_fault("disconnect_sites", 0, sites=[site, site + 1]) for site in (0, 4)]
     fields = {"group_size": 4, "faults": faults, "training_time_log_sigma": 0}
     fields |= {"dropout_probability": 0.01, "mid_round_dropout_fraction": 1.0}
     studies = [{"trial_count": 1}]

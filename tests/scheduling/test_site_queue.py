@@ -16,7 +16,9 @@ from blindtune.site.core.state_machine import SiteCore
 from blindtune.site.ledger.state import LedgerState
 from tests.site.builders import create_terms
 
-IDS = FIRST, SECOND, THIRD = [(IDS_PER_ROSTER_VERSION + each) * MAX_RUNG_COUNT for each in range(3)]
+IDS = FIRST, SECOND, THIRD = [
+    (IDS_PER_ROSTER_VERSION + index) * MAX_RUNG_COUNT for index in range(3)
+]
 KEYS = [IdentityKey.from_private_bytes(bytes([index]) * 32) for index in range(3)]
 ROSTER = build_roster(
     "test", ["a", "b", "c"], [key.public_key().public_bytes_raw() for key in KEYS]
@@ -63,7 +65,9 @@ class Site:
     def collect_effects(self):
         self.cancelled_ids += self.core.collect_cancelled_ids().tolist()
         effects = self.core.collect_effects()
-        self.started_ids += [each for batch in effects.trainings for each in batch.evaluation_ids]
+        self.started_ids += [
+            evaluation_id for batch in effects.trainings for evaluation_id in batch.evaluation_ids
+        ]
         self.reports = [message for _, message in effects.messages]
 
     def apply_update(self, **fields):
@@ -123,7 +127,9 @@ def test_no_queued_training_starts_without_a_leader():
 
 def test_a_withdrawn_assignment_is_cancelled_or_dequeued():
     site = Site(*map(build_assignment, IDS))
-    site.apply_update(assignments=[build_assignment(each, OTHER_SITES) for each in IDS[:2]])
+    site.apply_update(
+        assignments=[build_assignment(evaluation_id, OTHER_SITES) for evaluation_id in IDS[:2]]
+    )
     assert (site.started_ids, site.cancelled_ids) == ([FIRST, THIRD], [FIRST])
 
 

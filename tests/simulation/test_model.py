@@ -171,7 +171,7 @@ def test_most_slot_time_goes_into_released_scores(name, is_whole):
     """With the slow tail, only the search meets the goal: see journal/scheduler.md."""
     scenario = load_scenario(SCENARIO_DIRECTORY / f"{name}.toml")
     fields = {"sampler": "random", "trial_count": 150 if is_whole else 500}
-    studies = tuple(replace(each, **fields) for each in scenario.studies)
+    studies = tuple(replace(table, **fields) for table in scenario.studies)
     scenario = replace(scenario, studies=studies, time_limit_seconds=1800.0 if is_whole else 100.0)
     result = ModelCampaign(scenario, tick_seconds=0.25).run_campaign()
     assert (result.abandoned_count, result.is_finished) == (0, is_whole)

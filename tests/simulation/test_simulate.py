@@ -59,9 +59,9 @@ def list_events(tmp_path, site_index, event_type):
 
 
 def wait_until(condition):
-    deadline = time.monotonic() + 120
+    deadline_time = time.monotonic() + 120
     while not condition():
-        assert time.monotonic() < deadline
+        assert time.monotonic() < deadline_time
         time.sleep(0.1)
 
 

@@ -100,8 +100,8 @@ async def append_while_leading(store, workload):
 async def stall_event_loop(seconds):
     while True:
         await asyncio.sleep(1 - seconds)
-        deadline = time.monotonic() + seconds
-        while time.monotonic() < deadline:
+        deadline_time = time.monotonic() + seconds
+        while time.monotonic() < deadline_time:
             pass
 
 

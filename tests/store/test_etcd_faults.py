@@ -113,8 +113,8 @@ async def test_leader_ends_its_term_on_a_blocked_event_loop_or_a_lost_quorum(clu
     store = cluster.stores[0]
     term, _ = await cluster.acquire_leadership(0)
     monkeypatch.setattr(election, "STALL_TIMEOUT_SECONDS", 1.0)
-    deadline = time.monotonic() + TIMEOUT_SECONDS
-    while store.get_leader_name() == "r0" and time.monotonic() < deadline:
+    deadline_time = time.monotonic() + TIMEOUT_SECONDS
+    while store.get_leader_name() == "r0" and time.monotonic() < deadline_time:
         time.sleep(0.05)
     with pytest.raises(LeadershipLostError):
         await store.append(term, 1, [b"blocked"])

@@ -39,7 +39,7 @@ def list_events(cluster, event_type):
 
 def list_times(cluster, event_type):
     logged = map(decode_record, cluster.log.payloads)
-    return np.array([each.time for each in logged if isinstance(each.event, event_type)])
+    return np.array([record.time for record in logged if isinstance(record.event, event_type)])
 
 
 def list_cohorts(state):

@@ -147,7 +147,7 @@ def test_hundreds_of_rounds_are_exact_and_leave_no_round_state():
     def count_round_objects():
         gc.collect()
         names = ("SiteRound", "RoundPreparation", "RoundSubmissions", "RoundUnmasking", "StepTimer")
-        object_counts.append(sum(type(each).__name__ in names for each in gc.get_objects()))
+        object_counts.append(sum(type(instance).__name__ in names for instance in gc.get_objects()))
 
     for seconds in (20, 150):
         cluster.loop.call_at(START_TIME + seconds, count_round_objects)

@@ -11,11 +11,7 @@ import numpy as np
 from blindtune.deployment.site_list import COUNT_COLUMNS, NUMBER_COLUMNS, load_site_list
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.privacy.forecast import Campaign
-from blindtune.protocol.roster import (
-    Roster,
-    assign_groups,
-    build_roster,
-)
+from blindtune.protocol.roster import Roster, assign_groups, build_roster
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import convert_mapping, load_toml_file, read_toml_file

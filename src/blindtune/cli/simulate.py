@@ -134,15 +134,15 @@ def run_sites(
 
 
 @app.command("drive")
-def drive_studies(
+def submit_studies(
     scenario_path: ScenarioPath, output_directory: OutputDirectory, seed: Seed = None
 ) -> None:
     """Wait for all sites, submit the studies, and download their results."""
-    from blindtune.simulation.distributed import drive_remote_campaign
+    from blindtune.simulation.distributed import run_remote_campaign
     from blindtune.simulation.runner import run_interruptibly
 
     scenario, studies, layout = _load_simulation(scenario_path, output_directory, seed)
-    run_interruptibly(drive_remote_campaign(scenario, studies, layout, _create_console()))
+    run_interruptibly(run_remote_campaign(scenario, studies, layout, _create_console()))
 
 
 @app.command("report")

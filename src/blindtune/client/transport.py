@@ -56,7 +56,7 @@ class FailoverTransport:
 
     async def send_request(self, method: str, path: str, body: bytes | None = None) -> bytes:
         """Return the first replica's answer, or raise `UnavailableError` after the timeout."""
-        deadline = time.monotonic() + self._timeout_seconds
+        deadline_time = time.monotonic() + self._timeout_seconds
         while True:
             failures = []
             for name in sorted(self.replica_urls, key=lambda name: name != self._preferred_name):
@@ -67,7 +67,7 @@ class FailoverTransport:
                 else:
                     self._preferred_name = name
                     return result
-            if time.monotonic() + RETRY_INTERVAL_SECONDS >= deadline:
+            if time.monotonic() + RETRY_INTERVAL_SECONDS >= deadline_time:
                 if method != "GET":
                     failures.append("The change may still take effect. It is safe to repeat.")
                 raise UnavailableError(

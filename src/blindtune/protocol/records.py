@@ -7,14 +7,7 @@ from typing import Literal, TypeAlias
 import msgspec
 
 from blindtune.protocol.codec import StructDecoder, encode_struct
-from blindtune.protocol.messages import (
-    NO_BYTES,
-    NO_IDS,
-    Plan,
-    Session,
-    SiteProfile,
-    StudyTerms,
-)
+from blindtune.protocol.messages import NO_BYTES, NO_IDS, Plan, Session, SiteProfile, StudyTerms
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array, UInt64Array

@@ -5,9 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from blindtune.crypto.keys import KEY_SIZE, TAG_SIZE
-from blindtune.crypto.shamir import (
-    COMMITMENT_SIZE,
-)
+from blindtune.crypto.shamir import COMMITMENT_SIZE
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap, split_rows
 from blindtune.protocol.roster import Roster

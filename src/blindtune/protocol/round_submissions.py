@@ -4,9 +4,7 @@ import numpy as np
 from msgspec.structs import asdict
 
 from blindtune.crypto.keys import verify_signature
-from blindtune.crypto.shamir import (
-    SHARE_SIZE,
-)
+from blindtune.crypto.shamir import SHARE_SIZE
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import encode_bitmap, split_rows
 from blindtune.protocol.codec import RemoteProtocolError
@@ -15,10 +13,7 @@ from blindtune.protocol.records import RoundCommitted
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.sealed_shares import SealedShareCollector
-from blindtune.protocol.share_holder import (
-    ESCROW_SECRET,
-    SELF_MASK_SECRET,
-)
+from blindtune.protocol.share_holder import ESCROW_SECRET, SELF_MASK_SECRET
 from blindtune.schema.arrays import BoolArray
 
 

@@ -20,9 +20,7 @@ from blindtune.crypto.keys import (
     verify_signature,
 )
 from blindtune.crypto.pair_keys import KEY_TYPE
-from blindtune.crypto.shamir import (
-    SHARE_SIZE,
-)
+from blindtune.crypto.shamir import SHARE_SIZE
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap, split_rows
 from blindtune.protocol.codec import RemoteProtocolError

@@ -13,11 +13,7 @@ from collections.abc import Callable
 
 import numpy as np
 
-from blindtune.crypto.keys import (
-    TAG_SIZE,
-    IdentityKey,
-    encrypt_once,
-)
+from blindtune.crypto.keys import TAG_SIZE, IdentityKey, encrypt_once
 from blindtune.crypto.masks import sum_masks
 from blindtune.crypto.pair_keys import KEY_TYPE
 from blindtune.crypto.shamir import (
@@ -114,10 +110,8 @@ class SiteRound(ShareHolder):
     def store_shares(self, shares: messages.Shares) -> messages.Acknowledge:
         """Keep the senders' shares that this site derives or decrypts, and acknowledge those."""
         if self.acknowledgement is None:
-            site_count, derived_count = (
-                self._roster.site_count,
-                self._roster.minimum_cohort_size - 1,
-            )
+            site_count = self._roster.site_count
+            derived_count = self._roster.minimum_cohort_size - 1
             is_sender = decode_bitmap(shares.senders, site_count) & self._rows["is_peer"]
             dealers = (self._site_index - np.arange(1, site_count)) % site_count
             peers, dealers = dealers[:derived_count], dealers[derived_count:]

@@ -56,7 +56,7 @@ async def run_site_range(
     )
 
 
-async def drive_remote_campaign(
+async def run_remote_campaign(
     scenario: Scenario, studies: Sequence[SimulatedStudy], layout: RunLayout, console: Console
 ) -> None:
     """Submit the studies to running replicas, and store what the report needs."""

@@ -12,10 +12,7 @@ from msgspec import Meta
 from blindtune.crypto.fixed_point import MAX_SITE_COUNT
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.protocol.messages import Exposure
-from blindtune.protocol.roster import (
-    compute_default_cohort_size,
-    compute_default_colluder_count,
-)
+from blindtune.protocol.roster import compute_default_cohort_size, compute_default_colluder_count
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import convert_mapping, read_toml_file
 from blindtune.schema.study import (

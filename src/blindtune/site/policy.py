@@ -223,10 +223,8 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
             )
 
     def _check_cohort_size(self, roster: Roster) -> None:
-        size, default_size = (
-            roster.minimum_cohort_size,
-            compute_default_cohort_size(roster.active_count),
-        )
+        size = roster.minimum_cohort_size
+        default_size = compute_default_cohort_size(roster.active_count)
         is_low = size < default_size or not roster.tolerates_lying_coordinator
         if is_low and (self.consented_cohort_size is None or self.consented_cohort_size > size):
             consequence = (

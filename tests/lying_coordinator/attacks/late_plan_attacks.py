@@ -167,8 +167,8 @@ def lower_the_plan_order_with_a_late_plan(coordinator):
     coordinator.send_late_plan(coordinator.create_plan(lowest, [other_id]))
     planned = coordinator.create_plan(lower, [evaluation_id], [coordinator.everyone[1:]])
     coordinator.send_plan(planned)
-    for each in (planned, higher):
-        coordinator.finish_round(each, coordinator.everyone)
+    for plan in (planned, higher):
+        coordinator.finish_round(plan, coordinator.everyone)
 
 
 @register_attack("another plan already")

@@ -152,13 +152,13 @@ class Dispatcher:
         return _build_response(content, status=status)
 
     async def _wait_for_entry(self, log_index: int) -> None:
-        deadline = time.monotonic() + CATCH_UP_TIMEOUT_SECONDS
+        deadline_time = time.monotonic() + CATCH_UP_TIMEOUT_SECONDS
         while True:
             async with self._replica.read_state() as state:
                 applied_index = state.log_index
             if applied_index >= log_index:
                 return
-            if time.monotonic() > deadline:
+            if time.monotonic() > deadline_time:
                 raise UnavailableError(
                     f"{self._replica.name} is catching up: "
                     f"it has applied {applied_index} of {log_index} log entries"

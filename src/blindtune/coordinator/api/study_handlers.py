@@ -65,10 +65,10 @@ async def list_studies(context: ApiContext) -> list[Study]:
     studies: list[Study] = []
     while True:
         async with context.replica.read_state() as state:
-            deadline = time.monotonic() + MAX_STATE_HOLD_SECONDS
+            deadline_time = time.monotonic() + MAX_STATE_HOLD_SECONDS
             for study in state.studies[len(studies) :]:
                 studies.append(views.build_study(context.replica, state, study))
-                if time.monotonic() >= deadline:
+                if time.monotonic() >= deadline_time:
                     break
             else:
                 return studies

@@ -85,11 +85,9 @@ def capture_evaluations(state: CampaignState, study: Study) -> Callable[[], Eval
     """Return a function that joins the study's closed and open evaluations as they are now."""
     trials, archived, recent_history = study.trials, study.archived, state.history.get_columns()
     codes, is_confirmation = trials.codes, trials.is_confirmation
-    outcomes, means, noise_sds = (
-        trials.outcomes.copy(),
-        trials.means.copy(),
-        trials.noise_sds.copy(),
-    )
+    outcomes = trials.outcomes.copy()
+    means = trials.means.copy()
+    noise_sds = trials.noise_sds.copy()
     open_rows = np.flatnonzero(state.trials.study_indices == study.index)
     open_columns = {
         "evaluation_id": state.trials.evaluation_ids[open_rows],

@@ -35,15 +35,15 @@ def _list_assignments(state: CampaignState, rows: IntArray) -> list[Assignment]:
     rows = rows[np.argsort(trials.opened_time[rows], kind="stable")]
     bitmaps = trials.assigned[rows]
     has_queues = any(profile and profile.training_slots for profile in state.profiles)
-    deadlines = np.where(has_queues, trials.deadline[rows], np.inf)
-    keys = np.hstack([deadlines[:, None].view(np.uint8), bitmaps])
+    deadline_times = np.where(has_queues, trials.deadline[rows], np.inf)
+    keys = np.hstack([deadline_times[:, None].view(np.uint8), bitmaps])
     keys = keys.view(f"V{keys.shape[1]}").ravel()
     _, first_positions, batches = np.unique(keys, return_index=True, return_inverse=True)
     return [
         Assignment(
             evaluation_ids=trials.evaluation_ids[rows[positions]],
             sites=bitmaps[positions[0]].tobytes(),
-            deadline_time=float(deadlines[positions[0]]),
+            deadline_time=float(deadline_times[positions[0]]),
         )
         for _, positions in group_indices_by_value(first_positions[batches])
     ]

@@ -37,10 +37,8 @@ def create_study(
             raise InputError(f"warm_start = {name!r} is not the name of a study")
         if source.spec.search_space.keys().isdisjoint(spec.search_space):
             raise InputError(f"warm_start = {name!r} has no setting in common with this study")
-    (dataset, refusals), cohort_size = (
-        _choose_dataset(state, spec),
-        state.roster.minimum_cohort_size,
-    )
+    dataset, refusals = _choose_dataset(state, spec)
+    cohort_size = state.roster.minimum_cohort_size
     may_serve = dataset.active_mask.copy()
     may_serve[list(refusals)] = False
     budgets = [

@@ -26,11 +26,7 @@ from blindtune.protocol.messages import (
 )
 from blindtune.protocol.plan import PlanCohorts, StudyCatalog
 from blindtune.protocol.roster import Roster
-from blindtune.protocol.trial_table import (
-    IDS_PER_ROSTER_VERSION,
-    get_rungs,
-    group_indices_by_value,
-)
+from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, get_rungs, group_indices_by_value
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array, UInt64Array
 from blindtune.schema.study import Outcome, StudyState
 
@@ -221,8 +217,8 @@ class CampaignState:
                 self.trials.assigned[rows] = np.frombuffer(event.sites, np.uint8)
             case records.DeadlinesStarted():
                 rows = self.trials.find_open_rows(event.evaluation_ids)
-                deadlines = self.time + self.compute_deadline_seconds(rows)
-                self.trials.deadline[rows] = np.minimum(self.trials.deadline[rows], deadlines)
+                deadline_times = self.time + self.compute_deadline_seconds(rows)
+                self.trials.deadline[rows] = np.minimum(self.trials.deadline[rows], deadline_times)
             case records.TrialsEnqueued():
                 study = self.studies[event.study_index]
                 codes = event.codes.reshape(-1, len(study.space.names))
@@ -359,10 +355,8 @@ class CampaignState:
     def compute_deadline_seconds(self, rows: IntArray) -> FloatArray:
         """Return the length of the deadline of each open evaluation in `rows`."""
         trials, seconds = self.trials, np.zeros(len(rows))
-        rungs, is_confirmation = (
-            get_rungs(trials.evaluation_ids[rows]),
-            trials.is_confirmation[rows],
-        )
+        rungs = get_rungs(trials.evaluation_ids[rows])
+        is_confirmation = trials.is_confirmation[rows]
         for study_index, indices in group_indices_by_value(trials.study_indices[rows]):
             study = self.studies[study_index]
             epochs = study.count_epochs(rungs[indices], is_confirmation[indices])
@@ -379,8 +373,8 @@ class CampaignState:
         """Shift the stored times that lie after `self.time`."""
         trials = self.trials
         trials.opened_time[trials.opened_time > self.time] += seconds
-        latest_deadlines = self.time + self.compute_deadline_seconds(np.arange(len(trials)))
-        trials.deadline[trials.deadline > latest_deadlines] += seconds
+        latest_times = self.time + self.compute_deadline_seconds(np.arange(len(trials)))
+        trials.deadline[trials.deadline > latest_times] += seconds
 
         def correct_time(time: float) -> float:
             return time + seconds if time > self.time else time

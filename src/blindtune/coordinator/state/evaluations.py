@@ -10,15 +10,9 @@ from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.state.tables import EvaluationTable, History
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import pack_rows
-from blindtune.protocol.messages import (
-    NO_IDS,
-)
+from blindtune.protocol.messages import NO_IDS
 from blindtune.protocol.plan import StudyCatalog
-from blindtune.protocol.trial_table import (
-    get_rungs,
-    get_trial_ids,
-    group_indices_by_value,
-)
+from blindtune.protocol.trial_table import get_rungs, get_trial_ids, group_indices_by_value
 from blindtune.schema.arrays import AnyArray, IntArray, UInt8Array
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
 

@@ -7,14 +7,8 @@ import numpy as np
 
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol.costs import SURCHARGE_INDEX, compute_evaluation_costs
-from blindtune.protocol.messages import (
-    SiteProfile,
-)
-from blindtune.schema.arrays import (
-    BoolArray,
-    FloatArray,
-    IntArray,
-)
+from blindtune.protocol.messages import SiteProfile
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
 
 class SiteCosts:

@@ -17,6 +17,7 @@ class EvaluationTable(TrialTable):
     """Evaluations that are open, or else those that wait for their decision.
 
     Attributes:
+        deadline: A Unix time, or infinity for an offer. Snapshots store it under this name.
         round_id: 0 outside a round.
         plan_index: The log index of the latest plan.
         charged: The sites that any plan charged.

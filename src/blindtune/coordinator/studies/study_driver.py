@@ -8,11 +8,7 @@ from blindtune.coordinator.effects import Outbox, ProposalRequest, ProposalResul
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.decisions import find_waiting_ids, prune_waiting_trials
-from blindtune.coordinator.studies.study_end import (
-    Ending,
-    OverdueStreak,
-    find_trainer_fault,
-)
+from blindtune.coordinator.studies.study_end import Ending, OverdueStreak, find_trainer_fault
 from blindtune.protocol import records
 from blindtune.protocol.messages import NO_IDS
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray

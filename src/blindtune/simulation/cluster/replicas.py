@@ -93,10 +93,10 @@ class ReplicaProcesses:
             for index, process in self._processes.items():
                 self.send_signal(index, signal.SIGCONT)
                 process.terminate()
-            deadline = time.monotonic() + SHUTDOWN_TIMEOUT_SECONDS
+            deadline_time = time.monotonic() + SHUTDOWN_TIMEOUT_SECONDS
             for process in self._processes.values():
                 with contextlib.suppress(subprocess.TimeoutExpired):
-                    process.wait(max(deadline - time.monotonic(), 0))
+                    process.wait(max(deadline_time - time.monotonic(), 0))
         finally:
             self._kill_replicas(list(self._processes))
             kill_workers([self._watchdog])

@@ -206,10 +206,8 @@ class TrainingQueues:
         rows = np.flatnonzero(trials["may_be_queued"])
         keys = [trials[name][rows] for name in ("evaluation_id", "offer_index", "deadline_time")]
         rows = rows[np.lexsort(keys)]
-        rungs, running_rungs = (
-            get_rungs(trials["evaluation_id"][rows]),
-            trials["running_rungs"][rows],
-        )
+        rungs = get_rungs(trials["evaluation_id"][rows])
+        running_rungs = trials["running_rungs"][rows]
         is_queued = np.maximum(trials["checkpoint_rungs"][rows], running_rungs) < rungs[:, None]
         is_queued &= trials["is_assigned"][rows]
         trials["may_be_queued"][rows] = is_queued.any(axis=1)

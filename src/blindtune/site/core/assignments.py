@@ -31,13 +31,7 @@ from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.effects import ConfigurationFilter, SiteEffects, SiteRules, TrainingBatch
 from blindtune.site.core.update_rules import find_continued_trials
 from blindtune.site.ledger.entries import LedgerEntry, ScoresStored
-from blindtune.site.ledger.state import (
-    FAILED,
-    LOCKED,
-    SCORED,
-    LedgerState,
-    LedgerTrials,
-)
+from blindtune.site.ledger.state import FAILED, LOCKED, SCORED, LedgerState, LedgerTrials
 
 
 class _Status(enum.IntEnum):

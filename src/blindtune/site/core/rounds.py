@@ -15,10 +15,7 @@ from blindtune.protocol.roster import Roster
 from blindtune.protocol.sessions import SessionTable, SiteSession
 from blindtune.protocol.share_holder import RuleViolationError, ShareHolder, restore_share_holder
 from blindtune.protocol.site_round import SiteRound
-from blindtune.protocol.trial_table import (
-    IDS_PER_ROSTER_VERSION,
-    is_strictly_increasing,
-)
+from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, is_strictly_increasing
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.site.core.assignments import Assignments
 from blindtune.site.core.budgets import SiteBudgets

@@ -115,10 +115,10 @@ def _wait_for_exit(pid: int, channel: socket.socket, signal_reader: int, output:
 
 def _stop_descendants(earlier_pids: set[int], grace_seconds: float, output: OutputTail) -> None:
     """Send SIGTERM to every process of the training, and SIGKILL after `grace_seconds`."""
-    deadline = time.monotonic() + grace_seconds
+    deadline_time = time.monotonic() + grace_seconds
     descendants.signal_processes(descendants.list_descendants() - earlier_pids, signal.SIGTERM)
     while pids := descendants.list_descendants() - earlier_pids:
-        if time.monotonic() >= deadline:
+        if time.monotonic() >= deadline_time:
             descendants.signal_processes(pids, signal.SIGKILL)
         output.read_output(STOP_POLL_SECONDS)
         descendants.reap_children()
