@@ -132,7 +132,14 @@ class ObservedSite:
         """Return the site's responses. A `RemoteProtocolError` leaves only its alarm."""
         message = messages.decode_coordinator_message(messages.encode_message(message))
         self.received.append(message)
-        with mock.patch.object(site_round, "sum_masks", wraps=sum_masks) as spy:
+        mask_calls = []
+
+        def record_masks(*arguments):
+            """A `Mock` for each message would cost more than the site's own work."""
+            mask_calls.append(arguments)
+            return sum_masks(*arguments)
+
+        with mock.patch.object(site_round, "sum_masks", record_masks):
             try:
                 self.core.handle_message(0, message)
             except RemoteProtocolError:
@@ -143,17 +150,17 @@ class ObservedSite:
             for state in rounds.values()
             if isinstance(state, site_round.SiteRound) and state not in self.rounds
         ]
-        if spy.call_args_list:
-            self._record_submission(rounds[message.round_id], spy.call_args_list)
+        if mask_calls:
+            self._record_submission(rounds[message.round_id], mask_calls)
         responses = self._collect_responses() + self._collect_responses()
         self.responses += responses
         return responses
 
     def _record_submission(self, state, mask_calls):
         signed_masks = [
-            (sign, seed, sum_masks([seed], *call.args[1:]))
-            for sign, call in zip((1, -1), mask_calls, strict=True)
-            for seed in call.args[0]
+            (sign, seed, sum_masks([seed], *arguments))
+            for sign, (seeds, *arguments) in zip((1, -1), mask_calls, strict=True)
+            for seed in seeds
         ]
         is_member = state.plan.select_values(state.cohorts.select_evaluations(self.index))
         sigmas, noise = np.zeros((2, len(is_member)), np.int64)

@@ -66,6 +66,12 @@ def check_short_cohort_aborts_the_round():
             [] if index < 3 and isinstance(message, messages.Submit) else [message]
         )
     )
+    # From the fourth attempt on, all are alike until the closing window.
+    for _ in range(8):
+        campaign.run_until_event(records.RoundPlanned | records.RoundCommitted)
+        if campaign.get_events(records.RoundCommitted):
+            return False
+    campaign.now = float(campaign.leader.state.trials.deadline.min()) - 5
     campaign.run_until_event(records.EvaluationsClosed | records.RoundCommitted)
     assert campaign.get_events(records.RoundPlanned)
     return not campaign.get_events(records.RoundCommitted)
