@@ -200,7 +200,7 @@ def find_violations(coordinator):
                     violations.add("split group")
         honest_count = roster.minimum_cohort_size - roster.colluder_count
         effective_size = weights.sum() ** 2 / (weights @ weights)
-        if (weights > 0.0039).sum() < honest_count or effective_size < 0.33 * honest_count:
+        if (weights > 0.00097).sum() < honest_count or effective_size < 0.33 * honest_count:
             violations.add("too few sites")
     for pair, amount in information.items():
         if amount > sum(coordinator.sites[index].exposure_budget for index in pair):

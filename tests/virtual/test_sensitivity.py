@@ -66,6 +66,7 @@ def test_seeds_find_an_injected_bug(monkeypatch, inject_bug, exposing_faults):
         for seed in range(SEED_LIMIT)
         if any(type(fault) in exposing_faults for fault in generate_scenario(seed).faults)
     )
+    seeds = sorted(seeds, key=lambda seed: generate_scenario(seed).sites.count)  # Cheapest first.
     inject_bug(monkeypatch)
     result = next((result for result in map(run_seed, seeds) if result.failures), None)
     assert result is not None

@@ -109,7 +109,7 @@ def restore_exposure_charges_beyond_the_budget(coordinator):
     PlanCohorts._check_fields, "split_weights must be in", "too few sites", **PAIRS
 )
 def fill_the_cohort_with_negligible_weights(coordinator):
-    weights = np.array([1e-3])
+    weights = np.array([1 / 2048])
     coordinator.run_round(
         coordinator.start_trials(), split_sites=range(2, 8), split_weights=weights, slack=0
     )
