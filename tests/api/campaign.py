@@ -54,8 +54,8 @@ class CampaignWriter:
         self._budget = SiteBudget(rho_budget, VALIDATION_RECORDS, 0.2)
         self.join_sites(range(cluster.roster.site_count))
 
-    def join_sites(self, indices, trainers=None, allowed_studies=None):
-        datasets = {"default": DatasetProfile(self._budget, trainers=trainers)}
+    def join_sites(self, indices, trainers=None, allowed_studies=None, **dataset_fields):
+        datasets = {"default": DatasetProfile(self._budget, trainers=trainers, **dataset_fields)}
         profiles = [SiteProfile(self._budget, 0, datasets, allowed_studies)] * len(indices)
         sessions = [Session(bytes(32), bytes(64))] * len(indices)
         self._append_event(records.SitesJoined(list(indices), sessions, profiles))

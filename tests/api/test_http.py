@@ -202,3 +202,9 @@ async def test_deposed_leader_vouches_for_no_read(cluster, send_request, index):
     cluster.replicas[2].is_deposed = True
 
     assert (await send_request("GET", "/api/v1/studies", index=index))[0] == 503
+
+
+def test_site_without_an_exposure_budget_has_no_spent_fraction(campaign, client):
+    campaign.join_sites([0], exposure_budget=0.0)
+
+    assert [site.exposure_fraction_spent for site in client.list_sites()[:2]] == [None, 0]

@@ -243,7 +243,7 @@ def _change_membership(
     )
     _print_roster(consortium)
     print("\n".join(describe_roster_changes(previous, consortium.roster)))
-    print("Install the site and replica kits, then restart every replica and site.")
+    print("Install the site and replica kits. Restart all replicas together, and then the sites.")
 
 
 def _print_roster(consortium: "Consortium") -> None:

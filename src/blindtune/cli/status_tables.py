@@ -63,7 +63,7 @@ def build_site_list(sites: Sequence[SiteStatus]) -> Table:
             site.name,
             format_state(site),
             ", ".join(
-                f"{dataset.name} ({'standby' if dataset.group is None else dataset.group})"
+                f"{dataset.name} ({'no group' if dataset.group is None else dataset.group})"
                 for dataset in site.datasets
             ),
             ", ".join(("*",) if site.allowed_studies is None else site.allowed_studies),

@@ -134,7 +134,7 @@ def load_site_kit(directory: Path) -> SiteKit:
     site_index = find_site_index(roster, identity_key)
     site = roster.sites[site_index]
     if not roster.active_mask[site_index]:
-        status = "revoked" if site.revoked else "on standby until the operator assigns its group"
+        status = "revoked" if site.revoked else "on standby until new sites complete its group"
         raise InputError(f"in roster version {roster.version}, site {site.name!r} is {status}")
     return SiteKit(directory, site.name, site_index, roster, identity_key, manifest.replicas)
 

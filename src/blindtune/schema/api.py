@@ -201,7 +201,7 @@ class SiteDataset(msgspec.Struct, frozen=True):
 
     `group` is the lowest site index in the site's group, or null while the site is on standby.
     The fractions are the log's mirror of the site's ledger, which is the authority. They are null
-    until the site has declared the dataset.
+    until the site has declared the dataset. That of an exposure budget of 0 is null too.
     """
 
     name: str

@@ -91,11 +91,12 @@ def _build_site_dataset(
         amounts = {key: float(values[index]) for key, values in spent.items()}
         return profile.sum_spending(amounts, name) / budget if budget > 0 else 1.0
 
+    exposure_budget = declared.exposure_budget
     return api.SiteDataset(
         name,
         group,
         compute_fraction(state.spent_rho, declared.budget.rho_budget),
-        compute_fraction(state.exposure.spent, declared.exposure_budget),
+        compute_fraction(state.exposure.spent, exposure_budget) if exposure_budget else None,
     )
 
 

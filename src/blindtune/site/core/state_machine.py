@@ -193,7 +193,7 @@ class SiteCore:
             is_upgrade &= lead.roster_version != self._roster.version
             raise (_RosterVersionError if is_upgrade else RuleViolationError)(
                 f"its roster (version {lead.roster_version}) differs from this site's "
-                f"(version {self._roster.version})"
+                f"(version {self._roster.version}); both must restart with the latest kit"
             )
         position = self.ledger.position
         is_same_roster = position.roster_version == self._roster.version

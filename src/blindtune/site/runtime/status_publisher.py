@@ -44,5 +44,5 @@ def describe_activity(agent: SiteAgent, backend: SubprocessBackend) -> Activity:
             TrainerStatus(*trainer_id, health.error is None, health.list_problems())
             for trainer_id, health in backend.health.items()
         ],
-        notices=list(agent.notices),
+        notices=list(dict.fromkeys(agent.notices)),
     )
