@@ -48,3 +48,12 @@ acknowledged appends reached every archive, and no replica needed help.
 Each of these protections was removed in turn, and a test failed: the generation check, the term comparison of
 an append, the recognition of a committed retry, the majority rule for trimming, client certificates on the
 archive port, and the parent-death signal.
+
+## Failures that are not corruption
+
+Two failed starts of etcd counted as corruption, whatever the cause. So etcd 3.4 in a cluster of 3.5, or a file without read permission, removed the voter and deleted its data.
+Listing more fatal messages would leave the next unknown one destructive. Now only etcd's own errors about its log, snapshots and database lead to a rejoin. An unlisted kind of
+corruption stops the replica, and the operator deletes `etcd/`.
+
+The version check also refuses a downgrade before etcd starts; with real 3.5.16 and 3.4.23, no byte of `etcd/` changed. It refuses 3.6 until every member has run 3.5.26, as etcd's
+upgrade guide requires. No build of 3.5.26 or 3.6 was available, so that upgrade itself was not run.
