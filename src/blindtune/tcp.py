@@ -9,15 +9,25 @@ import sys
 # replica becomes the leader. BBR keeps its estimate of the bandwidth while a connection is idle.
 WARM_UP_FRAME = b"warm-up".ljust(100_000)
 _WARM_UP_ROUND_TRIP_MS = 100
-_TCP_INFO_ROUND_TRIP = struct.Struct("68xI")  # `tcpi_rtt` of Linux's `struct tcp_info`.
+_TCP_INFO = struct.Struct("52xI12xI")  # Linux's `tcpi_last_data_recv` and `tcpi_rtt`.
 _TCP_RTO_MAX_MS = 44  # Since Linux 6.15.
 _MIN_RETRANSMISSION_LIMIT_MS = 2000
 _RETRANSMISSION_LIMIT_ROUND_TRIPS = 3
 
 
+def _read_tcp_info(tcp_socket: socket.socket) -> tuple[int, ...]:
+    return _TCP_INFO.unpack(
+        tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    )
+
+
 def _get_round_trip_ms(tcp_socket: socket.socket) -> float:
-    info = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO_ROUND_TRIP.size)
-    return float(_TCP_INFO_ROUND_TRIP.unpack(info)[0] / 1000)
+    return _read_tcp_info(tcp_socket)[1] / 1000
+
+
+def get_silent_seconds(tcp_socket: socket.socket) -> float:
+    """Return the time since the last byte arrived, which may belong to an incomplete frame."""
+    return _read_tcp_info(tcp_socket)[0] / 1000
 
 
 def needs_warm_up(tcp_socket: socket.socket) -> bool:

@@ -310,7 +310,7 @@ async def test_no_queued_training_starts_without_a_leader(leader, start_agent, t
     assert read_trainer_events(tmp_path)[1]["behavior"] == "succeed"
 
 
-async def test_traffic_from_the_leader_makes_the_site_ping_the_followers(
+async def test_traffic_from_the_leader_makes_the_site_ping_every_replica(
     leader, replica, replica_kit, start_agent, exit_stack, monkeypatch
 ):
     pinged_ports = []
@@ -324,8 +324,8 @@ async def test_traffic_from_the_leader_makes_the_site_ping_the_followers(
     agent, _ = start_agent([follower.port, replica.port])
     await wait_until(lambda: all(connection.is_connected for connection in agent.connections))
     await leader.synchronize()
-    await wait_until(lambda: pinged_ports)
-    assert set(pinged_ports) == {follower.port}
+    await wait_until(lambda: len(pinged_ports) >= 2)
+    assert set(pinged_ports) == {follower.port, replica.port}
     assert follower.payloads == []
 
 

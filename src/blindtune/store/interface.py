@@ -71,11 +71,14 @@ class LogStore(Protocol):
     def get_leader_name(self) -> str | None:
         """Return the name of the replica believed to lead. A hint, never a guarantee."""
 
-    def set_priority(self, priority: int) -> None:
+    def set_priority(self, priority: int, is_stale: bool) -> None:
         """Set this replica's priority, initially 0. Elections prefer a higher one."""
 
     def is_outranked(self) -> bool:
-        """Return whether a replica with a higher priority appears able to lead."""
+        """Return whether a replica with a higher priority appears able to lead.
+
+        At priority 0, a stale one does not count: that replica may have lost its sites too.
+        """
 
     def list_peer_times(self) -> list[float]:
         """Return the Unix time on the clock of each other replica that responds."""

@@ -68,7 +68,7 @@ class SqliteLogStore:
     def get_leader_name(self) -> str | None:
         return None if self._leading_term is None else self._replica_name
 
-    def set_priority(self, priority: int) -> None:
+    def set_priority(self, priority: int, is_stale: bool) -> None:
         pass
 
     def is_outranked(self) -> bool:

@@ -15,6 +15,7 @@ from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.leader.resignation import ResignationPolicy
 from blindtune.coordinator.runtime.gateway.channel import compute_batch_seconds
 from blindtune.coordinator.runtime.gateway.hub import SiteGateway
+from blindtune.coordinator.runtime.gateway.silence import Silence
 from blindtune.coordinator.runtime.leader_clock import LeaderClock
 from blindtune.coordinator.runtime.log_writer import LogWriter
 from blindtune.coordinator.runtime.proposal_pool import ProposalPool
@@ -166,9 +167,10 @@ class Replica:
 
     async def _publish_priority(self) -> None:
         while True:
-            sites = self.gateway.get_responsive_mask()
+            silence = self.gateway.get_silence()
+            sites = self.gateway.get_responsive_mask() & (silence != Silence.CONFIRMED)
             priority = self._resignation.compute_priority(self._loader.state, sites, self._core)
-            self.store.set_priority(priority)
+            self.store.set_priority(priority, is_stale=silence != Silence.NONE)
             await asyncio.sleep(_PRIORITY_INTERVAL_SECONDS)
 
     async def _apply_next_entries(self) -> None:

@@ -4,6 +4,7 @@ import asyncio
 import functools
 import logging
 import math
+import random
 import time
 from collections import deque
 from collections.abc import Callable, Sequence
@@ -190,10 +191,12 @@ class SiteAgent:
             while quiet_count < QUIET_PING_COUNT:
                 self._has_traffic.clear()
                 for replica, connection in enumerate(self.connections):
-                    if connection.bytes_received == received_counts[replica]:
-                        connection.request_ping(requires_pong=replica != self.core.leader)
+                    # During a long download, only these pings tell the leader that it has sites.
+                    is_leader = replica == self.core.leader
+                    if is_leader or connection.bytes_received == received_counts[replica]:
+                        connection.request_ping(requires_pong=not is_leader)
                     received_counts[replica] = connection.bytes_received
-                await asyncio.sleep(self._settings.ping_interval_seconds)
+                await asyncio.sleep(self._settings.ping_interval_seconds * (0.5 + random.random()))
                 quiet_count = 0 if self._has_traffic.is_set() else quiet_count + 1
 
     async def _process_effects(self) -> None:

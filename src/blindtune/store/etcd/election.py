@@ -38,7 +38,7 @@ class Election:
     Attributes:
         own_record: The record of the term that this replica leads, if any.
         caller_time: The `time.monotonic()` at which the caller's event loop last ran.
-        priority: The value of `LogStore.set_priority`.
+        priority, is_priority_stale: The values of `LogStore.set_priority`.
     """
 
     def __init__(
@@ -58,6 +58,7 @@ class Election:
         self.own_record: LeaderRecord | None = None
         self.caller_time = time.monotonic()
         self.priority = 0
+        self.is_priority_stale = False
 
     @property
     def leading_term(self) -> int | None:
@@ -74,11 +75,11 @@ class Election:
             state.leader.name if state and is_recent and state.leader.name != self._name else None
         )
 
-    def is_outranked(self) -> bool:
+    def is_outranked(self, includes_stale: bool = True) -> bool:
         """May be called from any thread."""
         expiry_time = time.monotonic() - FAILURE_TIMEOUT_SECONDS
         return any(
-            status.priority > self.priority
+            status.priority > self.priority and (includes_stale or not status.is_priority_stale)
             for peer in self._peers.values()
             if (status := peer.status) and peer.status_time > expiry_time
         )

@@ -35,6 +35,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
         member: The state of its etcd member. None if it has no etcd data.
         known_generations: The highest `MemberState.generation` that it saw of each replica.
         priority: Its priority in elections, or 0 while it cannot lead.
+        is_priority_stale: All its sites have been silent for a moment.
         wall_time: The Unix time on its clock.
         stall_seconds: The time since the event loop of its store's caller last ran.
     """
@@ -45,6 +46,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     member: MemberState | None
     known_generations: dict[str, int]
     priority: int = 0
+    is_priority_stale: bool = False
     wall_time: float | None = None
     stall_seconds: float = math.inf
 

@@ -164,6 +164,7 @@ class EtcdStore:
             member,
             known_generations,
             priority=self.election.priority if can_lead else 0,
+            is_priority_stale=self.election.is_priority_stale,
             wall_time=time.time(),
             stall_seconds=time.monotonic() - self.election.caller_time,
         )

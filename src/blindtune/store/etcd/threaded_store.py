@@ -86,11 +86,12 @@ class ThreadedEtcdStore:
     def get_leader_name(self) -> str | None:
         return None if self._liveness_task is None else self.store.election.get_leader_name()
 
-    def set_priority(self, priority: int) -> None:
+    def set_priority(self, priority: int, is_stale: bool) -> None:
         self.store.election.priority = priority
+        self.store.election.is_priority_stale = is_stale
 
     def is_outranked(self) -> bool:
-        return self.store.election.is_outranked()
+        return self.store.election.is_outranked(includes_stale=self.store.election.priority > 0)
 
     def list_peer_times(self) -> list[float]:
         return [time for peer in self.store.peers if (time := peer.get_wall_time()) is not None]

@@ -9,6 +9,7 @@ from typing import Any, Generic, TypeAlias, TypeVar
 import msgspec
 import numpy as np
 
+from blindtune.coordinator.runtime.gateway.silence import Silence
 from blindtune.protocol.messages import SiteMessage
 from blindtune.protocol.round_submissions import VerifiedSubmit
 
@@ -48,6 +49,12 @@ class LivenessChanged(_Item, frozen=True):
 
     connection_id: int
     is_responsive: bool
+
+
+class SilenceChanged(_Item, frozen=True):
+    """Concerns all sites of the worker."""
+
+    silence: Silence
 
 
 class Received(_Item, frozen=True):
@@ -98,7 +105,9 @@ class Barrier(_Item, frozen=True):
     sequence_number: int
 
 
-WorkerEvent: TypeAlias = Connected | Received | LivenessChanged | Disconnected | Barrier
+WorkerEvent: TypeAlias = (
+    Connected | Received | LivenessChanged | SilenceChanged | Disconnected | Barrier
+)
 HubRequest: TypeAlias = Send | ExpectSubmissions | Abort | Close | Barrier
 
 

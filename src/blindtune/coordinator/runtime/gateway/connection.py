@@ -6,6 +6,7 @@ from collections import deque
 from aiohttp import WSMsgType, web
 
 from blindtune.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES
+from blindtune.tcp import get_silent_seconds
 
 # A site that falls this far behind on its link is disconnected. Its `Sync` is much smaller.
 MAX_QUEUE_SECONDS = 30.0
@@ -30,6 +31,7 @@ class SiteConnection:
     def __init__(self, websocket: web.WebSocketResponse, transport: asyncio.Transport) -> None:
         self._websocket = websocket
         self.transport = transport
+        self._socket = transport.get_extra_info("socket")
         self.is_responsive = True
         self._frames: deque[tuple[float, bytes, WSMsgType]] = deque()
         self._queued_bytes = 0
@@ -58,6 +60,13 @@ class SiteConnection:
         if self._silent_ticks >= _IDLE_TICKS:
             self._round_trip_ticks = min(self._silent_ticks - _IDLE_TICKS, self._timeout_ticks)
         self._silent_ticks = 0
+
+    def has_recent_bytes(self) -> bool:
+        """Return whether any byte arrived within the last tick."""
+        try:
+            return get_silent_seconds(self._socket) < TICK_SECONDS
+        except OSError:  # It has just been closed.
+            return False
 
     def advance_tick(self, now: float) -> bool:
         """Ping the site if it has been idle. Return whether `is_responsive` has changed."""

@@ -19,6 +19,7 @@ import numpy as np
 
 from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.runtime.gateway import channel
+from blindtune.coordinator.runtime.gateway.silence import Silence
 from blindtune.coordinator.runtime.gateway.worker import run_worker_process, serve_worker
 from blindtune.deployment.kits import ReplicaKit
 from blindtune.protocol import messages
@@ -82,7 +83,7 @@ class SiteGateway:
         self._connections: dict[int, _Connection] = {}
         self._is_responsive = np.zeros(kit.roster.site_count, np.bool_)
         self._clock_offsets: dict[int, float] = {}
-        self._workers: list[_Channel] = []
+        self._workers: dict[_Channel, Silence] = {}
         self._barrier_number = 0
         self._barrier_returns = asyncio.Semaphore(0)
 
@@ -95,6 +96,13 @@ class SiteGateway:
     def get_responsive_mask(self) -> BoolArray:
         """Return the connected sites that answer pings."""
         return self._is_responsive.copy()
+
+    def get_silence(self) -> Silence:
+        """Return the least silence among the workers that have connections."""
+        if not any(self._workers.values()):
+            return Silence.NONE
+        silences = (self._workers[worker] for worker, _ in self._connections.values())
+        return min(silences, default=Silence.NONE)
 
     def list_site_times(self) -> list[float]:
         """Return the Unix time on each connected site's clock."""
@@ -163,7 +171,7 @@ class SiteGateway:
     async def _serve_channel(self, hub_socket: socket.socket) -> None:
         with hub_socket:
             worker = _Channel(hub_socket, channel.WorkerEvent)
-            self._workers.append(worker)
+            self._workers[worker] = Silence.NONE
             await run_until_first_exit(self._read_events(worker), worker.write_batches())
         raise BlindtuneError("a worker of the site gateway has ended")
 
@@ -174,6 +182,9 @@ class SiteGateway:
                 if isinstance(event, channel.Barrier):
                     if event.sequence_number == self._barrier_number:
                         self._barrier_returns.release()
+                    continue
+                if isinstance(event, channel.SilenceChanged):
+                    self._workers[worker] = event.silence
                     continue
                 connection = _Connection(worker, event.connection_id)
                 if isinstance(event, channel.Connected):

@@ -16,6 +16,7 @@ from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.runtime.gateway import channel
 from blindtune.coordinator.runtime.gateway.connection import TICK_SECONDS, SiteConnection
 from blindtune.coordinator.runtime.gateway.rate_limit import TokenBucket
+from blindtune.coordinator.runtime.gateway.silence import Silence, SilenceDetector
 from blindtune.deployment.kits import ReplicaKit, load_replica_kit
 from blindtune.protocol import messages, version
 from blindtune.protocol.codec import RemoteProtocolError
@@ -48,6 +49,7 @@ class _Worker:
         self._connection_ids = itertools.count()
         self._version_problems: dict[int, str] = {}
         self._plan_digests: dict[int, bytes] = {}
+        self._silence_detector = SilenceDetector()
         self._buckets = [
             (
                 TokenBucket("connections", *CONNECTION_LIMIT),
@@ -86,9 +88,19 @@ class _Worker:
 
     async def monitor_liveness(self) -> None:
         """Tell the hub which sites answer pings, until cancelled."""
+        silence = Silence.NONE
         while True:
             await asyncio.sleep(TICK_SECONDS)
-            now = time.monotonic()
+            now, connections = time.monotonic(), self._connections.values()
+            previous, silence = silence, self._silence_detector.advance_tick()
+            if silence and any(connection.has_recent_bytes() for connection in connections):
+                self._silence_detector.record_traffic(is_pong=True)
+                silence = Silence.NONE
+            if silence != previous:
+                self._hub.send_item(channel.SilenceChanged(silence))
+            if silence and not previous:
+                for connection in connections:
+                    connection.enqueue_frame(b"", now, WSMsgType.PING)
             for connection_id, connection in self._connections.items():
                 if connection.advance_tick(now):
                     event = channel.LivenessChanged(connection_id, connection.is_responsive)
@@ -128,6 +140,7 @@ class _Worker:
         await websocket.prepare(request)
         connection_id = next(self._connection_ids)
         connection = self._connections[connection_id] = SiteConnection(websocket, transport)
+        self._silence_detector.record_traffic()
         writer = asyncio.create_task(connection.write_frames())
         self._hub.send_item(
             channel.Connected(connection_id, site_index, parse_clock_header(request.headers))
@@ -168,6 +181,7 @@ class _Worker:
                 detail = frame.data if frame.type == WSMsgType.ERROR else frame.type.name
                 raise RemoteProtocolError(f"expected a binary frame, got {detail}")
             connection.record_frame()
+            self._silence_detector.record_traffic(frame.type == WSMsgType.PONG)
             message_bucket.take_tokens(1)
             byte_bucket.take_tokens(len(frame.data))
             if frame.data == WARM_UP_FRAME:
