@@ -17,8 +17,8 @@ from blindtune.store.interface import StorageError
 REQUEST_TIMEOUT_SECONDS = 3.0
 RETRY_INTERVAL_SECONDS = 0.05
 _PROBE_TIMEOUT_SECONDS = 1.0
-_ACTIVE_PROBE_INTERVAL_SECONDS = 0.05
-_STANDBY_PROBE_INTERVAL_SECONDS = 0.5
+_MIN_PROBE_INTERVAL_SECONDS, _MAX_PROBE_INTERVAL_SECONDS = 0.04, 0.5
+_SLOW_REQUEST_SECONDS = 0.05
 # Both wildcards accept IPv4, and a container often lacks the address ::1.
 _LOOPBACK_HOSTS = {"0.0.0.0": "127.0.0.1", "::": "127.0.0.1"}
 _ACCESS_ERRORS = (grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNAUTHENTICATED)
@@ -133,6 +133,7 @@ class EtcdClient:
         self._route: _Route | None = None
         self._signal = ChangeSignal()
         self._requests: dict[asyncio.Task[Message], _Route] = {}
+        self._problem_time = -math.inf
 
     @property
     def is_available(self) -> bool:
@@ -166,25 +167,34 @@ class EtcdClient:
         task = asyncio.create_task(route.endpoint.send_request(method, request, timeout))
         self._requests[task] = route
         try:
-            await asyncio.wait([task])
+            while (await asyncio.wait([task], timeout=_SLOW_REQUEST_SECONDS))[1]:
+                self._request_probes()
         finally:
             del self._requests[task]
             task.cancel()
         if task.cancelled():
             raise EtcdRequestError("The etcd leader or endpoint changed during the request")
+        if task.exception():
+            self._request_probes()
         return task.result()
 
+    def _request_probes(self) -> None:
+        self._problem_time = time.monotonic()
+        self._signal.notify_waiters()
+
     async def probe_endpoint(self, endpoint: Endpoint) -> None:
-        """Keep the state of `endpoint` current. Runs until it is cancelled."""
+        """Probe `endpoint` until cancelled, and more often while requests are slow or fail."""
+
+        def is_urgent() -> bool:
+            is_starting = endpoint is self.endpoints[0] and endpoint.raft_term is None
+            return self._route is None or is_starting or self._problem_time > probe_time
+
         while True:
+            probe_time = time.monotonic()
             await endpoint.probe_member()
             self._select_route()
-            await asyncio.sleep(_ACTIVE_PROBE_INTERVAL_SECONDS)
-            if endpoint is not self.endpoints[0]:
-                await self._signal.wait_until(
-                    lambda: self._route is None or self._route.endpoint is endpoint,
-                    _STANDBY_PROBE_INTERVAL_SECONDS,
-                )
+            await asyncio.sleep(_MIN_PROBE_INTERVAL_SECONDS)
+            await self._signal.wait_until(is_urgent, _MAX_PROBE_INTERVAL_SECONDS)
 
     def _select_route(self) -> None:
         routes = [

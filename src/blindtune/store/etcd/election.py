@@ -84,6 +84,13 @@ class Election:
             if (status := peer.status) and peer.status_time > expiry_time
         )
 
+    def is_heartbeat_late(self) -> bool:
+        """Return whether this follower should look for the leader more often."""
+        return (
+            not self.own_record
+            and time.monotonic() - self._heartbeat_time > FAILURE_TIMEOUT_SECONDS / 2
+        )
+
     def count_missing_entries(self) -> int:
         """Return how far this replica's log is behind etcd's, as last observed."""
         state = self._state

@@ -13,7 +13,7 @@ from blindtune.store.interface import LogEntry, StorageError
 from blindtune.store.log_file import find_chain_break
 
 # Polling needs no watch, which can stall silently, and doubles as the heartbeat detector.
-_POLL_INTERVAL_SECONDS = 0.05
+_POLL_INTERVAL_SECONDS, _URGENT_POLL_INTERVAL_SECONDS = 0.1, 0.03
 
 
 class Follower:
@@ -42,7 +42,10 @@ class Follower:
             await self._log.wait_for_capacity()
             try:
                 if not await self._copy_page():
-                    await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+                    is_late = self._election.is_heartbeat_late()
+                    await asyncio.sleep(
+                        _URGENT_POLL_INTERVAL_SECONDS if is_late else _POLL_INTERVAL_SECONDS
+                    )
             except EtcdRequestError:
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
 

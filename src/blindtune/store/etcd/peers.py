@@ -17,7 +17,7 @@ from blindtune.store.interface import LogEntry, StorageError
 from blindtune.store.local_log import LocalLog
 
 _SERVICE_NAME = "blindtune.store.v1.Replica"
-_STATUS_INTERVAL_SECONDS = 0.1
+_STATUS_INTERVAL_SECONDS, _RELAXED_INTERVAL_COUNT = 0.08, 3
 _STATUS_TIMEOUT_SECONDS = 1.0
 _ARCHIVE_TIMEOUT_SECONDS = 20.0
 _MAX_STALL_SECONDS = 2.0
@@ -154,11 +154,14 @@ class Peer:
         )
         return page or []
 
-    async def poll_status(self) -> None:
+    async def poll_status(self, is_urgent: Callable[[], bool]) -> None:
         """Keep `status` current. Runs until it is cancelled."""
         while True:
             await self.fetch_status()
-            await asyncio.sleep(_STATUS_INTERVAL_SECONDS)
+            for _ in range(_RELAXED_INTERVAL_COUNT):
+                await asyncio.sleep(_STATUS_INTERVAL_SECONDS)
+                if is_urgent():
+                    break
 
     async def _call_method(
         self, method: str, request: object, response_type: type[T], timeout: float

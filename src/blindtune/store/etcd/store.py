@@ -220,7 +220,7 @@ class EtcdStore:
         )
         coroutines: list[Coroutine[Any, Any, None]] = [
             *(self.client.probe_endpoint(endpoint) for endpoint in self.client.endpoints),
-            *(peer.poll_status() for peer in self.peers),
+            *(peer.poll_status(self.election.is_heartbeat_late) for peer in self.peers),
             self.log.archive_entries(),
             self.election.send_heartbeats(),
             follower.follow_log(),
