@@ -12,9 +12,11 @@ from blindtune.search.mutation import SAMPLE_SIZE, redraw_points, sample_neighbo
 PARENT_COUNT = 16
 GENERATION_COUNT = 2
 # The expected improvement is multiplied by `Forecast.information` to this power.
-INFORMATION_POWER = 0.5
+INFORMATION_POWER = 0.4
+# The factor of the standard deviations in a proposal's expected improvement.
+EXPLORATION_FACTOR = 1.3
 # This share of the batches are jumps: they redraw a random part of a good configuration's settings.
-JUMP_BATCH_FRACTION = 0.25
+JUMP_BATCH_FRACTION = 0.2
 # The factor of the standard deviations in a jump's expected improvement or upper bound.
 JUMP_SDS = 6.0
 # A setting at a bound lowers the logarithm of a gain by this much, over the number of trials.
@@ -46,7 +48,7 @@ def search_candidates(
     An evolution raises their expected improvement over the best of the first `ranked_codes`.
     """
     is_jump = rng.random() < JUMP_BATCH_FRACTION
-    exploration = JUMP_SDS if is_jump else 1.0
+    exploration = JUMP_SDS if is_jump else EXPLORATION_FACTOR
     size = SAMPLE_SIZE + 4 * count
     parents = ranked_codes[:PARENT_COUNT]
     forecast = surrogate.forecast_codes(parents)
@@ -75,8 +77,12 @@ def search_candidates(
 def _compute_feasible_improvements(
     forecast: Forecast, incumbent: float, exploration: float
 ) -> FloatArray:
-    """Exclude likely failures. As a factor alone, no risk outweighs the others' Gaussian tails."""
-    return np.where(forecast.risks > 0.9, 0, forecast.compute_improvements(incumbent, exploration))
+    """Exclude likely failures. As a factor alone, no risk outweighs the others' Gaussian tails.
+
+    The limit falls with `exploration`, because a failing region never becomes less uncertain.
+    """
+    is_excluded = forecast.risks > 0.9 / exploration
+    return np.where(is_excluded, 0, forecast.compute_improvements(incumbent, exploration))
 
 
 def weigh_bounds(space: SearchSpace, codes: FloatArray, ranked_codes: FloatArray) -> FloatArray:

@@ -14,17 +14,17 @@ def sample_initial_codes(
     space: SearchSpace, predictors: Sequence[Predictor], count: int, rng: np.random.Generator
 ) -> FloatArray:
     """Return `count` codes. With `predictors`, half of them are their choice from a sample."""
-    codes = _sample_hypercube(space, count, rng)
+    codes = space.convert_from_unit(sample_hypercube(space, count, rng))
     if predictors:
         for row in np.flatnonzero(rng.integers(2, size=count)):
-            candidates = _sample_hypercube(space, SAMPLE_SIZE, rng)
+            candidates = space.convert_from_unit(sample_hypercube(space, SAMPLE_SIZE, rng))
             predict = predictors[int(rng.integers(len(predictors)))]
             codes[row] = candidates[predict(candidates).argmax()]
     return codes
 
 
-def _sample_hypercube(space: SearchSpace, count: int, rng: np.random.Generator) -> FloatArray:
-    """Return a Latin hypercube (McKay et al., 1979) whose rows have stratified scales.
+def sample_hypercube(space: SearchSpace, count: int, rng: np.random.Generator) -> FloatArray:
+    """Return unit coordinates: a Latin hypercube (McKay et al., 1979) with stratified scales.
 
     Uniform points in many dimensions all have about the same distance from the center, so they do
     not identify the curvature. Here the rows range from the center to the settings' bounds.
@@ -33,4 +33,4 @@ def _sample_hypercube(space: SearchSpace, count: int, rng: np.random.Generator) 
     intervals = rng.permuted(np.tile(np.arange(count), (1 + len(space.names), 1)), axis=1).T
     points = (intervals + rng.random(intervals.shape)) / count
     scales = np.where(space.choice_counts > 0, 1.0, points[:, :1])
-    return space.convert_from_unit(0.5 + scales * (points[:, 1:] - 0.5))
+    return np.asarray(0.5 + scales * (points[:, 1:] - 0.5))

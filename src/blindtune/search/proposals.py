@@ -13,13 +13,12 @@ from blindtune.search.history import History
 from blindtune.search.initial_design import sample_initial_codes
 from blindtune.search.model.features import Predictor
 from blindtune.search.model.surrogate import Surrogate
-from blindtune.search.mutation import sample_neighbors
+from blindtune.search.mutation import SAMPLE_SIZE, sample_neighbors
 from blindtune.search.ranking import Ranking
 from blindtune.search.tournaments import MIN_TRIAL_COUNT, Tournaments
 
 MIN_MODELED_TRIAL_COUNT = 20
 MAX_ENUMERATED_COUNT = 200_000
-_RANDOM_BATCH_LIMIT = 20
 
 
 class Proposer:
@@ -116,7 +115,7 @@ class Proposer:
         """Yield `preferred`, then substitutes for its repeats: random ones, then a whole grid."""
         yield from preferred
         is_enumerable = self._space.count_grid_points() <= MAX_ENUMERATED_COUNT
-        for _ in range(1 if is_enumerable else _RANDOM_BATCH_LIMIT):
-            yield from self._space.sample_codes(rng, 2 * len(preferred) + 100)
+        for _ in range(1 if is_enumerable else SAMPLE_SIZE):
+            yield from self._space.sample_codes(rng, 2 * len(preferred) + SAMPLE_SIZE)
         if is_enumerable:
             yield from rng.permutation(self._space.enumerate_codes())

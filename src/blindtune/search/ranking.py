@@ -14,6 +14,8 @@ from blindtune.search.model.forecast import Forecast, TrialModel
 UPDATED_TRIAL_COUNT = 32
 # Trials are ranked by their mean less this many standard deviations.
 LOWER_BOUND_SDS = 0.5
+# What a failure loses for an incumbent, which unlike a proposal teaches nothing by failing.
+INCUMBENT_FAILURE_LOSS = 15.0
 # A waiting trial is pruned if its mean plus this many standard deviations is below the best mean.
 PRUNING_SDS = 6.0
 # The waiting trials of a rung are limited to the larger of this and a third of `concurrent_trials`.
@@ -74,7 +76,7 @@ class Ranker:
         self._model.set_reference(history.codes[self._incumbent])
         forecast = self._model.forecast_trials(trials)
         forecast.risks[(history.has_failed[trials] | history.has_diverged[trials]).any(axis=1)] = 1
-        values = forecast.compute_values() - LOWER_BOUND_SDS * forecast.sds
+        values = forecast.compute_values(INCUMBENT_FAILURE_LOSS) - LOWER_BOUND_SDS * forecast.sds
         values[forecast.risks == 1] = -np.inf
         self._scores[trials] = self._model.convert_to_scores(values)
         order = np.argsort(-values, kind="stable")

@@ -11,7 +11,7 @@ from blindtune.search.confirmation import CandidatePrior, recommend_confirmed
 from blindtune.search.history import History
 from blindtune.search.intervals import QUANTILES, extend_to_all_sites
 from blindtune.search.model.forecast import TrialModel
-from blindtune.search.ranking import Ranking
+from blindtune.search.ranking import INCUMBENT_FAILURE_LOSS, Ranking
 
 # A trial replaces the provisional recommendation if it leads by this many standard deviations.
 MIN_LEAD_SDS = 0.25
@@ -28,7 +28,7 @@ def recommend_provisional(
     trial = int(ranking.trials[0])
     if current and history.release_counts[current.trial]:
         forecast = model.forecast_trials(np.array([trial, current.trial]))
-        best_value, current_value = forecast.compute_values()
+        best_value, current_value = forecast.compute_values(INCUMBENT_FAILURE_LOSS)
         has_failed = history.has_failed[current.trial] | history.has_diverged[current.trial]
         if best_value - current_value <= MIN_LEAD_SDS * forecast.sds[0] and not has_failed.any():
             trial = current.trial

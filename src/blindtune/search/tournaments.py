@@ -10,6 +10,7 @@ import numpy as np
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
 from blindtune.search.acquisition import JUMP_SDS
+from blindtune.search.initial_design import sample_hypercube
 from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.mutation import mutate_points, redraw_points, sample_radii
 from blindtune.search.niches import Niches
@@ -20,8 +21,9 @@ MIN_TRIAL_COUNT = 400
 TOURNAMENT_SIZE = 7
 # The best niche's share of the proposals, at the start and from a third of the trials on.
 BEST_FRACTIONS = (0.5, 0.15)
-# This share of the other tournaments redraws a random part of the settings of any center.
-JUMP_FRACTION = 0.4
+# This share of the other tournaments are jumps. Half of those redraw a random part of any center's
+# settings, often at their bounds, and half draw all settings as the initial design does.
+JUMP_FRACTION = 0.5
 
 
 class Tournaments:
@@ -78,6 +80,8 @@ class Tournaments:
         codes[~is_jump] = self._select_winners(points, TOURNAMENT_SIZE, 0.0)
         rates = rng.random((np.count_nonzero(is_jump), 1)).repeat(jump_size, axis=0)
         points = redraw_points(space, parents[is_jump].repeat(jump_size, axis=0), rates, rng)
+        is_global = rng.choice([False, True], len(rates) // jump_size).repeat(jump_size)
+        points[is_global] = sample_hypercube(space, int(is_global.sum()), rng)
         codes[is_jump] = self._select_winners(points, jump_size, JUMP_SDS)
         return codes
 

@@ -16,8 +16,8 @@ from blindtune.search.model.rung_model import RungModel
 # to the second rung's slope, because first-rung scores often predict little.
 COEFFICIENT_SD = 0.25
 # A gain is expected to continue only as far as the first two rungs agree: the prior mean of its
-# coefficient is the second rung's slope less this offset, from 0 to 1.
-GAIN_SLOPE_OFFSET = 0.55
+# coefficient is the second rung's slope less this offset, from 0 to the offset.
+GAIN_SLOPE_OFFSET = 0.6
 
 
 class RungChain:
@@ -34,7 +34,7 @@ class RungChain:
         """Call this after the lower rungs' `fit_releases`, and before that of `rung`."""
         if rung > 1 and self.models[rung - 1].is_rebuilt:
             mean = self.models[1].input_coefficients[0] - GAIN_SLOPE_OFFSET
-            self.models[rung].prior_means[-1] = np.clip(mean, 0.0, 1.0)
+            self.models[rung].prior_means[-1] = np.clip(mean, 0.0, GAIN_SLOPE_OFFSET)
 
     def predict_inputs(self, points: Points, deviations: FloatArray, rung: int) -> FloatArray:
         return _build_inputs(self.predict_rungs(points, deviations, 0, rung)[0], deviations)

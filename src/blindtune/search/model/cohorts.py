@@ -10,7 +10,7 @@ import numpy as np
 from blindtune.schema.arrays import FloatArray
 
 COORDINATE_COUNT = 3
-_MIN_VARIANCE = 1e-12
+MIN_VARIANCE = 1e-12
 
 
 class CohortEmbedding:
@@ -25,7 +25,7 @@ class CohortEmbedding:
         self._center = shares.mean(axis=0)
         deviations = shares - self._center
         variances, directions = np.linalg.eigh(deviations.T @ deviations)
-        directions = directions[:, variances > _MIN_VARIANCE][:, -COORDINATE_COUNT:]
+        directions = directions[:, variances > MIN_VARIANCE][:, -COORDINATE_COUNT:]
         # A coordinate is then the share of the weight that moves between groups.
         self._directions: FloatArray = directions * np.abs(directions).sum(axis=0) / 2
         self.offset_basis = np.hstack([np.eye(len(directions)), self._directions])

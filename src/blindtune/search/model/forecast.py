@@ -29,9 +29,9 @@ class Forecast(NamedTuple):
     information: FloatArray
     risks: FloatArray
 
-    def compute_values(self) -> FloatArray:
+    def compute_values(self, failure_loss: float = FAILURE_LOSS) -> FloatArray:
         """Return the means, less the expected loss from failures."""
-        return self.means - FAILURE_LOSS * self.risks
+        return self.means - failure_loss * self.risks
 
     def compute_improvements(self, incumbent: float, exploration: float = 1.0) -> FloatArray:
         """Return the expected improvements over `incumbent` (Jones et al., 1998).

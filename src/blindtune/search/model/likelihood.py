@@ -9,19 +9,18 @@ from scipy.optimize import Bounds, minimize
 
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.search.model.kernel import Kernel, Points, compute_distances, list_term_features
+from blindtune.search.model.warp import RUNG_SPREAD_RATIO
 
 # The median and the standard deviation of the logarithm of a relevance. The median is divided by
 # the square root of the setting count.
 RELEVANCE_PRIOR = (3.5, 0.6)
 # The medians of the variances' log-normal priors, and the standard deviation of their logarithms.
 MEDIAN_VARIANCE = 0.4  # Of the Matern term in squared spreads, and of the trend relative to that.
-MEDIAN_DETAIL_VARIANCE = 0.2  # Of the cosines. Its square is that of the interactions.
+MEDIAN_DETAIL_VARIANCE = 0.1  # Of the cosines. Its square is that of the interactions.
 MEDIAN_COHORT_VARIANCE = 1.0
 MEDIAN_NUGGET = 0.005  # Also that of `Kernel.shortfall_variance`.
 MEDIAN_OFFSET_VARIANCE = 0.002  # Of a group's offset, in squared score ranges.
 LOG_VARIANCE_SD = 1.5
-# The median of the variance that a rung adds, relative to the previous rung's.
-RUNG_VARIANCE_RATIO = 0.5
 # A higher rung's log medians move this fraction of the way to the previous rung's fit.
 LOWER_RUNG_WEIGHT = 0.6
 EVALUATION_LIMIT = 8
@@ -85,7 +84,7 @@ class KernelFitter:
         self._centers = LOWER_RUNG_WEIGHT * lower.deviations
         index = self._setting_count + 2
         self._centers[index] += (1 - LOWER_RUNG_WEIGHT) * lower._centers[index]
-        self._centers[index] += np.log(RUNG_VARIANCE_RATIO) / self._log_sds[index]
+        self._centers[index] += np.log(RUNG_SPREAD_RATIO**2) / self._log_sds[index]
         if not self._has_fitted:
             self.deviations = self._centers
 

@@ -15,9 +15,10 @@ from blindtune.search.model.warp import ScoreWarp
 
 # Times the cube root of a rung's releases, this is the number of its inducing points.
 INDUCING_FACTOR = 30
-FITTED_RELEASE_COUNT = 220
+# The kernel is fitted to this many releases, and the posterior is exact for as many.
+FITTED_RELEASE_COUNT = 240
 # The growth of the releases after which a sparse posterior gets new inducing points.
-REBUILD_GROWTH_FACTOR = 1.2
+REBUILD_GROWTH_FACTOR = 1.13
 # The same for the kernel's fit.
 REFIT_GROWTH_FACTOR = 1.5
 # The mean and the standard deviation of the coefficient of `FeatureEncoder.compute_prior_means`.
@@ -107,7 +108,7 @@ class RungModel:
             offsets: The groups' offsets that `releases.scores` lack.
         """
         count, lower = len(releases.trials), self._lower
-        is_exact, has_grown = count <= INDUCING_FACTOR * np.cbrt(count), count > self._rebuilt_count
+        is_exact, has_grown = count <= FITTED_RELEASE_COUNT, count > self._rebuilt_count
         has_new_inputs = lower is not None and lower.is_rebuilt
         self.is_refitted = (has_grown and count >= REFIT_GROWTH_FACTOR * self._refitted_count) or (
             lower is not None and lower.is_refitted and count <= FEW_RELEASE_COUNT
@@ -242,7 +243,7 @@ class RungModel:
         if self.is_refitted:
             self._refitted_count = len(deficits)
             self._fit_kernel(regular.select_rows(order[:FITTED_RELEASE_COUNT]), default, offsets)
-        inducing_count = int(INDUCING_FACTOR * np.cbrt(len(ranks) + 1))
+        inducing_count = max(int(INDUCING_FACTOR * np.cbrt(len(ranks))), FITTED_RELEASE_COUNT)
         rows = order[: 2 * inducing_count]
         candidates = regular.points.select_rows(rows) if len(rows) else default
         qualities = np.exp(SAMPLE_FOCUS * ranks[rows]) if len(rows) else np.ones(1)

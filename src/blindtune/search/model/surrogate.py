@@ -7,6 +7,7 @@ import numpy as np
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.search.history import History
 from blindtune.search.model.chain import RungChain
+from blindtune.search.model.cohorts import MIN_VARIANCE
 from blindtune.search.model.failures import FailureModel
 from blindtune.search.model.features import FeatureEncoder
 from blindtune.search.model.forecast import FAILURE_LOSS, Forecast
@@ -19,7 +20,6 @@ from blindtune.search.model.rung_model import REBUILD_GROWTH_FACTOR, TRIAL_NUGGE
 REFIT_FRACTIONS = (0.05, 0.2)
 # With fewer open evaluations, no refit is deferred.
 MIN_DEFERRING_OPEN_COUNT = 32
-_MIN_VARIANCE = 1e-12
 
 
 class Surrogate:
@@ -255,12 +255,12 @@ class Surrogate:
         last, next_rungs = self._loadings[-1], np.minimum(counts, self._rung_count - 1)
         following = self._loadings[next_rungs]
         relative_variances = (differences - references + self._reference_variances) @ last**2
-        relative_variances = np.maximum(relative_variances, _MIN_VARIANCE)
+        relative_variances = np.maximum(relative_variances, MIN_VARIANCE)
         next_variances = np.vecdot(following**2, totals) + noise[next_rungs] / self._unit**2
         information = ((following * differences) @ last) ** 2 / next_variances / relative_variances
         return Forecast(
             (means[:, -1] + deviations[:, -1]) / self._unit,
-            np.sqrt(np.maximum(totals @ last**2, _MIN_VARIANCE)),
+            np.sqrt(np.maximum(totals @ last**2, MIN_VARIANCE)),
             np.sqrt(relative_variances),
             np.minimum(information, 1.0),
             self._failures.predict_risks(points.features, counts),

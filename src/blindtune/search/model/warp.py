@@ -10,14 +10,14 @@ from blindtune.schema.arrays import FloatArray
 
 # The ceiling's distance from the best score, in multiples of its noise and lead over the median.
 MARGIN_FACTOR = 6.0
+# A higher rung has only promoted trials, so it keeps this part of `lower`'s margin and spread.
+RUNG_SPREAD_RATIO = 0.7
 _MIN_SPREAD = 1e-15
 _MAX_LOGARITHM = 100.0
 
 
 class ScoreWarp:
     """Maps the best of `scores` to 0, with a slope of 1 there.
-
-    A higher rung has only promoted trials, so it keeps at least `lower`'s margin and spread.
 
     Attributes:
         spread: The standard deviation of the warped `scores`, or more. It scales the priors.
@@ -29,12 +29,14 @@ class ScoreWarp:
         self._best: float = scores.max()
         lead = self._best - np.median(scores)
         margin = MARGIN_FACTOR * (lead + noise_sds[scores.argmax()])
-        self._margin: float = max(margin, lower._margin if lower else _MIN_SPREAD)
+        self._margin: float = max(
+            margin, RUNG_SPREAD_RATIO * lower._margin if lower else _MIN_SPREAD
+        )
         if lower:
             self._best = max(self._best, lower._best)
         noise = (noise_sds * self.compute_slopes(scores)) ** 2
         spread = float(np.sqrt(max(self.warp_scores(scores).var(), noise.mean())))
-        self.spread: float = max(spread, lower.spread if lower else _MIN_SPREAD)
+        self.spread: float = max(spread, RUNG_SPREAD_RATIO * lower.spread if lower else _MIN_SPREAD)
 
     def warp_scores(self, scores: FloatArray) -> FloatArray:
         """Return warped values. The map is linear above the best fitted score."""
