@@ -20,7 +20,7 @@ second from 10 s to the pause, and in the next 20 s. Latencies are p99, before t
 | Rounds at the queueing delay | 0 | 5.1 | 48.8 | 215 | 6.4, 8.6 | 1,806, 1,371 |
 | One batch of offers per interval, rounds before offers, stale rounds usable, split weight 1/1,024. 120 s | 0 | 0.3 | 44 | | 5.5, 7.8 | 1,997, 1,896 |
 | Paced offers. 120 s | 0 | 0.3 | 33.5 | | 4.2, 7.4 | 2,618, 1,978 |
-| Two capacities, and a search with half the CPU time | 0 | 0.3 | 23.1 | 165 | 4.3, 7.8 | 2,539, 2,073 |
+| Two capacities, and a search with a third less CPU time | 0 | 0.3 | 23.1 | 165 | 4.3, 7.8 | 2,539, 2,073 |
 
 The code of the fourth row abandoned 1,480 evaluations on separate machines, after the leader's death. The fifth row fixed that.
 

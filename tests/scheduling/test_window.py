@@ -30,10 +30,10 @@ def test_a_site_is_late_only_behind_the_kth_answer():
     barriers = Barriers(4, 2)
     index = barriers.start_barrier(0.0)
     barriers.record_answer(0, index, 50.0)
-    barriers.advance_quorum(50.0)
+    barriers.advance_quorum(np.zeros(4), 50.0)
     assert np.isinf(barriers.overdue_times).all()
     barriers.record_answer(1, index, 60.0)
-    barriers.advance_quorum(60.0)
+    barriers.advance_quorum(np.zeros(4), 60.0)
     barriers.record_answer(2, index, 63.0)
     barriers.record_answer(3, index + 1, 63.0)  # No such barrier was sent.
     assert barriers.lags.tolist() == [0, 0, 3, 0]
@@ -50,3 +50,13 @@ def test_one_answer_changes_a_capacity_within_limits(count, seconds, expected_si
     capacity.add_batch(0, count, 0.0)
     capacity.end_batches(lambda key, start_time: seconds, 0.5, 1.0)
     assert capacity.size == expected_size
+
+
+def test_an_outage_of_the_sites_is_not_measured_as_a_queue():
+    barriers = Barriers(2, 2)
+    barriers.start_barrier(0.0)
+    index = barriers.start_barrier(4.0)
+    for site_index in range(2):
+        barriers.record_answer(site_index, index, 4.5)
+    barriers.advance_quorum(np.full(2, 4.0), 4.5)
+    assert barriers.last_round_trip == 0.5

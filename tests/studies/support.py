@@ -51,7 +51,7 @@ class ScriptedCampaign:
     def request_advice(self):
         self.now += 1
         for driver in self.drivers.list_drivers(self.now):
-            driver.advance_study(driver.count_demand(self.now), None, self.now)
+            driver.advance_study(driver.count_demand(), None, self.now)
         self.payloads += self.outbox.effects.payloads
         for request in self.outbox.collect_effects().proposal_requests:
             self.requests.append(request)

@@ -71,17 +71,21 @@ class Barriers:
         """Return the sites that have sent every response to the requests before a barrier."""
         return self._answered_indices >= index
 
-    def advance_quorum(self, now: float) -> None:
+    def advance_quorum(self, joined_times: FloatArray, now: float) -> None:
         """Apply the answers since the last call."""
-        index = int(np.sort(self._answered_indices)[-self._minimum_cohort_size])
+        size = self._minimum_cohort_size
+        index = int(np.sort(self._answered_indices)[-size])
         if index <= self.quorum_index:
             return
-        self.last_round_trip = now - self.unanswered_time
+        # A barrier from before the quorum's connections would measure their outage, not a queue.
+        joined_time = np.sort(joined_times[self.select_answered(index)])[size - 1]
+        sent_times = (time for time in self._sent_times.values() if time >= joined_time)
+        self.last_round_trip = now - min(next(sent_times, math.inf), self._sent_times[index])
         # One outage, also of the leader itself, must not hold back the rounds that follow it.
         seconds = min(self.last_round_trip, self.hard_timeout)
         if not self.quorum_index:
             # The first barrier follows `Sync`, so the handshakes have less of a queue.
-            handshake_seconds = np.sort(self.handshake_seconds)[self._minimum_cohort_size - 1]
+            handshake_seconds = np.sort(self.handshake_seconds)[size - 1]
             self.round_trip = self.base_round_trip = min(seconds, float(handshake_seconds))
         self.round_trip += _SMOOTHING * (seconds - self.round_trip)
         self.base_round_trip = min(self.base_round_trip, seconds)

@@ -7,7 +7,6 @@ import numpy as np
 
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.rounds.context import SECURE_COLLECTORS, RoundCollectors, RoundContext
-from blindtune.coordinator.rounds.log_events import log_plan
 from blindtune.coordinator.rounds.phase_handler import RoundData
 from blindtune.coordinator.rounds.phases import (
     COMMITTED_PHASES,
@@ -22,6 +21,7 @@ from blindtune.coordinator.rounds.round import Round
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import messages, records
+from blindtune.protocol.plan import add_plan_digests
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.sessions import compute_table_digest
 from blindtune.schema.arrays import BoolArray, IntArray, UInt64Array
@@ -114,11 +114,12 @@ class RoundEngine:
         pool = self._list_rounds(*UNPLANNED_PHASES)
         self._fail_rounds((round_ for round_ in pool if round_.data.round_id < plan.round_id), now)
         prepared = self._rounds[plan.round_id]
-        data = prepared.data
-        data.plan = log_plan(self._state, self._outbox, plan, data.preparation.table_digest, now)
-        deadlines = self._state.trials.deadline[self._state.trials.find_rows(plan.evaluation_ids)]
+        data, state = prepared.data, self._state
+        rows, digest = state.trials.find_rows(plan.evaluation_ids), data.preparation.table_digest
+        data.plan = add_plan_digests(plan, digest, state.trials, rows, state.catalog)
+        self._outbox.log_event(records.RoundPlanned(data.plan), now)
         data.max_lag = max_lag
-        data.commit_time = float(deadlines.min()) - self._sites.barriers.hard_timeout
+        data.commit_time = state.trials.deadline[rows].min() - self._sites.barriers.hard_timeout
         prepared.apply_event(RoundEvent.COMPLETED, now)
         self._pool_policy.record_plan(now)
 

@@ -117,10 +117,8 @@ class PoolPolicy:
 
     def plan_openings(self, pool: Sequence[Round], now: float) -> list[BoolArray]:
         """Return the sites to invite, for each round that the caller must open now."""
-        sites, pool = (
-            self._context.sites,
-            [round_ for round_ in pool if round_ not in self._stale_rounds],
-        )
+        sites = self._context.sites
+        pool = [round_ for round_ in pool if round_ not in self._stale_rounds]
         round_count, invited = self._count_missing_rounds(pool, now), sites.select_reachable()
         if round_count <= 0 or invited.sum() < self._context.threshold:
             self._deferral_start_time = math.inf

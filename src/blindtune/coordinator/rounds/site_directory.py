@@ -66,7 +66,7 @@ class SiteDirectory:
     def classify_sites(self, now: float) -> None:
         """Decide, once per step, which sites are expected, responding and prompt."""
         barriers = self.barriers
-        barriers.advance_quorum(now)
+        barriers.advance_quorum(self.joined_times, now)
         backlogs, timeout = now - barriers.overdue_times, barriers.hard_timeout
         is_behind = self.is_synchronized & (backlogs > _MAX_BACKLOG_TIMEOUTS * timeout)
         for site_index in np.flatnonzero(is_behind).tolist():

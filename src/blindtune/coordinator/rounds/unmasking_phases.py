@@ -8,10 +8,9 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.coordinator.rounds.context import RoundContext
-from blindtune.coordinator.rounds.log_events import log_release
 from blindtune.coordinator.rounds.phase_handler import PhaseHandler, RoundData
 from blindtune.coordinator.rounds.phases import RoundEvent
-from blindtune.protocol import messages
+from blindtune.protocol import messages, records
 from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.seed_repair import SeedRepair
 from blindtune.schema.arrays import BoolArray
@@ -161,5 +160,9 @@ class MaskRemovalPhase(PhaseHandler):
         context, data = self._context, self._data
         if data.totals is None:
             return None
-        log_release(context.state, context.outbox, data.plan, data.totals, now)
+        is_open = context.state.trials.find_rows(data.plan.evaluation_ids) >= 0
+        ids = data.plan.evaluation_ids[is_open]
+        totals = data.totals[data.plan.select_values(is_open)]
+        outcomes = context.state.get_release_outcomes(ids)
+        context.outbox.log_event(records.RoundReleased(data.round_id, ids, totals, outcomes), now)
         return RoundEvent.COMPLETED

@@ -129,7 +129,7 @@ class Admission:
         planned = np.unique(trials.study_indices[trials.round_id != 0], return_counts=True)
         planned_counts = dict(zip(planned[0].tolist(), planned[1].tolist(), strict=True))
         demands = {
-            driver: driver.count_demand(now, planned_counts.get(driver.study.index, 0))
+            driver: driver.count_demand(planned_counts.get(driver.study.index, 0))
             for driver in self._drivers.list_drivers(now)
         }
         count = self._get_median_slot_count() * roster.active_count / roster.minimum_cohort_size

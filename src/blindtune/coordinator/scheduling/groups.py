@@ -67,7 +67,7 @@ class Groups:
         self._sizes = np.array([len(members) for members in groups], np.float32)
         self.largest_size = max(int(self._sizes.max()), 1)
         # Row i has each group's member i. Smaller groups repeat their members.
-        self._members = np.array([np.resize(each, self.largest_size) for each in groups]).T
+        self._members = np.array([np.resize(group, self.largest_size) for group in groups]).T
 
     def compute_margins(self, site_count: int, dropout_probability: float) -> Margins:
         """Return the margins for a round of `site_count` sites."""

@@ -9,7 +9,7 @@ from blindtune.coordinator.scheduling.admission import Admission
 from blindtune.coordinator.scheduling.context import SCAN_SECONDS, SchedulerContext
 from blindtune.coordinator.scheduling.deadlines import find_declined, find_overdue, start_deadlines
 from blindtune.coordinator.scheduling.planner import RoundPlanner
-from blindtune.coordinator.scheduling.progress import DECLINED, READY, Progress
+from blindtune.coordinator.scheduling.progress import DECLINED, ENDED, READY, Progress
 from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.coordinator.studies.drivers import StudyDrivers
 from blindtune.coordinator.studies.study_end import find_site_shortage
@@ -68,8 +68,15 @@ class Scheduler:
         self._needs_barrier = True
 
     def needs_absent_sites(self) -> bool:
-        """Return whether declines keep the connected sites, but not all, from serving a study."""
+        """Return whether an evaluation or a study needs them, because present sites refuse it."""
         can_serve, present = self._context.serving.can_serve, self._context.sites.is_responding
+        size, progress = self._context.state.roster.minimum_cohort_size, self.progress
+        for groups, rows in self._context.split_by_dataset(np.flatnonzero(progress.lost_count)):
+            members = groups.dataset.active_mask
+            rows = rows[progress.lost_count[rows] > (members & present).sum() - size]
+            viable = members & (progress.get_statuses(rows) & (ENDED & ~READY) == 0)
+            if ((viable.sum(axis=1) >= size) & ((viable & present).sum(axis=1) < size)).any():
+                return True
         return any(
             can_serve(study, serving) and can_serve(study, present)
             for study in self._context.state.running_studies.values()

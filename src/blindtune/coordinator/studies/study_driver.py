@@ -54,7 +54,7 @@ class StudyDriver:
         """Count evaluations that available sites are still training shortly before the deadline."""
         self._overdue_streak.add_evaluations(opened_times, now)
 
-    def count_demand(self, now: float, planned_count: int = 0) -> int:
+    def count_demand(self, planned_count: int = 0) -> int:
         """Return how many evaluations may open once `planned_count` open ones are released."""
         if self._blocking_ending or self.study.progress.state != StudyState.RUNNING:
             return 0
@@ -66,7 +66,7 @@ class StudyDriver:
         """Return the queued steps that may open now, best first."""
         if self._get_time_fraction(now) >= 1:
             self._keep_steps(self._queue.is_confirmation)
-        return self._queue[: self.count_demand(now)]
+        return self._queue[: self.count_demand()]
 
     def get_waiting_ids(self, steps: Steps) -> IntArray:
         """Return the id of the waiting evaluation that each step promotes, or -1."""
