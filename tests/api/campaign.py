@@ -124,6 +124,7 @@ class CampaignWriter:
     def _release_plan(self, plan, sums, outcomes):
         round_id, totals = plan.round_id, np.rint(sums * SCALE).astype(np.int64).view(np.uint64)
         for event in (
+            records.DeadlinesStarted(plan.evaluation_ids),
             records.RoundOpened(round_id),
             records.RoundPlanned(plan),
             records.RoundCommitted(round_id, plan.participants, b"", totals, b"", []),
