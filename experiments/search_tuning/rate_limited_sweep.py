@@ -1,6 +1,6 @@
 """A factorial sweep under `rate_limited_driver`. It prints one JSON line per study.
 
-    python -m experiments.search_tuning.rate_limited_sweep --cases early:gate small:tuning:network \
+    python -m experiments.search_tuning.rate_limited_sweep --cases early:main small:tuning:network \
         --values 'tournaments.TOURNAMENT_SIZE=6,12' > runs.jsonl
     python -m experiments.search_tuning.rate_limited_report runs.jsonl
 """
@@ -34,7 +34,7 @@ SIZES = {
     "small": (300, 8, 10, 920, 0.7, np.inf),
     "tiny": (100, 4, 10, 312, 0.7, np.inf),
 }
-GATE_PROBLEMS = [
+MAIN_PROBLEMS = [
     "tuning:synthetic",
     "slow-SlowStepBowl",
     "slow-SlowCliffBowl",
@@ -126,7 +126,7 @@ if __name__ == "__main__":
         size, _, selector = case.partition(":")
         problems = ["stress-Crossing", "stress-Needles"]
         if selector != "stress":
-            problems = select_problems(GATE_PROBLEMS if selector == "gate" else [selector])
+            problems = select_problems(MAIN_PROBLEMS if selector == "main" else [selector])
         seeds = range(options.shard[0], int(seed_count or 48), options.shard[1])
         jobs += [(size, problem, seed) for seed in seeds for problem in problems]
     with multiprocessing.Pool(options.process_count) as pool:
