@@ -52,11 +52,13 @@ BBR has a cost: about a fifth of the 100 kB messages take 1.6 to 2.2 s instead o
 ## Campaigns
 
 `scenarios/consortium.toml` on separate virtual machines with 8 cores per replica, through the same routers. One run each, while the scheduler was
-still changing, so only the first two rows ran the same code.
+still changing, so only the first three rows ran the same code.
 
 | Case | Abandoned | Releases a second |
 |---|---|---|
-ROWS
+| The shaper, from 10 to 70 s | 0 | 2,060 |
+| Real TCP, 12% less | 0 | 1,820 |
+| One core per replica | 0 | 1,180 |
 | 2% loss | 0 | 740 |
 | A 4 s outage, before the changes for outages | 11 | |
 | The same, after them | 0 | |

@@ -14,8 +14,20 @@ ten faults each (`tests.store.soak failover`), on a machine with a load average 
 | Timeout 0.6 s, etcd's 400 ms | 0.64 to 0.71 | 0.62 to 0.68 | 0.65 to 1.28 | 0 |
 | The same, with etcd's leader always on the failed replica | 0.64 to 0.73 | 0.63 to 0.69 | 0.64 to 1.48 | 0 |
 
-Two isolations in ten take over 1.2 s in each row; I did not find why. Statuses are polled every 0.1 s instead of 0.2, so a healthy leader
-still has half a second of slack. A slow disk causes no election, because the status needs no disk. I did not go lower: an etcd election must fit a sync.
+Two isolations in ten take over 1.2 s in each row; I did not find why. A slow disk causes no election, because the status needs no disk. I did not go lower: an etcd election must fit a sync.
+
+Polling faster for this made three stores and their etcd members use about 48% of one core. They now poll quickly only while a heartbeat is late or a request
+is slow. That takes about 22%, and the three faults take 0.62 to 0.69, 0.64 to 0.69 and 0.63 to 1.18 s.
+
+## A leader without sites
+
+Each site's own timeout needs 3.75 s. Total silence is conclusive sooner: after 0.5 s a gateway pings all sites, and 1 s later it counts none as responsive. Bytes of an incomplete
+frame end the silence, and sites ping the leader during a download, so a slow link does not look cut. Followers tell the leader when they hear no site either.
+
+| `short_deadline_cuts.toml` | The leader resigns after | Unexcused abandonments | Resignations in the outage of all sites |
+|---|---|---|---|
+| Before | 4.3 s | 445 | 0 |
+| After | 2.3 s | 0 | 0 |
 
 ## Appends and the backlog
 
@@ -39,7 +51,7 @@ The first run's leader was the slowest machine, so the ratio overstates the gain
 - Followers have the log, and could build a request's rows themselves. But they lag by a poll, and their state would not match the steps that the leader has queued.
 - A fixed hash of study to replica would make half of the searches cold at a handover. A new leader asks who has each search instead.
 - Sending fitted models between replicas would need pickles. The leader sends a copy of a request instead, and switches 2 s later.
-- A lost follower's searches go to the leader's idle workers, not to the other follower. FOLLOWER
+- A lost follower's searches go to the leader's idle workers, not to the other follower. When one was paused, the longest time in which a study opened nothing was 1.4 s, against 1.0 s before.
 
 Refits run only while no request waits for that worker. A worker's memory does not grow with ended studies: it was 388, 349, 386, 396, 313, 382 and 384 MiB
 after each of seven successive sets of three studies with 5,000 trials.
@@ -51,7 +63,7 @@ Samples of 2,000 in 20 s of capacity, on the leader's main thread, at about 2,00
 | | Decoding | Signatures | The event loop itself | Thread busy |
 |---|---|---|---|---|
 | Before | 112 | 91 | 312 | 57% |
-| The workers decode, and verify submissions | under 22 | under 22 | 354 | 42% |
+| The workers decode, and verify submissions | 38, with the channel | under 22 | 354 | 42% |
 
 The event loop's own share came from waking for every few messages. A worker now sends at most one batch per 0.1 ms and site (8 to 50 ms), unless a barrier asks for it,
 and steps are as far apart. That change was not measured alone: with it, a faster search and twice the machines for the sites, the thread was 59% busy at 5,040 releases a second.

@@ -53,7 +53,7 @@ async def test_steps_continue_during_an_append_and_nothing_leaves_before_it(
     for name in ("first", "second"):
         command = CreateStudy(build_study_spec(name))
         tasks.append(asyncio.create_task(replica.execute_command(command)))
-        await wait_until(lambda: len(steps) >= 2 * len(tasks))
+        await wait_until(lambda: len(replica._loader.state.studies) == len(tasks))
     tasks += [asyncio.create_task(count_studies()), asyncio.create_task(receive_update())]
     steps.clear()
     await wait_until(lambda: len(steps) >= 3)
