@@ -67,3 +67,8 @@ Samples of 2,000 in 20 s of capacity, on the leader's main thread, at about 2,00
 
 The event loop's own share came from waking for every few messages. A worker now sends at most one batch per 0.1 ms and site (8 to 50 ms), unless a barrier asks for it,
 and steps are as far apart. That change was not measured alone: with it, a faster search and twice the machines for the sites, the thread was 59% busy at 5,040 releases a second.
+
+## Listing 200 studies
+
+When a host with 125 of 1,000 sites was lost, most groups were split, and listings timed out: each study's notice estimated a release. On that roster the 200 estimates took 1.24 s.
+Sharing the groups and balances makes that 0.23 s, and the answers are kept for up to 10 s unless a connection or a study changes.

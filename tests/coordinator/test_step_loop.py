@@ -97,3 +97,14 @@ async def test_a_backlog_is_delivered_before_the_next_step_with_its_arrival_time
     may_read.set()
     await command
     assert deliveries[0][2] < backlog_time
+
+
+async def test_the_awaited_sites_are_cached_until_a_connection_changes(running):
+    replica = running.replicas[0]
+    await replica.execute_command(CreateStudy(build_study_spec("study")))
+    (study,), connections = replica._loader.state.studies, []
+    for site_index, expected in enumerate([[1, 2, 3], [2, 3]]):
+        connections.append(await running.join(site_index))
+        first, second, third = (replica.get_awaited_sites(study) for _ in range(3))
+        assert first.tolist() == expected
+        assert first is second or second is third  # The cache can expire between two calls.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import time
 from collections.abc import AsyncIterator, Coroutine
@@ -40,6 +41,7 @@ from blindtune.store.interface import LeadershipLostError, LogStore
 logger = logging.getLogger(__name__)
 
 _PRIORITY_INTERVAL_SECONDS = 0.1
+_AWAITED_SITES_CACHE_SECONDS = 10.0
 
 
 class Replica:
@@ -58,6 +60,7 @@ class Replica:
         self._loader = StateLoader(config.data_directory, config.log_path)
         self._state_lock = asyncio.Lock()
         self._is_reloading = False
+        self._awaited_sites_key: object = None
         self._core: LeaderCore | None = None
         self._writer: LogWriter | None = None
         self._tasks: list[asyncio.Task[None]] = []
@@ -93,7 +96,21 @@ class Replica:
         """Return the sites without which no new trial of `study` starts."""
         state = self._loader.state
         connected = self.gateway.get_responsive_mask() & self.get_connected_mask()
-        return Serving(state).find_awaited_sites(study, connected[: state.roster.site_count])
+        connected = connected[: state.roster.site_count]
+        # While groups are split, an answer takes milliseconds, and a listing needs one per study.
+        key = (
+            id(state),
+            state.roster.version,
+            state.study_change_index,
+            connected.tobytes(),
+            time.monotonic() // _AWAITED_SITES_CACHE_SECONDS,
+        )
+        if key != self._awaited_sites_key:
+            self._awaited_sites_key, serving = key, Serving(state)
+            self._find_awaited_sites = functools.cache(
+                lambda index: serving.find_awaited_sites(state.studies[index], connected)
+            )
+        return self._find_awaited_sites(study.index)
 
     def describe_problem(self) -> str | None:
         """Return why this replica is not ready to stand in for another one, or None."""
