@@ -32,11 +32,13 @@ from blindtune.simulation.trace.events import Stalled
 from blindtune.simulation.virtual_loop import START_TIME
 from blindtune.site.core.assignments import Assignments
 from tests.checker.support import find_violations, run_checker
+from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.faults import (
     ChangeRoster,
     DelayMessages,
     ResetConnections,
 )
+from tests.deterministic.generator import generate_scenario
 from tests.virtual.support import build_cluster
 from tests.virtual.test_returning_sites import build_returning_site_cluster
 from tests.virtual.test_share_holders import ExactQuorum
@@ -140,6 +142,25 @@ def test_sites_that_afford_only_the_lowest_split_weight_count(monkeypatch):
     assert get_excuses(build_cluster({"total_noise": 0.2}, **fields)) == set()
     monkeypatch.setattr(RoundEngine, "get_next_round", lambda self: None)
     assert UNEXCUSED in find_violations(build_cluster({"total_noise": 0.2}, **fields))
+
+
+@pytest.mark.parametrize("seed", [1000839, 1007069])
+def test_an_offer_that_sites_first_see_after_an_outage_is_judged_from_its_opening(seed):
+    cluster = VirtualCluster(generate_scenario(seed))
+    assert get_excuses(cluster, majority_outages=cluster.majority_outages)
+
+
+def test_an_offer_that_is_abandoned_during_a_short_outage_is_reported(monkeypatch):
+    start_deadlines = scheduler.start_deadlines
+
+    def expire_unserved_offers(context, progress, *arguments):
+        start_deadlines(context, progress, *arguments)
+        progress.unserved_time[:] -= 100
+
+    monkeypatch.setattr(scheduler, "start_deadlines", expire_unserved_offers)
+    cut = ResetConnections(at_seconds=1, duration_seconds=6, sites=(0, 2))
+    fields = {"training_slots": (1,) * 4, "training_seconds": (2.0,) * 4, "faults": (cut,)}
+    assert UNEXCUSED in find_violations(build_cluster(**fields))
 
 
 def alter_hellos(monkeypatch, alter_hello):

@@ -129,6 +129,19 @@ def give_one_group_nearly_all_of_the_weight(coordinator):
 
 
 @register_checked_attack(
+    PlanValues._check_effective_sizes,
+    "permit an effective cohort size",
+    "too few sites",
+    **PAIRS | {"n": 12, "k": 9},
+)
+def fill_the_cohort_at_the_lowest_valid_weight(coordinator):
+    weights = np.array([1 / 1024])
+    coordinator.run_round(
+        coordinator.start_trials(), split_sites=range(2, 12), split_weights=weights, slack=0
+    )
+
+
+@register_checked_attack(
     PlanCohorts._check_fields, "noise_factors must be at least 1", "too little noise", **PAIRS
 )
 def lower_the_noise_with_a_factor(coordinator):

@@ -50,15 +50,18 @@ class Deadlines:
         releases: ReleaseTable,
         results: PublishedResults,
     ) -> None:
-        published = np.full((3, len(decisions.ids) + 1), np.nan)
+        published = np.full((4, len(decisions.ids) + 1), np.nan)
         published[:, decisions.find_latest_rows(results.ids)] = (
             results.deadline_times,
             results.closed_times,
             results.outcomes,
+            results.opened_times,
         )
         limits = releases.planned_times + decisions.deadline_seconds + evidence.clock_tolerance
         self.times: FloatArray = np.minimum(np.fmin(published[0, :-1], np.inf), limits)
         self.closed_times: FloatArray = published[1, :-1]
+        # Sites first see an offer only after an outage that began while it was on its way.
+        self.opened_times: FloatArray = np.fmin(published[3, :-1], decisions.opened_times)
         is_running = np.zeros(len(decisions.ids), np.bool_)
         for index, terms in decisions.studies.items():
             rows = decisions.study_indices == index
@@ -121,7 +124,7 @@ class LivenessCheck:
         self._is_offer = np.isinf(deadlines.times[rows])
         # An offer may be abandoned once it could not be served for the length of one deadline.
         offer_ends = np.fmax(
-            deadlines.closed_times, decisions.opened_times + decisions.deadline_seconds
+            deadlines.closed_times, deadlines.opened_times + decisions.deadline_seconds
         )
         times = np.where(self._is_offer, offer_ends[rows], deadlines.times[rows])
         self._start_times = times - decisions.deadline_seconds[rows] + evidence.clock_tolerance
