@@ -283,7 +283,7 @@ def test_log_must_agree_with_what_the_site_did(forgery, entry_type, fields, expe
     assert expected in finding.message
 
 
-@pytest.mark.parametrize(("rho", "exposure", "check"), [(1e-4, 50.0, "P2"), (1.0, 1e-3, "P0")])
+@pytest.mark.parametrize(("rho", "exposure", "check"), [(1e-4, 50.0, "P2"), (1.0, 6e-5, "P0")])
 def test_spending_above_a_budget_fails(forgery, rho, exposure, check):
     dataset = DatasetProfile(SiteBudget(rho, 1000, 0.2), exposure)
     report = forgery.run_audit(profile=SiteProfile(None, 0, {"default": dataset}))
