@@ -34,12 +34,22 @@ def test_a_later_study_gets_its_share_of_the_offers_at_once():
     assert counts[0] == pytest.approx(counts[1], rel=0.25)
 
 
-@pytest.mark.parametrize("name", ["scarce_slots", "scarce_slots_slow_tail"])
-@pytest.mark.xfail(strict=True, reason="All other sites idle during the slowest one's confirmation")
-def test_most_slot_time_of_a_whole_campaign_goes_into_released_scores(name):
-    scenario = load_scenario(Path(__file__).parents[2] / "scenarios" / f"{name}.toml")
-    studies = tuple(replace(table, sampler="random") for table in scenario.studies)
-    result = ModelCampaign(replace(scenario, studies=studies)).run_campaign()
-    assert result.is_finished and result.abandoned_count == 0
-    busy_share = result.busy_seconds.mean() / (2 * result.duration_seconds)
-    assert 0.6 <= result.useful_slot_share <= busy_share
+IDLE_TAIL = pytest.mark.xfail(strict=True, reason="Sites idle while the slowest one confirms")
+
+
+@pytest.mark.parametrize(
+    ("name", "seed_count"),
+    [("scarce_slots", 4), pytest.param("scarce_slots_slow_tail", 1, marks=IDLE_TAIL)],
+)
+def test_most_slot_time_of_a_whole_campaign_goes_into_released_scores(name, seed_count):
+    """Single seeds of `scarce_slots` range from 0.58 to 0.63."""
+    shares = []
+    for seed in range(1, 1 + seed_count):
+        scenario = load_scenario(Path(__file__).parents[2] / "scenarios" / f"{name}.toml", seed)
+        studies = tuple(replace(table, sampler="random") for table in scenario.studies)
+        result = ModelCampaign(replace(scenario, studies=studies)).run_campaign()
+        assert result.is_finished and result.abandoned_count == 0
+        busy_share = result.busy_seconds.mean() / (2 * result.duration_seconds)
+        assert result.useful_slot_share <= busy_share
+        shares.append(result.useful_slot_share)
+    assert sum(shares) / seed_count >= 0.6

@@ -173,7 +173,11 @@ def test_most_slot_time_goes_into_released_scores(name, is_whole):
     fields = {"sampler": "random", "trial_count": 150 if is_whole else 500}
     studies = tuple(replace(table, **fields) for table in scenario.studies)
     scenario = replace(scenario, studies=studies, time_limit_seconds=1800.0 if is_whole else 100.0)
-    result = ModelCampaign(scenario, tick_seconds=0.25).run_campaign()
-    assert (result.abandoned_count, result.is_finished) == (0, is_whole)
-    busy_share = result.busy_seconds.mean() / (2 * result.duration_seconds)
-    assert 0.6 <= result.useful_slot_share <= busy_share
+    shares = []
+    for seed in range(1, 5):  # Single seeds of a whole campaign range from 0.59 to 0.67.
+        result = ModelCampaign(replace(scenario, seed=seed), tick_seconds=0.25).run_campaign()
+        assert (result.abandoned_count, result.is_finished) == (0, is_whole)
+        busy_share = result.busy_seconds.mean() / (2 * result.duration_seconds)
+        assert result.useful_slot_share <= busy_share
+        shares.append(result.useful_slot_share)
+    assert np.mean(shares) >= 0.6

@@ -127,3 +127,9 @@ def test_a_site_that_declares_an_invalid_budget_never_joins(fields):
     state = run_until_time_limit(cluster)
     assert [profile is None for profile in state.profiles] == [True, False, False, False]
     assert list_events(cluster, records.RoundReleased)
+
+
+def test_the_window_grows_although_few_offers_are_in_flight_on_a_short_round_trip():
+    study = create_study(9000, deadline_base_seconds=15.0, deadline_cost_factor=12.0)
+    cluster = build_cluster(study, training_seconds=(5.0,) * 4, time_limit_seconds=5.0)
+    assert len(run_until_time_limit(cluster).trials) == 9000

@@ -112,7 +112,9 @@ class Admission:
         pending.batches.append((len(steps), sites))
         pending.admitted_count += len(steps)
         assigner.add_load(sites, work)
-        self._virtual_times[study.index] += float(work.sum(axis=0) @ sites) / study.spec.priority
+        # Without queues, studies compete for the links, on which all offers cost the same.
+        cost = float(work.sum(axis=0) @ sites) if assigner.has_queues else len(steps)
+        self._virtual_times[study.index] += cost / study.spec.priority
         return len(steps)
 
     def _compute_work(self, driver: StudyDriver, steps: Steps) -> FloatArray:

@@ -85,10 +85,11 @@ class Assigner:
                 return study.dataset.active_mask
             self._is_reserved |= is_slow
             return None
-        # The margin, and the slow groups of a complete evaluation, may queue one more offer.
+        # The margin may queue one more offer.
         has_room = capable & (spare_counts >= 0)
         sites |= groups.select_earliest(self._predict_finish_times(work, has_room))
-        is_optional = spare_counts >= 0 if steps.is_complete[0] else self._select_idle(demand)
+        has_short_queue = self._loads <= self._slots.counts + 1
+        is_optional = has_short_queue if steps.is_complete[0] else self._select_idle(demand)
         return sites | groups.select_whole(eligible & is_optional & ~self._is_reserved)
 
     def add_load(self, sites: BoolArray, work: FloatArray) -> None:

@@ -41,9 +41,9 @@ def _count_spare_sites(context: SchedulerContext, rows: IntArray) -> IntArray:
 def find_declined(context: SchedulerContext, progress: Progress) -> tuple[IntArray, BoolArray]:
     """Return the rows that fewer than K sites can serve, and whether mostly trainers failed."""
     rows = np.flatnonzero((progress.declined_count > 0) & (context.state.trials.round_id == 0))
-    rows = rows[progress.declined_count[rows] > _count_spare_sites(context, rows)]
+    rows = rows[progress.lost_count[rows] > _count_spare_sites(context, rows)]
     failure_counts = np.count_nonzero(progress.get_statuses(rows) & FAILED, axis=1)
-    return rows, 2 * failure_counts > progress.declined_count[rows]
+    return rows, 2 * failure_counts > progress.lost_count[rows]
 
 
 def find_overdue(

@@ -15,6 +15,8 @@ ENDED = READY | LOST | DECLINED | FAILED
 
 _MAX_QUERY_SIZE = 2048
 _KEPT_QUERY_COUNT = 8
+# A budget that is fully reserved again after this many refunds counts as spent.
+_MAX_REFUND_COUNT = 2
 
 
 class Progress:
@@ -49,6 +51,7 @@ class Progress:
         self._queries: dict[int, tuple[IntArray, BoolArray]] = {}
         self._study_declines: dict[int, IntArray] = {}
         self._reservation_times: dict[int, float] = {}
+        self._refund_counts: dict[int, IntArray] = {}
         self.add_offers()
 
     def __getitem__(self, name: str) -> AnyArray:
@@ -117,8 +120,8 @@ class Progress:
         if sites.any():
             self._statuses &= np.where(sites, MISSED, 255).astype(np.uint8)
             self._count_reports(np.flatnonzero(self.ready_count + self.lost_count))
-        for reasons in self._study_declines.values():
-            reasons[sites] = 0
+        for values in (*self._study_declines.values(), *self._refund_counts.values()):
+            values[sites] = 0
 
     def create_query(self, barrier_index: int) -> IntArray:
         """Return what a barrier asks about: offers, and evaluations that await few sites."""
@@ -150,5 +153,9 @@ class Progress:
         for index, time in list(self._reservation_times.items()):
             if not (self._trials.opened_time <= time).any():
                 reasons = self._study_declines[index]
-                reasons[reasons == DeclineReason.BUDGET_RESERVED.value] = 0
+                is_reserved = reasons == DeclineReason.BUDGET_RESERVED.value
+                counts = self._refund_counts.setdefault(index, np.zeros_like(reasons))
+                counts += is_reserved
+                is_spent = counts[is_reserved] > _MAX_REFUND_COUNT
+                reasons[is_reserved] = is_spent * DeclineReason.BUDGET.value
                 del self._reservation_times[index]

@@ -8,7 +8,7 @@ from blindtune.coordinator.scheduling.groups import Groups
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET, ExposureBalances
-from blindtune.protocol.plan_builder import estimate_release
+from blindtune.protocol.plan_builder import ReleaseEstimate, estimate_release
 from blindtune.schema.arrays import BoolArray, IntArray
 
 # A release is useless if split groups raise its noise by this ratio, and to this part of the range.
@@ -16,11 +16,12 @@ _MAX_NOISE_RATIO, _MAX_MEAN_NOISE = 4.0, 0.1
 
 
 class Serving:
-    """A view of `state` under one roster. It caches the exposure budgets until `clear_balances`."""
+    """A view of `state` under one roster. Its caches last until `clear_balances`."""
 
     def __init__(self, state: CampaignState) -> None:
         self._state = state
         self._balances: dict[str, ExposureBalances] = {}
+        self._estimates: dict[tuple[object, ...], ReleaseEstimate | None] = {}
 
     @cached_property
     def groups(self) -> dict[str, Groups]:
@@ -42,17 +43,19 @@ class Serving:
 
     def clear_balances(self) -> None:
         self._balances.clear()
+        self._estimates.clear()
 
     def can_serve(self, study: Study, sites: BoolArray) -> bool:
         """Return whether `sites` have an affordable cohort whose release would be useful."""
-        terms, groups = study.terms, self.groups[study.terms.dataset]
+        terms, groups, estimates = study.terms, self.groups[study.terms.dataset], self._estimates
         if groups.count_whole(sites) >= groups.minimum_size:
             return True
         noise, balances = terms.total_noise[0], self.get_balances(terms.dataset)
-        estimate = estimate_release(
-            groups.dataset, sites, groups.minimum_size, noise, balances, terms.site_weights
-        )
-        return estimate is not None and (
+        if (key := (terms.dataset, sites.tobytes(), noise, terms.site_weights)) not in estimates:
+            estimates[key] = estimate_release(
+                groups.dataset, sites, groups.minimum_size, noise, balances, terms.site_weights
+            )
+        return (estimate := estimates[key]) is not None and (
             estimate.noise_ratio <= _MAX_NOISE_RATIO or estimate.mean_noise <= _MAX_MEAN_NOISE
         )
 

@@ -28,6 +28,7 @@ class _Batch:
     count: int
     in_flight_count: int
     window_size: float
+    max_size: float
     start_time: float
     seconds: float = 0.0
 
@@ -39,9 +40,11 @@ class Capacity:
         self.size, self.in_flight_count = max(size, _MIN_SIZE), 0
         self._batches: list[tuple[int, _Batch]] = []
 
-    def add_batch(self, key: int, count: int, now: float) -> None:
+    def add_batch(self, key: int, count: int, now: float, recent_count: float = 0.0) -> None:
+        """On a short round trip, few are in flight, so `recent_count` also permits growth."""
         self.in_flight_count += count
-        self._batches.append((key, _Batch(count, self.in_flight_count, self.size, now)))
+        max_size = _MAX_GROWTH * max(self.in_flight_count, recent_count)
+        self._batches.append((key, _Batch(count, self.in_flight_count, self.size, max_size, now)))
 
     def end_batches(
         self, measure_seconds: Callable[[int, float], float | None], base: float, queue: float
@@ -57,7 +60,8 @@ class Capacity:
                 continue
             self.in_flight_count -= batch.count
             if (load := (batch.seconds - base) / queue) <= 1:
-                self.size = max(self.size, batch.in_flight_count / max(load, 1 / _MAX_GROWTH))
+                size = batch.in_flight_count / load if load > 0 else math.inf
+                self.size = max(self.size, min(size, batch.max_size))
             else:
                 size = max(batch.window_size, batch.in_flight_count)
                 self.size = max(size * (base + queue) / batch.seconds, _MIN_SIZE)
@@ -124,4 +128,5 @@ class Window:
         self._recent_rate, self._offer_time = self._recent_rate + offer_count / _PACING_SECONDS, now
         if offer_count:
             self._initial_count -= offer_count
-            self._offers.add_batch(self._barriers.sent_index + 1, offer_count, now)
+            recent_count = self._recent_rate * _PACING_SECONDS / 2
+            self._offers.add_batch(self._barriers.sent_index + 1, offer_count, now, recent_count)
