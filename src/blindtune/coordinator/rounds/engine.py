@@ -183,6 +183,10 @@ class RoundEngine:
         for invited in self._pool_policy.plan_openings(self._list_rounds(*UNPLANNED_PHASES), now):
             self._open_round(invited, now)
 
+    def lacks_shares(self) -> bool:
+        """Return whether a committed round has not got K sites' sealed shares."""
+        return bool(self._list_rounds(Phase.REVEAL))
+
     def find_unfinishable_round_ids(self) -> list[int]:
         """Return the committed rounds that can never be unmasked."""
         return [round_.data.round_id for round_ in self._list_rounds(Phase.UNFINISHABLE)]

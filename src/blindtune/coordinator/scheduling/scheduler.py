@@ -77,7 +77,7 @@ class Scheduler:
             viable = members & (progress.get_statuses(rows) & (ENDED & ~READY) == 0)
             if ((viable.sum(axis=1) >= size) & ((viable & present).sum(axis=1) < size)).any():
                 return True
-        return any(
+        return self._context.engine.lacks_shares() or any(
             can_serve(study, serving) and can_serve(study, present)
             for study in self._context.state.running_studies.values()
             if not (serving := self.progress.get_study_declines(study.index) == 0).all()
