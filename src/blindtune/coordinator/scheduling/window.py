@@ -10,6 +10,10 @@ from blindtune.coordinator.scheduling.progress import Progress
 _MIN_SIZE, _MAX_GROWTH = 64.0, 4.0
 # Before any answer, this many offers leave, and this many releases are assumed to be possible.
 _INITIAL_OFFER_COUNT, _INITIAL_RELEASE_COUNT = 2000, 1500
+# Offers that may wait for the first rounds to show their capacity. Each release takes one away.
+_EARLY_OFFER_COUNT = 8000
+# What even an empty round takes beyond its round trips.
+_ROUND_SECONDS = 0.5
 # Rounds become fewer at a shorter delay, because most of their cost is fixed.
 _QUEUE_SECONDS = 1.0
 # What an offer, each of its settings, and a release cost a link.
@@ -90,8 +94,9 @@ class Window:
         self._offers.end_batches(
             lambda index, _: seconds if index <= barriers.quorum_index else None, base, queue
         )
+        base = 2 * base + _ROUND_SECONDS
         self.plans.end_batches(
-            lambda round_id, time: None if round_id in rounds else now - time, 2 * base, 2 * queue
+            lambda round_id, time: None if round_id in rounds else now - time, base, 2 * queue
         )
 
     def count_free_deadlines(self, now: float) -> tuple[int, int]:
@@ -109,9 +114,9 @@ class Window:
         return max(int(link_count), 0), max(int(round_count), 0)
 
     def count_free_offers(self, now: float) -> int:
-        """Return how many offers may leave. Only a term's first ones may wait for a deadline."""
+        """Return how many offers may leave. Only the first ones may wait for a deadline."""
         state, (link_count, round_count) = self._context.state, self.count_free_deadlines(now)
-        count = min(link_count, round_count + (not state.release_count) * 4 * _INITIAL_OFFER_COUNT)
+        count = min(link_count, round_count + max(_EARLY_OFFER_COUNT - state.release_count, 0))
         count -= int((state.trials.deadline == math.inf).sum())
         count = min(count, int(self._offers.size) - self._offers.in_flight_count)
         return max(count, self._initial_count, 0)
