@@ -8,8 +8,10 @@ import sys
 # A replica echoes it. A connection that has never carried this much would be in slow start when its
 # replica becomes the leader. BBR keeps its estimate of the bandwidth while a connection is idle.
 WARM_UP_FRAME = b"warm-up".ljust(100_000)
+SOCKET_ERRORS = (OSError, ValueError)  # uvloop raises `ValueError` for a closed socket.
 _WARM_UP_ROUND_TRIP_MS = 100
-_TCP_INFO = struct.Struct("52xI12xI")  # Linux's `tcpi_last_data_recv` and `tcpi_rtt`.
+# Linux's `tcpi_retransmits`, `tcpi_last_data_recv` and `tcpi_rtt`.
+_TCP_INFO = struct.Struct("=2xB49xI12xI")
 _TCP_RTO_MAX_MS = 44  # Since Linux 6.15.
 _MIN_RETRANSMISSION_LIMIT_MS = 2000
 _RETRANSMISSION_LIMIT_ROUND_TRIPS = 3
@@ -22,12 +24,17 @@ def _read_tcp_info(tcp_socket: socket.socket) -> tuple[int, ...]:
 
 
 def _get_round_trip_ms(tcp_socket: socket.socket) -> float:
-    return _read_tcp_info(tcp_socket)[1] / 1000
+    return _read_tcp_info(tcp_socket)[2] / 1000
 
 
 def get_silent_seconds(tcp_socket: socket.socket) -> float:
     """Return the time since the last byte arrived, which may belong to an incomplete frame."""
-    return _read_tcp_info(tcp_socket)[0] / 1000
+    return _read_tcp_info(tcp_socket)[1] / 1000
+
+
+def is_retransmitting(tcp_socket: socket.socket) -> bool:
+    """Return whether sent data has timed out, and is still unacknowledged."""
+    return sys.platform == "linux" and _read_tcp_info(tcp_socket)[0] > 0
 
 
 def needs_warm_up(tcp_socket: socket.socket) -> bool:
@@ -40,10 +47,10 @@ def configure_connection(tcp_socket: socket.socket) -> None:
     if sys.platform != "linux":
         return
     # CUBIC restarts from ten packets after each pause between rounds, and slows at every loss.
-    with contextlib.suppress(OSError):
+    with contextlib.suppress(*SOCKET_ERRORS):
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
     # TCP takes an outage for one long round trip, and would then wait as long to retransmit.
-    with contextlib.suppress(OSError):
+    with contextlib.suppress(*SOCKET_ERRORS):
         limit_ms = round(_RETRANSMISSION_LIMIT_ROUND_TRIPS * _get_round_trip_ms(tcp_socket))
         limit_ms = max(limit_ms, _MIN_RETRANSMISSION_LIMIT_MS)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, _TCP_RTO_MAX_MS, limit_ms)

@@ -191,7 +191,8 @@ async def test_a_worker_verifies_a_submission_for_its_own_site_and_plan(running,
 
 
 async def test_a_silent_site_is_pinged_repeatedly():
-    connection = SiteConnection(mock.Mock(), mock.Mock())
+    transport = mock.Mock(**{"get_extra_info.return_value.getsockopt.return_value": bytes(72)})
+    connection = SiteConnection(mock.Mock(), transport)
     with mock.patch.object(connection, "enqueue_frame") as enqueue_frame:
         while connection.is_responsive:
             connection.advance_tick(0.0)

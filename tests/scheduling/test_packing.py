@@ -67,7 +67,7 @@ def test_every_evaluation_gets_a_round_however_few_there_are():
 
 
 def test_an_evaluation_that_may_expire_before_the_commit_gets_another_round():
-    assert list_rounds([4] * 3, remaining_seconds=[1.6, 2.5, 3.0]) == [[1, 2], [0]]
+    assert list_rounds([4] * 3, remaining_seconds=[1.6, 2.5, 3.0]) == [[0], [1, 2]]
 
 
 def test_a_full_round_leaves_the_latest_deadlines_to_another():

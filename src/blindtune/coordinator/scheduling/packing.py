@@ -45,9 +45,10 @@ def pack_rounds(
     round only with those of a similar margin and, if they are urgent, only with identical ones.
     """
     rounds = [positions[np.argsort(due.remaining_seconds[positions], kind="stable")]]
+    urgencies = due.is_last_attempt.astype(int) + (due.remaining_seconds < round_seconds)
     for keys in _list_keys(due, positions, round_seconds):
         rounds = _divide_rounds(rounds, keys, round_limit)
-        rounds.sort(key=lambda members: (not due.is_last_attempt[members].any(), -len(members)))
+        rounds.sort(key=lambda members: (-urgencies[members].max(initial=0), -len(members)))
     return [
         np.sort(members[start : start + MAX_PLAN_EVALUATIONS])
         for members in rounds

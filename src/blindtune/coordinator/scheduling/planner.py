@@ -76,7 +76,7 @@ class RoundPlanner:
         round_seconds = 2 * sites.barriers.round_trip + QUEUE_SECONDS
         if (due.remaining_seconds[positions] < 2 * round_seconds).any():  # No time to prepare more.
             round_limit = min(round_limit, max(engine.count_prepared_rounds(), _BURST_RANGE[0]))
-        rounds = pack_rounds(due, positions, round_limit, round_seconds)
+        rounds = pack_rounds(due, positions, round_limit, 1.5 * round_seconds)
         for count, positions in enumerate(rounds):
             prepared = engine.get_next_round()
             if not prepared or not self._start_round(groups, prepared, due, positions, now):

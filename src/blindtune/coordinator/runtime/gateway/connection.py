@@ -1,12 +1,13 @@
 """One site's WebSocket in a gateway worker: its queue of outgoing frames, and its liveness."""
 
 import asyncio
+import contextlib
 from collections import deque
 
 from aiohttp import WSMsgType, web
 
 from blindtune.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES
-from blindtune.tcp import get_silent_seconds
+from blindtune.tcp import SOCKET_ERRORS, get_silent_seconds, is_retransmitting
 
 # A site that falls this far behind on its link is disconnected. Its `Sync` is much smaller.
 MAX_QUEUE_SECONDS = 30.0
@@ -18,6 +19,8 @@ _IDLE_TICKS = 10
 _PING_TICKS = range(_IDLE_TICKS, 80, 2)
 _MIN_PONG_TIMEOUT_TICKS = 5
 _PONG_TIMEOUT_ROUND_TRIPS = 2
+# After an outage, a retransmission is acknowledged within this time from the site's first frame.
+_ONE_WAY_TIMEOUT_TICKS = 12
 _CLOSE_TIMEOUT_SECONDS = 5.0
 
 
@@ -25,7 +28,8 @@ class SiteConnection:
     """Queues outgoing frames, so that a slow site never blocks the others.
 
     Attributes:
-        is_responsive: As of the last tick, no ping has timed out since the site's last frame.
+        is_responsive: As of the last tick, no ping has timed out since the site's last frame, and
+            the link carries data in both directions.
     """
 
     def __init__(self, websocket: web.WebSocketResponse, transport: asyncio.Transport) -> None:
@@ -36,7 +40,7 @@ class SiteConnection:
         self._frames: deque[tuple[float, bytes, WSMsgType]] = deque()
         self._queued_bytes = 0
         self._has_frames = asyncio.Event()
-        self._silent_ticks = self._round_trip_ticks = 0
+        self._silent_ticks = self._round_trip_ticks = self._one_way_ticks = 0
 
     def enqueue_frame(self, frame: bytes, now: float, opcode: WSMsgType = WSMsgType.BINARY) -> None:
         """Queue a frame, or abort the connection if the site is too far behind."""
@@ -65,7 +69,7 @@ class SiteConnection:
         """Return whether any byte arrived within the last tick."""
         try:
             return get_silent_seconds(self._socket) < TICK_SECONDS
-        except OSError:  # It has just been closed.
+        except SOCKET_ERRORS:  # It has just been closed.
             return False
 
     def advance_tick(self, now: float) -> bool:
@@ -75,6 +79,11 @@ class SiteConnection:
             self.enqueue_frame(b"", now, WSMsgType.PING)
         was_responsive = self.is_responsive
         self.is_responsive = self._silent_ticks < _IDLE_TICKS + self._timeout_ticks
+        with contextlib.suppress(*SOCKET_ERRORS):
+            has_received = self._one_way_ticks or self._silent_ticks == 1
+            is_one_way = has_received and is_retransmitting(self._socket)
+            self._one_way_ticks = self._one_way_ticks + 1 if is_one_way else 0
+        self.is_responsive &= self._one_way_ticks < _ONE_WAY_TIMEOUT_TICKS
         return self.is_responsive != was_responsive
 
     @property
