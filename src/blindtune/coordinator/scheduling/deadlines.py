@@ -3,7 +3,7 @@
 import numpy as np
 
 from blindtune.coordinator.scheduling.context import SchedulerContext
-from blindtune.coordinator.scheduling.progress import FAILED, READY, STARTED, Progress
+from blindtune.coordinator.scheduling.progress import FAILED, LOST, READY, STARTED, Progress
 from blindtune.protocol import records
 from blindtune.schema.arrays import BoolArray, IntArray
 
@@ -42,6 +42,10 @@ def find_declined(context: SchedulerContext, progress: Progress) -> tuple[IntArr
     """Return the rows that fewer than K sites can serve, and whether mostly trainers failed."""
     rows = np.flatnonzero((progress.declined_count > 0) & (context.state.trials.round_id == 0))
     rows = rows[progress.lost_count[rows] > _count_spare_sites(context, rows)]
+    # A site that lost its training to a reassignment can be assigned again.
+    is_assigned = context.unpack_sites(context.state.trials.assigned[rows])
+    revoked_counts = ((progress.get_statuses(rows) & LOST > 0) & ~is_assigned).sum(axis=1)
+    rows = rows[progress.lost_count[rows] - revoked_counts > _count_spare_sites(context, rows)]
     failure_counts = np.count_nonzero(progress.get_statuses(rows) & FAILED, axis=1)
     return rows, 2 * failure_counts > progress.lost_count[rows]
 

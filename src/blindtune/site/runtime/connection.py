@@ -25,7 +25,7 @@ from blindtune.site.runtime.network_errors import (
     DisplacedError,
     describe_network_error,
 )
-from blindtune.tcp import WARM_UP_FRAME, configure_connection, needs_warm_up
+from blindtune.tcp import SOCKET_ERRORS, WARM_UP_FRAME, configure_connection, needs_warm_up
 
 logger = logging.getLogger(__name__)
 
@@ -262,8 +262,9 @@ class ReplicaConnection:
         await asyncio.sleep(seconds * (0.25 + 0.75 * random.random()))
         is_cold = self.bytes_sent < initial_byte_count + len(WARM_UP_FRAME)
         tcp_socket = websocket.get_extra_info("socket")
-        if is_cold and tcp_socket and needs_warm_up(tcp_socket):
-            outbox.put_payload(WARM_UP_FRAME)
+        with contextlib.suppress(*SOCKET_ERRORS):
+            if is_cold and tcp_socket and needs_warm_up(tcp_socket):
+                outbox.put_payload(WARM_UP_FRAME)
         await asyncio.Event().wait()
 
     async def _receive_payloads(self, websocket: aiohttp.ClientWebSocketResponse) -> None:
