@@ -63,3 +63,20 @@ initial pace and a round interval of 0.43 s.
 Over the whole run, 3.7% of the releases take more than 6 s. A plan that was not committed when its leader failed is released 5.5 s
 after the failure: 0.6 s for the election, 2.6 s for the handshake and a preparation, and 2.3 s for the round. Handing prepared rounds
 to the next leader would save the preparation, but every round's shares would have to be replicated (not built).
+
+## Faults that whole runs found
+
+| Fault | Fix | Evidence |
+|---|---|---|
+| Without slot limits, a study with long epochs opened nothing for 7 to 10 s at the start | Such studies share offers, not work | 2 of 3 runs had stalls, then 0 of 3 |
+| The window closed after the first, tiny release, and counted a round's fixed cost as a queue | The early offers shrink with each release, and a round has 0.5 s | Real TCP: 1,623 releases a second, then 1,867 |
+| On a round trip of 100 ms, too few offers were in flight for the window to grow | Recent offers count too | Nothing opened for 24 s |
+| Sites with nearly spent budgets each reserved them for other offers, for ever | A third reservation counts as a spent budget | `budget_exhaustion.toml` ends at 209 s |
+| Expiring evaluations queued behind a large round | Their round goes first | `short_deadline_cuts.toml`: 88, 468 and 1,620 unexcused, then 0, 0 and 26 |
+| A leader kept K sites of which one refused the work | It then hands over to a replica with more sites | 6 of 8,000 seeds |
+
+The first four together, in three alternating pairs of the reference campaign's first 50 s on idle cores: 108,000 to 114,000 releases
+before and 109,000 to 120,000 after, with a p99 latency of 4.4 to 4.7 s before and 4.6 to 4.8 s after.
+
+Rules 7 and 8 conflict at a campaign's start: offers wait for their deadlines until the first rounds have ended. If those take longer
+than the checker's reaction time, it reports a stall. No training waits.
