@@ -10,31 +10,33 @@ import sys
 WARM_UP_FRAME = b"warm-up".ljust(100_000)
 SOCKET_ERRORS = (OSError, ValueError)  # uvloop raises `ValueError` for a closed socket.
 _WARM_UP_ROUND_TRIP_MS = 100
-# Linux's `tcpi_retransmits`, `tcpi_last_data_recv` and `tcpi_rtt`.
-_TCP_INFO = struct.Struct("=2xB49xI12xI")
+# Linux's `tcp_info`: retransmits, unacked, last_data_recv, rtt and, since 4.6, notsent_bytes.
+_TCP_INFO = struct.Struct("=2xB21xI24xI12xI72xI")
 _TCP_RTO_MAX_MS = 44  # Since Linux 6.15.
 _MIN_RETRANSMISSION_LIMIT_MS = 2000
 _RETRANSMISSION_LIMIT_ROUND_TRIPS = 3
 
 
 def _read_tcp_info(tcp_socket: socket.socket) -> tuple[int, ...]:
-    return _TCP_INFO.unpack(
-        tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
-    )
+    data = tcp_socket.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size)
+    return _TCP_INFO.unpack(data.ljust(_TCP_INFO.size, b"\0"))
 
 
 def _get_round_trip_ms(tcp_socket: socket.socket) -> float:
-    return _read_tcp_info(tcp_socket)[2] / 1000
+    return _read_tcp_info(tcp_socket)[3] / 1000
 
 
 def get_silent_seconds(tcp_socket: socket.socket) -> float:
     """Return the time since the last byte arrived, which may belong to an incomplete frame."""
-    return _read_tcp_info(tcp_socket)[1] / 1000
+    return _read_tcp_info(tcp_socket)[2] / 1000
 
 
-def is_retransmitting(tcp_socket: socket.socket) -> bool:
-    """Return whether sent data has timed out, and is still unacknowledged."""
-    return sys.platform == "linux" and _read_tcp_info(tcp_socket)[0] > 0
+def is_send_blocked(tcp_socket: socket.socket) -> bool:
+    """Return whether sent data has timed out, or this host sends none, as behind a firewall."""
+    if sys.platform != "linux":
+        return False
+    retransmission_count, in_flight_count, _, _, unsent_bytes = _read_tcp_info(tcp_socket)
+    return retransmission_count > 0 or (unsent_bytes > 0 and not in_flight_count)
 
 
 def needs_warm_up(tcp_socket: socket.socket) -> bool:

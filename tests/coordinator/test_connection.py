@@ -17,7 +17,7 @@ def test_a_socket_that_uvloop_has_closed_raises_no_error():
             address = server.sockets[0].getsockname()
             transport, _ = await loop.create_connection(asyncio.Protocol, *address)
             connection = SiteConnection(Mock(), transport)
-            assert not tcp.is_retransmitting(transport.get_extra_info("socket"))
+            assert not tcp.is_send_blocked(transport.get_extra_info("socket"))
             transport.abort()
             await asyncio.sleep(0.01)
             assert not connection.has_recent_bytes()
@@ -27,8 +27,8 @@ def test_a_socket_that_uvloop_has_closed_raises_no_error():
 
 
 def test_a_site_that_sends_but_acknowledges_nothing_is_unresponsive(monkeypatch):
-    is_retransmitting = Mock(side_effect=[True] * 12 + [False])
-    monkeypatch.setattr(connection_module, "is_retransmitting", is_retransmitting)
+    is_send_blocked = Mock(side_effect=[True] * 12 + [False])
+    monkeypatch.setattr(connection_module, "is_send_blocked", is_send_blocked)
     connection, states = SiteConnection(Mock(), Mock()), []
     for _ in range(13):
         connection.record_frame()

@@ -50,6 +50,7 @@ def test_seeds_replay_exactly_under_any_hash_seed():
     [
         pytest.param(1000097, id="a renumbered offer lacks K sites"),
         pytest.param(1004460, id="a declining site is one of the leader's K"),
+        pytest.param(3405398, id="a confirmation fails, and the budget ends one trial early"),
     ],
 )
 def test_a_rare_schedule_keeps_the_promises(seed):

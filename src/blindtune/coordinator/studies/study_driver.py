@@ -183,7 +183,7 @@ class StudyDriver:
         if missing_count > 0 and self._get_time_fraction(now) >= 1:
             return Ending(EndReason.MAX_SECONDS)
         if reason == EndReason.STUDY_BUDGET:
-            if missing_count > study.trials.has_failed.sum():
+            if missing_count > study.trials.has_failed[~study.trials.is_confirmation].sum():
                 return Ending(reason, "abandoned trials have used up the study's budget_fraction")
         elif reason and missing_count > 0:
             return Ending(reason)

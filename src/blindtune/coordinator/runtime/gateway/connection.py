@@ -7,7 +7,7 @@ from collections import deque
 from aiohttp import WSMsgType, web
 
 from blindtune.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES
-from blindtune.tcp import SOCKET_ERRORS, get_silent_seconds, is_retransmitting
+from blindtune.tcp import SOCKET_ERRORS, get_silent_seconds, is_send_blocked
 
 # A site that falls this far behind on its link is disconnected. Its `Sync` is much smaller.
 MAX_QUEUE_SECONDS = 30.0
@@ -81,7 +81,7 @@ class SiteConnection:
         self.is_responsive = self._silent_ticks < _IDLE_TICKS + self._timeout_ticks
         with contextlib.suppress(*SOCKET_ERRORS):
             has_received = self._one_way_ticks or self._silent_ticks == 1
-            is_one_way = has_received and is_retransmitting(self._socket)
+            is_one_way = has_received and is_send_blocked(self._socket)
             self._one_way_ticks = self._one_way_ticks + 1 if is_one_way else 0
         self.is_responsive &= self._one_way_ticks < _ONE_WAY_TIMEOUT_TICKS
         return self.is_responsive != was_responsive
