@@ -10,8 +10,8 @@ import sys
 WARM_UP_FRAME = b"warm-up".ljust(100_000)
 SOCKET_ERRORS = (OSError, ValueError)  # uvloop raises `ValueError` for a closed socket.
 _WARM_UP_ROUND_TRIP_MS = 100
-# Linux's `tcp_info`: retransmits, unacked, last_data_recv, rtt and, since 4.6, notsent_bytes.
-_TCP_INFO = struct.Struct("=2xB21xI24xI12xI72xI")
+# Linux's `tcp_info`: unacked, last_data_recv, rtt, bytes_acked and, since 4.6, notsent_bytes.
+_TCP_INFO = struct.Struct("=24xI24xI12xI48xQ16xI")
 _TCP_RTO_MAX_MS = 44  # Since Linux 6.15.
 _MIN_RETRANSMISSION_LIMIT_MS = 2000
 _RETRANSMISSION_LIMIT_ROUND_TRIPS = 3
@@ -23,20 +23,20 @@ def _read_tcp_info(tcp_socket: socket.socket) -> tuple[int, ...]:
 
 
 def _get_round_trip_ms(tcp_socket: socket.socket) -> float:
-    return _read_tcp_info(tcp_socket)[3] / 1000
+    return _read_tcp_info(tcp_socket)[2] / 1000
 
 
 def get_silent_seconds(tcp_socket: socket.socket) -> float:
     """Return the time since the last byte arrived, which may belong to an incomplete frame."""
-    return _read_tcp_info(tcp_socket)[2] / 1000
+    return _read_tcp_info(tcp_socket)[1] / 1000
 
 
-def is_send_blocked(tcp_socket: socket.socket) -> bool:
-    """Return whether sent data has timed out, or this host sends none, as behind a firewall."""
+def get_unacknowledged_offset(tcp_socket: socket.socket) -> int | None:
+    """Return the stream offset of the first written byte that awaits acknowledgement, if any."""
     if sys.platform != "linux":
-        return False
-    retransmission_count, in_flight_count, _, _, unsent_bytes = _read_tcp_info(tcp_socket)
-    return retransmission_count > 0 or (unsent_bytes > 0 and not in_flight_count)
+        return None
+    in_flight_count, _, _, acknowledged_bytes, unsent_bytes = _read_tcp_info(tcp_socket)
+    return acknowledged_bytes if in_flight_count or unsent_bytes else None
 
 
 def needs_warm_up(tcp_socket: socket.socket) -> bool:

@@ -17,7 +17,7 @@ def test_a_socket_that_uvloop_has_closed_raises_no_error():
             address = server.sockets[0].getsockname()
             transport, _ = await loop.create_connection(asyncio.Protocol, *address)
             connection = SiteConnection(Mock(), transport)
-            assert not tcp.is_send_blocked(transport.get_extra_info("socket"))
+            assert tcp.get_unacknowledged_offset(transport.get_extra_info("socket")) is None
             transport.abort()
             await asyncio.sleep(0.01)
             assert not connection.has_recent_bytes()
@@ -27,11 +27,11 @@ def test_a_socket_that_uvloop_has_closed_raises_no_error():
 
 
 def test_a_site_that_sends_but_acknowledges_nothing_is_unresponsive(monkeypatch):
-    is_send_blocked = Mock(side_effect=[True] * 12 + [False])
-    monkeypatch.setattr(connection_module, "is_send_blocked", is_send_blocked)
+    get_offset = Mock(side_effect=[100] * 13 + [200])
+    monkeypatch.setattr(connection_module, "get_unacknowledged_offset", get_offset)
     connection, states = SiteConnection(Mock(), Mock()), []
-    for _ in range(13):
+    for _ in range(14):
         connection.record_frame()
         connection.advance_tick(0.0)
         states.append(connection.is_responsive)
-    assert states == [True] * 11 + [False, True]
+    assert states == [True] * 12 + [False, True]

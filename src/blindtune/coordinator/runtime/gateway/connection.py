@@ -7,7 +7,7 @@ from collections import deque
 from aiohttp import WSMsgType, web
 
 from blindtune.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES
-from blindtune.tcp import SOCKET_ERRORS, get_silent_seconds, is_send_blocked
+from blindtune.tcp import SOCKET_ERRORS, get_silent_seconds, get_unacknowledged_offset
 
 # A site that falls this far behind on its link is disconnected. Its `Sync` is much smaller.
 MAX_QUEUE_SECONDS = 30.0
@@ -41,6 +41,7 @@ class SiteConnection:
         self._queued_bytes = 0
         self._has_frames = asyncio.Event()
         self._silent_ticks = self._round_trip_ticks = self._one_way_ticks = 0
+        self._offset: int | None = None
 
     def enqueue_frame(self, frame: bytes, now: float, opcode: WSMsgType = WSMsgType.BINARY) -> None:
         """Queue a frame, or abort the connection if the site is too far behind."""
@@ -80,8 +81,9 @@ class SiteConnection:
         was_responsive = self.is_responsive
         self.is_responsive = self._silent_ticks < _IDLE_TICKS + self._timeout_ticks
         with contextlib.suppress(*SOCKET_ERRORS):
-            has_received = self._one_way_ticks or self._silent_ticks == 1
-            is_one_way = has_received and is_send_blocked(self._socket)
+            previous_offset, self._offset = self._offset, get_unacknowledged_offset(self._socket)
+            is_blocked = self._offset is not None and self._offset == previous_offset
+            is_one_way = is_blocked and self._silent_ticks < _IDLE_TICKS
             self._one_way_ticks = self._one_way_ticks + 1 if is_one_way else 0
         self.is_responsive &= self._one_way_ticks < _ONE_WAY_TIMEOUT_TICKS
         return self.is_responsive != was_responsive
