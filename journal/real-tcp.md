@@ -65,3 +65,77 @@ still changing, so only the first three rows ran the same code.
 | The leader is powered off | 0 | |
 | The sites' packets to the leader are lost; it resigns after 4.1 s | 0 | |
 | All disks stall for 300 of every 400 ms | 0 | |
+
+## Repeated runs
+
+Separate virtual machines with 8 cores each: three for the replicas, and 4 for the sites (10 or 11 for capacity and 1,000 sites). Their speeds can differ by a factor of 2.
+Every run ended at a time limit. Unless stated otherwise, nothing was abandoned, and the checker found no violation.
+
+### Rates
+
+Releases a second from 10 to 60 s. Capacity is `capacity.toml` on the shaper, with `concurrent_trials = 800` and `trial_count = 10000`.
+
+| Case | `13c03f7` | `b809ae7` | Seeds, in order | Goal |
+|---|---|---|---|---|
+| `consortium.toml` on the shaper | 1,900 | 2,178, 1,962, 2,046 | 7111 to 7114 | |
+| Over real TCP | 1,623 | 1,867, 1,712, 1,735 | The same | Within 10%: **missed**, 13 to 15% less |
+| With 2% loss | | 770, 840, 747, 977 | 7141 to 7144 | 500: met |
+| Capacity | 4,674 | 4,769, 4,892, 4,658 | 7121 to 7124 | 5,000: **missed** |
+| Capacity, from 20 s | 5,202 | 5,238, 5,244, 4,968 | The same | Met in two of three |
+
+At `13c03f7`, the window's initial allowance ended with the first release, which held 2 or 3 evaluations. Offers then stopped until large rounds had ended. `b809ae7` shrinks the
+allowance gradually, and allows each round 0.5 s more. The two changes were not measured separately. Capacity still needs 20 s to reach its peak.
+
+Over real TCP all 16,000 evaluations are open too, but the median release latency is 3.5 s instead of 2.7 s.
+
+After the kill of a follower that ran searches, no study went longer than 1.2, 2.3 and 1.9 s without opening an evaluation (`b809ae7`, the shaper). Before the kill, that
+figure was 1.1 to 2.2 s.
+
+### 1,000 sites
+
+One run of `thousand_sites.toml` on the shaper (`13c03f7`, seed 7131), with the leader killed at 280 s and 80,000 evaluations open.
+
+| Figure | Result | Goal |
+|---|---|---|
+| Release latency before the kill; p50, p99 | 4.9 s, 33 s | 8 s at p99: **missed** |
+| Over the whole run | 5.0 s, 89 s | **Missed** |
+| The leader's thread, in its busiest 10 s | 50%; 58% for the new leader | 60% |
+| From the kill to a release in the log; at the sites | 3.4 s; 4.7 s | 6 s, met only because a round was already committed |
+| To the release of a new plan | 10.2 s | |
+
+Rounds were regular: one every 3.25 s, each about 2.6 s long. The tail consists mostly of one-epoch evaluations that are about 200 s old. The likely cause, not confirmed by an experiment, is
+the wait of half a training time for stragglers that then miss the cohort. A new leader starts that wait again, and p99 was 148 s between 320 and 340 s.
+
+### Faults
+
+`consortium.toml` over real TCP with default deadlines, and `trial_count = 15000` to keep the load full. A run has up to six faults, at least 22 s apart. Leader faults last 15 s. The five long runs
+are seeds 7101 (`13c03f7`), 7103 (`b809ae7`), 7104 and 7105 (`b6ad8fb`), and 7106 (`69b5fe5`). No fault of this table abandoned anything. Times are from the log.
+
+| Fault | Count | Seconds to the next release | To the release of a new plan |
+|---|---|---|---|
+| The leader is killed | 5 | 2.1 to 2.8 | 5.8 to 7.4 |
+| Paused | 5 | 2.1 to 3.2 | 5.7 to 8.0 |
+| Powered off: killed, with its packets dropped; unsynced writes survive | 5 | 2.0 to 3.0 | 5.7 to 7.7 |
+| It receives no packets | 1 | 2.8 | 6.7 |
+| It receives none from the sites | 1 | 3.8 | 7.5 |
+| A 4 s outage of all sites, three of them at `7f42aa6` | 8 | 6.4 to 7.1 | 9.2 to 10.1 |
+| All disks stall for 300 of every 400 ms | 5 | Gaps of up to 2.5 | |
+
+### The sites receive nothing from the leader
+
+This cut violated P4. The sites keep sending reports, and the gateway took any frame as proof that a site was reachable. The leader's firewall and the network can each drop the packets,
+and TCP shows the two differently. With the firewall, a socket had no retransmission and no unacknowledged segment, only a growing count of unsent bytes.
+
+| Commit | What marks a link as one-way | Dropped by | Seeds | Seconds until the leader resigns | Abandoned |
+|---|---|---|---|---|---|
+| `b809ae7` | Nothing | Firewall | 7102, 7151 | Never; 11.9 | 1,628; 3,814 |
+| `b6ad8fb` | `tcpi_retransmits` | Firewall | 7104, 7105 | 11.9; 10.7 | 1; 0 |
+| `69b5fe5` | The same | Network | 7106, 7152 | 8.9; 10.4 | 0; 14 |
+| `7f42aa6` | Also unsent bytes with nothing in flight | Firewall | 7153 to 7155 | 3.9; 4.0; 4.2 | 0 |
+| `1db7a1e` | `tcpi_bytes_acked` stops advancing: **adopted** | Network | 7161, 7162 | 4.5; 4.2 | 0 |
+| | | Firewall | 7161 | 4.5 | 0 |
+
+`tcpi_retransmits` probably rises late because new data restarts the tail loss probe's timer. The drop in the network was emulated by rewriting the packets' destination port.
+
+Two runs have only the coordinator's own count, and no checked report. The traces of seed 7102 were lost to a full disk. Seed 7161, which also had a 4 s outage, was stopped early, and its last count is
+from 17 s after its second cut began. The rates, 2% loss and the other faults were not repeated at `1db7a1e`.
