@@ -402,3 +402,27 @@ Nothing was abandoned, and no promise was violated. 3,000 releases a second need
 
 On an uncontended host, `capacity` at `cfc26fe` sustained 2,120 and 2,139 releases a second on seeds 702 and 703, with a p99 of
 6.5 and 5.6 s. That is a quarter below the 2,819 of `213584c`, which waited for no silent site.
+
+## Held-out objectives: 0.3.0 against `d339344` and `cf0e848`
+
+    blindtune simulate scenarios/benchmarks/held_out_k160.toml --seed 721 --output-directory output/run
+    python -m benchmarks.score_run scenarios/benchmarks/held_out_k160.toml output/run
+
+The four objectives were written without reading the search. One run of `d339344` (seed 700, 180 s) showed that the target, a regret of 0.02,
+is reachable: 127 s, 33 of 40 studies. The best of 5,000 random configurations has a regret of 0.06 to 0.09. Nothing was changed afterwards.
+All runs have `time_limit_seconds = 240`. *Target* is the median time from which a study stays within it, and *stay* counts those studies.
+*Slowest tenth* is the share of the releases that contain such a site. No run abandoned an evaluation or violated a promise.
+
+K = 160 on one machine, alternating:
+
+| Commit | Seed | Target, s | Stay | Regret 0.04, s | Final regret, median | Geometric | Duration, s | Intervals that cover | Width | Slowest tenth |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `d339344` | 721 | 94.0 | 36 | 29.4 | 0.0143 | 0.0079 | limit, 38 ended | 35 | 0.0080 | 77.0% |
+| `00bef21` | 721 | 66.4 | 37 | 25.7 | 0.0124 | 0.0064 | 195 | 39 | 0.0048 | 74.3% |
+| `d339344` | 722 | 169.3 | 32 | 32.8 | 0.0173 | 0.0083 | limit, 6 ended | 27 | 0.0078 | 78.4% |
+| `00bef21` | 722 | 96.4 | 35 | 29.2 | 0.0118 | 0.0085 | 239 | 35 | 0.0053 | 74.3% |
+| `d339344` | 723 | 105.9 | 35 | 25.6 | 0.0162 | 0.0096 | limit, 26 ended | 35 | 0.0081 | 78.5% |
+| `00bef21` | 723 | 88.9 | 35 | 26.5 | 0.0169 | 0.0065 | 221 | 37 | 0.0048 | 76.1% |
+
+Two things favour `00bef21` here. The limit cut off the last trials or the confirmations of `d339344`. And its virtual cores waited for their host for
+268, 1,690 and 962 s, beside 5,000 s of CPU time, against 27 to 80 s beside 3,800 s.
