@@ -426,3 +426,65 @@ K = 160 on one machine, alternating:
 
 Two things favour `00bef21` here. The limit cut off the last trials or the confirmations of `d339344`. And its virtual cores waited for their host for
 268, 1,690 and 962 s, beside 5,000 s of CPU time, against 27 to 80 s beside 3,800 s.
+
+On six machines of 8 cores, three for the replicas and three for the sites:
+
+| K | Commit | Seeds | Target, s | Stay | Final regret, median | Geometric | Duration, s | Intervals that cover | Slowest tenth, % |
+|---|---|---|---|---|---|---|---|---|---|
+| 160 | `cf0e848` | 721, 722 | 112, 131 | 35, 34 | 0.0158, 0.0180 | 0.0067, 0.0090 | 194, 184 | 21, 23 | 65, 67 |
+| 160 | `b809ae7` | 721, 722 | 64, 93 | 36, 39 | 0.0169, 0.0147 | 0.0080, 0.0091 | 200, 219 | 38, 36 | 73, 75 |
+| 60 | `cf0e848` | 731 to 733 | 91, 110, 98 | 33, 32, 32 | 0.0184, 0.0186, 0.0185 | 0.0086, 0.0099, 0.0091 | 158, 153, 146 | 13, 11, 16 | 43, 42, 43 |
+| 60 | `d339344` | 731 to 733 | 121, 86, 102 | 36, 36, 38 | 0.0088, 0.0118, 0.0085 | 0.0080, 0.0082, 0.0058 | 226, 207, 222 | 35, 36, 38 | 75, 76, 76 |
+| 60 | `00bef21` | 731, 732 | 89, 67 | 34, 35 | 0.0107, 0.0095 | 0.0064, 0.0081 | 199, 179 | 39, 36 | 74, 72 |
+| 60 | `b809ae7` | 733 | 130 | 34 | 0.0192 | 0.0145 | 218 | 37 | 60 |
+
+**The goal, 0.4 of the time of `d339344`, is missed:** the pairs' ratios are 0.57 to 0.84 for `00bef21`, and 1.28 for the one of `b809ae7`.
+In that run the rate fell from 2,600 to 670 releases/s for a while. The next one, K = 60 with seed 731, finished only 93,600 of 200,000 trials in 236 s.
+It has no report, because a replica's machine was lost, which also prevented seed 732 and the third pair for K = 160. Whether these two slow
+runs come from that machine or from the commits after `00bef21` is not known.
+
+## Few slots, with real processes on one machine
+
+    blindtune simulate scenarios/scarce_slots.toml --seed 711 --output-directory output/run
+
+Seeds 711 to 713, each on its own machine. Nothing was abandoned, and no promise was violated.
+
+| Scenario | Commit | Cores | Useful slot time, % | Evaluations/h | Duration, s | Studies within 0.05 | Median regret |
+|---|---|---|---|---|---|---|---|
+| `scarce_slots_eight_studies` | `4903947` | 4 | 63.5, 64.4, 64.3 | 5,116, 5,250, 4,565 | 502, 485, 558 | 5, 2, 4 | 0.047, 0.062, 0.052 |
+| | `b809ae7` | 8 | 69.3, 65.9, 67.5 | 5,608, 5,139, 5,132 | 454, 492, 493 | 4, 3, 5 | 0.050, 0.061, 0.040 |
+| `single_slots_eight_studies` | `4903947` | 2 | 52.4, 47.8, 50.7 | 1,825, 1,715, 1,703 | 1,391, 1,497, 1,507 | 1, 0, 2 | 0.067, 0.094, 0.088 |
+| `scarce_slots` | `cf0e848` | 4 | not reported | 1,571, 1,707, 1,429 | 413, 380, 453 | 1, 1, 0 | 0.072, 0.059, 0.079 |
+| | `4903947` | 4 | 60.6, 59.3, 59.5 | 2,876, 3,164, 2,788 | 253, 232, 269 | 1, 1, 1 | 0.050, 0.056, 0.045 |
+| | `b809ae7` | 8 | 64.6, 65.6, 62.4 | 3,386, 3,567, 2,948 | 217, 204, 247 | 1, 0, 1 | 0.055, 0.055, 0.054 |
+
+The goal of 60% is met with 2 slots and **missed with 1**. There, each run had three stalls of 13 to 95 s, after 1,000 s.
+In `scarce_slots` too few studies reach the target for a median. Those that did took 369 and 237 s at `cf0e848`, 245, 130 and 115 s at `4903947`,
+and 133 and 92 s at `b809ae7`.
+
+## The reference campaign: `d339344` and `b6ad8fb`
+
+Seeds 751 to 753, alternating on one machine. `d339344` was stopped at 120 s, before any study ended, so its figures cover only that time.
+
+| Figure | Goal | `d339344`, 120 s | `b6ad8fb` |
+|---|---|---|---|
+| Promise violations | 0 | 1, 1, 1 | 0, 0, **1** |
+| Abandoned | 0 | 37, 26, 123 | 0, 0, **1,080** |
+| Intervals that cover | 33 | 40, 37, 40 | 40, 37, 38 |
+| Exposure spent, % | 5 | 2.7, 2.9, 2.2 | 0.3, 0.4, 1.2 |
+| Studies that stay within the target | 36 | 35, 39, 29 | 36, 40, 39 |
+| Time to target, s | 35 | 80.1, 68.6, 74.6 | **36.7**, **41.1**, 29.8 |
+| Time to a study's end, s | 160 | | **182**, **236**, **200** |
+| Latency p99 before the faults, s | 4 | 4.9, 4.9, 6.7 | **4.7**, **8.0**, **5.2** |
+| Latency p99, s | 6 | 10.4, 9.8, 8.1 | **7.7**, **8.7**, **10.0** |
+| From a leader fault to a release, s | 4 | 4.2, 3.8, 3.5 | 2.9, 2.9, 3.4 |
+| Releases/s from 10 to 55 s | 2,200 | 1,237, 1,096, 750 | 2,437, **1,386**, **2,174** |
+| Releases/s from 55 to 75 s | 1,800 | 869, 928, 889 | **1,755**, **1,635**, **1,290** |
+| Median interval width | | 0.15, 0.11, 0.12, unconfirmed | 0.0043, 0.0052, 0.0045 |
+| Slowest tenth, % | | 70, 69, 72 | 66, 62, 65 |
+| Stalls | | not reported | 0, 38, 0 |
+| Virtual cores' wait for their host, s | | 3, 6, 361 | 3, 1,142, 332 |
+
+Bold figures miss their goal. **Seed 753 violated P4:** 1,080 evaluations were abandoned although K sites were ready and kept responding.
+Its files were not kept, and the cause is not known. With seed 752, `chest-0` opened nothing for 22 s from 31.7 s, before any fault.
+With seed 751, `benchmarks.score_run` gives 30.4 s and 40 studies, so its estimate of an optimum can be lower than the report's. The table has the report's figures.
