@@ -80,3 +80,10 @@ before and 109,000 to 120,000 after, with a p99 latency of 4.4 to 4.7 s before a
 
 Rules 7 and 8 conflict at a campaign's start: offers wait for their deadlines until the first rounds have ended. If those take longer
 than the checker's reaction time, it reports a stall. No training waits.
+
+## What still fails
+
+One of four runs of the reference campaign abandoned 1,080 evaluations, and its log was not kept. Its seed, 753, abandoned 777 on 20 cores
+beside the test suite. There, starved sites made rounds take 5 to 6 s from 46 s on. Offers of 47.8 s were first planned at 53.0 s or later,
+the leader was paused at 55 s, and its successor released their round at 61.3 s. Of the 777, 522 were due at 61.4 s: the leader abandons
+0.3 s early, also in a committed round. A smaller margin there would have saved those (not built). The others were due at 60.8 s.
