@@ -1,4 +1,4 @@
-"""Rule 1: a leader hands over only to a replica whose sites can serve strictly more (P4)."""
+"""Rule 1: a leader hands over to a replica that serves more studies, or has sites it needs."""
 
 import math
 

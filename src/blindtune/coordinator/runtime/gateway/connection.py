@@ -19,7 +19,7 @@ _IDLE_TICKS = 10
 _PING_TICKS = range(_IDLE_TICKS, 80, 2)
 _MIN_PONG_TIMEOUT_TICKS = 5
 _PONG_TIMEOUT_ROUND_TRIPS = 2
-# After an outage, a retransmission is acknowledged within this time from the site's first frame.
+# It exceeds `_IDLE_TICKS`, so that an outage in both directions does not count as a one-way cut.
 _ONE_WAY_TIMEOUT_TICKS = 12
 _CLOSE_TIMEOUT_SECONDS = 5.0
 
