@@ -108,6 +108,16 @@ def test_a_new_leader_prepares_its_first_rounds_during_the_handshakes():
     assert kinds[: kinds.index("Plan")].count("Open") == kinds[: kinds.index("Sync")].count("Open")
 
 
+def test_a_sync_omits_the_trial_numbers_that_the_site_has():
+    crash = KillLeader(at_seconds=2.0, duration_seconds=1.0)
+    cluster = build_cluster(STUDY_FIELDS, training_seconds=(4.0,) * 4, faults=(crash,))
+    run_without_failures(cluster)
+    trace = [event for event in cluster.traces.events[0] if isinstance(event, Received)]
+    digests = [event.digest for event in trace if event.kind == "Sync"]
+    update = cluster.traces.load_message(digests[1]).update
+    assert (len(update.opened_ids), len(update.trial_numbers)) == (1, 0)
+
+
 def test_the_kth_site_gets_new_rounds_as_soon_as_it_returns():
     """Site 3 is silent, so a preparation without site 2 is always under way, and times out."""
     outage = ResetConnections(at_seconds=0.15, duration_seconds=6.0, sites=(2, 3))

@@ -7,9 +7,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.coordinator.state.tables import EvaluationTable
+from blindtune.coordinator.state.tables import EvaluationTable, History
 from blindtune.protocol import records
-from blindtune.protocol.bitmaps import select_rows_with_member
 from blindtune.protocol.codec import encode_struct
 from blindtune.protocol.messages import (
     NO_BYTES,
@@ -21,7 +20,7 @@ from blindtune.protocol.messages import (
     Update,
 )
 from blindtune.protocol.trial_table import group_indices_by_value
-from blindtune.schema.arrays import AnyArray, IntArray, UInt8Array
+from blindtune.schema.arrays import AnyArray, IntArray
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
 
 _MAX_SYNC_PREFIX_COUNT = 256
@@ -145,9 +144,11 @@ class SyncBuilder:
         self._waiting_ids = state.waiting.evaluation_ids.copy()
         self._assignments = _list_assignments(state, np.arange(len(trials)))
         self._locked_ids = trials.evaluation_ids[state.select_committed()]
-        self._new_trials: dict[int, Update] = {}
+        self._planned_rows = np.flatnonzero(trials.plan_index)
         self._term_sizes: dict[int, int] = {}
         self._read_history = functools.cache(state.read_history)
+        self._get_hash_prefixes = functools.cache(state.get_hash_prefixes)
+        self._announce_trials = functools.cache(functools.partial(_announce_trials, state))
 
     def find_study_page(self, hello: Hello) -> list[StudyTerms]:
         """Return the next terms that the site lacks, unless one `Sync` can carry them all."""
@@ -166,9 +167,11 @@ class SyncBuilder:
         # A site that replaced its key has an earlier roster entry with the same name.
         indices = [index for index, site in enumerate(state.roster.sites) if site.name == site_name]
 
-        def find_rows(bitmaps: UInt8Array, plan_indices: IntArray) -> IntArray:
-            is_charged = np.any([select_rows_with_member(bitmaps, index) for index in indices], 0)
-            return np.flatnonzero(is_charged & (plan_indices > known_index))
+        def find_rows(table: History | EvaluationTable, rows: IntArray) -> IntArray:
+            if not len(rows := rows[table.plan_index[rows] > known_index]):
+                return rows
+            bits = [table.charged[rows, index // 8] & 1 << index % 8 for index in indices]
+            return rows[np.flatnonzero(np.any(bits, axis=0))]
 
         histories = [
             self._read_history(archived)
@@ -180,13 +183,13 @@ class SyncBuilder:
         for history in (*histories, state.history, state.former_charges):
             # History is in the order of closing, and an evaluation closes after its last plan.
             start = history.closed_index.searchsorted(known_index)
-            rows = start + find_rows(history.charged[start:], history.plan_index[start:])
+            rows = find_rows(history, np.arange(start, len(history)))
             yield (
                 history.evaluation_id[rows],
                 history.study_index[rows],
                 history.is_confirmation[rows],
             )
-        rows = find_rows(trials.charged, trials.plan_index)
+        rows = find_rows(trials, self._planned_rows)
         yield trials.evaluation_ids[rows], trials.study_indices[rows], trials.is_confirmation[rows]
 
     def build_sync(self, site_index: int, hello: Hello) -> Sync:
@@ -202,17 +205,16 @@ class SyncBuilder:
         site_name = state.roster.sites[site_index].name
         columns = zip(*self._iterate_charges(site_name, known_index), strict=True)
         charged_ids, study_indices, is_confirmation = map(np.concatenate, columns)
-        if hello.trial_limit not in self._new_trials:
-            self._new_trials[hello.trial_limit] = _announce_trials(state, hello.trial_limit)
-        update = self._new_trials[hello.trial_limit]
+        update = self._announce_trials(hello.trial_limit)
+        if not hello.has_trial_numbers:
+            update = replace(update, trial_numbers=self._trial_numbers)
         prefix_index = max(known_index, state.log_index - _MAX_SYNC_PREFIX_COUNT)
         return Sync(
             update=replace(
                 update,
                 studies=state.catalog.terms[hello.study_count :],
                 opened_ids=self._opened_ids,
-                trial_numbers=self._trial_numbers,
-                hash_prefixes=state.get_hash_prefixes(prefix_index),
+                hash_prefixes=self._get_hash_prefixes(prefix_index),
                 waiting_ids=self._waiting_ids,
                 assignments=self._assignments,
                 confirmation_ids=np.union1d(update.confirmation_ids, charged_ids[is_confirmation]),

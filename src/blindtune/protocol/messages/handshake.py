@@ -102,6 +102,7 @@ class Hello(Message, frozen=True):
         held_round_ids: The rounds whose shares the site holds, also from its earlier sessions.
         entry_hash: The hash of the entry at `log_index`, as the site has seen it.
         locked_ids: The ledger's locked evaluations, if it has an earlier roster version.
+        has_trial_numbers: False for a ledger with trials from format 1 or 2.
     """
 
     term: Index
@@ -114,3 +115,4 @@ class Hello(Message, frozen=True):
     held_round_ids: list[Index] = msgspec.field(default_factory=list)
     entry_hash: Digest = GENESIS_HASH
     locked_ids: IntArray = NO_IDS
+    has_trial_numbers: bool = False

@@ -133,8 +133,8 @@ class Update(Message, frozen=True):
         waiting_ids: Released evaluations that wait for a decision, which then closes them.
         assignments: The changed ones. A `Sync` has all of these, and all `waiting_ids`.
         confirmation_ids: The confirmations among `opened_ids` and `Sync.charged_ids`.
-        trial_numbers: Those of the new trials. A `Sync` has those of all trials, because a ledger
-            of format 1 or 2 lacks them.
+        trial_numbers: Those of the new trials. A `Sync` has those of all trials, unless
+            `Hello.has_trial_numbers`.
     """
 
     position: LogPosition

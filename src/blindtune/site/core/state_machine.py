@@ -221,6 +221,7 @@ class SiteCore:
             held_round_ids=self._rounds.list_held_round_ids(),
             entry_hash=position.entry_hash,
             locked_ids=messages.NO_IDS if is_same_roster else locked_ids,
+            has_trial_numbers=self.ledger.has_trial_numbers,
         )
         self._effects.messages.append((replica, hello))
         self._lease.start_connection()

@@ -23,13 +23,13 @@ from blindtune.site.ledger.state import LedgerState
 
 def convert_sync_to_update(sync: Sync, ledger: LedgerState) -> Update:
     """Return the difference between the coordinator's open evaluations and the ledger's."""
-    open_ids, known_ids = sync.update.opened_ids, ledger.trials.evaluation_ids
-    closed_ids = known_ids[~np.isin(known_ids, open_ids)]
+    rows = ledger.trials.find_rows(sync.update.opened_ids)
+    closed_ids = np.delete(ledger.trials.evaluation_ids, rows[rows >= 0])
     return msgspec.structs.replace(
         sync.update,
         closed_ids=closed_ids,
         outcomes=np.full(len(closed_ids), Outcome.NOT_STARTED, np.uint8),
-        opened_ids=open_ids[ledger.trials.find_rows(open_ids) < 0],
+        opened_ids=sync.update.opened_ids[rows < 0],
     )
 
 
@@ -119,8 +119,7 @@ def check_restored_charges(
 
 
 def _check_trial_numbers(update: Update, ledger: LedgerState, open_count: int) -> None:
-    lacks_numbers = (ledger.trials.trial_number[:1] < 0).any()
-    valid_counts = open_count, open_count if lacks_numbers else len(update.study_indices)
+    valid_counts = open_count, len(update.study_indices) if ledger.has_trial_numbers else open_count
     if len(update.trial_numbers) not in valid_counts or (update.trial_numbers < 0).any():
         raise RuleViolationError("an update has missing or negative trial_numbers")
 

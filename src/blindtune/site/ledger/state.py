@@ -65,6 +65,11 @@ class LedgerState:
         """The sum of `rho_units` over all datasets."""
         return self.rho_units.total()
 
+    @property
+    def has_trial_numbers(self) -> bool:
+        """Entries of format 1 or 2 lack them, and the next `Sync` supplies them."""
+        return not (self.trials.trial_number[:1] < 0).any()
+
     def select_flag(self, rows: IntArray, flag: int) -> BoolArray:
         """Return whether each of `rows` has `flag`."""
         return (self.trials.flags[rows] & flag).astype(np.bool_)
