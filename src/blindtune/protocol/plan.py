@@ -10,7 +10,7 @@ from blindtune.privacy.noise import compute_site_sigmas
 from blindtune.protocol.bitmaps import decode_bitmap, decode_bitmaps
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.frozen_encoding import encode_plan, encode_terms
-from blindtune.protocol.messages import NO_IDS, Plan, StudyTerms
+from blindtune.protocol.messages import Plan, StudyTerms
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trial_table import TrialTable, get_rungs
@@ -152,10 +152,11 @@ class PlanCohorts:
         self.split_members: BoolArray = np.broadcast_to(False, (count, roster.site_count))
         if plan.is_grouped:
             self.groups = decode_bitmaps(plan.cohorts, count, group_count)
-        self._split_rows = NO_IDS
+        self.split_counts: IntArray = np.zeros(count, np.int64)
         if split_bitmaps := plan.split_members if plan.is_grouped else plan.cohorts:
             self.split_members = decode_bitmaps(split_bitmaps, count, roster.site_count)
-            self._split_rows = np.flatnonzero(self.split_members.any(axis=1))
+            self.split_counts += self.split_members.view(np.uint8).sum(axis=1, dtype=np.uint16)
+        self._split_rows = np.flatnonzero(self.split_counts)
         self._check_fields()
         self.participants = decode_bitmap(plan.participants, roster.site_count)
         self.sizes = self.count_members(dataset.active_mask)

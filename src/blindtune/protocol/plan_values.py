@@ -129,7 +129,11 @@ class PlanValues:
     def _check_effective_sizes(self) -> None:
         plan, cohorts, studies = self._plan, self._cohorts, self._study_indices
         factors = plan.split_weights if plan.split_members else np.ones(len(studies))
-        is_checked = ~(self._catalog.min_weights[studies] * factors >= SAFE_WEIGHT_RATIO)
+        limit = MIN_EFFECTIVE_FRACTION * cohorts.minimum_size
+        min_weights = self._catalog.min_weights[studies]
+        # No weight exceeds 1, so the size is at least the sum of the whole groups' weights.
+        is_safe = min_weights * (cohorts.floors - cohorts.split_counts) > limit
+        is_checked = ~(is_safe | (min_weights * factors >= SAFE_WEIGHT_RATIO))
         if not is_checked.any():
             return
         groups, split_members = cohorts.groups[is_checked], cohorts.split_members[is_checked]
@@ -137,7 +141,6 @@ class PlanValues:
         rows, inverse, whole_weights, split_weights = find_distinct_cohorts(
             cohorts.dataset, groups, split_members, self._catalog, studies[is_checked]
         )
-        limit = MIN_EFFECTIVE_FRACTION * cohorts.minimum_size
         # The size is quasi-concave in the factor, so each cohort's extreme factors decide.
         for select_extreme in (np.minimum, np.maximum):
             extremes = factors[rows]
