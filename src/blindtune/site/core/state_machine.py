@@ -30,6 +30,9 @@ from blindtune.site.core.update_rules import (
 from blindtune.site.ledger.entries import LedgerEntry, ScoresStored, UpdateReceived
 from blindtune.site.ledger.state import LOCKED, LedgerState
 
+# These are large, and the other messages of a batch are closer to a release.
+_SEND_RANKS: dict[type, int] = {messages.Submit: 1, messages.Escrow: 2}
+
 
 class _RosterVersionError(RemoteProtocolError):
     """The site or the leader has yet to install the next roster version."""
@@ -156,6 +159,7 @@ class SiteCore:
                 self._effects.trainings += self._assignments.start_trainings()
             for report in self._assignments.create_reports():
                 self._effects.messages.append((self.leader, report))
+            self._effects.messages.sort(key=lambda pair: _SEND_RANKS.get(type(pair[1]), 0))
             if self._barrier:
                 self._effects.messages.append((self.leader, self._answer_barrier(self._barrier)))
         effects, self._effects, self._barrier = self._effects, SiteEffects(), None
