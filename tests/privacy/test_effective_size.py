@@ -1,11 +1,17 @@
 """Sites require an effective cohort size of K / 3, and the leader's plans have it."""
 
 import itertools
+from contextlib import nullcontext
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from blindtune.privacy.effective_size import SAFE_WEIGHT_RATIO, compute_min_effective_sizes
+from blindtune.privacy.effective_size import (
+    MIN_SPLIT_WEIGHT,
+    SAFE_WEIGHT_RATIO,
+    compute_min_effective_sizes,
+)
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.plan_builder import estimate_release
 from tests.privacy.test_exposure import Leader
@@ -44,6 +50,16 @@ def test_sites_refuse_final_weights_with_a_small_effective_size(
     plan = leader.plan_first_attempt(ids, sites, split_weights=np.array(split_weights))
     with pytest.raises(RemoteProtocolError, match=r"effective cohort size .* K / 3 = 53\.33"):
         leader.check_plan(plan)
+
+
+@pytest.mark.parametrize(("slack", "is_accepted"), [(2, True), (3, False)])
+def test_the_whole_groups_that_remain_at_the_floor_decide(slack, is_accepted):
+    """56 - `slack` sites of weight 1 remain, and K / 3 is 53.33."""
+    indices, leader = np.arange(240), Leader(240, 160)
+    sites, ids = (indices < 56) | (indices % 4 > 0), leader.replace_trials(1)
+    plan = leader.plan_first_attempt(ids, sites, 8, split_weights=np.array([MIN_SPLIT_WEIGHT]))
+    with nullcontext() if is_accepted else pytest.raises(RemoteProtocolError, match="effective"):
+        leader.check_plan(replace(plan, slack=slack))
 
 
 @pytest.mark.parametrize(("site_count", "cohort_size"), [(8, 6), (24, 16), (240, 60), (240, 160)])

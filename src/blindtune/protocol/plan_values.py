@@ -132,7 +132,8 @@ class PlanValues:
         limit = MIN_EFFECTIVE_FRACTION * cohorts.minimum_size
         min_weights = self._catalog.min_weights[studies]
         # No weight exceeds 1, so the size is at least the sum of the whole groups' weights.
-        is_safe = min_weights * (cohorts.floors - cohorts.split_counts) > limit
+        whole_counts = np.minimum(cohorts.floors, cohorts.sizes) - cohorts.split_counts
+        is_safe = min_weights * whole_counts > limit
         is_checked = ~(is_safe | (min_weights * factors >= SAFE_WEIGHT_RATIO))
         if not is_checked.any():
             return
