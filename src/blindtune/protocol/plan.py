@@ -120,11 +120,7 @@ def compute_submission_statement(plan_digest: bytes) -> bytes:
 
 def select_whole_groups(dataset: Dataset, sites: BoolArray) -> BoolArray:
     """Return those of `sites` whose group has all its active members in `sites`."""
-    if not dataset.has_groups:
-        return np.zeros_like(sites)
-    missing_counts = np.bincount(dataset.group_indices, dataset.active_mask & ~sites)
-    whole: BoolArray = (missing_counts == 0)[dataset.group_indices] & dataset.active_mask
-    return whole
+    return dataset.expand_groups(dataset.select_complete_groups(sites))
 
 
 class PlanCohorts:

@@ -56,8 +56,7 @@ def add_split_members(
     Sites with more exposure budget left come first. A cohort stays below its target if too few
     sites are ready. `ready` has shape (evaluations, sites).
     """
-    membership = dataset.membership
-    groups = ((~ready).astype(np.float32) @ membership == 0) & membership.any(axis=0)
+    groups = dataset.select_complete_groups(ready)
     deficits = target_sizes - dataset.count_members(groups)
     rows = np.flatnonzero(deficits > 0)
     order = np.argsort(-balances.remaining, kind="stable")

@@ -7,7 +7,7 @@ from functools import cached_property
 import msgspec
 import numpy as np
 
-from blindtune.schema.arrays import AnyArray, BoolArray, IntArray
+from blindtune.schema.arrays import BoolArray, IntArray
 from blindtune.schema.errors import InputError
 
 DEFAULT_DATASET = "default"
@@ -69,21 +69,30 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unkno
         return indices
 
     @cached_property
-    def membership(self) -> AnyArray:
-        """Shape (sites, groups): 1 for a group's members. It is float32 for matrix products."""
-        sites = list(self.grouped_sites)
-        matrix = np.zeros((len(self.group_labels), self.group_indices.max() + 1), np.float32)
-        matrix[sites, self.group_indices[sites]] = 1
-        matrix.flags.writeable = False
-        return matrix
+    def group_sizes(self) -> IntArray:
+        """The number of members of each group, which is 0 for a label without grouped sites."""
+        return np.bincount(self.group_indices, self.active_mask & self.has_groups).astype(np.int64)
+
+    @cached_property
+    def _member_table(self) -> IntArray:
+        """Column g has the members of group g, repeated to the size of the largest group."""
+        table = np.zeros((self.group_sizes.max(), len(self.group_sizes)), np.int64)
+        for group in self.list_groups():
+            table[:, self.group_indices[group[0]]] = np.resize(group, len(table))
+        return table
+
+    def select_complete_groups(self, sites: BoolArray) -> BoolArray:
+        """Convert masks over the sites to masks over the groups that have all members in them."""
+        is_complete = sites.take(self._member_table, axis=-1).all(axis=-2)
+        return np.asarray(is_complete & (self.group_sizes > 0))
 
     def count_members(self, groups: BoolArray) -> IntArray:
         """Return the number of sites in each row of `groups`, of shape (cohorts, groups)."""
-        return np.asarray(groups.astype(np.float32) @ self.membership.sum(axis=0), np.int64)
+        return np.asarray(groups.astype(np.float32) @ self.group_sizes.astype(np.float32), np.int64)
 
     def expand_groups(self, groups: BoolArray, sites: slice = slice(None)) -> BoolArray:
         """Convert masks of shape (cohorts, groups) to masks of shape (cohorts, `sites`)."""
-        return groups.take(self.group_indices[sites], axis=1) & self.active_mask[sites]
+        return groups.take(self.group_indices[sites], axis=-1) & self.active_mask[sites]
 
     def list_groups(self) -> list[Group]:
         members: defaultdict[int, list[int]] = defaultdict(list)
