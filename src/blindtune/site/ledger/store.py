@@ -67,19 +67,18 @@ class Ledger:
         logged = [entry for entry in entries if not isinstance(entry, RoundSecretsStored)]
         if len(logged) < len(entries):
             is_durable = not all(isinstance(entry, ScoresStored) for entry in logged)
-        secrets = dict(self.state.rounds.secrets)
-        await self._append_to_file(logged, is_durable)
-        if secrets.keys() != self._secret_files.round_ids:
-            await self._run_in_thread(partial(self._secret_files.save_secrets, secrets))
+        self._deferred_entries += logged
+        writes = [self._prepare_append(is_durable)] if self._is_append_due(is_durable) else []
+        if (secrets := self.state.rounds.secrets).keys() != self._secret_files.round_ids:
+            writes.append(partial(self._secret_files.save_secrets, dict(secrets)))
+        await self._run_writes(writes)
 
-    async def _append_to_file(self, entries: Sequence[LedgerEntry], is_durable: bool) -> None:
-        self._deferred_entries += entries
-        if not is_durable:
-            if not self._deferred_entries or time.monotonic() < self._next_unsynced_write_time:
-                return
-            self._next_unsynced_write_time = time.monotonic() + UNSYNCED_WRITE_INTERVAL_SECONDS
-        elif not self._deferred_entries and not self._has_unsynced_entries:
-            return
+    def _is_append_due(self, is_durable: bool) -> bool:
+        if is_durable:
+            return bool(self._deferred_entries) or self._has_unsynced_entries
+        return bool(self._deferred_entries) and time.monotonic() >= self._next_unsynced_write_time
+
+    def _prepare_append(self, is_durable: bool) -> Callable[[], None]:
         payloads = [encode_entry(entry) for entry in self._deferred_entries]
         self._deferred_entries = []
         checkpoint = None
@@ -88,15 +87,18 @@ class Ledger:
             checkpoint = encode_entry(self.state.create_checkpoint())
             self._entries_since_checkpoint = 0
         self._has_unsynced_entries = not is_durable
-        await self._run_in_thread(
-            partial(self._file.append_entries, payloads, checkpoint, is_durable=is_durable)
-        )
+        if not is_durable:
+            self._next_unsynced_write_time = time.monotonic() + UNSYNCED_WRITE_INTERVAL_SECONDS
+        return partial(self._file.append_entries, payloads, checkpoint, is_durable=is_durable)
 
     async def record_alarms(self, messages: Sequence[str]) -> None:
-        await self._run_in_thread(partial(self._file.record_alarms, messages))
+        await self._run_writes([partial(self._file.record_alarms, messages)])
 
-    async def _run_in_thread(self, function: Callable[[], None]) -> None:
-        await asyncio.get_running_loop().run_in_executor(self._executor, function)
+    async def _run_writes(self, writes: Sequence[Callable[[], None]]) -> None:
+        """Run `writes` in order, with one switch to the thread."""
+        if writes:
+            loop = asyncio.get_running_loop()
+            await loop.run_in_executor(self._executor, lambda: [write() for write in writes])
 
 
 @contextlib.asynccontextmanager
