@@ -6,6 +6,7 @@ A trial below `trial_limit` that is not in the table has therefore ended for goo
 change, an unfinished trial has a new id, with the same offset in the new version's range.
 """
 
+import itertools
 from typing import Any, TypeVar
 
 import numpy as np
@@ -63,13 +64,12 @@ def is_strictly_increasing(values: IntArray) -> bool:
 
 def group_indices_by_value(values: IntArray) -> list[tuple[int, IntArray]]:
     """Return each distinct value with its indices, both in increasing order."""
-    order = np.argsort(values, kind="stable")
-    distinct, starts = np.unique(values[order], return_index=True)
-    bounds = [*starts.tolist(), len(values)]
-    return [
-        (value, order[bounds[index] : bounds[index + 1]])
-        for index, value in enumerate(distinct.tolist())
-    ]
+    if not len(order := values.argsort(kind="stable")):
+        return []
+    values = values[order]
+    starts = [0, *((values[1:] != values[:-1]).nonzero()[0] + 1).tolist()]
+    parts = [order[start:end] for start, end in itertools.pairwise([*starts, None])]
+    return list(zip(values[starts].tolist(), parts, strict=True))
 
 
 def _select_codes(setting_counts: IntArray, width: int) -> BoolArray:
@@ -150,11 +150,21 @@ class TrialTable:
         rows = self.find_rows(evaluation_ids)
         return rows[rows >= 0]
 
+    def find_trial_rows(self, evaluation_ids: IntArray) -> IntArray:
+        """Return the row of each evaluation's trial, at whichever rung it is open, or -1."""
+        if not len(self):
+            return np.full(len(evaluation_ids), -1)
+        trial_ids = get_trial_ids(evaluation_ids)
+        rows = self.evaluation_ids[:-1].searchsorted(trial_ids * MAX_RUNG_COUNT)
+        return np.where(get_trial_ids(self.evaluation_ids[rows]) == trial_ids, rows, -1)
+
     def close_evaluations(self, closed_ids: IntArray, promoted_ids: IntArray) -> None:
         """Close evaluations. Their trials end, except those that continue as `promoted_ids`."""
+        if not len(closed_ids) + len(promoted_ids):
+            return
         is_kept = np.ones(len(self), np.bool_)
         is_kept[self.find_open_rows(closed_ids)] = False
-        promoted_rows = find_sorted(get_trial_ids(self.evaluation_ids), get_trial_ids(promoted_ids))
+        promoted_rows = self.find_trial_rows(promoted_ids)
         is_kept[promoted_rows] = True
         self.evaluation_ids[promoted_rows] = promoted_ids
         for name in self._defaults.keys() - {"trial_number"}:

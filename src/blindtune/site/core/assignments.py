@@ -107,13 +107,13 @@ class Assignments:
 
     def close_evaluations(self, update: Update) -> tuple[IntArray, IntArray]:
         """Return the trainings to cancel and the trials that end. The ledger follows afterwards."""
-        closed_ids = update.closed_ids[self._ledger.trials.find_rows(update.closed_ids) >= 0]
-        if not len(closed_ids):
+        if not len(rows := self._ledger.trials.find_open_rows(update.closed_ids)):
             return NO_IDS, NO_IDS
+        closed_ids = self._ledger.trials.evaluation_ids[rows]
         trial_ids = np.sort(get_stable_trial_ids(closed_ids))
         continued_ids = find_continued_trials(update, self._ledger)
         ended_trial_ids = trial_ids[find_sorted(continued_ids, trial_ids) < 0]
-        is_running, _ = self._find_status(closed_ids, _Status.RUNNING)
+        is_running = self._columns.status[rows] == _Status.RUNNING.value
         running_ids = np.concatenate([self._trailing_ids, closed_ids[is_running]])
         has_ended = find_sorted(ended_trial_ids, get_stable_trial_ids(running_ids)) >= 0
         self._trailing_ids = running_ids[~has_ended]
@@ -123,28 +123,21 @@ class Assignments:
         """Return whether the site may still report a result for each evaluation."""
         return ~self._find_status(evaluation_ids, _Status.READY)[0]
 
-    def record_order(self, assignment: Assignment) -> None:
-        """Number offers by their first assignment to any site, so that replacements come first."""
-        rows = self._ledger.trials.find_open_rows(assignment.evaluation_ids)
-        self._columns.deadline_time[rows] = assignment.deadline_time
-        rows = rows[self._columns.offer_number[rows] == 0]
-        self._columns.offer_number[rows] = self._offer_count + 1 + np.arange(len(rows))
-        self._offer_count += len(rows)
-
-    def add_assignment(self, assignment: Assignment) -> None:
-        """Note evaluations that the site must train."""
-        _, rows = self._find_status(assignment.evaluation_ids, _Status.UNASSIGNED)
-        self._columns.status[rows] = _Status.ASSIGNED.value
-
-    def remove_assignment(self, assignment: Assignment) -> IntArray:
-        """Dequeue evaluations that only other sites train. Return the trainings to cancel."""
-        trials, evaluation_ids = self._ledger.trials, assignment.evaluation_ids
-        running_ids = evaluation_ids[self._find_status(evaluation_ids, _Status.RUNNING)[0]]
-        rows = trials.find_open_rows(evaluation_ids)
-        self._columns.status[rows] = np.minimum(
-            self._columns.status[rows], _Status.UNASSIGNED.value
-        )
-        return running_ids
+    def apply_assignment(self, assignment: Assignment, includes_site: bool) -> IntArray:
+        """Note what the site trains, or dequeue what only others do. Return trainings to cancel."""
+        trials, columns = self._ledger.trials, self._columns
+        rows = trials.find_open_rows(assignment.evaluation_ids)
+        columns.deadline_time[rows] = assignment.deadline_time
+        # Offers are numbered by their first assignment to any site, so replacements come first.
+        new_rows = rows[columns.offer_number[rows] == 0]
+        columns.offer_number[new_rows] = self._offer_count + 1 + np.arange(len(new_rows))
+        self._offer_count += len(new_rows)
+        status = columns.status[rows]
+        if includes_site:
+            columns.status[rows[status == _Status.UNASSIGNED.value]] = _Status.ASSIGNED.value
+            return NO_IDS
+        columns.status[rows] = np.minimum(status, _Status.UNASSIGNED.value)
+        return trials.evaluation_ids.take(rows[status == _Status.RUNNING.value])
 
     def preempt_trainings(self) -> IntArray:
         """Return the trainings to cancel because no open evaluation needs them, and one waits."""
@@ -231,9 +224,13 @@ class Assignments:
             is_allowed[indices] = space.validate_codes(codes[indices, : len(space.names)])
         return rows[is_allowed]
 
-    def _select_configurations(self, rows: IntArray, select: ConfigurationFilter) -> BoolArray:
+    def _select_configurations(
+        self, rows: IntArray, select: ConfigurationFilter | None
+    ) -> BoolArray:
         trials, catalog = self._ledger.trials, self._ledger.catalog
         is_selected = np.zeros(len(rows), np.bool_)
+        if select is None:
+            return is_selected
         for study_index, indices in group_indices_by_value(trials.study_indices[rows]):
             codes = trials.codes[rows[indices], : catalog.setting_counts[study_index]]
             is_selected[indices] = select(catalog.terms[study_index], codes)

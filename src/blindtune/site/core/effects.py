@@ -2,9 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from typing import TypeAlias
-
-import numpy as np
+from typing import NamedTuple, TypeAlias
 
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol.messages import (
@@ -19,10 +17,6 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.site.ledger.entries import LedgerEntry
 
 ConfigurationFilter: TypeAlias = Callable[[StudyTerms, FloatArray], BoolArray]
-
-
-def _select_none(terms: StudyTerms, codes: FloatArray) -> BoolArray:
-    return np.zeros(len(codes), np.bool_)
 
 
 @dataclass(frozen=True)
@@ -40,8 +34,8 @@ class SiteRules:
     check_study: Callable[[StudyTerms], str | None]
     named_datasets: dict[str, DatasetProfile] = field(default_factory=dict)
     allowed_studies: tuple[str, ...] | None = None
-    select_blocked: ConfigurationFilter = _select_none
-    select_deferred: ConfigurationFilter = _select_none
+    select_blocked: ConfigurationFilter | None = None
+    select_deferred: ConfigurationFilter | None = None
 
     @property
     def profile(self) -> SiteProfile:
@@ -54,8 +48,7 @@ class SiteRules:
         return self.profile.datasets
 
 
-@dataclass(frozen=True)
-class TrainingBatch:
+class TrainingBatch(NamedTuple):
     """Charged evaluations of one study. `epochs` is the total that each trial must reach."""
 
     terms: StudyTerms
@@ -66,17 +59,9 @@ class TrainingBatch:
     trial_numbers: IntArray
     is_confirmation: BoolArray
 
-    def select_rows(self, rows: BoolArray) -> "TrainingBatch":
+    def select_rows(self, rows: BoolArray | IntArray) -> "TrainingBatch":
         """Return a part of the batch."""
-        return TrainingBatch(
-            self.terms,
-            self.evaluation_ids[rows],
-            self.trial_ids[rows],
-            self.codes[rows],
-            self.epochs[rows],
-            self.trial_numbers[rows],
-            self.is_confirmation[rows],
-        )
+        return TrainingBatch._make([self.terms, *(column[rows] for column in self[1:])])
 
 
 @dataclass

@@ -271,11 +271,8 @@ class SiteCore:
         self._persist(UpdateReceived(replace(update, assignments=[])))
         cancelled = [self._cancelled_ids, cancelled_ids]
         for assignment in update.assignments:
-            self._assignments.record_order(assignment)
-            if decode_bitmap(assignment.sites, self._roster.site_count)[self._site_index]:
-                self._assignments.add_assignment(assignment)
-            else:
-                cancelled.append(self._assignments.remove_assignment(assignment))
+            is_member = decode_bitmap(assignment.sites, self._roster.site_count)[self._site_index]
+            cancelled.append(self._assignments.apply_assignment(assignment, is_member))
         self._cancelled_ids = np.concatenate([*cancelled, self._assignments.preempt_trainings()])
         self._rounds.end_rounds(update.ended_round_ids)
 

@@ -156,8 +156,7 @@ def _check_opened_evaluations(
 
 
 def _find_promoted_rows(update: Update, promoted_ids: IntArray, ledger: LedgerState) -> IntArray:
-    known_ids = ledger.trials.evaluation_ids
-    rows = find_sorted(get_trial_ids(known_ids), get_trial_ids(promoted_ids))
+    known_ids, rows = ledger.trials.evaluation_ids, ledger.trials.find_trial_rows(promoted_ids)
     if (rows < 0).any():
         raise RuleViolationError("an update assigns a trial that has ended")
     if (promoted_ids <= known_ids[rows]).any():

@@ -9,7 +9,7 @@ from blindtune.privacy.accounting import convert_budget_to_units, count_rho_unit
 from blindtune.protocol.messages import NO_IDS, LogPosition, Update
 from blindtune.protocol.plan import StudyCatalog
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
-from blindtune.protocol.trial_table import TrialTable, find_sorted, get_trial_ids
+from blindtune.protocol.trial_table import TrialTable, get_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.columns import Column
 from blindtune.site.ledger import entries
@@ -83,9 +83,8 @@ class LedgerState:
 
     def select_assigned(self, evaluation_ids: IntArray) -> BoolArray:
         """Return whether each evaluation is open, or has closed and so can never open again."""
-        open_ids, trial_ids = self.trials.evaluation_ids, get_trial_ids(evaluation_ids)
-        rows = find_sorted(get_trial_ids(open_ids), trial_ids)
-        is_assigned = trial_ids < self.trials.trial_limit
+        open_ids, rows = self.trials.evaluation_ids, self.trials.find_trial_rows(evaluation_ids)
+        is_assigned = get_trial_ids(evaluation_ids) < self.trials.trial_limit
         is_assigned[rows >= 0] = evaluation_ids[rows >= 0] <= open_ids[rows[rows >= 0]]
         return is_assigned
 
