@@ -184,13 +184,13 @@ def test_time_in_a_queue_that_the_leader_filled_is_reported(monkeypatch):
 def test_an_absence_excuses_no_wait_behind_an_empty_queue(monkeypatch):
     restart = RestartSites(at_seconds=0.5, duration_seconds=8.0, sites=(0, 4))
     cluster = build_cluster({"concurrent_trials": 1}, training_slots=(1,) * 4, faults=(restart,))
-    add_assignment = Assignments.add_assignment
+    apply_assignment = Assignments.apply_assignment
 
-    def lose_repeated_assignment(assignments, assignment):
-        if not START_TIME + 1 < cluster.loop.now < START_TIME + 17:
-            add_assignment(assignments, assignment)
+    def lose_repeated_assignment(assignments, assignment, includes_site):
+        is_lost = START_TIME + 1 < cluster.loop.now < START_TIME + 17
+        return apply_assignment(assignments, assignment, includes_site and not is_lost)
 
-    monkeypatch.setattr(Assignments, "add_assignment", lose_repeated_assignment)
+    monkeypatch.setattr(Assignments, "apply_assignment", lose_repeated_assignment)
     assert UNEXCUSED in find_violations(cluster)
 
 

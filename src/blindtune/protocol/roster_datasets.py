@@ -83,8 +83,10 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unkno
 
     def select_complete_groups(self, sites: BoolArray) -> BoolArray:
         """Convert masks over the sites to masks over the groups that have all members in them."""
-        is_complete = sites.take(self._member_table, axis=-1).all(axis=-2)
-        return np.asarray(is_complete & (self.group_sizes > 0))
+        is_complete = np.tile(self.group_sizes > 0, (*sites.shape[:-1], 1))
+        for members in self._member_table:
+            is_complete &= sites.take(members, axis=-1)
+        return is_complete
 
     def count_members(self, groups: BoolArray) -> IntArray:
         """Return the number of sites in each row of `groups`, of shape (cohorts, groups)."""

@@ -137,7 +137,7 @@ class Assignments:
             columns.status[rows[status == _Status.UNASSIGNED.value]] = _Status.ASSIGNED.value
             return NO_IDS
         columns.status[rows] = np.minimum(status, _Status.UNASSIGNED.value)
-        return trials.evaluation_ids.take(rows[status == _Status.RUNNING.value])
+        return trials.evaluation_ids[rows[np.flatnonzero(status == _Status.RUNNING.value)]]
 
     def preempt_trainings(self) -> IntArray:
         """Return the trainings to cancel because no open evaluation needs them, and one waits."""
