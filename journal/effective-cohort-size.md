@@ -15,13 +15,13 @@ group at weight 1, the others at 0.1, and 14 whole groups.
 | Make the split weight a cap on the site weight, instead of a factor | Rejected on paper. It changes how the search and the checker read a release. |
 | **Before submitting, check the worst survivors that the slack permits** | Chosen. The worst subset omits a contiguous range of the sorted weights, so one sort and two prefix sums find it. A test compares that with an exhaustive search. |
 
-The leader bisects for the lowest accepted split weight, in steps of 1/256. Both sides first deduplicate the cohorts.
+The leader bisects for the lowest accepted split weight, in steps of 1/256, later 1/1,024. Both sides first deduplicate the cohorts.
 
 ## Details that I had not expected
 
 - A ratio of 0.1 gives 0.3306 K, just below K/3. The limit is 0.10102, so new studies have weights of at least 26/256, and then any K
   sites have an accepted cohort. A stored study with weights of 0.1 at nine tenths of K sites can lack one. It is not served.
-- Sites still refuse a split weight below 1/256. Without any floor, a product of weights could underflow to 0, and a member with
+- Sites still refuse a split weight below that step. Without any floor, a product of weights could underflow to 0, and a member with
   weight 0 adds no noise.
 - Confirmations gave split members a weight of 0.1. In a run of the reference campaign they carried 1% of the cohort's weight, caused most of the exposure
   spending, and through the pacing raised the confirmations' noise from 0.0012 to 0.0018. They now get the lowest weight too.

@@ -58,6 +58,24 @@ Only read, with no fault found: optional split members and `confirm --repeats` (
 (the log can only raise them), expiring declines (they do not depend on records), the failure grid, and barriers, leases and offers
 (an answer reveals what `Ready` does).
 
+## The floor of 1/1,024 on split weights
+
+The floor fell from 1/256 after the checks above. A model that had not written that change reviewed it, and found no fault.
+
+| Claim | Argument | Check |
+|---|---|---|
+| P1 | Floors and locks count sites, not weights. The lowest final weight, 0.1/1,024, has 1,638 fixed-point steps, so no member drops out of a total. | `test_lowest_split_weight.py` |
+| P2 | Sigma does not depend on a weight. A split member pays rho at its usual weight, and the integer sensitivity is monotonic in the weight. | The same, and `test_encoded_sensitivity.py`, which had drawn no weight below 1/256 |
+| Exposure is charged in full | The lowest charge, 2^-50, is an exact multiple of a ledger's unit, 2^-80. | 200 random plans with weights from 1/1,024 to 1/256 at 16 site cores: 36 refused; true cost over charge at most 1.002, from a rounding error below half a step |
+| Effective size of K/3 | Sites check the final weights, whatever the floor. | The same plans: at least 4.00, for a limit of 3.67 |
+| Exposure pacing | It takes the charges as input. | 100 sequences of 60 plans: at least 2.2% of every budget was left |
+| A standard error of 0.1 | Rounding turns a moved score d into at most d + 2^-14. | The Hammersley-Chapman-Robbins bound is 0.0991, and was 0.0997. The threat model now says so. |
+
+The log's mirror sums in floating point, and can lose 2^-48 per plan of a budget of 50. That matters only to a site that lost its ledger,
+and stays below 4e-6 after 10^9 plans.
+
+The lying-coordinator tests accepted an error of 1e-3 in a measured weight, so they could not tell 1/1,024 from 0. The limit is now at most a tenth of the weight.
+
 ## Can the property tests fail?
 
 | Test | Mutations of the rules that it detected |

@@ -112,7 +112,9 @@ def _check_model(site, submission):
             submission.is_member[position] and plan.evaluation_ids[position] in site.trainings
         )
         expected = plan.split_weights[position] if _is_split_member(submission, position) else 1
-        assert abs(weight - is_scored * expected) <= (0 if expected == 1 else 1e-3)
+        assert abs(weight - is_scored * expected) <= (
+            0 if expected == 1 else min(1e-3, expected / 10)
+        )
 
 
 def _reduce_rows(matrix):

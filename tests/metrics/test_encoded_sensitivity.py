@@ -11,6 +11,7 @@ import pytest
 from blindtune.crypto.fixed_point import SCALE, encode_scores
 from blindtune.metrics.catalog import parse_metric
 from blindtune.metrics.predictions import Predictions
+from blindtune.privacy.effective_size import MIN_SPLIT_WEIGHT
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol.costs import SURCHARGE_INDEX, compute_evaluation_costs
 from blindtune.protocol.roster import build_roster
@@ -95,7 +96,7 @@ def test_charge_covers_any_record_of_any_accepted_metric(kind, is_reported):
             scores.append(
                 metric.compute_score(Predictions(values[indices], labels[indices]), budget)
             )
-        split_weight = rng.choice([1, rng.integers(1, 257) / 256])
+        split_weight = rng.choice([1, 1, MIN_SPLIT_WEIGHT, rng.uniform(MIN_SPLIT_WEIGHT, 1)])
         required = compute_required_rho(scores, metric.score_range, weight * split_weight, noise)
         charged = compute_evaluation_costs(terms, budget, weight)[cost_index]
         ratios[name, budget, weight, len(ratios)] = required / charged
