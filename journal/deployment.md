@@ -123,6 +123,10 @@ All 38 fsync calls remain, and take 0.02 to 0.05 s. With the new benchmark, alte
 So cached bytecode alone brings `renew` and `reissue-roster` under the limit, and `init` has little margin.
 With no bytecode at all, not even the standard library's, `init` takes 2.0 to 2.5 s (2.2 to 3.3 s before).
 
+String paths and overwriting in place were later removed, with 70 lines: each site file is unlinked and then created or linked.
+Alternately, at 1,000 sites and a load average of 110, `renew` took 0.45, 0.43 and 0.33 s before, and 0.56, 0.53 and 0.75 s after.
+`init` took 0.91, 0.79 and 0.47 s before, and 1.11, 0.74 and 0.79 s after.
+
 `log backup` and `log restore` take 0.6 s for a 0.25 MB log and 3.2 s for 500 MB (one run each, at a load
 average of 200).
 

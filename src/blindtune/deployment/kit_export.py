@@ -1,6 +1,5 @@
 """Derives the kit directories from the operator's state."""
 
-import functools
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -8,7 +7,6 @@ from blindtune.deployment import kit_files
 from blindtune.deployment.authority import Authority
 from blindtune.deployment.kit_files import KitKind, KitManifest
 from blindtune.deployment.names import derive_directory_name
-from blindtune.deployment.site_kit_files import SiteKitFileWriter
 from blindtune.deployment.users import UserTable, hash_token
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_file import sign_roster
@@ -50,8 +48,29 @@ def locate_kits(directory: Path, authority: Authority) -> Consortium:
 def export_kits(directory: Path, authority: Authority, *, include_sites: bool = True) -> Consortium:
     """Bring every kit up to date. A site's private key, if its kit has one, is not modified."""
     consortium = locate_kits(directory, authority)
-    writer = _KitWriter(authority)
-    roster_file = {kit_files.ROSTER_FILE: sign_roster(authority.roster, writer.signing_key)}
+    signing_key, ca = authority.get_signing_key(), authority.ca.decode_authority()
+    roster_key, revision = signing_key.public_key().public_bytes_raw(), authority.revision
+    serial_numbers = [int(number, 16) for number in authority.revoked_serial_numbers]
+    common_files = {
+        kit_files.CA_FILE: authority.ca.certificate.encode(),
+        kit_files.REVOCATION_LIST_FILE: ca.issue_revocation_list(serial_numbers, revision),
+    }
+    replicas = authority.get_addresses()
+    site_paths_by_content: dict[bytes, Path] = {}
+
+    def write_kit(directory: Path, kind: KitKind, name: str, files: dict[str, bytes]) -> None:
+        manifest = KitManifest(
+            kind=kind, name=name, revision=revision, roster_key=roster_key, replicas=replicas
+        )
+        files = common_files | files | {kit_files.MANIFEST_FILE: format_json(manifest)}
+        directory.mkdir(kit_files.DIRECTORY_MODE, parents=True, exist_ok=True)
+        for file_name, content in files.items():
+            if kind == "site":
+                _replace_site_file(directory / file_name, content, site_paths_by_content)
+            else:  # A replica that runs from this directory reads its user table at any time.
+                write_file_atomically(directory / file_name, content)
+
+    roster_file = {kit_files.ROSTER_FILE: sign_roster(authority.roster, signing_key)}
     users = {hash_token(token): user for token, user in authority.users.items()}
     for name, record in authority.replicas.items():
         files = {
@@ -62,49 +81,27 @@ def export_kits(directory: Path, authority: Authority, *, include_sites: bool = 
             kit_files.PEER_KEY_FILE: record.peer.key.encode(),
             kit_files.USERS_FILE: format_json(UserTable(1, users)),
         }
-        writer.write_kit(
-            consortium.replica_kit_directories[name], "replica", name, files | roster_file
-        )
+        write_kit(consortium.replica_kit_directories[name], "replica", name, files | roster_file)
     for token, user in authority.users.items():
         files = {kit_files.TOKEN_FILE: f"{token}\n".encode()}
-        writer.write_kit(consortium.user_kit_directories[user.name], "user", user.name, files)
+        write_kit(consortium.user_kit_directories[user.name], "user", user.name, files)
     if include_sites:
         for index, site in enumerate(authority.roster.sites):
             files = {kit_files.CERTIFICATE_FILE: authority.site_certificates[index].encode()}
-            writer.write_kit(
+            write_kit(
                 consortium.site_kit_directories[index], "site", site.name, files | roster_file
             )
     return consortium
 
 
-class _KitWriter:
-    """Adds the files that every kit has."""
+def _replace_site_file(path: Path, content: bytes, paths_by_content: dict[bytes, Path]) -> None:
+    """Hard-link identical files: 1,000 copies of a 1,000-site roster would take 130 MB.
 
-    def __init__(self, authority: Authority) -> None:
-        self.signing_key = authority.get_signing_key()
-        self._create_manifest = functools.partial(
-            KitManifest,
-            revision=authority.revision,
-            roster_key=self.signing_key.public_key().public_bytes_raw(),
-            replicas=authority.get_addresses(),
-        )
-        serial_numbers = [int(number, 16) for number in authority.revoked_serial_numbers]
-        revocation_list = authority.ca.decode_authority().issue_revocation_list(
-            serial_numbers, authority.revision
-        )
-        self._common_files = {
-            kit_files.CA_FILE: authority.ca.certificate.encode(),
-            kit_files.REVOCATION_LIST_FILE: revocation_list,
-        }
-        self._site_file_writer = SiteKitFileWriter()
-
-    def write_kit(self, directory: Path, kind: KitKind, name: str, files: dict[str, bytes]) -> None:
-        manifest = format_json(self._create_manifest(kind=kind, name=name))
-        files = self._common_files | files | {kit_files.MANIFEST_FILE: manifest}
-        if kind == "site":
-            self._site_file_writer.write_files(directory, files)
-            return
-        directory.mkdir(kit_files.DIRECTORY_MODE, parents=True, exist_ok=True)
-        for file_name, content in files.items():
-            # A replica that runs from this directory reads its user table at any time.
-            write_file_atomically(directory / file_name, content)
+    The file is neither written atomically nor synced, because it can be derived again.
+    """
+    path.unlink(missing_ok=True)
+    if content in paths_by_content:
+        path.hardlink_to(paths_by_content[content])
+    else:
+        kit_files.create_file(path, content)
+        paths_by_content[content] = path

@@ -96,17 +96,7 @@ def decode_private_key(content: bytes, source: str) -> PrivateKeyTypes:
         raise InputError(f"{source}: not an unencrypted PEM private key") from error
 
 
-def create_file(path: Path | str, content: bytes) -> None:
+def create_file(path: Path, content: bytes) -> None:
     """Write a new file that only its owner can read. Raise FileExistsError if `path` exists."""
-    descriptor = os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, FILE_MODE)
-    try:
-        write_content(descriptor, content)
-    finally:
-        os.close(descriptor)
-
-
-def write_content(descriptor: int, content: bytes) -> None:
-    """Write all of `content` from offset 0."""
-    offset = 0
-    while offset < len(content):
-        offset += os.pwrite(descriptor, content[offset:], offset)
+    with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, FILE_MODE), "wb") as file:
+        file.write(content)
