@@ -47,15 +47,16 @@ class UnavailableError(BlindtuneError):
     """No replica can serve the request now. Every request is safe to retry."""
 
 
+# A replica answers an error with the first status of its type.
 ERROR_TYPES_BY_STATUS: dict[int, type[BlindtuneError]] = {
     400: InputError,
     401: AuthenticationError,
     403: AuthorizationError,
     404: NotFoundError,
     409: StudyConflictError,
+    503: UnavailableError,
     413: InputError,
     429: UnavailableError,
-    503: UnavailableError,
 }
 
 

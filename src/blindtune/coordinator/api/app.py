@@ -21,15 +21,11 @@ def create_api_application(replica: ReplicaInterface) -> web.Application:
     """Return the API, health checks, metrics and dashboard of `replica`."""
     peers = PeerClient(replica.kit)
     dispatcher = Dispatcher(replica, peers)
-
-    async def close_peers(application: web.Application) -> None:
-        await peers.close()
-
     application = web.Application(middlewares=[translate_errors], client_max_size=MAX_REQUEST_BYTES)
     application.add_routes(map(dispatcher.build_route_definition, ROUTES))
     application.add_routes(list_dashboard_routes())
     application.on_response_prepare.append(_add_security_headers)
-    application.on_cleanup.append(close_peers)
+    application.cleanup_ctx.append(peers.open_session)
     return application
 
 

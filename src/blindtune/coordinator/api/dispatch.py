@@ -18,11 +18,10 @@ from blindtune.coordinator.api.route import JSON_MEDIA_TYPE, Access, Route, Serv
 from blindtune.deployment.users import User
 from blindtune.schema.api import (
     ALLOW_STALE_HEADER,
+    ERROR_TYPES_BY_STATUS,
     AuthenticationError,
     AuthorizationError,
     ErrorResponse,
-    NotFoundError,
-    StudyConflictError,
     UnavailableError,
 )
 from blindtune.schema.errors import InputError
@@ -35,14 +34,6 @@ CATCH_UP_INTERVAL_SECONDS = 0.005
 WRITING_ROLES = ("researcher", "operator")
 
 _ANONYMOUS_USER = User("", "viewer")
-_STATUSES_BY_ERROR_TYPE: dict[type[Exception], int] = {
-    InputError: 400,
-    AuthenticationError: 401,
-    AuthorizationError: 403,
-    NotFoundError: 404,
-    StudyConflictError: 409,
-    UnavailableError: 503,
-}
 _HEADERS_BY_STATUS = {
     401: {"WWW-Authenticate": "Bearer"},
     429: {"Retry-After": "1"},
@@ -62,9 +53,10 @@ async def translate_errors(request: web.Request, handler: Handler) -> web.Stream
         if "Allow" in error.headers:
             response.headers["Allow"] = error.headers["Allow"]
         return response
-    except tuple(_STATUSES_BY_ERROR_TYPE) as error:
-        error_type = next(base for base in type(error).__mro__ if base in _STATUSES_BY_ERROR_TYPE)
-        return _build_error_response(_STATUSES_BY_ERROR_TYPE[error_type], str(error))
+    except tuple(ERROR_TYPES_BY_STATUS.values()) as error:
+        pairs = ERROR_TYPES_BY_STATUS.items()
+        status = next(status for status, error_type in pairs if isinstance(error, error_type))
+        return _build_error_response(status, str(error))
 
 
 class Dispatcher:
@@ -145,7 +137,7 @@ class Dispatcher:
     async def _forward_request(
         self, route: Route, request: web.Request, leader_name: str, token: str
     ) -> web.Response:
-        body = await _read_body(request) if route.body_type is not None else None
+        body = await _read_body(request) if "body" in route.types else None
         status, content = await self._peers.forward_request(
             leader_name, route.method, request.rel_url.raw_path_qs, body, token
         )
@@ -169,13 +161,13 @@ class Dispatcher:
         self, route: Route, request: web.Request, token: str, user: User
     ) -> web.Response:
         arguments: dict[str, Any] = dict(request.match_info)
-        if route.body_type is not None:
+        if "body" in route.types:
             body = await _read_body(request)
-            arguments["body"] = await asyncio.to_thread(_decode_body, body, route.body_type)
-        if route.query_type is not None:
+            arguments["body"] = await asyncio.to_thread(_decode_body, body, route.types["body"])
+        if "query" in route.types:
             try:
                 query = dict(request.query)
-                arguments["query"] = msgspec.convert(query, route.query_type, strict=False)
+                arguments["query"] = msgspec.convert(query, route.types["query"], strict=False)
             except msgspec.ValidationError as error:
                 raise InputError(f"query {request.query_string[:200]!r}: {error}") from error
         context = ApiContext(self._replica, self._peers, user, token)

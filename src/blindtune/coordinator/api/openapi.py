@@ -3,7 +3,7 @@
 import inspect
 from collections.abc import Sequence
 from importlib.metadata import version
-from typing import Any, get_type_hints
+from typing import Any
 
 import msgspec
 
@@ -40,22 +40,22 @@ def _build_operation(route: Route, components: dict[str, Any]) -> dict[str, Any]
         components.update(used)
         return {JSON_MEDIA_TYPE: {"schema": schema}}
 
-    response_type = get_type_hints(route.handler)["return"]
     operation: dict[str, Any] = {
         "operationId": route.handler.__name__,
         "summary": (inspect.getdoc(route.handler) or "").splitlines()[0],
         "security": [] if route.access is Access.PUBLIC else [{"token": []}],
         "parameters": _list_parameters(route),
         "responses": {
-            "200": {"description": "Success.", "content": describe_content(response_type)},
+            "200": {"description": "Success.", "content": describe_content(route.types["return"])},
             "default": {
                 "description": "An error. After status 429 or 503, retry on any replica.",
                 "content": describe_content(ErrorResponse),
             },
         },
     }
-    if route.body_type is not None:
-        operation["requestBody"] = {"required": True, "content": describe_content(route.body_type)}
+    if "body" in route.types:
+        content = describe_content(route.types["body"])
+        operation["requestBody"] = {"required": True, "content": content}
     return operation
 
 
@@ -64,8 +64,8 @@ def _list_parameters(route: Route) -> list[dict[str, Any]]:
     if "{name}" in route.path:
         schema = {"type": "string"}
         parameters.append({"name": "name", "in": "path", "required": True, "schema": schema})
-    if route.query_type is not None:
-        (definition,) = msgspec.json.schema(route.query_type)["$defs"].values()
+    if "query" in route.types:
+        (definition,) = msgspec.json.schema(route.types["query"])["$defs"].values()
         for name, schema in definition["properties"].items():
             parameters.append({"name": name, "in": "query", "schema": schema})
     if route.access is Access.READ and route.server is not Server.LOCAL:

@@ -1,7 +1,8 @@
 """Requests from this replica to the others, made with the calling user's token."""
 
 import asyncio
-from collections.abc import Mapping
+from collections.abc import AsyncIterator, Mapping
+from typing import TypeVar
 
 import aiohttp
 import msgspec
@@ -18,6 +19,8 @@ from blindtune.schema.api import (
     UnavailableError,
 )
 
+T = TypeVar("T")
+
 FORWARDED_HEADER = "Blindtune-Forwarded"
 LEADER_TIMEOUT_SECONDS = 2.5
 HEALTH_TIMEOUT_SECONDS = 0.8
@@ -29,11 +32,12 @@ class PeerClient:
     def __init__(self, kit: ReplicaKit) -> None:
         self._addresses = {address.name: address for address in kit.replicas}
         self._ssl_context = kit.create_api_client_ssl_context()
-        self._session: aiohttp.ClientSession | None = None
 
-    async def close(self) -> None:
-        if self._session is not None:
-            await self._session.close()
+    async def open_session(self, application: object) -> AsyncIterator[None]:
+        """Hold the connections while `application` runs, as one of its `cleanup_ctx`."""
+        connector = aiohttp.TCPConnector(ssl=self._ssl_context)
+        async with aiohttp.ClientSession(connector=connector) as self._session:
+            yield
 
     async def forward_request(
         self, leader_name: str, method: str, path: str, body: bytes | None, token: str
@@ -47,10 +51,8 @@ class PeerClient:
     async def fetch_log_index(self, leader_name: str, token: str) -> int:
         """Return the index of the leader's last committed entry."""
         path = f"{API_PREFIX}/log/position"
-        status, body = await self.forward_request(leader_name, "GET", path, None, token)
-        if status != 200:
-            raise UnavailableError(_describe_failure(leader_name, status, body))
-        return msgspec.json.decode(body, type=LogPosition).log_index
+        response = await self.forward_request(leader_name, "GET", path, None, token)
+        return _decode_response(leader_name, *response, LogPosition).log_index
 
     async def check_replicas(self, token: str) -> list[ReplicaHealth]:
         """Ask every replica for its own status."""
@@ -61,13 +63,10 @@ class PeerClient:
         path, headers = f"{API_PREFIX}/status", {ALLOW_STALE_HEADER: "true"}
         replica_status, message = None, None
         try:
-            status, body = await self._send_request(
+            response = await self._send_request(
                 address, "GET", path, None, token, headers, HEALTH_TIMEOUT_SECONDS
             )
-            if status == 200:
-                replica_status = msgspec.json.decode(body, type=ReplicaStatus)
-            else:
-                message = _describe_failure(address.name, status, body)
+            replica_status = _decode_response(address.name, *response, ReplicaStatus)
         except UnavailableError as error:
             message = str(error)
         return ReplicaHealth(
@@ -84,9 +83,6 @@ class PeerClient:
         headers: Mapping[str, str],
         timeout_seconds: float,
     ) -> tuple[int, bytes]:
-        if self._session is None:
-            connector = aiohttp.TCPConnector(ssl=self._ssl_context)
-            self._session = aiohttp.ClientSession(connector=connector)
         try:
             async with self._session.request(
                 method,
@@ -102,6 +98,8 @@ class PeerClient:
             raise UnavailableError(f"{address.name} does not answer: {reason}") from error
 
 
-def _describe_failure(replica_name: str, status: int, body: bytes) -> str:
-    text = body[:200].decode(errors="replace")
-    return f"{replica_name} answered with status {status}: {text}"
+def _decode_response(replica_name: str, status: int, body: bytes, response_type: type[T]) -> T:
+    if status != 200:
+        text = body[:200].decode(errors="replace")
+        raise UnavailableError(f"{replica_name} answered with status {status}: {text}")
+    return msgspec.json.decode(body, type=response_type)

@@ -3,7 +3,8 @@
 import enum
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
-from typing import Any
+from functools import cached_property
+from typing import Any, get_type_hints
 
 JSON_MEDIA_TYPE = "application/json"
 
@@ -41,7 +42,10 @@ class Route:
     handler: Callable[..., Awaitable[Any]]
     access: Access = Access.READ
     server: Server = Server.SYNCHRONIZED
-    body_type: type[Any] | None = None
-    query_type: type[Any] | None = None
     media_type: str = JSON_MEDIA_TYPE
     is_expensive: bool = False
+
+    @cached_property
+    def types(self) -> dict[str, Any]:
+        """The handler's annotations, by parameter name and "return"."""
+        return get_type_hints(self.handler)

@@ -9,8 +9,7 @@ from blindtune.coordinator.api.context import ApiContext
 from blindtune.coordinator.api.metrics import METRICS_MEDIA_TYPE, get_metrics
 from blindtune.coordinator.api.openapi import build_openapi_description
 from blindtune.coordinator.api.route import Access, Route, Server
-from blindtune.schema.api import API_PREFIX, ConfirmRequest, EnqueueRequest, ExtendRequest
-from blindtune.schema.study import StudySpec
+from blindtune.schema.api import API_PREFIX
 
 _STUDY = f"{API_PREFIX}/studies/{{name}}"
 
@@ -25,23 +24,18 @@ async def get_openapi_description(context: ApiContext) -> dict[str, Any]:
 
 
 ROUTES = (
-    _declare_write(f"{API_PREFIX}/studies", studies.create_study, body_type=StudySpec),
+    _declare_write(f"{API_PREFIX}/studies", studies.create_study),
     _declare_read(f"{API_PREFIX}/studies", studies.list_studies),
     _declare_read(_STUDY, studies.get_study),
     _declare_write(f"{_STUDY}/pause", studies.pause_study),
     _declare_write(f"{_STUDY}/resume", studies.resume_study),
     _declare_write(f"{_STUDY}/cancel", studies.cancel_study),
-    _declare_write(f"{_STUDY}/extend", studies.extend_study, body_type=ExtendRequest),
-    _declare_write(f"{_STUDY}/confirm", studies.confirm_study, body_type=ConfirmRequest),
-    _declare_write(f"{_STUDY}/queue", studies.enqueue_trials, body_type=EnqueueRequest),
+    _declare_write(f"{_STUDY}/extend", studies.extend_study),
+    _declare_write(f"{_STUDY}/confirm", studies.confirm_study),
+    _declare_write(f"{_STUDY}/queue", studies.enqueue_trials),
     _declare_read(f"{_STUDY}/recommendations", studies.list_recommendations, is_expensive=True),
     _declare_read(f"{_STUDY}/analysis", studies.get_analysis, is_expensive=True),
-    _declare_read(
-        f"{_STUDY}/evaluations",
-        studies.list_evaluations,
-        query_type=studies.TrialRange,
-        is_expensive=True,
-    ),
+    _declare_read(f"{_STUDY}/evaluations", studies.list_evaluations, is_expensive=True),
     _declare_read(
         f"{_STUDY}/evaluations.npz",
         studies.download_evaluations,
@@ -56,7 +50,6 @@ ROUTES = (
     _declare_read(
         f"{API_PREFIX}/log",
         cluster.download_log_page,
-        query_type=cluster.LogRange,
         media_type="application/vnd.msgpack",
         is_expensive=True,
     ),

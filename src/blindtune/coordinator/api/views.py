@@ -38,22 +38,12 @@ def build_study(replica: ReplicaInterface, state: CampaignState, study: Study) -
 
 def _compute_view(replica: ReplicaInterface, state: CampaignState, study: Study) -> api.Study:
     progress, spec, trials = study.progress, study.spec, study.trials
-    rungs = []
-    for rung, outcomes in enumerate(trials.outcomes.T):
-        counts = np.bincount(outcomes, minlength=len(Outcome)).tolist()
-        rungs.append(
-            api.RungSummary(
-                epochs=spec.rung_epochs[rung],
-                total_noise=float(study.definition.total_noise[rung]),
-                open_count=counts[Outcome.OPEN],
-                waiting_count=counts[Outcome.WAITING],
-                promoted_count=counts[Outcome.PROMOTED],
-                pruned_count=counts[Outcome.PRUNED],
-                completed_count=counts[Outcome.COMPLETED],
-                abandoned_count=counts[Outcome.ABANDONED],
-                cancelled_count=counts[Outcome.CANCELLED],
-            )
+    rungs = [
+        api.RungSummary(epochs=epochs, total_noise=float(noise), **_count_outcomes(outcomes))
+        for epochs, noise, outcomes in zip(
+            spec.rung_epochs, study.definition.total_noise, trials.outcomes.T, strict=True
         )
+    ]
     best = end_time = None
     if progress.recommendations:
         (best,) = capture_recommendations(study, state.roster, progress.recommendations[-1:])()
@@ -79,6 +69,12 @@ def _compute_view(replica: ReplicaInterface, state: CampaignState, study: Study)
         result_summary=describe_result(study, best),
         notice=notice,
     )
+
+
+def _count_outcomes(outcomes: AnyArray) -> dict[str, int]:
+    counts = np.bincount(outcomes, minlength=len(Outcome)).tolist()
+    started = set(Outcome) - {Outcome.NOT_STARTED}
+    return {f"{outcome.name.lower()}_count": counts[outcome] for outcome in started}
 
 
 def capture_evaluations(state: CampaignState, study: Study) -> Callable[[], EvaluationColumns]:
