@@ -20,7 +20,7 @@ def run_cli(monkeypatch, capsys, tmp_path):
     """Run `blindtune` in `tmp_path`. Return its stdout, or its stderr for exit code 2."""
     monkeypatch.chdir(tmp_path)
     # Its settings would outlast the command in this process.
-    monkeypatch.setattr("blindtune.cli.main._configure_short_process", lambda: None)
+    monkeypatch.setattr("blindtune.cli.main._configure_process", lambda command: None)
 
     def run_command(*arguments, expected_exit_code=0):
         monkeypatch.setattr(sys, "argv", ["blindtune", *map(str, arguments)])

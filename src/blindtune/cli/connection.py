@@ -1,13 +1,11 @@
 """Options and output helpers of the commands that call the HTTP API."""
 
-import gc
 import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from blindtune.cli.numpy_import import load_numpy_with_one_thread
 from blindtune.schema.files import format_json
 
 if TYPE_CHECKING:
@@ -28,14 +26,8 @@ StaleOption = Annotated[
 
 
 def open_client(kit_directory: Path, allow_stale: bool = False) -> "Client":
-    # Imports are most of a command's time. Collecting their objects, during the imports and at
-    # exit, would add 40% to it (journal/api.md).
-    gc.disable()
-    load_numpy_with_one_thread()
     from blindtune.client import Client
 
-    gc.freeze()
-    gc.enable()
     return Client(
         kit_directory,
         timeout_seconds=TIMEOUT_SECONDS,

@@ -68,7 +68,7 @@ def create_consortium(
     from blindtune.deployment.addresses import parse_replica_address
     from blindtune.deployment.join_requests import match_join_requests
     from blindtune.deployment.provisioning import provision_consortium
-    from blindtune.deployment.site_list import load_site_list
+    from blindtune.deployment.site_list import RosterOptions, load_site_list
     from blindtune.deployment.users import User
 
     if (requests is not None) == generate_keys:
@@ -76,9 +76,13 @@ def create_consortium(
     listing = load_site_list(site_list)
     if listing.ignored_columns:
         typer.echo(f"note: ignored the columns {list(listing.ignored_columns)}", err=True)
-    groups = listing.get_groups()
-    if groups is not None and group_size is not None:
+    if listing.get_groups() is not None and group_size is not None:
         raise InputError(f"--group-size is {group_size}, but {site_list} assigns the groups")
+    sizes = RosterOptions(
+        minimum_cohort_size=minimum_cohort_size,
+        colluder_count=colluder_count,
+        group_size=group_size,
+    )
     consortium = provision_consortium(
         directory,
         [site.name for site in listing.sites],
@@ -88,15 +92,8 @@ def create_consortium(
         ],
         users=[User("operator", "operator"), *map(User, researcher or ["researcher"])],
         consortium=name,
-        minimum_cohort_size=minimum_cohort_size,
-        colluder_count=colluder_count,
-        group_size=group_size,
-        relative_speeds=listing.get_relative_speeds(),
-        record_counts=listing.get_record_counts(),
-        groups=groups,
-        regions=listing.get_regions(),
-        dataset_members=listing.get_dataset_members(),
         identity_keys=None if requests is None else match_join_requests(listing.sites, requests),
+        **sizes | listing.get_roster_options(),
     )
     _print_roster(consortium)
     if generate_keys:

@@ -1,7 +1,9 @@
 """The `blindtune` entry point."""
 
 import gc
+import importlib
 import io
+import os
 import sys
 from typing import Annotated
 
@@ -20,7 +22,6 @@ from blindtune.cli import (
     status,
     study,
 )
-from blindtune.cli.numpy_import import load_numpy_with_one_thread
 from blindtune.schema.errors import BlindtuneError
 
 _COORDINATOR_EXTRA_MODULES = (
@@ -32,9 +33,10 @@ _COORDINATOR_EXTRA_MODULES = (
     "threadpoolctl",
 )
 _POSIX_MODULES = ("fcntl", "resource", "uvloop")
-# These commands end within seconds, so they can keep their cyclic garbage.
-_SHORT_COMMANDS = ("audit", "consortium", "kit")
-_SHORT_COMMAND_GC_THRESHOLD = 1_000_000
+_LONG_RUNNING_COMMANDS = ("coordinator", "rehearse", "simulate", "simulation", "site")
+# Imports are most of another command's time, and collections would add 40% (journal/api.md).
+_SHORT_COMMAND_GC_THRESHOLD = 200_000
+_BLAS_THREADS_VARIABLE = "OPENBLAS_NUM_THREADS"
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
 app.command("coordinator")(coordinator.run_coordinator)
@@ -70,18 +72,22 @@ def describe_commands(
     """Tune one model's settings across many sites without revealing any site's score."""
 
 
-def _configure_short_process() -> None:
-    """Spare the imports their garbage collections, and the start of one BLAS thread per core."""
-    gc.set_threshold(_SHORT_COMMAND_GC_THRESHOLD)
-    load_numpy_with_one_thread()
+def _configure_process(command: str) -> None:
+    if command not in _LONG_RUNNING_COMMANDS:
+        gc.set_threshold(_SHORT_COMMAND_GC_THRESHOLD)
+    # OpenBLAS would start a spinning thread per core. Trainers keep their environment.
+    if _BLAS_THREADS_VARIABLE not in os.environ:
+        os.environ[_BLAS_THREADS_VARIABLE] = "1"
+        importlib.import_module("numpy")
+        del os.environ[_BLAS_THREADS_VARIABLE]
 
 
 def main() -> None:
     """Run the command line, and report expected failures without a traceback."""
     if isinstance(sys.stdout, io.TextIOWrapper):
         sys.stdout.reconfigure(errors="backslashreplace")  # Names need not fit the locale.
-    if sys.argv[1:] and sys.argv[1] in _SHORT_COMMANDS:
-        _configure_short_process()
+    if sys.argv[1:]:
+        _configure_process(sys.argv[1])
     try:
         app()
     except (BlindtuneError, OSError) as error:

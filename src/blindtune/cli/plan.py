@@ -33,13 +33,17 @@ def show_plan(
     from blindtune.cli.plan_inputs import load_campaign
     from blindtune.cli.plan_tables import build_forecast_view
     from blindtune.cli.tables import create_console
+    from blindtune.deployment.site_list import RosterOptions
     from blindtune.privacy.forecast import CampaignForecaster
 
     if not 0 < target_noise <= 1:
         raise InputError(f"--target-noise {target_noise} must be in (0, 1]")
-    campaign = load_campaign(
-        campaign_file, study_files or [], minimum_cohort_size, colluder_count, group_size
+    sizes = RosterOptions(
+        minimum_cohort_size=minimum_cohort_size,
+        colluder_count=colluder_count,
+        group_size=group_size,
     )
+    campaign = load_campaign(campaign_file, study_files or [], sizes)
     forecast = CampaignForecaster(campaign).forecast_campaign(target_noise)
     if as_json:
         print_json(forecast)

@@ -8,7 +8,12 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from blindtune.deployment.site_list import COUNT_COLUMNS, NUMBER_COLUMNS, load_site_list
+from blindtune.deployment.site_list import (
+    COUNT_COLUMNS,
+    NUMBER_COLUMNS,
+    RosterOptions,
+    load_site_list,
+)
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.privacy.forecast import Campaign
 from blindtune.protocol.roster import Roster, assign_groups, build_roster
@@ -21,14 +26,8 @@ from blindtune.site.policy import SitePolicy
 POLICY_COLUMNS = [key for key in NUMBER_COLUMNS + COUNT_COLUMNS if key != "relative_speed"]
 
 
-def load_campaign(
-    path: Path,
-    study_paths: Sequence[Path],
-    minimum_cohort_size: int | None,
-    colluder_count: int | None,
-    group_size: int | None,
-) -> Campaign:
-    """Read a scenario, or a list of sites and `study_paths`. The other values are overrides."""
+def load_campaign(path: Path, study_paths: Sequence[Path], sizes: RosterOptions) -> Campaign:
+    """Read a scenario, or a list of sites and `study_paths`. `sizes` override their values."""
     is_scenario = path.suffix.lower() == ".toml" and "studies" in read_toml_file(path)
     if is_scenario == bool(study_paths):
         raise InputError(
@@ -37,13 +36,11 @@ def load_campaign(
             else f"{path} is not a scenario; give a list of sites and then at least one study file"
         )
     if not is_scenario:
-        return _load_sites_and_studies(
-            path, study_paths, minimum_cohort_size, colluder_count, group_size
-        )
-    campaign = _load_scenario(path, group_size)
-    if minimum_cohort_size is None:
+        return _load_sites_and_studies(path, study_paths, sizes)
+    campaign = _load_scenario(path, sizes["group_size"])
+    if (minimum_cohort_size := sizes["minimum_cohort_size"]) is None:
         minimum_cohort_size = campaign.minimum_cohort_size
-    if colluder_count is None:
+    if (colluder_count := sizes["colluder_count"]) is None:
         colluder_count = campaign.colluder_count
     if not 2 <= colluder_count + 2 <= minimum_cohort_size <= len(campaign.budgets):
         raise InputError(
@@ -71,11 +68,7 @@ def _load_scenario(path: Path, group_size: int | None) -> Campaign:
 
 
 def _load_sites_and_studies(
-    path: Path,
-    study_paths: Sequence[Path],
-    minimum_cohort_size: int | None,
-    colluder_count: int | None,
-    group_size: int | None,
+    path: Path, study_paths: Sequence[Path], sizes: RosterOptions
 ) -> Campaign:
     listing = load_site_list(path)
     specs = [load_toml_file(study_path, StudySpec) for study_path in study_paths]
@@ -84,19 +77,11 @@ def _load_sites_and_studies(
         raise InputError(f"{count} study files have name = {name!r}; names must be unique")
     ignored = f" (ignored columns: {list(listing.ignored_columns)})" * bool(listing.ignored_columns)
     # The roster that `consortium init` would build decides who takes part, and in which groups.
-    roster = build_roster(
-        "plan",
-        [site.name for site in listing.sites],
-        [index.to_bytes(32) for index in range(len(listing.sites))],
-        minimum_cohort_size=minimum_cohort_size,
-        colluder_count=colluder_count,
-        group_size=group_size,
-        relative_speeds=listing.get_relative_speeds(),
-        groups=listing.get_groups() if group_size is None else None,
-        record_counts=listing.get_record_counts(),
-        regions=listing.get_regions(),
-        dataset_members=listing.get_dataset_members(),
-    )
+    options = listing.get_roster_options() | sizes
+    if sizes["group_size"] is not None:
+        options["groups"] = None
+    keys = [index.to_bytes(32) for index in range(len(listing.sites))]
+    roster = build_roster("plan", [site.name for site in listing.sites], keys, **options)
     dataset, profiles = _select_dataset(roster, specs), {}
     for site in itertools.compress(listing.sites, dataset.active_mask):
         values = msgspec.structs.asdict(site)

@@ -7,9 +7,9 @@ from typing import Annotated
 
 import typer
 
-from blindtune.cli.connection import JsonOption, print_json
-from blindtune.cli.numpy_import import load_numpy_with_one_thread
+from blindtune.cli.connection import JsonOption
 from blindtune.cli.site import PolicyOption
+from blindtune.cli.study import print_study
 
 
 def rehearse_study(
@@ -21,13 +21,11 @@ def rehearse_study(
     as_json: JsonOption = False,
 ) -> None:
     """Run a study on local data, without a consortium or budget. Exits 0 if completed."""
-    load_numpy_with_one_thread()
     import uvloop
     from rich.console import Console
     from rich.live import Live
 
     from blindtune.cli.study_tables import build_study_view
-    from blindtune.cli.tables import create_console
     from blindtune.schema.api import Study
     from blindtune.schema.files import load_toml_file
     from blindtune.schema.study import StudySpec, StudyState
@@ -52,8 +50,5 @@ def rehearse_study(
         uvloop.run(run_until_signal(rehearsal))
     if last_study is None:
         raise typer.Exit(1)
-    if as_json:
-        print_json(last_study)
-    else:
-        create_console().print(build_study_view(last_study))
+    print_study(last_study, as_json)
     raise typer.Exit(int(last_study.state != StudyState.COMPLETED))

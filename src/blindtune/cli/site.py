@@ -7,7 +7,6 @@ import typer
 
 from blindtune.cli.connection import JsonOption, print_json
 from blindtune.cli.logs import configure_logging
-from blindtune.cli.numpy_import import load_numpy_with_one_thread
 from blindtune.cli.site_tables import format_status, format_studies
 
 app = typer.Typer(no_args_is_help=True, help="Run and inspect a site's agent.")
@@ -23,7 +22,6 @@ def run_site(
     kit_directory: KitArgument, policy_path: PolicyOption, data_directory: DataOption
 ) -> None:
     """Take part in studies until SIGINT or SIGTERM."""
-    load_numpy_with_one_thread()
     import uvloop
 
     from blindtune.deployment.kits import load_site_kit

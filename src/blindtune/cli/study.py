@@ -77,7 +77,7 @@ def show_study(
 ) -> None:
     """Show a study's progress, rungs and recommended settings."""
     with open_client(kit, allow_stale) as client:
-        _print_study(client.get_study(name), as_json)
+        print_study(client.get_study(name), as_json)
 
 
 @app.command("watch")
@@ -91,21 +91,21 @@ def watch_study(name: NameArgument, kit: KitOption, as_json: JsonOption = False)
 def pause_study(name: NameArgument, kit: KitOption, as_json: JsonOption = False) -> None:
     """Start no further trial until the study is resumed."""
     with open_client(kit) as client:
-        _print_study(client.pause_study(name), as_json)
+        print_study(client.pause_study(name), as_json)
 
 
 @app.command("resume")
 def resume_study(name: NameArgument, kit: KitOption, as_json: JsonOption = False) -> None:
     """Resume a paused study."""
     with open_client(kit) as client:
-        _print_study(client.resume_study(name), as_json)
+        print_study(client.resume_study(name), as_json)
 
 
 @app.command("cancel")
 def cancel_study(name: NameArgument, kit: KitOption, as_json: JsonOption = False) -> None:
     """End a study and its open trials permanently. Its results stay available."""
     with open_client(kit) as client:
-        _print_study(client.cancel_study(name), as_json)
+        print_study(client.cancel_study(name), as_json)
 
 
 @app.command("extend")
@@ -153,7 +153,7 @@ def enqueue_trials(
     """Run given configurations before further proposals."""
     params = load_toml_file(trial_file, EnqueueFile).enqueued
     with open_client(kit) as client:
-        _print_study(client.enqueue_trials(name, params), as_json)
+        print_study(client.enqueue_trials(name, params), as_json)
 
 
 @app.command("export")
@@ -173,13 +173,11 @@ def export_study(
     export_format = export_format or _choose_export_format(output)
     with open_client(kit, allow_stale) as client:
         export = client.export_study(name)
-    match export_format:
-        case ExportFormat.CSV:
-            data = export.encode_csv()
-        case ExportFormat.JSON:
-            data = export.encode_json()
-        case ExportFormat.OPTUNA:
-            data = export.encode_optuna_journal()
+    data = {
+        ExportFormat.CSV: export.encode_csv,
+        ExportFormat.JSON: export.encode_json,
+        ExportFormat.OPTUNA: export.encode_optuna_journal,
+    }[export_format]()
     if output is None:
         sys.stdout.buffer.write(data)
         return
@@ -203,10 +201,10 @@ def _report_study(client: "Client", study: "Study", watch: bool, as_json: bool) 
     if watch:
         _watch_study(client, study.name, as_json)
     else:
-        _print_study(study, as_json)
+        print_study(study, as_json)
 
 
-def _print_study(study: "Study", as_json: bool) -> None:
+def print_study(study: "Study", as_json: bool) -> None:
     from blindtune.cli.study_tables import build_study_view
     from blindtune.cli.tables import create_console
 
@@ -236,6 +234,6 @@ def _watch_study(client: "Client", name: str, as_json: bool) -> None:
                 study, warning = client.get_study(name), ""
             except UnavailableError:
                 warning = "The coordinator is unavailable. Retrying."
-    _print_study(study, as_json)
+    print_study(study, as_json)
     if study.state != StudyState.COMPLETED:
         raise typer.Exit(1)

@@ -1,7 +1,8 @@
 """Creates a consortium: its certificate authorities, its signed roster and its kits."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Sequence
 from pathlib import Path
+from typing import Unpack
 
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -16,6 +17,7 @@ from blindtune.deployment.authority import (
 )
 from blindtune.deployment.kit_export import KITS_DIRECTORY, Consortium, export_kits
 from blindtune.deployment.names import normalize_name
+from blindtune.deployment.site_list import RosterOptions
 from blindtune.deployment.users import User
 from blindtune.protocol.roster import build_roster
 from blindtune.schema.errors import InputError
@@ -30,15 +32,8 @@ def provision_consortium(
     *,
     users: Sequence[User] = DEFAULT_USERS,
     consortium: str = "consortium",
-    minimum_cohort_size: int | None = None,
-    colluder_count: int | None = None,
-    group_size: int | None = None,
-    relative_speeds: Sequence[float] | None = None,
-    record_counts: Sequence[int] | None = None,
-    groups: Sequence[int] | None = None,
-    regions: Sequence[str] | None = None,
-    dataset_members: Mapping[str, Sequence[int]] | None = None,
     identity_keys: Sequence[bytes] | None = None,
+    **roster_options: Unpack[RosterOptions],
 ) -> Consortium:
     """Write a new consortium to `output_directory`, which must not hold one already.
 
@@ -55,14 +50,7 @@ def provision_consortium(
             normalize_name(consortium, "consortium name"),
             [normalize_name(name, "site name") for name in site_names],
             identity_keys,
-            minimum_cohort_size=minimum_cohort_size,
-            colluder_count=colluder_count,
-            group_size=group_size,
-            relative_speeds=relative_speeds,
-            record_counts=record_counts,
-            groups=groups,
-            regions=regions,
-            dataset_members=dataset_members,
+            **roster_options,
         ),
         roster_signing_key=Ed25519PrivateKey.generate().private_bytes_raw(),
         ca=create_ca_credential("CA"),

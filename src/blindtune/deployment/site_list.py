@@ -6,10 +6,10 @@ import math
 import re
 import unicodedata
 from collections import Counter
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 from statistics import median_low
-from typing import Any
+from typing import Any, TypedDict
 
 import msgspec
 
@@ -23,20 +23,13 @@ DELIMITERS = ",;\t|"
 MAX_HEADER_ROW = 20
 NUMBER_COLUMNS = ("relative_speed", "epsilon", "delta", "minimum_total_noise", "exposure_budget")
 COUNT_COLUMNS = ("validation_records", "positive_records", "negative_records")
+# The other headings of a field of `ListedSite`, in order of preference.
 COLUMN_ALIASES = {
-    "name": ("name", "site_name", "hospital_name", "site", "hospital"),
-    "relative_speed": ("relative_speed", "speed"),
-    "group": ("group",),
-    "region": ("region",),
-    "datasets": ("datasets", "dataset", "data_sets", "data_set"),
-    "fingerprint": ("fingerprint",),
-    "epsilon": ("epsilon",),
-    "delta": ("delta",),
-    "validation_records": ("validation_records",),
-    "positive_records": ("positive_records", "positives"),
-    "negative_records": ("negative_records", "negatives"),
-    "minimum_total_noise": ("minimum_total_noise",),
-    "exposure_budget": ("exposure_budget",),
+    "name": ("site_name", "hospital_name", "site", "hospital"),
+    "relative_speed": ("speed",),
+    "datasets": ("dataset", "data_sets", "data_set"),
+    "positive_records": ("positives",),
+    "negative_records": ("negatives",),
 }
 
 _DATASET_NAME = re.compile(r"[\w-]{1,100}")
@@ -67,9 +60,31 @@ class ListedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         return _normalize_label(self.group)
 
 
+class RosterOptions(TypedDict, total=False):
+    """Keyword arguments of `build_roster`."""
+
+    minimum_cohort_size: int | None
+    colluder_count: int | None
+    group_size: int | None
+    relative_speeds: Sequence[float] | None
+    record_counts: Sequence[int] | None
+    groups: Sequence[int] | None
+    regions: Sequence[str] | None
+    dataset_members: Mapping[str, Sequence[int]] | None
+
+
 class SiteList(msgspec.Struct, frozen=True):
     sites: tuple[ListedSite, ...]
     ignored_columns: tuple[str, ...] = ()
+
+    def get_roster_options(self) -> RosterOptions:
+        return RosterOptions(
+            relative_speeds=self.get_relative_speeds(),
+            record_counts=self.get_record_counts(),
+            groups=self.get_groups(),
+            regions=self.get_regions(),
+            dataset_members=self.get_dataset_members(),
+        )
 
     def get_relative_speeds(self) -> list[float] | None:
         return [site.relative_speed for site in self.sites if site.relative_speed] or None
@@ -177,9 +192,9 @@ def _read_csv_sites(path: Path) -> tuple[list[tuple[str, ListedSite]], tuple[str
         "fingerprint" if "fingerprint" in key else key for key in map(_normalize_heading, header)
     ]
     columns: dict[str, int] = {}
-    for column, aliases in COLUMN_ALIASES.items():
-        alias = next((alias for alias in aliases if alias in keys), None)
-        if alias is not None:
+    for column in ListedSite.__struct_fields__:
+        aliases = (column, *COLUMN_ALIASES.get(column, ()))
+        if alias := next((alias for alias in aliases if alias in keys), None):
             if keys.count(alias) > 1:
                 raise InputError(f"{path}, line {header_line}: column {alias!r} occurs twice")
             columns[column] = keys.index(alias)
@@ -260,7 +275,7 @@ def _normalize_heading(heading: str) -> str:
 
 
 def _is_name_heading(cell: str) -> bool:
-    return _normalize_heading(cell) in COLUMN_ALIASES["name"]
+    return _normalize_heading(cell) in ("name", *COLUMN_ALIASES["name"])
 
 
 def _parse_number(column: str, text: str, location: str) -> float | None:
