@@ -38,7 +38,9 @@ class RunningReplicas(contextlib.AsyncExitStack):
         self._client = aiohttp.ClientSession()
         self.push_async_callback(self._client.close)
 
-    async def start_replica(self, index=0, gateway_process_count=0):
+    async def start_replica(
+        self, index=0, gateway_process_count=0, configure_worker=logging.basicConfig
+    ):
         stack = self._stacks[index] = await self.enter_async_context(contextlib.AsyncExitStack())
         address = self.addresses[index]
         kit = load_replica_kit(self.consortium.replica_kit_directories[address.name])
@@ -49,7 +51,7 @@ class RunningReplicas(contextlib.AsyncExitStack):
         proposals = stack.enter_context(contextlib.closing(ProposalPool(1)))
         replica = self.replicas[index] = Replica(kit, config, store, proposals)
         listener = stack.enter_context(create_listener(address.host, address.site_port))
-        serving = replica.gateway.serve_sites(listener, gateway_process_count, logging.basicConfig)
+        serving = replica.gateway.serve_sites(listener, gateway_process_count, configure_worker)
         task = self.tasks[index] = asyncio.create_task(run_until_first_exit(replica.run(), serving))
         stack.push_async_callback(asyncio.wait, [task])
         stack.callback(task.cancel)

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 import ssl
 from unittest import mock
 
@@ -21,6 +22,7 @@ from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.handshake import DISPLACED_CLOSE_CODE
 from blindtune.protocol.plan import compute_submission_statement
 from blindtune.protocol.round_submissions import VerifiedSubmit, verify_submission
+from blindtune.schema.errors import BlindtuneError
 from blindtune.site.runtime import preflight
 from blindtune.site.runtime.connection import ConnectionSettings, ReplicaConnection, get_endpoints
 from tests.coordinator.replicas import SITE_NAMES, RunningReplicas, wait_until_closed
@@ -188,6 +190,20 @@ async def test_a_worker_verifies_a_submission_for_its_own_site_and_plan(running,
     assert (site_index, verified.plan_digest, verified.masked_values.tolist()) == (0, digest, [1])
     with pytest.raises(RemoteProtocolError, match="invalid signature"):
         verify_submission(kit.roster, 0, verified, b"e" * 32)
+
+
+def configure_crashing_worker():
+    logging.basicConfig()
+    SiteConnection.advance_tick = mock.Mock(side_effect=ValueError("injected failure"))
+
+
+async def test_a_crashed_worker_logs_its_traceback(tmp_path, capfd):
+    async with RunningReplicas(tmp_path) as running:
+        await running.start_replica(0, 1, configure_crashing_worker)
+        await wait_until_closed(await running.connect_site(0))
+        with pytest.raises(BlindtuneError, match="a worker of the site gateway has ended"):
+            await running.tasks[0]
+    assert "ValueError: injected failure" in capfd.readouterr().err.partition("gateway failed")[2]
 
 
 async def test_a_silent_site_is_pinged_repeatedly():

@@ -221,6 +221,10 @@ async def serve_worker(kit: ReplicaKit, listener: socket.socket, hub_socket: soc
             hub.write_batches(channel.compute_batch_seconds(kit.roster.active_count)),
             worker.monitor_liveness(),
         )
+    except Exception:
+        # The hub kills or cancels its workers as soon as one closes `hub_socket`.
+        logger.exception("a worker of the site gateway failed")
+        raise
     finally:
         hub_socket.close()
         await runner.cleanup()
