@@ -2,12 +2,14 @@
 
 import asyncio
 import time
+from unittest import mock
 
 import pytest
 
 from blindtune.coordinator.leader.commands import CreateStudy, NotLeaderError
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.runtime.gateway import hub
+from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.protocol import messages
 from blindtune.schema.api import UnavailableError
 from tests.coordinator.replicas import RunningReplicas
@@ -99,12 +101,13 @@ async def test_a_backlog_is_delivered_before_the_next_step_with_its_arrival_time
     assert deliveries[0][2] < backlog_time
 
 
-async def test_the_awaited_sites_are_cached_until_a_connection_changes(running):
+async def test_the_awaited_sites_share_their_estimates_until_the_log_grows(running, monkeypatch):
     replica = running.replicas[0]
     await replica.execute_command(CreateStudy(build_study_spec("study")))
     (study,), connections = replica._loader.state.studies, []
+    create_serving = mock.Mock(wraps=Serving)
+    monkeypatch.setattr("blindtune.coordinator.runtime.replica.Serving", create_serving)
     for site_index, expected in enumerate([[1, 2, 3], [2, 3]]):
         connections.append(await running.join(site_index))
-        first, second, third = (replica.get_awaited_sites(study) for _ in range(3))
-        assert first.tolist() == expected
-        assert first is second or second is third  # The cache can expire between two calls.
+        assert [replica.get_awaited_sites(study).tolist() for _ in range(3)] == [expected] * 3
+        assert create_serving.call_count == site_index + 1

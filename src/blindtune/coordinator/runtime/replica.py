@@ -41,7 +41,6 @@ from blindtune.store.interface import LeadershipLostError, LogStore
 logger = logging.getLogger(__name__)
 
 _PRIORITY_INTERVAL_SECONDS = 0.1
-_AWAITED_SITES_CACHE_SECONDS = 10.0
 
 
 class Replica:
@@ -60,7 +59,7 @@ class Replica:
         self._loader = StateLoader(config.data_directory, config.log_path)
         self._state_lock = asyncio.Lock()
         self._is_reloading = False
-        self._awaited_sites_key: object = None
+        self._get_serving = functools.lru_cache(1)(lambda _log_index: Serving(self._loader.state))
         self._core: LeaderCore | None = None
         self._writer: LogWriter | None = None
         self._tasks: list[asyncio.Task[None]] = []
@@ -96,21 +95,8 @@ class Replica:
         """Return the sites without which no new trial of `study` starts."""
         state = self._loader.state
         connected = self.gateway.get_responsive_mask() & self.get_connected_mask()
-        connected = connected[: state.roster.site_count]
-        # While groups are split, an answer takes milliseconds, and a listing needs one per study.
-        key = (
-            id(state),
-            state.roster.version,
-            state.study_change_index,
-            connected.tobytes(),
-            time.monotonic() // _AWAITED_SITES_CACHE_SECONDS,
-        )
-        if key != self._awaited_sites_key:
-            self._awaited_sites_key, serving = key, Serving(state)
-            self._find_awaited_sites = functools.cache(
-                lambda index: serving.find_awaited_sites(state.studies[index], connected)
-            )
-        return self._find_awaited_sites(study.index)
+        serving = self._get_serving(state.log_index)
+        return serving.find_awaited_sites(study, connected[: state.roster.site_count])
 
     def describe_problem(self) -> str | None:
         """Return why this replica is not ready to stand in for another one, or None."""
@@ -175,6 +161,7 @@ class Replica:
     async def _follow_and_lead(self) -> None:
         while True:
             await self._loader.reset_state()
+            self._get_serving.cache_clear()
             self._is_reloading = False
             term = await self._follow_until_elected()
             logger.info("leading term %d from log index %d", term, self._loader.state.log_index)
