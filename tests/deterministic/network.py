@@ -6,7 +6,7 @@ from collections import deque
 from collections.abc import Callable
 from typing import Protocol
 
-from blindtune.protocol.messages import SiteMessage
+from blindtune.protocol.messages import Lead, SiteMessage, decode_coordinator_message
 from blindtune.simulation import virtual_link
 from blindtune.simulation.conditions import list_active_faults
 from blindtune.simulation.scenario import ConsortiumScenario
@@ -69,9 +69,15 @@ class _Link(virtual_link.VirtualLink):
         super().update_conditions(scenario)
         seconds = self._loop.get_elapsed_seconds() + virtual_link.ROUNDING_SECONDS
         faults = list_active_faults(scenario, self._site_index, seconds)
-        delay_ends = [fault.end_seconds for fault in faults if isinstance(fault, DelayMessages)]
-        self.delayed_until = START_TIME + max(delay_ends, default=0.0)
-        self.is_duplicating = any(isinstance(fault, DuplicateMessages) for fault in faults)
+        self.delayed_until, self.duplicated_until = (
+            START_TIME
+            + max((fault.end_seconds for fault in faults if isinstance(fault, kind)), default=0)
+            for kind in (DelayMessages, DuplicateMessages)
+        )
+
+
+def _is_lead(payload: bytes) -> bool:
+    return isinstance(decode_coordinator_message(payload), Lead)
 
 
 class Connection:
@@ -99,8 +105,8 @@ class Connection:
         network.connections.append(self)
 
     @property
-    def is_responsive(self) -> bool:
-        return self._network.loop.now < self._silence_time + virtual_link.UNRESPONSIVE_SECONDS
+    def silent_seconds(self) -> float:
+        return self._network.loop.now - self._silence_time
 
     def set_cut(self, is_cut: bool) -> None:
         """Lose all messages while `is_cut`, until the keepalive fails."""
@@ -128,9 +134,12 @@ class Connection:
         time = self._arrival_times[receiver] = max(self._arrival_times[receiver], now + delay)
         network.loop.call_at(time, self._deliver_payload, receiver, payload)
         self._recent_payloads[receiver].append(payload)
-        if link.is_duplicating and rng.random() < _DUPLICATE_PROBABILITY:
+        if link.duplicated_until > now and rng.random() < _DUPLICATE_PROBABILITY:
             duplicate = rng.choice((payload, rng.choice(self._recent_payloads[receiver])))
             network.loop.call_at(time, self._deliver_payload, receiver, duplicate)
+            # The site would await a `Sync` for ever. TLS ends a connection at its first replay.
+            if receiver == virtual_link.TO_SITE and _is_lead(duplicate):
+                network.loop.call_at(link.duplicated_until, self.close)
 
     def _deliver_payload(self, receiver: int, payload: bytes) -> None:
         if self._network.loop.now < min(self._cut_times[receiver], self._silence_time):

@@ -16,8 +16,9 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.messages import decode_site_message, encode_message
 from blindtune.protocol.roster import Roster
-from blindtune.schema.api import StudyConflictError, UnavailableError
+from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableError
 from blindtune.schema.arrays import AnyArray, BoolArray
+from blindtune.simulation.virtual_link import select_responsive_sites
 from tests.deterministic.crash_point import CrashPoint
 from tests.deterministic.disks import VirtualLog
 from tests.deterministic.network import Connection, VirtualNetwork
@@ -74,10 +75,13 @@ class VirtualReplica:
         self.is_running, self._roster, self._resignation = True, roster, ResignationPolicy(roster)
 
     def get_responsive_mask(self) -> BoolArray:
-        indices = [index for index, link in self._connections.items() if link.is_responsive]
-        return (
-            np.bincount(indices, minlength=self._roster.site_count)[: self._roster.site_count] > 0
-        )
+        site_count, links = self._roster.site_count, self._network.scenario.links
+        silent_seconds = {
+            index: connection.silent_seconds
+            for index, connection in self._connections.items()
+            if index < site_count
+        }
+        return select_responsive_sites(silent_seconds, site_count, links.round_trip_ms)
 
     def compute_priority(self, state: CampaignState) -> int:
         return self._resignation.compute_priority(state, self.get_responsive_mask(), self.core)
@@ -181,7 +185,8 @@ class VirtualReplica:
             return
         self._is_stepping = True
         now, executed = self._get_time(), []
-        with contextlib.suppress(UnavailableError):
+        # A deposed leader can lack a study, so the command waits for the next one.
+        with contextlib.suppress(UnavailableError, NotFoundError):
             for command in self._commands:
                 with contextlib.suppress(StudyConflictError):
                     core.execute_command(command, now)

@@ -1,15 +1,20 @@
 """A site's link in virtual time, and the times after which its faults are detected."""
 
 import random
+from collections.abc import Mapping
 
+import numpy as np
+
+from blindtune.coordinator.runtime.gateway.connection import TICK_SECONDS
+from blindtune.schema.arrays import BoolArray
 from blindtune.simulation.conditions import compute_link_conditions
 from blindtune.simulation.scenario import ConsortiumScenario
 from blindtune.simulation.virtual_loop import VirtualLoop
 from blindtune.site.runtime.connection import ConnectionSettings
 
 TO_SITE, TO_REPLICA = 0, 1
-# After this much silence, a gateway reports a site as not responsive, and the connection closes.
-UNRESPONSIVE_SECONDS = 3.75
+# A gateway's ticks until it pings and, at least, until the pong is overdue.
+_SITE_SILENCE_TICKS, _TOTAL_SILENCE_TICKS = (10, 5), (3, 4)
 KEEPALIVE_TIMEOUT_SECONDS = 1.5 * ConnectionSettings.keepalive_seconds
 RECONNECT_SECONDS = 0.3
 # A virtual time is a sum, so it can be slightly before the fault time that it stands for.
@@ -20,6 +25,24 @@ _FRAME_BYTES = 30
 
 def draw_reconnect_delay(rng: random.Random) -> float:
     return RECONNECT_SECONDS * (0.1 + rng.random())
+
+
+def select_responsive_sites(
+    silent_seconds: Mapping[int, float], site_count: int, round_trip_ms: float
+) -> BoolArray:
+    """Return the sites that a gateway counts. `silent_seconds` has its open connections, by site.
+
+    It detects the silence of all connections sooner than that of some.
+    """
+    pong_ticks = 2 * int(round_trip_ms / 1000 / TICK_SECONDS)
+    site_timeout, total_timeout = (
+        TICK_SECONDS * (ping_ticks + max(min_pong_ticks, pong_ticks))
+        for ping_ticks, min_pong_ticks in (_SITE_SILENCE_TICKS, _TOTAL_SILENCE_TICKS)
+    )
+    sites = np.zeros(site_count, np.bool_)
+    if min(silent_seconds.values(), default=0.0) < total_timeout:
+        sites[[index for index, seconds in silent_seconds.items() if seconds < site_timeout]] = True
+    return sites
 
 
 class VirtualLink:

@@ -77,11 +77,13 @@ class ModelNetwork:
         return [index for index, connection in connections.items() if connection.is_open]
 
     def get_responsive_mask(self, replica_index: int) -> BoolArray:
-        time = self._loop.now - virtual_link.UNRESPONSIVE_SECONDS
-        is_responsive = np.zeros(len(self._links), np.bool_)
-        for index, connection in self._connections[replica_index].items():
-            is_responsive[index] = connection.is_open and connection.silence_time > time
-        return is_responsive
+        silent_seconds = {
+            index: self._loop.now - connection.silence_time
+            for index, connection in self._connections[replica_index].items()
+            if connection.is_open
+        }
+        round_trip_ms = self._scenario.links.round_trip_ms
+        return virtual_link.select_responsive_sites(silent_seconds, len(self._links), round_trip_ms)
 
     def update_links(self) -> None:
         for link in self._links:
