@@ -28,13 +28,35 @@ def test_a_replica_with_whole_groups_outranks_one_with_k_sites_of_split_groups()
     assert too_few < split < whole < everyone
 
 
-@pytest.mark.parametrize("needs_absent_sites", [False, True])
-def test_more_sites_outrank_a_leader_only_if_declines_make_it_need_them(needs_absent_sites):
-    policy, state = create_policy()
-    core = Mock(**{"scheduler.needs_absent_sites.return_value": needs_absent_sites})
-    leader = policy.compute_priority(state, select_sites(*range(4)), core)
+def create_core(connected, needs_absent_sites=False):
+    scheduler = Mock(needs_absent_sites=lambda: needs_absent_sites)
+    return Mock(scheduler=scheduler, sites=Mock(is_connected=connected))
+
+
+@pytest.mark.parametrize(
+    ("site_count", "needs_absent_sites", "is_outranked"),
+    [(5, False, False), (5, True, True), (4, False, True)],
+)
+def test_more_sites_outrank_a_leader_only_if_it_needs_them_or_has_few_spare_sites(
+    site_count, needs_absent_sites, is_outranked
+):
+    (policy, state), sites = create_policy(), select_sites(*range(site_count))
+    leader = policy.compute_priority(state, sites, create_core(sites, needs_absent_sites))
     follower = policy.compute_priority(state, select_sites(*range(6)))
-    assert (follower > leader) == needs_absent_sites
+    assert (follower > leader) == is_outranked
+
+
+@pytest.mark.parametrize(
+    ("responsive_count", "connected_count", "expected_seconds"),
+    [(4, 6, 0.5), (4, 4, 3.5), (5, 6, 3.5)],
+)
+def test_a_leader_with_few_spare_sites_waits_for_closed_connections_but_not_for_silent_ones(
+    responsive_count, connected_count, expected_seconds
+):
+    (policy, state), sites = create_policy(), select_sites(*range(responsive_count))
+    policy.compute_priority(state, sites, create_core(select_sites(*range(connected_count)), True))
+    times = (now for now in np.arange(0, 9, 0.5) if policy.should_resign(True, sites, now))
+    assert next(times) == expected_seconds
 
 
 def test_a_leader_whose_connected_sites_refuse_it_resigns_at_once():

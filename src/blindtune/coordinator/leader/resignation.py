@@ -2,6 +2,8 @@
 
 import math
 
+import numpy as np
+
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.campaign import CampaignState
@@ -15,12 +17,14 @@ _MIN_DELAY_SECONDS = 0.5
 _MAX_DELAY_SECONDS = 60.0
 # A leader with K sites keeps its deadlines, so it can wait for a brief disconnection to end.
 _QUORUM_DELAY_SECONDS = 3.0
+# Up to this fraction of K, plus one, spare sites may all drop out of a round after its commit.
+_SPARE_SITE_FRACTION = 0.1
 
 
-def count_reachable_datasets(roster: Roster, sites: BoolArray) -> int:
-    """Return how many datasets have K of `sites`."""
+def count_reachable_datasets(roster: Roster, sites: BoolArray, spare_count: int = 0) -> int:
+    """Return how many datasets have K + `spare_count` of `sites`."""
     return sum(
-        int((sites & dataset.active_mask).sum()) >= roster.minimum_cohort_size
+        int((sites & dataset.active_mask).sum()) >= roster.minimum_cohort_size + spare_count
         for dataset in roster.datasets
     )
 
@@ -38,16 +42,24 @@ class ResignationPolicy:
         self._outranked_time = self._start_time = math.inf
         self._rank_key: tuple[bytes, int] | None = None
         self._rank = self._site_count = 0
+        self._spare_count = math.ceil(_SPARE_SITE_FRACTION * roster.minimum_cohort_size) + 1
+        self._is_urgent = False
 
     def compute_priority(
         self, state: CampaignState, sites: BoolArray, core: LeaderCore | None = None
     ) -> int:
         """Return the election priority of a replica that `sites` reach.
 
-        The count of sites breaks ties. Only a leader knows the declines, so its count matters only
-        if declines make it need an absent site.
+        The count of sites breaks ties. A leader's count matters only if declines make it need an
+        absent site, or if it has few spare sites. A site that it does not reach gets no shares, so
+        no later leader could use that site to finish a round that this one commits (P4).
         """
-        is_sufficient = core and not core.scheduler.needs_absent_sites()
+        roster = self._roster
+        is_short = count_reachable_datasets(roster, sites, self._spare_count) < len(roster.datasets)
+        is_sufficient = core and not is_short and not core.scheduler.needs_absent_sites()
+        # The gateway has already waited for a site that is connected, but not in `sites`.
+        connected_indices = np.flatnonzero(core.sites.is_connected if core else [])
+        self._is_urgent = is_short and not sites[connected_indices].all()
         site_count = MAX_SITE_COUNT if is_sufficient else int(sites.sum())
         rank = self._compute_rank(state, sites)
         return rank and rank * (MAX_SITE_COUNT + 1) + site_count
@@ -79,7 +91,8 @@ class ResignationPolicy:
                 self._delay = _MIN_DELAY_SECONDS
             return False
         has_quorum = self._rank > 0 and count_reachable_datasets(self._roster, synchronized) > 0
-        if now < self._outranked_time + self._delay + has_quorum * _QUORUM_DELAY_SECONDS:
+        delay = self._delay + (has_quorum and not self._is_urgent) * _QUORUM_DELAY_SECONDS
+        if now < self._outranked_time + delay:
             return False
         self._delay = min(2 * self._delay, _MAX_DELAY_SECONDS)
         return True
