@@ -1,5 +1,6 @@
 """What the checker reports and excuses under P4."""
 
+import dataclasses
 import math
 from types import SimpleNamespace
 
@@ -19,8 +20,9 @@ from blindtune.schema.study import Outcome
 from blindtune.simulation import scenario_faults
 from blindtune.simulation.checker.availability import IntervalSet
 from blindtune.simulation.checker.liveness import UNEXCUSED
+from blindtune.simulation.checker.promises import check_promises
 from blindtune.simulation.report.outages import list_majority_outages, list_site_outages
-from blindtune.simulation.report.promise_check import MAX_SILENCE_SECONDS
+from blindtune.simulation.report.promise_check import CLOCK_TOLERANCE_SECONDS, MAX_SILENCE_SECONDS
 from blindtune.simulation.scenario import Scenario, SitesTable, StudiesTable
 from blindtune.simulation.scenario_faults import (
     KillLeader,
@@ -39,6 +41,7 @@ from tests.deterministic.faults import (
     ResetConnections,
 )
 from tests.deterministic.generator import generate_scenario
+from tests.deterministic.verdict import build_evidence, publish_results
 from tests.virtual.support import build_cluster
 from tests.virtual.test_returning_sites import build_returning_site_cluster
 from tests.virtual.test_share_holders import ExactQuorum
@@ -128,6 +131,23 @@ def test_a_leader_that_plans_no_round_is_reported_despite_other_faults(monkeypat
         lambda self: get_next_round(self) if cluster.loop.now > START_TIME + 20 else None,
     )
     assert UNEXCUSED in find_violations(cluster)
+
+
+@pytest.mark.parametrize(("margin_seconds", "is_reported"), [(0.05, True), (-0.05, False)])
+def test_sites_count_if_they_return_just_before_the_closing_window(
+    monkeypatch, margin_seconds, is_reported
+):
+    monkeypatch.setattr(RoundEngine, "get_next_round", lambda self: None)
+    cluster = build_cluster({"concurrent_trials": 1}, time_limit_seconds=20)
+    cluster.run_campaign()
+    evidence, state = build_evidence(cluster), cluster.replicas[0].load_state()
+    results = publish_results(cluster, state)
+    return_time = results.deadline_times[0] - evidence.reaction_seconds - margin_seconds
+    outages = dict.fromkeys(range(4), ((START_TIME + 2, return_time),))
+    evidence = dataclasses.replace(
+        evidence, site_outages=outages, clock_tolerance=CLOCK_TOLERANCE_SECONDS
+    )
+    assert len(check_promises(evidence, lambda: results).unexcused_ids) == is_reported
 
 
 def test_a_leader_that_marks_a_missed_deadline_as_cancelled_is_reported(monkeypatch):

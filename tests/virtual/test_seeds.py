@@ -51,6 +51,11 @@ def test_seeds_replay_exactly_under_any_hash_seed():
         pytest.param(1000097, id="a renumbered offer lacks K sites"),
         pytest.param(1004460, id="a declining site is one of the leader's K"),
         pytest.param(3405398, id="a confirmation fails, and the budget ends one trial early"),
+        pytest.param(3304648, id="a deposed leader lacks the study of a command"),
+        pytest.param(20066090, id="a leader is cut from its only spare site"),
+        pytest.param(20078310, id="a needed site returns to the followers before the deadline"),
+        pytest.param(10061201, id="a handshake is replayed to one of exactly K sites"),
+        pytest.param(10416410, id="a site is cut from the leader before its first Sync"),
     ],
 )
 def test_a_rare_schedule_keeps_the_promises(seed):

@@ -137,7 +137,8 @@ class SiteActivity:
         times = [
             event.time
             for event in self._events
-            if isinstance(event, events.Received) and event.kind != "Lead"
+            if event is self._events[0]
+            or (isinstance(event, events.Received) and event.kind != "Lead")
         ]
         return [
             pair for pair in itertools.pairwise([*times, math.inf]) if pair[1] > pair[0] + seconds

@@ -35,7 +35,8 @@ from blindtune.site.ledger.file import LEDGER_FILE_NAME, LedgerError, LedgerFile
 
 # On machines whose faults are injected by hand, silence is the only sign of a cut link.
 MAX_SILENCE_SECONDS = 2.0
-CLOCK_TOLERANCE_SECONDS = 0.5
+# All processes share one clock, but `evaluations.csv` rounds its times to this.
+CLOCK_TOLERANCE_SECONDS = 0.001
 SITES_PER_WORKER = 15
 MAX_REPORTED_VIOLATIONS = 100
 # Most of a ledger's bytes are updates, which are the same at every site.
