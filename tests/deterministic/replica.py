@@ -4,8 +4,6 @@ import contextlib
 from collections.abc import Callable, Iterator
 from typing import Any
 
-import numpy as np
-
 from blindtune.coordinator.effects import LeaderEffects
 from blindtune.coordinator.leader.commands import Command
 from blindtune.coordinator.leader.core import LeaderCore
