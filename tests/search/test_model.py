@@ -64,16 +64,16 @@ def test_incremental_posterior_matches_the_dense_one() -> None:
     observed = prior + np.diag(noise)
     means = prior[:, released] @ np.linalg.solve(observed[released, released], targets[released])
     explained = prior[new, known] @ np.linalg.solve(observed[known, known], prior[known, new])
-    assert prediction.means == pytest.approx(means[new], abs=1e-3)
-    assert posterior.predict_means(*arguments) == pytest.approx(means[new], abs=1e-3)
+    assert prediction.means == pytest.approx(means[new], abs=1e-5)
+    assert posterior.predict_means(*arguments) == pytest.approx(means[new], abs=1e-5)
     assert posterior.compute_fitted_values(regressors[released]) == pytest.approx(
-        means[released], abs=1e-3
+        means[released], abs=1e-5
     )
     assert prediction.compute_variances() == pytest.approx(
-        (prior[new, new] - explained).diagonal(), rel=1e-3
+        (prior[new, new] - explained).diagonal(), rel=1e-5
     )
     reduction = prediction.basis @ prediction.basis.T - prediction.spreads @ prediction.spreads.T
-    assert reduction + regressors[new] @ regressors[new].T == pytest.approx(explained, abs=1e-4)
+    assert reduction + regressors[new] @ regressors[new].T == pytest.approx(explained, abs=1e-5)
 
 
 def test_relative_variances_match_the_covariance_with_the_reference() -> None:

@@ -183,8 +183,15 @@ def test_enqueued_run_first_and_the_baseline_is_confirmed(sampler: str) -> None:
     assert study.advice.recommendation.is_baseline
 
 
-def test_search_finds_a_cliff_that_only_the_slowest_site_has() -> None:
-    study = run_study(Hill(cliff=0.55), trial_count=150, concurrent_trials=16)
+def test_search_misses_the_slowest_sites_cliff_without_complete_evaluations(monkeypatch) -> None:
+    monkeypatch.setattr("blindtune.search.completeness.COMPLETE_FRACTION", 1e-9)
+    study = run_study(Hill(cliff=0.55), trial_count=150, concurrent_trials=16, seed=1)
+    assert study.compute_final_score() < 0.87
+
+
+@pytest.mark.parametrize("seed", [0, 1])
+def test_search_finds_a_cliff_that_only_the_slowest_site_has(seed: int) -> None:
+    study = run_study(Hill(cliff=0.55), trial_count=150, concurrent_trials=16, seed=seed)
     assert study.compute_final_score() > 0.87
     results = study.get_results()
     assert results.is_complete[results.outcomes != Outcome.NOT_STARTED].mean() < 0.3
