@@ -57,10 +57,12 @@ class ScriptedCampaign:
             self.requests.append(request)
             self.drivers.add_result(self.answer_request(request))
 
-    def open_evaluations(self):
+    def open_evaluations(self, step_limit=None):
         self.request_advice()
         drivers = self.drivers.list_drivers(self.now)
-        selections = [(driver, np.arange(len(driver.get_steps(self.now)))) for driver in drivers]
+        selections = [
+            (driver, np.arange(len(driver.get_steps(self.now)[:step_limit]))) for driver in drivers
+        ]
         self.drivers.open_steps(selections, self.now)
 
     def fail_evaluations(self, ids):

@@ -65,6 +65,7 @@ class SearchLimits:
             opens only confirmations, so they should start earlier.
         recommendation: The study's logged one.
         repeat_request: If set, the search has ended, and only these repeats run.
+        is_extended: The user has raised the study's limits.
     """
 
     step_count: int
@@ -78,6 +79,7 @@ class SearchLimits:
     time_fraction: float = 0.0
     recommendation: Recommendation | None = None
     repeat_request: RepeatRequest | None = None
+    is_extended: bool = False
 
 
 @dataclass(frozen=True)

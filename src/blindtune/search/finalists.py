@@ -21,27 +21,49 @@ from blindtune.search.recommendation import (
 
 # A study makes at most this many attempts per planned confirmation, so that it always ends.
 ATTEMPTS_PER_CONFIRMATION = 3
-# Confirmations start while the unreleased steps have up to this share of the search's epochs.
-OVERLAP_EPOCH_SHARE = 0.15
+# Confirmations start while the unreleased steps have up to this share of the search's epochs,
+# or before up to this share of a large study's trials.
+OVERLAP_SHARE = 0.15
 # Overfitting and dropouts are assumed to explain at most this fraction of the range in a release.
 RELEASE_MARGIN = 0.05
+
+
+def count_overlapping_trials(spec: StudySpec, is_extended: bool) -> int:
+    """Return how many of a study's last trials may start after its confirmations.
+
+    Such a trial can win only as a challenger, for which only a large study keeps the epochs.
+    """
+    if is_extended or plan_confirmations(spec) - (spec.baseline is not None) <= 2:
+        return 0
+    return min(spec.concurrent_trials, int(OVERLAP_SHARE * spec.trial_count))
+
+
+def find_current_confirmations(
+    spec: StudySpec, is_confirmation: BoolArray, is_extended: bool
+) -> IntArray:
+    """Return the confirmations that no other trials than overlapping ones have followed."""
+    other_trials, trials = np.flatnonzero(~is_confirmation), np.flatnonzero(is_confirmation)
+    if overlap_count := count_overlapping_trials(spec, is_extended):
+        other_trials = other_trials[: spec.trial_count - overlap_count]
+    return trials[trials > other_trials.max(initial=-1)]
 
 
 class Finalists:
     """The state of a study's planned confirmations, the baseline's included.
 
     They run concurrently. One more follows only if the search's last releases contradict their
-    winner. Those before the latest other trial do not count, so an extended study confirms anew.
+    winner. Only `find_current_confirmations` count, so an extended study confirms anew.
 
     Attributes:
         missing_count: The planned confirmations that are still to be started.
+        is_overlapping: They are due now, before the search's remaining steps.
     """
 
     def __init__(self, spec: StudySpec, history: History, limits: SearchLimits) -> None:
         self._spec, self._history, self._limits = spec, history, limits
         planned_count = plan_confirmations(spec)
-        first_trial = np.flatnonzero(~history.results.is_confirmation).max(initial=-1) + 1
-        trials = np.arange(first_trial, len(history.codes))
+        is_confirmation = history.results.is_confirmation
+        trials = find_current_confirmations(spec, is_confirmation, limits.is_extended)
         queued_codes = limits.queued.codes[limits.queued.is_confirmation]
         is_valid = _select_valid_confirmations(history, trials)
         is_used = is_valid | history.has_failed[trials, -1]
@@ -52,6 +74,8 @@ class Finalists:
         is_pending = len(queued_codes) > 0 or Outcome.OPEN in history.results.outcomes[trials, -1]
         self._is_settled = len(trials) > 0 and (missing_count < 0 or not is_pending)
         self._may_challenge = attempt_count > 0 and missing_count >= 0
+        overlap_count = count_overlapping_trials(spec, limits.is_extended)
+        self.is_overlapping = limits.trial_count < overlap_count and not len(limits.enqueued)
 
     def add_confirmations(
         self, steps: Steps, affordable_count: int, model: TrialModel, ranking: Ranking
@@ -59,9 +83,10 @@ class Finalists:
         """Return the search's `steps` with the confirmations that are due, and the result."""
         spec, history, limits = self._spec, self._history, self._limits
         count = min(affordable_count, limits.step_count - len(steps))
-        if count and self._is_search_ending(steps.rungs):
+        is_ending = self._is_search_ending(steps.rungs)
+        if count and (is_ending or self.is_overlapping):
             steps += _build_confirmations(history, self._select_codes(ranking, count))
-        is_final = self._is_settled and not len(steps)
+        is_final = self._is_settled and is_ending and not len(steps)
         if not is_final or (result := recommend_finalist(spec, history, model)) is None:
             return steps, recommend_provisional(
                 spec, history, model, ranking, limits.recommendation
@@ -87,7 +112,7 @@ class Finalists:
         rungs = np.r_[open_rungs, queued.rungs[~queued.is_confirmation], new_rungs]
         pending_epochs = np.diff(rung_epochs, prepend=0)[rungs].sum()
         released_epochs = np.r_[0, rung_epochs][history.release_counts].sum()
-        is_minor = pending_epochs <= OVERLAP_EPOCH_SHARE * (pending_epochs + released_epochs)
+        is_minor = pending_epochs <= OVERLAP_SHARE * (pending_epochs + released_epochs)
         return bool((rungs >= max(1 if is_minor else history.rung_count - 1, 1)).all())
 
     def _select_codes(self, ranking: Ranking, count: int) -> FloatArray:

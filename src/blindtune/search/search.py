@@ -2,6 +2,7 @@
 
 import copy
 from collections.abc import Sequence
+from dataclasses import replace
 
 import numpy as np
 
@@ -72,7 +73,9 @@ class Search:
             steps = Steps(trials, rungs, codes[: len(rungs)], is_complete, ~is_complete)
             end_reason = EndReason.PLATEAU
         else:
-            steps, end_reason = self._plan_steps(history, ranking, limits, budget, promotions)
+            reserved_count = finalists.is_overlapping * budget.confirmation_count
+            others = replace(limits, step_count=max(limits.step_count - reserved_count, 0))
+            steps, end_reason = self._plan_steps(history, ranking, others, budget, promotions)
         if ranking is None:
             return Advice(steps, waiting, None, end_reason)
 

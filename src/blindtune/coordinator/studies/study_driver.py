@@ -244,6 +244,7 @@ class StudyDriver:
             time_fraction=self._get_time_fraction(now),
             recommendation=study.recommendation,
             repeat_request=study.repeat_request,
+            is_extended=progress.extension is not None,
         )
 
     def _send_request(self, limits: SearchLimits, now: float) -> None:
