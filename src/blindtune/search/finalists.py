@@ -45,7 +45,7 @@ def find_current_confirmations(
     other_trials, trials = np.flatnonzero(~is_confirmation), np.flatnonzero(is_confirmation)
     if overlap_count := count_overlapping_trials(spec, is_extended):
         other_trials = other_trials[: spec.trial_count - overlap_count]
-    return trials[trials > other_trials.max(initial=-1)]
+    return np.asarray(trials[trials > other_trials.max(initial=-1)])
 
 
 class Finalists:
