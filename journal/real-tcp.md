@@ -46,8 +46,29 @@ sending to silent sites, which exposed the real stall. The first acknowledgement
 60 sites then lost their connection to the leader, at the time of the 8 s `TCP_USER_TIMEOUT`. That is 12 s now. `TCP_RTO_MAX_MS` needs Linux 6.15; the
 repeated pings work everywhere. A limit of 1 s was worse than none under continuous load (p50 10.0 against 8.9 s).
 
-BBR has a cost: about a fifth of the 100 kB messages take 1.6 to 2.2 s instead of 0.72, which matches its pause to probe the round trip every
-10 s. Restarting the algorithm periodically might avoid that, but would defeat congestion control, so I did not try it.
+## BBR's round-trip probe
+
+Every 10 s, BBR's PROBE_RTT state limits a connection to 4 packets for over a round trip. In `consortium.toml` on one machine, `ss` found 5.6% of the
+busy sockets in that state, with 19 kB unsent on average. The others had 0.8 kB, and nothing was retransmitted. A round waits for nearly all of its 480 sockets, so each
+of its phases met a probe. Another 94% of the samples were in STARTUP: these connections never fill their links, and so have no queue for the probe to drain.
+
+Selecting another algorithm and then BBR again resets the probe's timer, and keeps the congestion window. Both ends now do that every 8 s, but only in STARTUP. A connection that fills its link
+leaves STARTUP after three round trips, and is then left to BBR. In the same campaign, none of 2,778 samples was in PROBE_RTT.
+
+Plain sockets as above, but with each period's bytes in three messages. Figures are the mean and p95 of a message's delay in seconds, from one run of 50 s each, on busy cores.
+
+| Bytes per period | BBR | Restarted in STARTUP: **adopted** | Also keeping the pacing rate | Not restarted in loss recovery |
+|---|---|---|---|---|
+| 50 kB per 0.72 s | 0.43, 0.96 | 0.37, 0.45 | 0.37, 0.45 | |
+| 100 kB | 0.68, 1.72 | 0.46, 0.59 | 0.46, 0.59 | |
+| 140 kB | 2.81, 5.11 | 1.20, 1.99 | 0.78, 1.79 | |
+| 200 kB, which overloads the link | 9.95, 13.8 | 8.92, 12.9 | 8.75, 12.7 | |
+| 250 kB per 3.2 s | 1.09, 2.13 | 0.96, 2.42 | 1.11, 2.18 | |
+| 60 kB, 2% loss | 0.81, 1.52 | 0.74, 1.21 | 0.72, 1.20 | 0.81, 1.61 |
+| 50 kB, one 4 s outage | 2.21, 9.76 | 1.44, 6.50 | | 1.63, 6.94 |
+
+Two guesses were wrong: that the higher pacing rate after a restart would overflow the queue, which shows only at 140 kB, and that a restart during loss recovery would
+lose the window. Fairness towards other traffic on a site's link was not measured.
 
 ## Campaigns
 

@@ -1,5 +1,6 @@
 """TCP options of both ends of a site's connection. journal/real-tcp.md has the gain of each."""
 
+import asyncio
 import contextlib
 import socket
 import struct
@@ -12,9 +13,13 @@ SOCKET_ERRORS = (OSError, ValueError)  # uvloop raises `ValueError` for a closed
 _WARM_UP_ROUND_TRIP_MS = 100
 # Linux's `tcp_info`: unacked, last_data_recv, rtt, bytes_acked and, since 4.6, notsent_bytes.
 _TCP_INFO = struct.Struct("=24xI24xI12xI48xQ16xI")
+_TCP_CC_INFO = 26
 _TCP_RTO_MAX_MS = 44  # Since Linux 6.15.
 _MIN_RETRANSMISSION_LIMIT_MS = 2000
 _RETRANSMISSION_LIMIT_ROUND_TRIPS = 3
+# Linux's `tcp_bbr_info`: the pacing gain, times 256. It exceeds 2 only in the STARTUP state.
+_BBR_INFO, _MIN_STARTUP_GAIN = struct.Struct("=12xI4x"), 2 * 256
+_BBR_RESTART_SECONDS = 8.0
 
 
 def _read_tcp_info(tcp_socket: socket.socket) -> tuple[int, ...]:
@@ -44,6 +49,21 @@ def needs_warm_up(tcp_socket: socket.socket) -> bool:
     return sys.platform == "linux" and _get_round_trip_ms(tcp_socket) >= _WARM_UP_ROUND_TRIP_MS
 
 
+def _defer_round_trip_probe(tcp_socket: socket.socket) -> None:
+    """Restart BBR periodically while it is in STARTUP, until the socket closes.
+
+    Every 10 s, BBR's PROBE_RTT state limits a connection to 4 packets for over a round trip, to
+    drain its queue. One in STARTUP has not filled its link, and so has no standing queue.
+    """
+    with contextlib.suppress(*SOCKET_ERRORS):
+        data = tcp_socket.getsockopt(socket.IPPROTO_TCP, _TCP_CC_INFO, _BBR_INFO.size)
+        if len(data) == _BBR_INFO.size and _BBR_INFO.unpack(data)[0] > _MIN_STARTUP_GAIN:
+            for name in (b"reno", b"bbr"):
+                tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, name)
+        loop = asyncio.get_running_loop()
+        loop.call_later(_BBR_RESTART_SECONDS, _defer_round_trip_probe, tcp_socket)
+
+
 def configure_connection(tcp_socket: socket.socket) -> None:
     """Set the options that the kernel has, and allows this process to use."""
     if sys.platform != "linux":
@@ -51,6 +71,7 @@ def configure_connection(tcp_socket: socket.socket) -> None:
     # CUBIC restarts from ten packets after each pause between rounds, and slows at every loss.
     with contextlib.suppress(*SOCKET_ERRORS):
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_CONGESTION, b"bbr")
+        _defer_round_trip_probe(tcp_socket)
     # TCP takes an outage for one long round trip, and would then wait as long to retransmit.
     with contextlib.suppress(*SOCKET_ERRORS):
         limit_ms = round(_RETRANSMISSION_LIMIT_ROUND_TRIPS * _get_round_trip_ms(tcp_socket))

@@ -1,13 +1,17 @@
-"""The liveness of one site's connection, as the kernel reports it."""
+"""The TCP options of one site's connection, and its liveness as the kernel reports it."""
 
 import asyncio
+import socket
+import struct
 from unittest.mock import Mock
 
+import pytest
 import uvloop
 
 from blindtune import tcp
 from blindtune.coordinator.runtime.gateway import connection as connection_module
 from blindtune.coordinator.runtime.gateway.connection import SiteConnection
+from tests.support.waiting import wait_until
 
 
 def test_a_socket_that_uvloop_has_closed_raises_no_error():
@@ -35,3 +39,16 @@ def test_a_site_that_sends_but_acknowledges_nothing_is_unresponsive(monkeypatch)
         connection.advance_tick(0.0)
         states.append(connection.is_responsive)
     assert states == [True] * 12 + [False, True]
+
+
+@pytest.mark.parametrize(("pacing_gain", "restart_count"), [(2.89, 2), (1.25, 0), (1.0, 0)])
+async def test_bbr_is_restarted_only_in_startup(monkeypatch, pacing_gain, restart_count):
+    monkeypatch.setattr(tcp, "_BBR_RESTART_SECONDS", 0)
+    monkeypatch.setattr(tcp, "_get_round_trip_ms", lambda _: 600)
+    bbr_info = struct.pack("5I", 0, 0, 0, round(256 * pacing_gain), 0)
+    tcp_socket = Mock(**{"getsockopt.side_effect": [bbr_info, bbr_info, OSError]})
+    tcp.configure_connection(tcp_socket)
+    await wait_until(lambda: tcp_socket.getsockopt.call_count == 3)
+    options = [call.args[1:] for call in tcp_socket.setsockopt.mock_calls]
+    names = [value for option, value in options if option == socket.TCP_CONGESTION]
+    assert names == [b"bbr"] + [b"reno", b"bbr"] * restart_count
