@@ -53,13 +53,6 @@ def load_campaign(directory: Path) -> tuple[CampaignRecord, list[EvaluationColum
         record = msgspec.json.decode(read_file_bytes(path, _MAX_FILE_BYTES), type=CampaignRecord)
     except msgspec.DecodeError as error:
         raise InputError(f"{path}: {error}") from error
-    return record, load_evaluations(directory, len(record.studies))
-
-
-def load_evaluations(directory: Path, study_count: int) -> list[EvaluationColumns]:
-    return [
-        EvaluationColumns.decode_npz(
-            read_file_bytes(directory / f"study-{index}.npz", _MAX_FILE_BYTES)
-        )
-        for index in range(study_count)
-    ]
+    paths = (directory / f"study-{index}.npz" for index in range(len(record.studies)))
+    contents = (read_file_bytes(path, _MAX_FILE_BYTES) for path in paths)
+    return record, list(map(EvaluationColumns.decode_npz, contents))

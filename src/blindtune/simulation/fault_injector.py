@@ -45,9 +45,8 @@ class FaultInjector(abc.ABC):
     async def list_leaders(self) -> list[int]:
         """Return the replicas that claim to lead."""
 
-    @abc.abstractmethod
-    async def copy_disks(self, fault: faults.Fault, replicas: Sequence[int]) -> None:
-        """Keep the disks that a rollback will restore."""
+    async def copy_disks(self, fault: faults.Fault, replicas: Sequence[int]) -> None:  # noqa: B027
+        """Keep the disks that a rollback will restore. Virtual disks need no copy."""
 
     @abc.abstractmethod
     def apply_fault(

@@ -14,7 +14,6 @@ from msgspec.structs import replace
 
 from blindtune.client import AsyncClient
 from blindtune.concurrency import run_until_first_exit
-from blindtune.deployment.addresses import ReplicaAddress
 from blindtune.deployment.kit_export import Consortium
 from blindtune.deployment.kits import load_site_kit
 from blindtune.deployment.provisioning import provision_consortium
@@ -23,7 +22,7 @@ from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET
 from blindtune.schema.api import Study
 from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.study import StudySpec
-from blindtune.simulation.cluster.ports import reserve_port
+from blindtune.simulation.cluster.replicas import reserve_addresses
 from blindtune.simulation.sites.mirror import MirroredBackend, ResultMirror
 from blindtune.site.policy import SitePolicy
 from blindtune.site.runtime.agent import SiteAgent
@@ -33,7 +32,6 @@ from blindtune.site.training.trainer_health import TrainerHealth
 SITE_NAMES = ("trainer", "mirror-1", "mirror-2")
 TOTAL_NOISE = 0.001
 POLL_INTERVAL_SECONDS = 0.2
-_HOST = "127.0.0.1"
 
 
 async def run_rehearsal(
@@ -114,7 +112,7 @@ async def _start_consortium(log_path: Path) -> AsyncIterator[tuple[Consortium, P
     """Yield the kits and a temporary directory, while one replica runs on the loopback address."""
     with contextlib.ExitStack() as stack:
         directory = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        address = ReplicaAddress("replica", _HOST, *(reserve_port(_HOST, stack) for _ in range(5)))
+        (address,) = stack.enter_context(reserve_addresses(1))
         consortium = provision_consortium(
             directory / "consortium", SITE_NAMES, [address], minimum_cohort_size=len(SITE_NAMES)
         )

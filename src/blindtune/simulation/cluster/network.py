@@ -8,12 +8,12 @@ from typing import Any
 from blindtune.deployment.addresses import ReplicaAddress
 from blindtune.schema.errors import BlindtuneError
 from blindtune.simulation.clock import CampaignClock
+from blindtune.simulation.cluster import workers
 from blindtune.simulation.cluster.links import LINK_HOST, run_links
 from blindtune.simulation.cluster.partition import REPLICA_BIND_HOST, run_partition_relay
 from blindtune.simulation.cluster.replicas import ADVERTISED_HOST
 from blindtune.simulation.cluster.resources import ResourceMonitor
 from blindtune.simulation.cluster.site_fleet import split_range
-from blindtune.simulation.cluster.workers import CONTEXT, kill_workers, start_worker
 from blindtune.simulation.layout import RunLayout
 from blindtune.simulation.scenario import Scenario
 from blindtune.simulation.scenario_faults import IsolateLeader
@@ -42,8 +42,8 @@ class SimulatedNetwork:
         self._monitor = monitor
         self._processes: dict[str, BaseProcess] = {}
         self._pipes: dict[str, Any] = {}
-        self._byte_counts = CONTEXT.RawArray("q", 2 * scenario.sites.count)
-        self.is_cut_from_sites = CONTEXT.RawArray("b", scenario.replica_count)
+        self._byte_counts = workers.CONTEXT.RawArray("q", 2 * scenario.sites.count)
+        self.is_cut_from_sites = workers.CONTEXT.RawArray("b", scenario.replica_count)
         self._isolated_process_ids = [0] * scenario.replica_count
         self._isolation_lock = asyncio.Lock()
 
@@ -65,9 +65,9 @@ class SimulatedNetwork:
     def _start_process(self, name: str, function: Any, *arguments: object) -> Any:
         """Start `function` with a pipe as its last argument, and return its first message."""
         log_path = self._layout.get_log_path(name)
-        self._pipes[name], child_pipe = CONTEXT.Pipe()
+        self._pipes[name], child_pipe = workers.CONTEXT.Pipe()
         with child_pipe:
-            self._processes[name] = start_worker(log_path, function, *arguments, child_pipe)
+            self._processes[name] = workers.start_worker(log_path, function, *arguments, child_pipe)
         self._monitor.register_process("network", self._processes[name].pid)
         try:
             return self._pipes[name].recv()
@@ -90,16 +90,9 @@ class SimulatedNetwork:
 
     def collect_exits(self) -> dict[str, int]:
         """Return the exit code of each process that has ended since the last call."""
-        exit_codes = {
-            name: process.exitcode
-            for name, process in self._processes.items()
-            if process.exitcode is not None
-        }
-        for name in exit_codes:
-            del self._processes[name]
-        return exit_codes
+        return workers.remove_exited_workers(self._processes)
 
     def close(self) -> None:
-        kill_workers(list(self._processes.values()))
+        workers.kill_workers(list(self._processes.values()))
         for pipe in self._pipes.values():
             pipe.close()

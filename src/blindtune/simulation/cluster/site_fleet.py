@@ -7,8 +7,8 @@ from collections.abc import Mapping, Sequence
 from multiprocessing.process import BaseProcess
 
 from blindtune.simulation.clock import CampaignClock
+from blindtune.simulation.cluster import workers
 from blindtune.simulation.cluster.resources import ResourceMonitor
-from blindtune.simulation.cluster.workers import CONTEXT, kill_workers, start_worker
 from blindtune.simulation.layout import RunLayout, get_site_name
 from blindtune.simulation.scenario import Scenario
 from blindtune.simulation.scenario_faults import RestartSites, SiteFault
@@ -55,7 +55,7 @@ class SiteFleet:
         self._monitor = monitor
         self._processes: dict[range, BaseProcess] = {}
         self._outage_counts = dict.fromkeys(self.site_ranges, 1)
-        self._open_counts = CONTEXT.RawArray("q", scenario.sites.count)
+        self._open_counts = workers.CONTEXT.RawArray("q", scenario.sites.count)
 
     def select_ranges(self, fault: SiteFault) -> list[range]:
         return [sites for sites in self.site_ranges if fault.includes_site(sites.start)]
@@ -68,7 +68,7 @@ class SiteFleet:
         """Send SIGKILL to the processes."""
         for sites in site_ranges:
             self._outage_counts[sites] += 1
-        kill_workers(
+        workers.kill_workers(
             [self._processes.pop(sites) for sites in site_ranges if sites in self._processes]
         )
 
@@ -76,7 +76,7 @@ class SiteFleet:
         """Start the process unless it is in another outage. All processes begin in one."""
         self._outage_counts[sites] -= 1
         if not self._outage_counts[sites]:
-            process = self._processes[sites] = start_worker(
+            process = self._processes[sites] = workers.start_worker(
                 self._layout.get_log_path(get_site_name(sites.start)),
                 run_sites,
                 self._scenario,
@@ -93,12 +93,8 @@ class SiteFleet:
 
     def collect_exits(self) -> dict[str, int]:
         """Return the exit code of each process that has ended by itself since the last call."""
-        exit_codes = {}
-        for sites, process in list(self._processes.items()):
-            if process.exitcode is not None:
-                exit_codes[get_site_name(sites.start)] = process.exitcode
-                del self._processes[sites]
-        return exit_codes
+        exit_codes = workers.remove_exited_workers(self._processes)
+        return {get_site_name(sites.start): code for sites, code in exit_codes.items()}
 
     def close(self) -> None:
         self.begin_outage(self.site_ranges)

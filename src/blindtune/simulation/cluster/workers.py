@@ -11,7 +11,7 @@ import signal
 from collections.abc import Callable, Coroutine, Sequence
 from multiprocessing.process import BaseProcess
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import uvloop
 
@@ -24,6 +24,7 @@ PRELOADED_MODULES = (
     "blindtune.simulation.sites.process",
 )
 
+Key = TypeVar("Key")
 CONTEXT = multiprocessing.get_context("forkserver")
 
 
@@ -84,6 +85,12 @@ def _get_parent() -> BaseProcess:
     if parent is None:
         raise RuntimeError("this function must run in a child process")
     return parent
+
+
+def remove_exited_workers(processes: dict[Key, BaseProcess]) -> dict[Key, int]:
+    """Remove the processes that have ended from `processes`, and return their exit codes."""
+    keys = [key for key, process in processes.items() if process.exitcode is not None]
+    return {key: processes.pop(key).exitcode or 0 for key in keys}
 
 
 def kill_workers(processes: Sequence[BaseProcess]) -> None:

@@ -169,9 +169,6 @@ class ModelCampaign(FaultInjector):
     async def list_leaders(self) -> list[int]:
         return [replica.index] if (replica := self._election.find_leader()) else []
 
-    async def copy_disks(self, fault: faults.Fault, replicas: Sequence[int]) -> None:
-        """A replica with an old disk catches up at once."""
-
     def apply_fault(
         self, fault: faults.Fault, replicas: Sequence[int]
     ) -> contextlib.AbstractAsyncContextManager[Any]:

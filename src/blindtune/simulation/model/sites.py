@@ -185,6 +185,7 @@ class ModelSites:
             study_count=len(self._studies),
             held_round_ids=self._rounds.list_held_round_ids(site_index),
             entry_hash=position.entry_hash,
+            has_trial_numbers=True,
         )
 
     def _receive_update(self, indices: list[int], message: messages.Update | messages.Sync) -> None:
