@@ -38,6 +38,7 @@ class VirtualCluster(FaultInjector):
     Attributes:
         rosters: Every version of the roster.
         fault_counts: How often each kind of fault took effect.
+        fault_times_by_term: When a fault last hit the leader of each term.
     """
 
     def __init__(self, scenario: VirtualScenario) -> None:
@@ -50,6 +51,7 @@ class VirtualCluster(FaultInjector):
         self.traces = MemoryTraces()
         self.commands: list[Command] = [CreateStudy(spec) for spec in scenario.studies]
         self.fault_counts: Counter[str] = Counter()
+        self.fault_times_by_term: dict[int, float] = {}
         self.replicas = [
             VirtualReplica(
                 index,
@@ -132,9 +134,6 @@ class VirtualCluster(FaultInjector):
     async def list_leaders(self) -> list[int]:
         return [leader.index] if (leader := self.find_leader()) else []
 
-    async def copy_disks(self, fault: faults.Fault, replicas: Sequence[int]) -> None:
-        """A `LedgerDisk` keeps every earlier version."""
-
     @contextlib.asynccontextmanager
     async def apply_fault(
         self, fault: faults.Fault, replicas: Sequence[int]
@@ -147,6 +146,8 @@ class VirtualCluster(FaultInjector):
             crash_point = (leader if replicas and leader else processes[0]).crash_point
             await crash_point.wait_for_effects(self._rng.choice(self.scenario.effect_counts))
         self.fault_counts[fault.kind] += 1
+        if isinstance(fault, faults.LeaderFault):
+            self.fault_times_by_term[self.log.term] = self.loop.now
         match fault:
             case faults.PauseLeader():
                 replica = self.replicas[replicas[0]]

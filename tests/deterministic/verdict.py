@@ -41,6 +41,7 @@ from tests.deterministic.faults import DuplicateMessages
 _EXPECTED_ALARM = "its log ends at index"
 # A lower `deadline_base_seconds` does not cover a failover.
 MIN_FAILOVER_BASE_SECONDS = 10.0
+_CUT_HANDOVER_SECONDS = 4.5
 
 
 @dataclass(frozen=True)
@@ -122,6 +123,11 @@ def _remove_known_gaps(
             MIN_FAILOVER_BASE_SECONDS if is_delayed else evidence.reaction_seconds
         ):
             gaps["gap_short_deadline"] += 1
+        else:
+            window_time = closed_time - evidence.closing_seconds - _CUT_HANDOVER_SECONDS
+            times = cluster.fault_times_by_term.values()
+            if sum(window_time < time < closed_time for time in times) > 1:
+                counts["failed_with_repeated_leader_faults"] = 1
     counts.update(gaps, gap_lacks_shares=sum(LACKS_SHARES in text for text in check.violations))
     known = [LACKS_SHARES] + [UNEXCUSED] * (gaps.total() == len(check.unexcused_ids))
     return [text for text in check.violations if not any(gap in text for gap in known)]

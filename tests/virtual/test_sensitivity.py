@@ -17,6 +17,7 @@ from tests.deterministic.faults import (
     PowerOffSites,
 )
 from tests.deterministic.generator import FAULT_WEIGHTS, generate_scenario
+from tests.deterministic.scenario import LARGE_BUDGET
 from tests.deterministic.seeds import run_seed
 
 SEED_LIMIT = 400
@@ -61,12 +62,14 @@ def drop_snapshot_charges(monkeypatch):
     ],
 )
 def test_seeds_find_an_injected_bug(monkeypatch, inject_bug, exposing_faults):
-    seeds = (
-        seed
-        for seed in range(SEED_LIMIT)
-        if any(type(fault) in exposing_faults for fault in generate_scenario(seed).faults)
-    )
-    seeds = sorted(seeds, key=lambda seed: generate_scenario(seed).sites.count)  # Cheapest first.
+    scenarios = [
+        scenario
+        for scenario in map(generate_scenario, range(SEED_LIMIT))
+        if any(type(fault) in exposing_faults for fault in scenario.faults)
+    ]
+    # Small budgets expose a lost charge soonest, and small rosters cost the least.
+    scenarios.sort(key=lambda item: (set(item.budgets) == {LARGE_BUDGET}, item.sites.count))
+    seeds = [scenario.seed for scenario in scenarios]
     inject_bug(monkeypatch)
     result = next((result for result in map(run_seed, seeds) if result.failures), None)
     assert result is not None
