@@ -138,11 +138,10 @@ class ExposureMirror(msgspec.Struct, eq=False):
         """Return the charges that a site restores when it synchronizes."""
         charges = np.zeros(len(trials))
         for attempt in self.attempts:
-            rows = trials.find_rows(attempt.evaluation_ids)
-            bitmaps = attempt.get_bitmaps(roster.site_count)
-            is_charged = (rows >= 0) & select_rows_with_member(bitmaps, site_index)
-            np.maximum.at(charges, rows[is_charged], attempt.charges[is_charged])
-        rows = np.flatnonzero(charges)
+            is_charged = select_rows_with_member(attempt.get_bitmaps(roster.site_count), site_index)
+            rows = trials.find_rows(attempt.evaluation_ids[is_charged])
+            np.maximum.at(charges, rows[rows >= 0], attempt.charges[is_charged][rows >= 0])
+        rows = np.flatnonzero(charges > 0)
         spent = self.get_site_spending(site_index)
         return ExposureStatement(spent, trials.evaluation_ids[rows], charges[rows])
 
