@@ -3,7 +3,8 @@
 import numpy as np
 import pytest
 
-from blindtune.coordinator.leader.commands import ExtendStudy
+from blindtune.coordinator.api.finish_time import estimate_end_time, estimate_progress
+from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
 from blindtune.coordinator.studies.drivers import StudyDrivers
 from blindtune.protocol import records
@@ -80,3 +81,19 @@ def test_an_extension_by_one_trial_confirms_anew():
     campaign.run_to_end()
 
     assert study.trials.is_confirmation[-5:].tolist() == [False] + [True] * 4
+
+
+def test_estimates_count_confirmations_that_precede_the_last_trials():
+    campaign, study = start_confirmations()
+    start_time = campaign.now
+    campaign.run_steps(3)
+    assert not study.trials.is_confirmation[-1]
+    end_time = estimate_end_time(study, campaign.state.history, campaign.now)
+    assert end_time == campaign.now > start_time
+    campaign.run_to_end()
+
+    campaign.execute_command(ConfirmStudy("study", 4))
+    campaign.open_evaluations(step_limit=2)
+    campaign.release_evaluations()
+
+    assert estimate_progress(study, campaign.now) == 0.5

@@ -11,6 +11,7 @@ from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.study import StudyState
 from blindtune.search.budget import plan_confirmations
+from blindtune.search.finalists import find_current_confirmations
 
 # The campaign's latest evaluations. A bound keeps the cost independent of the campaign's size.
 WINDOW_ROW_COUNT = 50_000
@@ -27,13 +28,12 @@ def estimate_progress(study: Study, now: float) -> float:
     planned_epochs = float(study.added_epochs @ compute_evaluation_counts(spec))
     planned_epochs = min(planned_epochs, spec.max_epochs or math.inf)
     search_epochs = is_released[~trials.is_confirmation].sum(axis=0) @ study.added_epochs
-    # An extended study confirms anew.
-    first_trial = np.flatnonzero(~trials.is_confirmation).max(initial=-1) + 1
+    confirmed_count = is_released[_find_confirmations(study)].sum()
     if request := study.repeat_request:
-        repeat_count = max(is_released[first_trial:].sum() - plan_confirmations(spec), 0)
+        repeat_count = max(confirmed_count - plan_confirmations(spec), 0)
         planned_count = request.count * (1 + (spec.baseline is not None))
         return float(min(repeat_count / planned_count, MAX_UNFINISHED_PROGRESS))
-    released = [search_epochs, is_released[first_trial:].sum() * spec.rung_epochs[-1]]
+    released = [search_epochs, confirmed_count * spec.rung_epochs[-1]]
     planned = [max(planned_epochs - confirmation_epochs, 1), confirmation_epochs]
     time_fraction = study.progress.get_running_seconds(now) / (spec.max_seconds or math.inf)
     fraction = max(np.minimum(released, planned).sum() / sum(planned), time_fraction)
@@ -59,7 +59,10 @@ def estimate_end_time(study: Study, history: History, now: float) -> float | Non
     epoch_seconds = max((seconds - overhead).sum() / epochs.sum(), 0.0)
 
     confirmation_time = closed_times[~history.is_confirmation[rows]][-1]
-    if not study.trials.is_confirmation[-1]:
+    if len(confirmations := _find_confirmations(study)):
+        is_later = history.trial_number[rows] > confirmations[-1]
+        confirmation_time = opened_times[is_later].min(initial=confirmation_time)
+    else:
         window_start = history.closed_time[start] if start else -np.inf
         busy_seconds = _sum_busy_seconds(opened_times, closed_times, window_start)
         work_seconds = _count_remaining_work(study) @ [overhead, epoch_seconds]
@@ -72,6 +75,11 @@ def estimate_end_time(study: Study, history: History, now: float) -> float | Non
     complete_seconds = float((seconds - overhead) @ is_complete) / max(int(epochs @ is_complete), 1)
     confirmation_seconds = overhead + spec.rung_epochs[-1] * max(epoch_seconds, complete_seconds)
     return max(float(min(confirmation_time, limit) + confirmation_seconds), now)
+
+
+def _find_confirmations(study: Study) -> IntArray:
+    is_extended = bool(study.progress.extension and not study.repeat_request)
+    return find_current_confirmations(study.spec, study.trials.is_confirmation, is_extended)
 
 
 def _fit_overhead(epochs: IntArray, seconds: FloatArray, declared_epoch_seconds: float) -> float:
