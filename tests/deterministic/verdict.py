@@ -103,11 +103,7 @@ def _remove_known_gaps(
     """
     history, evidence = state.history, build_evidence(cluster)
     delays = [(time, time + evidence.closing_seconds) for time in cluster.leader_fault_times]
-    delays += [
-        (START_TIME + fault.at_seconds, START_TIME + fault.end_seconds)
-        for fault in cluster.scenario.faults
-        if isinstance(fault, DegradeLinks)
-    ]
+    delays += evidence.link_degradations
     gaps: Counter[str] = Counter()
     orphaned_ids = set(_iterate_orphaned_ids(cluster))
     for row in np.flatnonzero(np.isin(history.evaluation_id, check.unexcused_ids)):
@@ -180,6 +176,11 @@ def build_evidence(cluster: VirtualCluster) -> Evidence:
         + 2 * max(cluster.network.added_delays.values(), default=0),
         majority_outages=cluster.majority_outages,
         leader_fault_times=cluster.leader_fault_times,
+        link_degradations=[
+            (START_TIME + fault.at_seconds, START_TIME + fault.end_seconds)
+            for fault in scenario.faults
+            if isinstance(fault, DegradeLinks)
+        ],
         disk_loss_times={site.index: site.disk_loss_times for site in cluster.sites},
         site_outages={
             site.index: site.outages + _list_replays(cluster, site.index) for site in cluster.sites

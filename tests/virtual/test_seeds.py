@@ -56,6 +56,7 @@ def test_seeds_replay_exactly_under_any_hash_seed():
         pytest.param(20078310, id="a needed site returns to the followers before the deadline"),
         pytest.param(10061201, id="a handshake is replayed to one of exactly K sites"),
         pytest.param(10416410, id="a site is cut from the leader before its first Sync"),
+        pytest.param(3406242, id="sites on degraded links return within the closing window"),
     ],
 )
 def test_a_rare_schedule_keeps_the_promises(seed):

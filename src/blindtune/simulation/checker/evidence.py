@@ -32,6 +32,7 @@ class Evidence:
         round_trip: That of the slowest link without a fault.
         majority_outages: The intervals in which the harness left no majority of the replicas.
         leader_fault_times: When the harness removed a leader.
+        link_degradations: The intervals in which some link was slower than without a fault.
         site_outages: By site index, when the harness stopped the site or cut its link.
         disk_loss_times: By site index, when the harness wiped or rolled back the site's disk.
         clock_tolerance: The largest difference between any two clocks.
@@ -51,6 +52,7 @@ class Evidence:
     round_trip: float
     majority_outages: Sequence[Interval] = ()
     leader_fault_times: Sequence[float] = ()
+    link_degradations: Sequence[Interval] = ()
     site_outages: Mapping[int, Sequence[Interval]] = field(default_factory=dict)
     disk_loss_times: Mapping[int, Sequence[float]] = field(default_factory=dict)
     clock_tolerance: float = 0.0

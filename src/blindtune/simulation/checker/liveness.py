@@ -136,20 +136,21 @@ class LivenessCheck:
         self._find_last_attempts(releases, closed_times[rows])
 
     def _compute_closing_seconds(self) -> FloatArray:
-        """Return each closing window, without its time for a failover if there was none."""
+        """Return each closing window, or less if no failover or degraded link needed all of it."""
         evidence = self._evidence
         seconds = np.minimum(
             self._decisions.deadline_base_seconds[self._rows], evidence.closing_seconds
         )
-        failovers = [
+        delays = [
             *evidence.majority_outages,
+            *evidence.link_degradations,
             *((time, time) for time in evidence.leader_fault_times),
         ]
         recovery_times = (
-            IntervalSet(failovers).find_last_ends(self._end_times) + evidence.closing_seconds
+            IntervalSet(delays).find_last_ends(self._end_times) + evidence.closing_seconds
         )
-        has_failover = recovery_times > self._end_times - evidence.reaction_seconds
-        return np.where(has_failover, seconds, np.minimum(seconds, evidence.reaction_seconds))
+        is_delayed = recovery_times > self._end_times - evidence.reaction_seconds
+        return np.where(is_delayed, seconds, np.minimum(seconds, evidence.reaction_seconds))
 
     def _find_last_attempts(self, releases: ReleaseTable, closed_times: FloatArray) -> None:
         """Find the round that each evaluation closed in, or that left no time for another.
