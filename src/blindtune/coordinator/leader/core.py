@@ -21,6 +21,7 @@ from blindtune.protocol.roster_changes import validate_successor
 from blindtune.schema.arrays import BoolArray, FloatArray, UInt64Array
 
 ACTIVE_STEP_SECONDS = 0.05
+_URGENT_EVENTS = (records.EvaluationsAssigned, records.EvaluationsClosed, records.RoundsAborted)
 
 
 class LeaderCore:
@@ -42,7 +43,7 @@ class LeaderCore:
         validate_successor(state.adopted_roster or roster, roster)
         self.state = state
         self.term = term
-        self._announced_index = state.log_index
+        self._announced_index, self._next_update_time = state.log_index, now
         self._roster, self._collectors = roster, collectors
         self._connected_indices: set[int] = set()
         self._failure_rho: dict[int, dict[str, float]] = {}
@@ -62,13 +63,16 @@ class LeaderCore:
             sites.set_connected(site_index, True)
         self._engine = RoundEngine(state, sites, outbox, now, self._collectors)
         self._drivers = StudyDrivers(state, outbox)
-        context = SchedulerContext(state, sites, self._engine, outbox, Serving(state))
+        self._context = context = SchedulerContext(
+            state, sites, self._engine, outbox, Serving(state)
+        )
         self.scheduler = Scheduler(context, self._drivers)
         self.scheduler.cancel_evaluations(now)
 
     def get_step_interval(self) -> float:
         """Return the longest time until the next `run_step`, in seconds."""
-        return ACTIVE_STEP_SECONDS if self._engine.is_active else self.scheduler.get_step_interval()
+        is_active = self._engine.is_active or self._outbox.unannounced_events
+        return ACTIVE_STEP_SECONDS if is_active else self.scheduler.get_step_interval()
 
     def get_slot_utilization(self) -> FloatArray:
         """Return the fraction of each site's slots that is busy, or NaN if that is unknown."""
@@ -151,9 +155,10 @@ class LeaderCore:
             self._failure_rho = {}
         self.scheduler.close_evaluations(now)
         self.scheduler.assign_evaluations(now)
-        self._announce_changes()
-        self._synchronize_sites(now)
-        self._grant_leases()
+        if self._is_update_due(now):
+            self._announce_changes(now)
+            self._synchronize_sites(now)
+            self._grant_leases()
         # Plans follow the update, so that a site at an update's position has every earlier plan.
         self.scheduler.plan_rounds(now)
         return self._outbox.collect_effects()
@@ -163,7 +168,7 @@ class LeaderCore:
         adoption.abandon_overdue_evaluations(now)
         self._engine.abort_closed_rounds(now)
         self._engine.advance_rounds(now)
-        self._announce_changes()
+        self._announce_changes(now)
         self._synchronize_sites(now)
         if adoption.try_adoption(now):
             self._adoption = None
@@ -190,10 +195,19 @@ class LeaderCore:
             self._outbox.broadcast_message(requests == barrier_index, messages.Lease(barrier_index))
         requests[:] = 0
 
-    def _announce_changes(self) -> None:
+    def _is_update_due(self, now: float) -> bool:
+        """An update costs each site a ledger write, so decisions wait for the next offers."""
+        return (
+            now >= self._next_update_time
+            or bool(self.sites.pending_hellos)
+            or any(isinstance(event, _URGENT_EVENTS) for event in self._outbox.unannounced_events)
+        )
+
+    def _announce_changes(self, now: float) -> None:
         events, self._outbox.unannounced_events = self._outbox.unannounced_events, []
         if events and (update := build_update(self.state, events, self._announced_index)):
             self._announced_index = update.position.index
+            self._next_update_time = now + min(1.2 * self._context.round_interval, 1.0)
             self._outbox.broadcast_message(self.sites.is_synchronized, update)
 
     def _synchronize_sites(self, now: float) -> None:
