@@ -21,15 +21,13 @@ from blindtune.coordinator.rounds.round import Round
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import messages, records
+from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.protocol.plan import add_plan_digests
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.sessions import compute_table_digest
 from blindtune.schema.arrays import BoolArray, IntArray, UInt64Array
 
 _UNCOMMITTED_RESPONSES = (messages.Escrow, messages.Acknowledge, messages.Submit, messages.Abstain)
-# A new leader takes about 2 ms per site to build `Sync`. It does that while its first reveal
-# requests travel, unless they are not sent within this time from the first `Hello`.
-_SYNC_DEFERRAL_SECONDS, _SYNC_DEFERRAL_SECONDS_PER_SITE = 0.4, 0.0017
 
 
 class PreparedRound(NamedTuple):
@@ -71,15 +69,16 @@ class RoundEngine:
         self._pool_policy = PoolPolicy(self._context)
         self._rounds: dict[int, Round] = {}
         self._suspended_sessions: dict[int, messages.Session | None] = {}
-        self._table_sessions: list[messages.Session | None] = []
-        self._table_digest = b""
+        self._table_sessions = list(state.sessions)
+        self._table_digest = compute_table_digest(state.roster, self._table_sessions)
         self._is_first_step = True
         self._has_table = np.zeros(state.roster.site_count, np.bool_)
         for logged in state.rounds.values():
+            if logged.plan and not logged.restarted_indices:
+                self._has_table |= decode_bitmap(logged.plan.participants, state.roster.site_count)
             if logged.plan and logged.commit:
                 self._resume_round(logged.plan, logged.commit, now)
         self._log_aborts([index for index in state.rounds if index not in self._rounds], now)
-        sites.defers_hellos = bool(self._rounds)
 
     @property
     def dropout_probability(self) -> float:
@@ -152,8 +151,6 @@ class RoundEngine:
 
     def advance_rounds(self, now: float) -> list[FailedPlan]:
         """End each phase that is complete or has timed out."""
-        if self._sites.defers_hellos and self._may_synchronize_sites(now):
-            self._sites.release_hellos()
         # An invalid escrow in a committed round must keep its owner out of this step's commits.
         for committed in self._list_rounds(*COMMITTED_PHASES):
             committed.advance_phases(now)
@@ -203,12 +200,6 @@ class RoundEngine:
 
     def _list_rounds(self, *phases: Phase) -> list[Round]:
         return [round_ for round_ in self._rounds.values() if round_.phase in phases]
-
-    def _may_synchronize_sites(self, now: float) -> bool:
-        seconds = _SYNC_DEFERRAL_SECONDS_PER_SITE * self._state.roster.active_count
-        return now >= self._sites.first_hello_time + max(seconds, _SYNC_DEFERRAL_SECONDS) or all(
-            round_.data.exchange.has_requested_reveals for round_ in self._list_rounds(Phase.REVEAL)
-        )
 
     def _open_round(self, invited: BoolArray, now: float) -> None:
         state, outbox = self._state, self._outbox

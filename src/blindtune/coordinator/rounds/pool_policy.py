@@ -15,7 +15,7 @@ _MIN_SPARE_ROUNDS = 2
 _MAX_SPARE_ROUNDS = 4
 _MAX_POOL_SIZE = 48
 _DEMAND_MARGIN_SECONDS = 0.5
-# Escrows delay the submissions behind them, so only an almost empty pool opens several at once.
+# Escrows delay the submissions behind them, so rounds open one by one.
 _OPEN_INTERVAL_SECONDS_PER_SITE = 0.0012
 # While sites join at this interval, an opening waits for them, but no longer than the maximum.
 _JOIN_INTERVAL_SECONDS = 0.1
@@ -106,7 +106,8 @@ class PoolPolicy:
         missing = responding & ~prepared.data.preparation.has_acknowledged
         if not missing.any():
             return False
-        joined_count = (sites.reachable_times[missing] > opened_time).sum()
+        return_times = sites.reachable_times.clip(sites.silence_times)
+        joined_count = (return_times[missing] > opened_time).sum()
         expiry_time = now - sites.barriers.hard_timeout
         # While plans consume the pool, they replace its rounds anyway.
         is_blocking = self._last_plan_time < expiry_time < self._last_demand_time
@@ -147,13 +148,11 @@ class PoolPolicy:
         missing_count = target_size - len(pool)
         if pool and self.find_first_restart_time(pool[-1]) < math.inf:
             return max(missing_count, 1)
-        if len(pool) < _MIN_SPARE_ROUNDS:
-            return missing_count
         interval = _OPEN_INTERVAL_SECONDS_PER_SITE * self._context.state.roster.active_count
         interval = max(interval, self._context.sites.barriers.queueing_delay)
         if prepared_count < _MIN_SPARE_ROUNDS:
             interval /= 2
-        return min(missing_count, int(now >= self._last_open_time + interval))
+        return min(missing_count, int(not pool or now >= self._last_open_time + interval))
 
     def _compute_target_size(self, pool: Sequence[Round], now: float) -> int:
         """Expect as many plans during the next preparation as there were during the last one."""

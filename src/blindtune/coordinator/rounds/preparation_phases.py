@@ -18,6 +18,8 @@ class UnplannedPhase(PhaseHandler):
     """A round without a plan. It excludes the sites that restart."""
 
     _quorum_time = math.inf
+    # While plans are overdue, late sites are awaited for this multiple of `max_lag`.
+    _OVERDUE_LAG_FACTOR = 2.0
 
     def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
         if isinstance(message, messages.Acknowledge):
@@ -38,8 +40,11 @@ class UnplannedPhase(PhaseHandler):
             self._quorum_time = min(self._quorum_time, now)
             is_joining = sites.is_inherited & (sites.last_message_times > 0)
             lags = sites.barriers.lags[awaited & (sites.is_responding | is_joining)]
-            lags = lags[lags < _MAX_LAG_SECONDS] * (not context.has_overdue_plans)
-            is_waiting = len(lags) and now < self._quorum_time + lags.max() + 2 * sites.max_lag
+            lags = lags[lags < _MAX_LAG_SECONDS]
+            timeout = lags.max(initial=0) + 2 * sites.max_lag
+            if context.has_overdue_plans:
+                timeout = self._OVERDUE_LAG_FACTOR * sites.max_lag
+            is_waiting = len(lags) and now < self._quorum_time + timeout
             return None if is_waiting else RoundEvent.COMPLETED
         if (answered | awaited).sum() < context.threshold:
             return RoundEvent.FAILED
@@ -60,7 +65,9 @@ class EscrowPhase(UnplannedPhase):
 
 
 class AcknowledgementPhase(UnplannedPhase):
-    """Routes the shares, and learns who holds whose."""
+    """Routes the shares, and learns who holds whose. A late site can still participate."""
+
+    _OVERDUE_LAG_FACTOR = 0.5
 
     def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
         super().__init__(context, data, now)

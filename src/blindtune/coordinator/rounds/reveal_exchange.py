@@ -43,17 +43,13 @@ class RevealExchange:
     ) -> None:
         """Only the leader that prepared the round has `preparation`."""
         self.unmasking = context.collectors.create_unmasking(context.state.roster, plan, commit)
-        self.has_plan = self.unmasking.survivors.copy()
         self.is_retransmitting = self.lacks_participants = False
         self._context = context
         self._logged_round = context.state.rounds[plan.round_id]
+        self.has_plan = self.unmasking.survivors & self.select_table_members()
         self._preparation = preparation
         self._has_reveal_request = np.zeros_like(self.has_plan)
         self._start_time = self._request_time = self._quorum_time = math.inf
-
-    @property
-    def has_requested_reveals(self) -> bool:
-        return bool(self._has_reveal_request.any())
 
     def start_requests(self, now: float) -> None:
         """Request the confirmations. A site that awaits `Lead` gets the request with it."""

@@ -30,12 +30,12 @@ class SiteDirectory:
         is_inherited: The site was connected when the term began, and awaits `Sync`. It can help
             to prepare rounds, unless its `Hello` shows a new session.
         reachable_times: From when on each site's current session has received every `Open`.
+        silence_times: When each site was last synchronized but not responding.
         has_corrupt_seal: The site's sealed shares were probably why a round's did not decrypt.
         has_wrong_pads: The site's `Submit.pads` probably spoiled the shares of its self mask.
         rejected_macs: By receiver, the senders whose confirmations it could not verify.
         lease_requests: The barrier index of each request that awaits its grant, or 0.
         pending_hellos: The handshakes that the next step answers with `Sync`.
-        defers_hellos: Handshakes wait for `release_hellos` before they become pending.
     """
 
     def __init__(self, roster: Roster) -> None:
@@ -49,15 +49,13 @@ class SiteDirectory:
         self.joined_times = np.full(site_count, -np.inf)
         self.is_inherited = np.zeros(site_count, np.bool_)
         self.reachable_times = np.full(site_count, -np.inf)
+        self.silence_times = np.full(site_count, -np.inf)
         self.has_corrupt_seal = np.zeros(site_count, np.bool_)
         self.has_wrong_pads = np.zeros(site_count, np.bool_)
         self.rejected_macs: dict[int, BoolArray] = {}
         self.needs_lead = np.zeros(site_count, np.bool_)
         self.lease_requests = np.zeros(site_count, np.int64)
         self.pending_hellos: dict[int, Hello] = {}
-        self._deferred_hellos: dict[int, Hello] = {}
-        self.defers_hellos = False
-        self.first_hello_time = math.inf
         self._rejected_sessions: dict[int, Session | None] = {}
         self._held_round_ids: dict[int, frozenset[int]] = {}
         self._lead_times: dict[int, float] = {}
@@ -81,6 +79,7 @@ class SiteDirectory:
         reconnect_seconds = _RECONNECT_SECONDS + 2 * barriers.base_round_trip
         self.is_expected = silent_seconds <= reconnect_seconds + self.max_lag + barriers.lags
         self.is_responding = self.is_synchronized & (silent_seconds <= self.max_lag + barriers.lags)
+        self.silence_times[self.is_synchronized & ~self.is_responding] = now
         self.is_prompt = self.is_responding & (np.maximum(backlogs, barriers.lags) <= self.max_lag)
 
     def select_reachable(self) -> BoolArray:
@@ -104,7 +103,6 @@ class SiteDirectory:
         self.is_connected[site_index] = self.needs_lead[site_index] = is_connected
         self.is_synchronized[site_index] = self.is_inherited[site_index] = False
         self.pending_hellos.pop(site_index, None)
-        self._deferred_hellos.pop(site_index, None)
         self._lead_times.pop(site_index, None)
         self.lease_requests[site_index] = 0
         self.has_corrupt_seal[site_index] = self.has_wrong_pads[site_index] = False
@@ -142,15 +140,8 @@ class SiteDirectory:
             ):
                 raise RemoteProtocolError(f"the site declared an invalid budget: {budget}")
         self.barriers.handshake_seconds[site_index] = now - self._lead_times.pop(site_index)
-        hellos = self._deferred_hellos if self.defers_hellos else self.pending_hellos
-        hellos[site_index] = hello
-        self.first_hello_time = min(self.first_hello_time, now)
+        self.pending_hellos[site_index] = hello
         self._held_round_ids[site_index] = frozenset(hello.held_round_ids)
-
-    def release_hellos(self) -> None:
-        """End the deferral of handshakes."""
-        self.pending_hellos |= self._deferred_hellos
-        self._deferred_hellos, self.defers_hellos = {}, False
 
     def has_lost_shares(self, site_index: int, round_id: int) -> bool:
         """Return whether a site that restarted during a round has reported that it lacks it."""
