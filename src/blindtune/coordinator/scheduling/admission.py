@@ -20,6 +20,8 @@ from blindtune.search.advice import Steps
 _BATCH_SLOT_FRACTION = 0.25
 # While plans wait for a prepared round, its messages go before new work.
 _STARVED_RATE_FRACTION = 0.1
+# A study is ending once its unstarted trials have the epochs of this many complete trainings.
+_ENDING_TRAINING_COUNT, _ENDING_PRIORITY_FACTOR = 4, 16
 
 
 @dataclass
@@ -28,8 +30,21 @@ class _StudySteps:
 
     driver: StudyDriver
     steps: Steps
+    priority_factor: float = 1.0
     admitted_count: int = 0
     batches: list[tuple[int, BoolArray]] = field(default_factory=list)
+
+
+def _prefer_ending_study(studies: list[_StudySteps], slot_count: float) -> None:
+    """Studies that end together would queue their confirmations at the slowest site."""
+    ending = []
+    for index, study in enumerate(pending.driver.study for pending in studies):
+        spec = study.spec
+        epochs = (spec.trial_count - study.progress.started_count) * spec.rung_epochs[0]
+        if epochs <= _ENDING_TRAINING_COUNT * spec.rung_epochs[-1]:
+            ending.append((epochs * spec.seconds_per_epoch / spec.priority, index))
+    if len(ending) > slot_count:
+        studies[min(ending)[1]].priority_factor = _ENDING_PRIORITY_FACTOR
 
 
 class Admission:
@@ -58,6 +73,7 @@ class Admission:
         limit = min(limit, math.ceil(self.window.count_paced(seconds)))
         limit = min(limit, MAX_OPEN_EVALUATIONS - len(trials) - len(state.waiting))
         studies = self._collect_steps(assigner, now)
+        _prefer_ending_study(studies, self._get_median_slot_count())
         offer_count = self._admit_steps(assigner, studies, limit)
         self.window.record_offers(offer_count, now)
         studies = [study for study in studies if study.admitted_count]
@@ -92,13 +108,14 @@ class Admission:
         demand = sum(len(study.steps) for study in studies)
         size = _BATCH_SLOT_FRACTION * self._get_median_slot_count()
         waiting = {study.driver.study.index: study for study in studies}
-        self._virtual_time = min(map(times.__getitem__, waiting), default=self._virtual_time)
         while waiting and count < limit:
             index = min(waiting, key=times.__getitem__)
             study, batch_size = waiting[index], math.ceil(min(size, limit - count))
             count += (admitted_count := self._admit_batch(assigner, study, batch_size, demand))
             if not admitted_count or study.admitted_count == len(study.steps):
                 del waiting[index]
+        finish_times = (times[study.driver.study.index] for study in studies)
+        self._virtual_time = min(finish_times, default=self._virtual_time)
         return count
 
     def _admit_batch(self, assigner: Assigner, pending: _StudySteps, size: int, demand: int) -> int:
@@ -114,7 +131,7 @@ class Admission:
         assigner.add_load(sites, work)
         # Without queues, studies compete for the links, on which all offers cost the same.
         cost = float(work.sum(axis=0) @ sites) if assigner.has_queues else len(steps)
-        self._virtual_times[study.index] += cost / study.spec.priority
+        self._virtual_times[study.index] += cost / (study.spec.priority * pending.priority_factor)
         return len(steps)
 
     def _compute_work(self, driver: StudyDriver, steps: Steps) -> FloatArray:

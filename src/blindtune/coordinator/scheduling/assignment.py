@@ -33,6 +33,8 @@ class Assigner:
             )
             statuses = progress.get_statuses(rows)
             is_pending = progress.select_pending(rows, statuses)
+            # Sites neither start a committed evaluation, nor report it to a new leader.
+            is_pending &= (statuses & STARTED > 0) | ~context.state.select_committed()[rows, None]
             # On average, half of a running training is done.
             work = slots.compute_row_work(rows) * np.where(statuses & STARTED, 0.5, 1)
             self._loads += is_pending.sum(axis=0)

@@ -3,18 +3,20 @@
 import numpy as np
 
 from blindtune.coordinator.scheduling.context import SchedulerContext
-from blindtune.coordinator.scheduling.groups import STRAGGLER_FACTOR, Groups
+from blindtune.coordinator.scheduling.groups import Groups
 from blindtune.coordinator.scheduling.progress import READY, Progress
 from blindtune.protocol.bitmaps import pack_rows
 from blindtune.schema.arrays import BoolArray, IntArray
 
 # A site that used up an evaluation's whole wait is not awaited for this many deadlines.
 _EXEMPT_DEADLINE_COUNT = 4
+# One more of n sites adds 1/n of the data, and is worth this many n-ths of the time so far.
+_STRAGGLER_VALUE, _MAX_STRAGGLER_FRACTION = 4, 0.5
 
 
 class ClosingRule:
-    """A partial evaluation awaits the groups that keep up, a complete one all groups that can
-    still become whole, and a confirmation every site.
+    """A partial evaluation waits while results keep arriving, a complete one for all groups
+    that can still become whole, and a confirmation for every site.
 
     Attributes:
         exempt_times: Until when only confirmations await each site. Its next result resets that.
@@ -38,11 +40,11 @@ class ClosingRule:
         assigned_counts = np.bitwise_count(trials.assigned[rows] & pack_rows(members)).sum(1, int)
         serving_counts = assigned_counts - progress.lost_count[rows]
         has_majority = 3 * progress.ready_count[rows] >= 2 * serving_counts
-        times = np.minimum(progress.majority_time[rows], np.where(has_majority, now, np.inf))
-        progress.majority_time[rows] = times
-        training_seconds = times - (trials.deadline[rows] - progress.deadline_seconds[rows])
-        training_seconds -= context.sites.barriers.round_trip
-        skips_stragglers = now >= times + (STRAGGLER_FACTOR - 1) * training_seconds
+        ready_times = progress.ready_time[rows]
+        ages = ready_times - (trials.deadline[rows] - progress.deadline_seconds[rows])
+        fraction = min(_MAX_STRAGGLER_FRACTION, _STRAGGLER_VALUE / groups.dataset.active_count)
+        timeouts = context.sites.barriers.base_round_trip / 2 + fraction * ages
+        skips_stragglers = has_majority & (now >= ready_times + timeouts)
         # Where slots are short, only groups that keep up are assigned, and all of them are awaited.
         skips_stragglers &= ~trials.is_complete[rows] & (assigned_counts == members.sum())
         # By the counts alone, most evaluations still await a group that has lost no member.

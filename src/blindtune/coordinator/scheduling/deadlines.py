@@ -3,8 +3,9 @@
 import numpy as np
 
 from blindtune.coordinator.scheduling.context import SchedulerContext
-from blindtune.coordinator.scheduling.progress import FAILED, LOST, READY, STARTED, Progress
+from blindtune.coordinator.scheduling.progress import FAILED, READY, STARTED, Progress
 from blindtune.protocol import records
+from blindtune.protocol.deadlines import HEARTBEAT_SECONDS
 from blindtune.schema.arrays import BoolArray, IntArray
 
 
@@ -41,13 +42,9 @@ def _count_spare_sites(context: SchedulerContext, rows: IntArray) -> IntArray:
 def find_declined(context: SchedulerContext, progress: Progress) -> tuple[IntArray, BoolArray]:
     """Return the rows that fewer than K sites can serve, and whether mostly trainers failed."""
     rows = np.flatnonzero((progress.declined_count > 0) & (context.state.trials.round_id == 0))
-    rows = rows[progress.lost_count[rows] > _count_spare_sites(context, rows)]
-    # A site that lost its training to a reassignment can be assigned again.
-    is_assigned = context.unpack_sites(context.state.trials.assigned[rows])
-    revoked_counts = ((progress.get_statuses(rows) & LOST > 0) & ~is_assigned).sum(axis=1)
-    rows = rows[progress.lost_count[rows] - revoked_counts > _count_spare_sites(context, rows)]
+    rows = rows[progress.declined_count[rows] > _count_spare_sites(context, rows)]
     failure_counts = np.count_nonzero(progress.get_statuses(rows) & FAILED, axis=1)
-    return rows, 2 * failure_counts > progress.lost_count[rows]
+    return rows, 2 * failure_counts > progress.declined_count[rows]
 
 
 def find_overdue(
@@ -62,10 +59,11 @@ def find_overdue(
     is_late = trials.deadline <= now + 2 + 3 * sites.barriers.base_round_trip
     rows = np.flatnonzero(is_late & ~progress.is_examined)
     progress.is_examined[rows] = True
-    if not len(rows) or now > sites.barriers.unanswered_time + sites.barriers.hard_timeout / 2:
-        return rows[:0]
+    if not len(rows):
+        return rows
     statuses = progress.get_statuses(rows)
     is_training = progress.select_pending(rows, statuses) & sites.is_responding
+    is_training &= sites.last_message_times >= now - HEARTBEAT_SECONDS - sites.max_lag
     is_training &= sites.joined_times <= trials.opened_time[rows, None]
     # Time in a queue is not the study's fault.
     counts = (is_training & (~has_queue | (statuses & STARTED > 0))).sum(axis=1)

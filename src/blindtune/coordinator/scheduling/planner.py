@@ -67,6 +67,9 @@ class RoundPlanner:
         usable = prepared.participants & sites.is_responding & groups.dataset.active_mask
         if (sites.is_responding > prepared.participants).any():
             engine.request_rounds(1, now)
+        # A restarted site can never get this round's shares, and so cannot replace a dropout.
+        if prepared.opened_before < np.inf and usable.sum() <= groups.assignment_size:
+            rows = rows[self.closing.select_closing(rows, now)]
         if not len(rows := rows[self.closing.select_due(groups, rows, usable, now)]):
             return 0
         is_closing = self.closing.select_closing(rows, now)

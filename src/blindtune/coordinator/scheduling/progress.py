@@ -13,7 +13,8 @@ from blindtune.schema.columns import Column
 READY, MISSED, STARTED, LOST, DECLINED, FAILED = (1 << bit for bit in range(6))
 ENDED = READY | LOST | DECLINED | FAILED
 
-_MAX_QUERY_SIZE = 2048
+# A query has at most this many evaluations, and this many pairs of an evaluation and a site.
+_MAX_QUERY_SIZE, _MAX_QUERY_CELL_COUNT = 16384, 4_000_000
 _KEPT_QUERY_COUNT = 8
 # A budget that is fully reserved again after this many refunds counts as spent.
 _MAX_REFUND_COUNT = 2
@@ -27,7 +28,7 @@ class Progress:
             1,000 sites at each release would stall the leader.
         lost_count: The sites that will report no result.
         deadline_seconds: The length of the deadline, of which `base_seconds` is not for training.
-        majority_time: When K sites, and two thirds of the assigned ones, were ready.
+        ready_time: When the latest result was reported.
         due_time: Since when the evaluation has waited only for a round.
         unserved_time: Since when an offer has lacked K sites.
     """
@@ -38,7 +39,7 @@ class Progress:
     declined_count = Column(np.int64)
     deadline_seconds = Column(np.float64)
     base_seconds = Column(np.float64)
-    majority_time = Column(np.float64, np.inf)
+    ready_time = Column(np.float64)
     due_time = Column(np.float64, np.inf)
     unserved_time = Column(np.float64, np.inf)
     is_examined = Column(np.bool_)
@@ -92,8 +93,11 @@ class Progress:
             self._count_reports(found_rows)
         rows = rows[earlier == 0]
         statuses[self.status_index[rows]] |= bit
-        if bit != STARTED:
-            (self.ready_count if bit == READY else self.lost_count)[rows] += 1
+        if bit == READY:
+            self.ready_count[rows] += 1
+            self.ready_time[rows] = self._context.sites.last_message_times[site_index]
+        elif bit == LOST:
+            self.lost_count[rows] += 1
         return np.asarray(rows)
 
     def add_decline(self, site_index: int, ids: IntArray, reason: int, now: float) -> None:
@@ -123,14 +127,15 @@ class Progress:
         for values in (*self._study_declines.values(), *self._refund_counts.values()):
             values[sites] = 0
 
-    def create_query(self, barrier_index: int) -> IntArray:
-        """Return what a barrier asks about: offers, and evaluations that await few sites."""
+    def create_query(self, barrier_index: int, now: float) -> IntArray:
+        """Return what a barrier asks about: all but the long trainings that no site has ended."""
         trials, ended_counts = self._trials, self.ready_count + self.lost_count
         fractions = ended_counts / np.bitwise_count(trials.assigned).sum(axis=1).clip(1)
-        is_queried = (fractions >= 0.5) | np.isinf(trials.deadline)
-        rows = np.flatnonzero(is_queried & (trials.round_id == 0))
-        rows = rows[np.argsort(-fractions[rows])[:_MAX_QUERY_SIZE]]
-        rows.sort()
+        is_distant = trials.deadline > now + 3 * self._context.closing_seconds
+        is_queried = (fractions > 0) | ~is_distant | np.isinf(trials.deadline)
+        rows = np.flatnonzero(is_queried & (fractions != 1) & (trials.round_id == 0))
+        size = min(_MAX_QUERY_SIZE, _MAX_QUERY_CELL_COUNT // self._statuses.shape[1])
+        rows = np.sort(rows[np.argsort(-fractions[rows])[:size]])
         is_unreported = (self.get_statuses(rows) & ENDED == 0).T.copy()
         self._queries[barrier_index] = trials.evaluation_ids[rows], is_unreported
         self._queries.pop(barrier_index - _KEPT_QUERY_COUNT, None)

@@ -102,8 +102,9 @@ class Scheduler:
         for driver in self._drivers.list_drivers(now) if len(rows) else []:
             if len(own_rows := rows[trials.study_indices[rows] == driver.study.index]):
                 driver.record_overdue_trainings(trials.opened_time[own_rows], now)
-        # The margin leaves time to log the abandonment before the deadline.
-        is_late = trials.deadline <= now + self._compute_idle_interval() + 2 * SCAN_SECONDS
+        # The next scan could be after the deadline. During a round, the leader does not idle.
+        margins = np.where(trials.round_id, 0, self._compute_idle_interval()) + 1.5 * SCAN_SECONDS
+        is_late = trials.deadline <= now + margins
         is_late |= progress.unserved_time + progress.deadline_seconds <= now
         for round_id in context.engine.find_unfinishable_round_ids():
             is_late |= trials.round_id == round_id
@@ -185,7 +186,7 @@ class Scheduler:
         is_due = now >= barriers.last_sent_time + min(interval, HEARTBEAT_SECONDS)
         if (is_due or self._needs_barrier) and context.sites.is_synchronized.any():
             index = barriers.start_barrier(now)
-            barrier = messages.Barrier(index, self.progress.create_query(index))
+            barrier = messages.Barrier(index, self.progress.create_query(index, now))
             context.outbox.broadcast_message(context.sites.is_synchronized, barrier)
             self._has_traffic = self._needs_barrier = False
 

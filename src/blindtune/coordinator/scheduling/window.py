@@ -75,14 +75,17 @@ class Window:
     """Offers are in flight until K sites have read them, and plans until their round ends."""
 
     def __init__(self, context: SchedulerContext, progress: Progress) -> None:
-        """A new leader infers both capacities from the open evaluations of its log."""
+        """A new leader infers both capacities and the pace from the open evaluations of its log."""
         self._context, self._progress, self._barriers = context, progress, context.sites.barriers
         self._queue_seconds = max(_QUEUE_SECONDS, context.min_round_interval)
         open_count = len(context.state.trials)
         self._offers = Capacity(open_count / 2)
         self.plans = Capacity(open_count / 2 or _INITIAL_RELEASE_COUNT)
         self._initial_count = 0 if open_count else _INITIAL_OFFER_COUNT
+        times = context.state.trials.opened_time
+        recent_count = (times > times.max(initial=0) - _PACING_SECONDS).sum()
         self._recent_rate = self._offer_time = self._round_trip = 0.0
+        self._inherited_rate = float(recent_count / _PACING_SECONDS)
 
     def apply_answers(self, now: float) -> None:
         barriers, rounds = self._barriers, self._context.state.rounds
@@ -124,7 +127,7 @@ class Window:
     def count_paced(self, seconds: float) -> float:
         """Return how many offers may leave within `seconds`."""
         rate = 2 * _INITIAL_OFFER_COUNT / (self._barriers.base_round_trip + self._queue_seconds)
-        count = seconds * max(rate, _PACING_GAIN * self._recent_rate)
+        count = seconds * max(rate, _PACING_GAIN * max(self._recent_rate, self._inherited_rate))
         return min(count, max(self._offers.size, self._initial_count))
 
     def record_offers(self, offer_count: int, now: float) -> None:
