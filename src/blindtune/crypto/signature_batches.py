@@ -20,18 +20,14 @@ class SignedMessage(NamedTuple):
     message: bytes
 
 
-def _count_cores() -> int:
-    """macOS and Windows lack `os.sched_getaffinity`."""
-    return len(os.sched_getaffinity(0)) if hasattr(os, "sched_getaffinity") else os.cpu_count() or 1
-
-
 def _find_first_invalid(batch: Sequence[SignedMessage], indices: range) -> int | None:
     return next((index for index in indices if not verify_signature(*batch[index])), None)
 
 
 def find_invalid_signature(batch: Sequence[SignedMessage]) -> int | None:
     """Return the lowest index of an invalid signature, or None. Each is verified by itself."""
-    thread_count = min(_count_cores(), _MAX_THREAD_COUNT, len(batch) // _MIN_SIGNATURES_PER_THREAD)
+    core_count = os.cpu_count() or 1
+    thread_count = min(core_count, _MAX_THREAD_COUNT, len(batch) // _MIN_SIGNATURES_PER_THREAD)
     find_first_invalid = functools.partial(_find_first_invalid, batch)
     if thread_count < 2:
         return find_first_invalid(range(len(batch)))

@@ -14,7 +14,7 @@ from blindtune.protocol.messages import Plan, StudyTerms
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trial_table import TrialTable, get_rungs
-from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import MAX_RUNG_COUNT
 
@@ -34,7 +34,6 @@ class StudyCatalog:
         self.maximizes: BoolArray = np.zeros(0, np.bool_)
         self.min_weights: FloatArray = np.zeros(0)
         self.reported_metric_counts: IntArray = np.zeros(0, np.int64)
-        self.dataset_names: AnyArray = np.zeros(0, object)
         self._codes_by_dataset: dict[str, int] = {}
         self._dataset_codes: IntArray = np.zeros(0, np.int64)
 
@@ -53,7 +52,6 @@ class StudyCatalog:
         self.min_weights = np.append(self.min_weights, min(terms.site_weights, default=1))
         metric_count = len(terms.reported_metrics)
         self.reported_metric_counts = np.append(self.reported_metric_counts, metric_count)
-        self.dataset_names = np.append(self.dataset_names, np.array([terms.dataset], object))
         code = self._codes_by_dataset.setdefault(terms.dataset, len(self._codes_by_dataset))
         self._dataset_codes = np.append(self._dataset_codes, code)
 
@@ -143,7 +141,7 @@ class PlanCohorts:
             self.dataset = dataset = roster.get_dataset(plan.dataset)
         except InputError as error:
             raise RemoteProtocolError(str(error)) from error
-        count, group_count = len(plan.evaluation_ids), int(dataset.group_indices.max()) + 1
+        count, group_count = len(plan.evaluation_ids), len(dataset.group_sizes)
         self.groups: BoolArray = np.broadcast_to(False, (count, group_count))
         self.split_members: BoolArray = np.broadcast_to(False, (count, roster.site_count))
         if plan.is_grouped:

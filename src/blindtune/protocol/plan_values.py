@@ -108,7 +108,7 @@ class PlanValues:
     def __init__(
         self, plan: Plan, cohorts: PlanCohorts, catalog: StudyCatalog, study_indices: IntArray
     ) -> None:
-        if (catalog.dataset_names[study_indices] != plan.dataset).any():
+        if any(name != plan.dataset for name, _ in catalog.group_by_dataset(study_indices)):
             raise RemoteProtocolError(f"a study of the plan is not of dataset {plan.dataset!r}")
         self._plan = plan
         self._cohorts = cohorts

@@ -10,6 +10,7 @@ import msgspec
 import numpy as np
 
 from blindtune.crypto.fixed_point import MAX_SITE_COUNT
+from blindtune.crypto.keys import PUBLIC_KEY_SIZE
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET, Dataset, Group, build_dataset
 from blindtune.protocol.roster_groups import form_common_groups, form_groups, select_serving_groups
 from blindtune.schema.arrays import BoolArray
@@ -17,7 +18,6 @@ from blindtune.schema.errors import InputError
 
 # Format 2 adds regions and named datasets, and format 3 `non_splitting_sites`.
 ROSTER_FORMAT_VERSION = 3
-IDENTITY_KEY_SIZE = 32
 
 
 class RosterSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -212,10 +212,10 @@ def _validate_sites(sites: Sequence[RosterSite]) -> None:
         raise InputError(f"the roster has {len(sites)} sites; the limit is {MAX_SITE_COUNT}")
     names_by_key: dict[bytes, str] = {}
     for site in sites:
-        if len(site.identity_key) != IDENTITY_KEY_SIZE:
+        if len(site.identity_key) != PUBLIC_KEY_SIZE:
             raise InputError(
                 f"identity_key of site {site.name!r} has {len(site.identity_key)} bytes; "
-                f"expected {IDENTITY_KEY_SIZE}"
+                f"expected {PUBLIC_KEY_SIZE}"
             )
         if site.identity_key in names_by_key:
             raise InputError(

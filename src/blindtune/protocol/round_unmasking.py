@@ -100,12 +100,8 @@ class RoundUnmasking:
 
     def recover_seeds_from(self, holders: IntArray, shares: UInt16Array) -> MaskRemoval | None:
         """Return the masks' seeds, or None if `shares` do not match the commitments."""
-        secrets = self._reconstruct_secrets(holders, shares, slice(None))
-        if secrets is None:
-            return None
-        participants = np.flatnonzero(self.participants).tolist()
-        keys = dict(zip(participants, map(derive_secret_key, secrets), strict=True))
-        return self._collect_seeds(keys, {})
+        keys = self._reconstruct_keys(holders, shares, slice(None))
+        return None if keys is None else self._collect_seeds(keys, {})
 
     def find_wrong_pad_owners(self, holders: IntArray, shares: UInt16Array) -> BoolArray:
         """Return the survivors whose sealed `shares` do not match their commitments.
@@ -122,18 +118,13 @@ class RoundUnmasking:
 
     def recover_repaired_seeds(self, repair: SeedRepair) -> MaskRemoval | None:
         """Return the masks' seeds, with those of a complete `repair` for the invalid escrows."""
-        holders, shares = self._stack_shares()
-        participants = np.flatnonzero(self.participants)
-        is_valid = ~repair.owners[participants]
-        secrets = self._reconstruct_secrets(holders, shares, np.flatnonzero(is_valid))
-        if secrets is None:
+        is_valid = ~repair.owners[self.participants]
+        keys = self._reconstruct_keys(*self._stack_shares(), np.flatnonzero(is_valid))
+        if keys is None:
             return None
-        keys = dict(
-            zip(participants[is_valid].tolist(), map(derive_secret_key, secrets), strict=True)
-        )
         pair_seeds = {}
         for column in np.flatnonzero(~is_valid).tolist():
-            owner = int(participants[column])
+            owner = int(np.flatnonzero(self.participants)[column])
             if not self.survivors[owner]:
                 pair_seeds[owner] = repair.get_pair_seeds(owner)
             elif self._is_confirmed_secret(column, secret := repair.get_self_mask_secret(owner)):
@@ -157,16 +148,17 @@ class RoundUnmasking:
         shape = len(self._shares), self._participant_count, SECRET_WIDTH
         return np.array(list(self._shares)), shares.reshape(shape)
 
-    def _reconstruct_secrets(
+    def _reconstruct_keys(
         self, holders: IntArray, shares: UInt16Array, columns: slice | IntArray
-    ) -> UInt16Array | None:
-        """Return the secrets of some of the participants."""
-        return reconstruct_secrets(
-            holders,
-            shares[:, columns],
-            self._roster.minimum_cohort_size,
-            [self._commitments[column] for column in np.arange(len(self._commitments))[columns]],
-        )
+    ) -> dict[int, bytes] | None:
+        """Return, by site index, the keys of the secrets of the participants in `columns`."""
+        commitments = [self._commitments[index] for index in np.arange(shares.shape[1])[columns]]
+        threshold = self._roster.minimum_cohort_size
+        secrets = reconstruct_secrets(holders, shares[:, columns], threshold, commitments)
+        if secrets is None:
+            return None
+        owners = np.flatnonzero(self.participants)[columns].tolist()
+        return dict(zip(owners, map(derive_secret_key, secrets), strict=True))
 
     def find_invalid_escrows(self) -> list[int]:
         """Return the participants whose escrow prevents the unmasking.
@@ -181,11 +173,9 @@ class RoundUnmasking:
         ciphertexts = dict(zip(dropouts, self._commit.seed_ciphertexts, strict=True))
         site_indices, (holders, shares) = [], self._stack_shares()
         for column, site_index in enumerate(np.flatnonzero(self.participants).tolist()):
-            secrets = self._reconstruct_secrets(holders, shares, slice(column, column + 1))
-            if secrets is None or (
-                site_index in ciphertexts
-                and decrypt_once(derive_secret_key(secrets[0]), ciphertexts[site_index]) is None
-            ):
+            keys = self._reconstruct_keys(holders, shares, slice(column, column + 1))
+            ciphertext = ciphertexts.get(site_index)
+            if keys is None or (ciphertext and decrypt_once(keys[site_index], ciphertext) is None):
                 site_indices.append(site_index)
                 if len(site_indices) > min(spare_count, self._participant_count - 1):
                     return []

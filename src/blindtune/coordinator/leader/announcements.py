@@ -137,7 +137,7 @@ class SyncBuilder:
 
     def __init__(self, state: CampaignState) -> None:
         self._state = state
-        trials = state.trials
+        trials, terms = state.trials, state.catalog.terms
         open_ids = np.r_[trials.evaluation_ids, state.waiting.evaluation_ids]
         self._opened_ids, order = np.unique(open_ids, return_index=True)
         self._trial_numbers = np.r_[trials.trial_number, state.waiting.trial_number][order]
@@ -145,7 +145,7 @@ class SyncBuilder:
         self._assignments = _list_assignments(state, np.arange(len(trials)))
         self._locked_ids = trials.evaluation_ids[state.select_committed()]
         self._planned_rows = np.flatnonzero(trials.plan_index)
-        self._term_sizes: dict[int, int] = {}
+        self._count_term_bytes = functools.cache(lambda index: len(encode_struct(terms[index])))
         self._read_history = functools.cache(state.read_history)
         self._get_hash_prefixes = functools.cache(state.get_hash_prefixes)
         self._announce_trials = functools.cache(functools.partial(_announce_trials, state))
@@ -156,9 +156,7 @@ class SyncBuilder:
         for count, terms in enumerate(missing):
             if size > MAX_STUDY_PAGE_BYTES:
                 return missing[:count]
-            if terms.index not in self._term_sizes:
-                self._term_sizes[terms.index] = len(encode_struct(terms))
-            size += self._term_sizes[terms.index]
+            size += self._count_term_bytes(terms.index)
         return []
 
     def _iterate_charges(self, site_name: str, known_index: int) -> Iterator[tuple[AnyArray, ...]]:

@@ -62,7 +62,7 @@ class SiteBudgets:
         if roster.sites[site_index].name in roster.non_splitting_sites:
             datasets = {
                 name: replace(dataset, exposure_budget=0.0)
-                for name, dataset in rules.datasets.items()
+                for name, dataset in rules.profile.datasets.items()
             }
             self._profile = replace(rules.profile, named_datasets=datasets)
         self._datasets = self._profile.datasets

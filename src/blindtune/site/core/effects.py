@@ -43,10 +43,6 @@ class SiteRules:
             self.budget, self.training_slots, self.named_datasets, self.allowed_studies
         )
 
-    @property
-    def datasets(self) -> dict[str, DatasetProfile]:
-        return self.profile.datasets
-
 
 class TrainingBatch(NamedTuple):
     """Charged evaluations of one study. `epochs` is the total that each trial must reach."""

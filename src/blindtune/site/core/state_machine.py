@@ -220,7 +220,7 @@ class SiteCore:
             profile=self._budgets.create_profile(),
             log_index=position.index,
             ledger_roster_version=position.roster_version,
-            trial_limit=self.ledger.trials.trial_limit,
+            trial_limit=trials.trial_limit,
             study_count=study_count,
             held_round_ids=self._rounds.list_held_round_ids(),
             entry_hash=position.entry_hash,

@@ -91,7 +91,8 @@ def check_update(update: Update, ledger: LedgerState, roster: Roster) -> list[St
     if len(update.opened_ids) or len(update.study_indices) or len(update.codes):
         _check_opened_evaluations(update, ledger, studies)
     _check_trial_numbers(update, ledger, open_count)
-    _check_assignments(update, roster)
+    if any(len(item.sites) != count_bitmap_bytes(roster.site_count) for item in update.assignments):
+        raise RuleViolationError("an assignment has an invalid bitmap")
     return studies
 
 
@@ -122,12 +123,6 @@ def _check_trial_numbers(update: Update, ledger: LedgerState, open_count: int) -
     valid_counts = open_count, len(update.study_indices) if ledger.has_trial_numbers else open_count
     if len(update.trial_numbers) not in valid_counts or (update.trial_numbers < 0).any():
         raise RuleViolationError("an update has missing or negative trial_numbers")
-
-
-def _check_assignments(update: Update, roster: Roster) -> None:
-    for assignment in update.assignments:
-        if len(assignment.sites) != count_bitmap_bytes(roster.site_count):
-            raise RuleViolationError("an assignment has an invalid bitmap")
 
 
 def _check_opened_evaluations(

@@ -8,7 +8,6 @@ import socket
 import ssl
 import sys
 import time
-from collections import deque
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -124,9 +123,8 @@ class Outbox:
 
     def __init__(self, max_backlog_bytes: int) -> None:
         self._max_backlog_bytes = max_backlog_bytes
-        self._payloads: deque[bytes] = deque()
+        self._payloads = asyncio.Queue[bytes]()
         self._backlog_bytes = 0
-        self._has_payloads = asyncio.Event()
         self._has_overflowed = asyncio.Event()
 
     def put_payload(self, payload: bytes) -> None:
@@ -134,15 +132,11 @@ class Outbox:
         if self._backlog_bytes > self._max_backlog_bytes:
             self._has_overflowed.set()
         if not self._has_overflowed.is_set():
-            self._payloads.append(payload)
+            self._payloads.put_nowait(payload)
             self._backlog_bytes += len(payload)
-            self._has_payloads.set()
 
     async def get_payload(self) -> bytes:
-        while not self._payloads:
-            self._has_payloads.clear()
-            await self._has_payloads.wait()
-        payload = self._payloads.popleft()
+        payload = await self._payloads.get()
         self._backlog_bytes -= len(payload)
         return payload
 

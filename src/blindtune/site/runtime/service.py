@@ -90,7 +90,7 @@ def create_agent_with_backend(
 
 def _omit_unchecked_trainers(rules: SiteRules, backend: SubprocessBackend) -> SiteRules:
     datasets = {}
-    for dataset_name, dataset in rules.datasets.items():
+    for dataset_name, dataset in rules.named_datasets.items():
         trainers = {
             name: metrics
             for name, metrics in (dataset.trainers or {}).items()
