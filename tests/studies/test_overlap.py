@@ -14,18 +14,18 @@ from tests.studies.support import ScriptedCampaign
 
 def start_confirmations(**fields):
     campaign = ScriptedCampaign()
-    defaults = {"trial_count": 1000, "concurrent_trials": 120, "sampler": "random"}
+    defaults = {"trial_count": 1000, "concurrent_trials": 60, "sampler": "random"}
     study = campaign.create_study(**defaults | fields, allow_high_noise=True)
     while not study.trials.is_confirmation.any():
         campaign.release_evaluations()
-        campaign.open_evaluations(step_limit=40)
+        campaign.open_evaluations(step_limit=20)
     return campaign, study
 
 
 @pytest.mark.parametrize("fields", [{}, {"rung_epochs": (1,)}, {"baseline": {"x": 1.0, "y": 0.5}}])
 def test_a_new_leader_starts_the_last_trials_and_repeats_no_confirmation(fields):
     campaign, study = start_confirmations(**fields)
-    assert 880 <= study.progress.started_count < 1000
+    assert 940 <= study.progress.started_count < 1000
 
     campaign.drivers = StudyDrivers(campaign.state, campaign.outbox)
     campaign.answer_request = ProposalWorker().answer_request
@@ -34,6 +34,11 @@ def test_a_new_leader_starts_the_last_trials_and_repeats_no_confirmation(fields)
     assert study.progress.finished_count == 1000
     assert study.trials.is_confirmation.sum() == 4 + ("baseline" in fields)
     assert study.recommendation.confirmation_count == 1
+
+
+def test_confirmations_wait_for_most_epochs_if_all_trials_start_at_once():
+    study = start_confirmations(concurrent_trials=1000)[1]
+    assert study.progress.assigned_epochs > 0.85 * 2300
 
 
 def test_a_smaller_study_confirms_after_its_last_trial():

@@ -36,6 +36,7 @@ class Budget:
 
     Attributes:
         counts: The evaluations so far at each rung, without confirmations.
+        search_epochs: The epochs that the whole study plans for them.
     """
 
     def __init__(
@@ -69,6 +70,7 @@ class Budget:
         self._retry_cost[0] = confirmation_cost[0] * (plan_confirmations(spec) > 2)
 
         scale = min((spec.max_epochs or math.inf) / nominal_epochs, 1.0)
+        self.search_epochs = scale * nominal_epochs - confirmation_epochs
         start_count = limits.trial_count - math.floor((1 - scale) * spec.trial_count)
         self._enqueued_count = min(len(limits.enqueued), limits.trial_count)
         self._start_count = max(start_count, self._enqueued_count)

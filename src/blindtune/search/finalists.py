@@ -56,7 +56,6 @@ class Finalists:
 
     Attributes:
         missing_count: The planned confirmations that are still to be started.
-        is_overlapping: They are due now, before the search's remaining steps.
     """
 
     def __init__(self, spec: StudySpec, history: History, limits: SearchLimits) -> None:
@@ -74,17 +73,25 @@ class Finalists:
         is_pending = len(queued_codes) > 0 or Outcome.OPEN in history.results.outcomes[trials, -1]
         self._is_settled = len(trials) > 0 and (missing_count < 0 or not is_pending)
         self._may_challenge = attempt_count > 0 and missing_count >= 0
-        overlap_count = count_overlapping_trials(spec, limits.is_extended)
-        self.is_overlapping = limits.trial_count < overlap_count and not len(limits.enqueued)
+        self._released_epochs = np.r_[0, spec.rung_epochs][history.release_counts].sum()
+
+    def count_early_confirmations(self, budget: Budget, ranking: Ranking | None) -> int:
+        """Return how many confirmations are due now, whatever other steps the search has left."""
+        limits = self._limits
+        is_due = limits.trial_count < count_overlapping_trials(self._spec, limits.is_extended)
+        is_due &= self._released_epochs >= (1 - OVERLAP_SHARE) * budget.search_epochs
+        if ranking is None or len(limits.enqueued) or not is_due:
+            return 0
+        return len(self._select_codes(ranking, min(budget.confirmation_count, limits.step_count)))
 
     def add_confirmations(
-        self, steps: Steps, affordable_count: int, model: TrialModel, ranking: Ranking
+        self, steps: Steps, budget: Budget, model: TrialModel, ranking: Ranking
     ) -> tuple[Steps, Recommendation]:
         """Return the search's `steps` with the confirmations that are due, and the result."""
         spec, history, limits = self._spec, self._history, self._limits
-        count = min(affordable_count, limits.step_count - len(steps))
+        count = min(budget.confirmation_count, limits.step_count - len(steps))
         is_ending = self._is_search_ending(steps.rungs)
-        if count and (is_ending or self.is_overlapping):
+        if count and (is_ending or self.count_early_confirmations(budget, ranking)):
             steps += _build_confirmations(history, self._select_codes(ranking, count))
         is_final = self._is_settled and is_ending and not len(steps)
         if not is_final or (result := recommend_finalist(spec, history, model)) is None:
@@ -111,8 +118,7 @@ class Finalists:
         open_rungs = history.release_counts[history.open_trials]
         rungs = np.r_[open_rungs, queued.rungs[~queued.is_confirmation], new_rungs]
         pending_epochs = np.diff(rung_epochs, prepend=0)[rungs].sum()
-        released_epochs = np.r_[0, rung_epochs][history.release_counts].sum()
-        is_minor = pending_epochs <= OVERLAP_SHARE * (pending_epochs + released_epochs)
+        is_minor = pending_epochs <= OVERLAP_SHARE * (pending_epochs + self._released_epochs)
         return bool((rungs >= max(1 if is_minor else history.rung_count - 1, 1)).all())
 
     def _select_codes(self, ranking: Ranking, count: int) -> FloatArray:

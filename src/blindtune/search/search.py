@@ -73,15 +73,13 @@ class Search:
             steps = Steps(trials, rungs, codes[: len(rungs)], is_complete, ~is_complete)
             end_reason = EndReason.PLATEAU
         else:
-            reserved_count = finalists.is_overlapping * budget.confirmation_count
-            others = replace(limits, step_count=max(limits.step_count - reserved_count, 0))
+            reserved_count = finalists.count_early_confirmations(budget, ranking)
+            others = replace(limits, step_count=limits.step_count - reserved_count)
             steps, end_reason = self._plan_steps(history, ranking, others, budget, promotions)
         if ranking is None:
             return Advice(steps, waiting, None, end_reason)
 
-        steps, result = finalists.add_confirmations(
-            steps, budget.confirmation_count, self._model, ranking
-        )
+        steps, result = finalists.add_confirmations(steps, budget, self._model, ranking)
         pruned_trials = np.setdiff1d(waiting, np.concatenate(promotions.trials))
         # The deferred refit expects the releases of these promotions too.
         history.open_trials = np.r_[history.open_trials, steps.trials[steps.trials != NEW_TRIAL]]
