@@ -5,7 +5,6 @@ import numpy as np
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.progress import FAILED, READY, STARTED, Progress
 from blindtune.protocol import records
-from blindtune.protocol.deadlines import HEARTBEAT_SECONDS
 from blindtune.schema.arrays import BoolArray, IntArray
 
 
@@ -47,28 +46,26 @@ def find_declined(context: SchedulerContext, progress: Progress) -> tuple[IntArr
     return rows, 2 * failure_counts > progress.declined_count[rows]
 
 
-def find_overdue(
-    context: SchedulerContext, progress: Progress, has_queue: BoolArray, now: float
-) -> IntArray:
-    """Return the rows that lack K results because available sites are still training.
+def select_overdue(
+    context: SchedulerContext, progress: Progress, rows: IntArray, has_queue: BoolArray, now: float
+) -> BoolArray:
+    """Return which expiring `rows` lack a release because available sites trained for too long.
 
-    Each evaluation is examined once, a round's time before its deadline. A study outlasts an
-    outage, but ends if its deadlines are too short. See journal/short-deadlines.md.
+    A study outlasts an outage, but ends if its deadlines are too short. See
+    journal/short-deadlines.md.
     """
-    trials, sites = context.state.trials, context.sites
-    is_late = trials.deadline <= now + 2 + 3 * sites.barriers.base_round_trip
-    rows = np.flatnonzero(is_late & ~progress.is_examined)
-    progress.is_examined[rows] = True
-    if not len(rows):
-        return rows
-    statuses = progress.get_statuses(rows)
-    is_training = progress.select_pending(rows, statuses) & sites.is_responding
-    is_training &= sites.last_message_times >= now - HEARTBEAT_SECONDS - sites.max_lag
-    is_training &= sites.joined_times <= trials.opened_time[rows, None]
+    sites, size = context.sites, context.state.roster.minimum_cohort_size
+    statuses, barriers = progress.get_statuses(rows), sites.barriers
+    available = sites.joined_times <= context.state.trials.opened_time[rows, None]
+    available &= sites.is_responding & (now < barriers.unanswered_time + barriers.hard_timeout / 2)
     # Time in a queue is not the study's fault.
-    counts = (is_training & (~has_queue | (statuses & STARTED > 0))).sum(axis=1)
-    is_overdue = counts + progress.declined_count[rows] > _count_spare_sites(context, rows)
+    is_training = progress.select_pending(rows, statuses) & (~has_queue | (statuses & STARTED > 0))
+    counts = (is_training & available).sum(axis=1)
+    is_overdue = counts > (_count_spare_sites(context, rows) - progress.declined_count[rows]).clip(
+        0
+    )
     # A site that is unavailable might have finished in time, unless no other site has.
-    has_cohort = counts >= context.state.roster.minimum_cohort_size
-    is_overdue |= has_cohort & (progress.ready_count[rows] == 0)
-    return np.asarray(rows[is_overdue & (counts > 0)])
+    is_overdue |= (counts >= size) & (progress.ready_count[rows] == 0)
+    is_recent = progress.ready_time[rows] > now - 2 - 3 * barriers.base_round_trip
+    has_cohort = ((statuses & READY > 0) & available).sum(axis=1) >= size
+    return np.asarray(is_overdue | (has_cohort & is_recent))

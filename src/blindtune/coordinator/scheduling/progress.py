@@ -42,7 +42,6 @@ class Progress:
     ready_time = Column(np.float64)
     due_time = Column(np.float64, np.inf)
     unserved_time = Column(np.float64, np.inf)
-    is_examined = Column(np.bool_)
 
     def __init__(self, context: SchedulerContext) -> None:
         self._context = context

@@ -7,7 +7,11 @@ import numpy as np
 
 from blindtune.coordinator.scheduling.admission import Admission
 from blindtune.coordinator.scheduling.context import SCAN_SECONDS, SchedulerContext
-from blindtune.coordinator.scheduling.deadlines import find_declined, find_overdue, start_deadlines
+from blindtune.coordinator.scheduling.deadlines import (
+    find_declined,
+    select_overdue,
+    start_deadlines,
+)
 from blindtune.coordinator.scheduling.planner import RoundPlanner
 from blindtune.coordinator.scheduling.progress import DECLINED, ENDED, READY, Progress
 from blindtune.coordinator.scheduling.slots import SiteSlots
@@ -98,13 +102,14 @@ class Scheduler:
 
     def _abandon_late(self, now: float) -> None:
         context, progress, trials = self._context, self.progress, self._context.state.trials
-        rows = find_overdue(context, progress, self.slots.has_limit, now)
-        for driver in self._drivers.list_drivers(now) if len(rows) else []:
-            if len(own_rows := rows[trials.study_indices[rows] == driver.study.index]):
-                driver.record_overdue_trainings(trials.opened_time[own_rows], now)
         # The next scan could be after the deadline. During a round, the leader does not idle.
         margins = np.where(trials.round_id, 0, self._compute_idle_interval()) + 1.5 * SCAN_SECONDS
         is_late = trials.deadline <= now + margins
+        if len(rows := np.flatnonzero(is_late)):
+            rows = rows[select_overdue(context, progress, rows, self.slots.has_limit, now)]
+            for driver in self._drivers.list_drivers(now):
+                if len(own_rows := rows[trials.study_indices[rows] == driver.study.index]):
+                    driver.record_overdue_trainings(trials.opened_time[own_rows], now)
         is_late |= progress.unserved_time + progress.deadline_seconds <= now
         for round_id in context.engine.find_unfinishable_round_ids():
             is_late |= trials.round_id == round_id
