@@ -207,7 +207,8 @@ class LeaderCore:
         events, self._outbox.unannounced_events = self._outbox.unannounced_events, []
         if events and (update := build_update(self.state, events, self._announced_index)):
             self._announced_index = update.position.index
-            self._next_update_time = now + min(1.2 * self._context.round_interval, 1.0)
+            if update.ended_round_ids:
+                self._next_update_time = now + min(1.2 * self._context.round_interval, 1.0)
             self._outbox.broadcast_message(self.sites.is_synchronized, update)
 
     def _synchronize_sites(self, now: float) -> None:

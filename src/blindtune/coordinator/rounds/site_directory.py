@@ -15,7 +15,7 @@ from blindtune.schema.study import MAX_TOTAL_NOISE
 
 # A site that is this many hard timeouts behind the others gets nothing more until it has caught up.
 _MAX_BACKLOG_TIMEOUTS = 2
-_RECONNECT_SECONDS = 2.5
+_RECONNECT_SECONDS = 2.0
 
 
 class SiteDirectory:
@@ -76,7 +76,7 @@ class SiteDirectory:
         lags = np.sort(barriers.lags[self.is_responding])
         self.max_lag = QUEUE_SECONDS + barriers.queueing_delay
         self.max_lag += float(lags[len(lags) // 2]) if len(lags) else 0.0
-        reconnect_seconds = _RECONNECT_SECONDS + 2 * barriers.base_round_trip
+        reconnect_seconds = _RECONNECT_SECONDS + barriers.base_round_trip
         self.is_expected = silent_seconds <= reconnect_seconds + self.max_lag + barriers.lags
         self.is_responding = self.is_synchronized & (silent_seconds <= self.max_lag + barriers.lags)
         self.silence_times[self.is_synchronized & ~self.is_responding] = now

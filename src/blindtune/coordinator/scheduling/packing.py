@@ -25,6 +25,8 @@ def _divide_rounds(rounds: list[IntArray], keys: AnyArray, round_limit: int) -> 
 
 def _list_keys(due: DueCohorts, positions: IntArray, round_seconds: float) -> Iterator[AnyArray]:
     yield from (due.splits_groups, due.is_safe, due.remaining_seconds < round_seconds)
+    # A large round is slow, so retries go ahead of a backlog.
+    yield due.is_first_attempt & (2 * len(positions) > MAX_PLAN_EVALUATIONS)
     yield due.has_slow_links
     # A minority of risky first attempts gets one round: by a retry, most have more sites.
     is_risky = ~due.is_safe & ~(due.is_first_attempt & (2 * due.is_safe.sum() > len(positions)))
@@ -45,7 +47,8 @@ def pack_rounds(
     round only with those of a similar margin and, if they are urgent, only with identical ones.
     """
     rounds = [positions[np.argsort(due.remaining_seconds[positions], kind="stable")]]
-    urgencies = due.is_last_attempt.astype(int) + (due.remaining_seconds < round_seconds)
+    urgencies = 2 * due.is_last_attempt + 2 * (due.remaining_seconds < round_seconds)
+    urgencies += due.is_safe & ~due.is_first_attempt & ~due.is_last_attempt
     for keys in _list_keys(due, positions, round_seconds):
         rounds = _divide_rounds(rounds, keys, round_limit)
         rounds.sort(key=lambda members: (-urgencies[members].max(initial=0), -len(members)))
