@@ -22,7 +22,7 @@ _OFFER_BYTES, _SETTING_BYTES, _RELEASE_BYTES = 4, 1.25, 10
 _RELEASE_FRACTION = 0.2
 # Offers that leave together return together, as a large and slow round. So they are spread over
 # time: at most this much faster than the offers of the last few seconds.
-_PACING_GAIN, _PACING_SECONDS = 1.25, 3.0
+_PACING_GAIN, _PACING_SECONDS = 1.5, 3.0
 
 
 @dataclass
@@ -124,15 +124,20 @@ class Window:
         count = min(count, int(self._offers.size) - self._offers.in_flight_count)
         return max(count, self._initial_count, 0)
 
+    def _get_recent_rate(self) -> float:
+        seconds = _PACING_GAIN * (self._barriers.base_round_trip + self._queue_seconds)
+        return max(self._recent_rate, self._inherited_rate, 2 * _INITIAL_OFFER_COUNT / seconds)
+
     def count_paced(self, seconds: float) -> float:
         """Return how many offers may leave within `seconds`."""
-        rate = 2 * _INITIAL_OFFER_COUNT / (self._barriers.base_round_trip + self._queue_seconds)
-        count = seconds * max(rate, _PACING_GAIN * max(self._recent_rate, self._inherited_rate))
+        count = seconds * _PACING_GAIN * self._get_recent_rate()
         return min(count, max(self._offers.size, self._initial_count))
 
     def record_offers(self, offer_count: int, now: float) -> None:
         """Count offers that the next barrier follows."""
-        self._recent_rate *= math.exp((self._offer_time - now) / _PACING_SECONDS)
+        self._recent_rate = self._get_recent_rate() * math.exp(
+            (self._offer_time - now) / _PACING_SECONDS
+        )
         self._recent_rate, self._offer_time = self._recent_rate + offer_count / _PACING_SECONDS, now
         if offer_count:
             self._initial_count -= offer_count
