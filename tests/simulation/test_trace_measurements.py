@@ -5,7 +5,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from blindtune.protocol.messages import NO_IDS, LogPosition, Sync, Update
+from blindtune.protocol.messages import NO_IDS, Lease, LogPosition, Sync, Update, encode_message
 from blindtune.simulation.report import metrics, timings
 from blindtune.simulation.report.timings import SiteQuantile, measure_traces
 from blindtune.simulation.trace import events
@@ -103,3 +103,18 @@ def test_time_to_target_requires_that_the_regret_stays_within_the_target(regrets
 def test_peaks():
     assert metrics.count_peak_open(np.array([0.0, 0, 1, 5]), np.array([1.0, 4, np.nan, 6])) == 2
     assert metrics.compute_peak_rate(np.array([0.0, 11, 12, 20, 25])) == 0.3
+
+
+def test_a_broadcast_is_stored_once_and_read_after_an_incomplete_copy(tmp_path):
+    digests = [bytes([index]) * 16 for index in (1, 2)]
+    payloads = [encode_message(Lease(index)) for index in (1, 2)]
+    for site_index in range(3):
+        with contextlib.closing(TraceWriter(tmp_path, site_index)) as writer:
+            writer.store_message(digests[0], payloads[0])
+    first, *others = sorted((tmp_path / "messages").iterdir())
+    assert [path.stat().st_size for path in others] == [0, 0]
+    for path, size in zip(others, (-1, 5), strict=True):
+        path.write_bytes(first.read_bytes()[:size])
+    first.with_name(digests[1].hex()).write_bytes(payloads[1])  # The layout up to 0.3.0.
+    messages = map(TraceReader(tmp_path).load_message, digests)
+    assert [message.barrier_index for message in messages] == [1, 2]

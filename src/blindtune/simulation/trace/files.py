@@ -1,12 +1,14 @@
 """Traces on disk.
 
 `site-<index>/<number>.trace` holds one process's frames: a 4-byte little-endian length and a
-MessagePack list of events. Only a file's last frame can be incomplete. `messages/<digest>` holds
-each distinct broadcast once. Directories from several machines merge by copying.
+MessagePack list of events. Only a file's last frame can be incomplete. Each distinct broadcast is
+in one of the files `messages/<index>-<number>.frames`, behind its length and its digest. Up to
+0.3.0, it was in `messages/<digest>`. Directories from several machines merge by copying.
 """
 
-import os
-import tempfile
+import functools
+import mmap
+import struct
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -17,6 +19,8 @@ from blindtune.schema.errors import InputError
 from blindtune.simulation.trace.events import TraceEvent
 
 _LENGTH_SIZE = 4
+_MESSAGE_HEADER = struct.Struct("<I16s")
+_DIGEST_TABLE_BYTES = 2**16
 _encode_events = msgspec.msgpack.Encoder().encode
 _decode_events = msgspec.msgpack.Decoder(list[TraceEvent]).decode
 
@@ -25,15 +29,19 @@ class TraceWriter:
     """A `TraceSink` that starts a new file for one site."""
 
     def __init__(self, directory: Path, site_index: int) -> None:
-        self._message_directory = directory / "messages"
-        site_directory = directory / f"site-{site_index}"
-        for path in (self._message_directory, site_directory):
+        message_directory, site_directory = directory / "messages", directory / f"site-{site_index}"
+        for path in (message_directory, site_directory):
             path.mkdir(parents=True, exist_ok=True)
         file_count = len(list(site_directory.iterdir()))
         self._file = (site_directory / f"{file_count:06d}.trace").open("xb")
+        self._message_file = (message_directory / f"{site_index}-{file_count}.frames").open("ab")
+        with (directory / "stored-digests").open("a+b") as file:
+            file.truncate(_DIGEST_TABLE_BYTES)
+            self._stored_digests = mmap.mmap(file.fileno(), 0)
 
     def close(self) -> None:
         self._file.close()
+        self._message_file.close()
 
     def append_events(self, trace_events: Sequence[TraceEvent]) -> None:
         frame = _encode_events(trace_events)
@@ -41,12 +49,12 @@ class TraceWriter:
         self._file.flush()
 
     def store_message(self, digest: bytes, payload: bytes) -> None:
-        path = f"{self._message_directory}/{digest.hex()}"
-        if not os.access(path, os.F_OK):
-            descriptor, temporary_name = tempfile.mkstemp(dir=self._message_directory, prefix=".")
-            with os.fdopen(descriptor, "wb") as file:
-                file.write(payload)
-            Path(temporary_name).replace(path)
+        """Create no file: all sites of a machine would wait in turn for the directory's lock."""
+        start = int.from_bytes(digest) * len(digest) % _DIGEST_TABLE_BYTES
+        if self._stored_digests[start : start + len(digest)] != digest:
+            self._message_file.write(_MESSAGE_HEADER.pack(len(payload), digest) + payload)
+            self._message_file.flush()
+            self._stored_digests[start : start + len(digest)] = digest
 
 
 class TraceReader:
@@ -77,6 +85,22 @@ class TraceReader:
 
     def load_message(self, digest: bytes) -> CoordinatorMessage:
         if digest not in self._messages:
-            payload = (self._directory / "messages" / digest.hex()).read_bytes()
-            self._messages[digest] = decode_coordinator_message(payload)
+            default = self._directory / "messages" / digest.hex(), 0, -1
+            path, offset, size = self._locations.get(digest, default)
+            with path.open("rb") as file:
+                file.seek(offset)
+                self._messages[digest] = decode_coordinator_message(file.read(size))
         return self._messages[digest]
+
+    @functools.cached_property
+    def _locations(self) -> dict[bytes, tuple[Path, int, int]]:
+        """The file, offset and size of each complete message, by digest."""
+        locations = {}
+        for path in self._directory.glob("messages/*.frames"):
+            file_size = path.stat().st_size
+            with path.open("rb", buffering=0) as file:
+                while (offset := file.tell() + _MESSAGE_HEADER.size) <= file_size:
+                    size, digest = _MESSAGE_HEADER.unpack(file.read(_MESSAGE_HEADER.size))
+                    if file.seek(offset + size) <= file_size:
+                        locations[digest] = path, offset, size
+        return locations
