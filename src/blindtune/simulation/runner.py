@@ -121,9 +121,7 @@ class _LocalCluster:
         self.network = create_network(scenario, layout, clock, monitor)
         stack.callback(self.network.close)
         self.network.start_partition_relay(addresses)
-        self.replicas = ReplicaProcesses(
-            layout, scenario.replica_count, self.network.replica_bind_host, monitor
-        )
+        self.replicas = ReplicaProcesses(scenario, layout, self.network.replica_bind_host, monitor)
         stack.callback(self.replicas.close)
         self.replicas.end_outage(self.replicas.indices)
         site_indices = range(scenario.sites.count)

@@ -8,11 +8,13 @@ import sys
 import time
 from collections.abc import Iterable, Iterator
 
+from blindtune.coordinator.runtime.proposal_pool import count_default_workers
 from blindtune.deployment.addresses import PORT_COUNT, ReplicaAddress
 from blindtune.simulation.cluster.ports import reserve_port
 from blindtune.simulation.cluster.resources import ResourceMonitor
 from blindtune.simulation.cluster.workers import CONTEXT, kill_workers, start_watchdog
 from blindtune.simulation.layout import RunLayout, get_replica_name
+from blindtune.simulation.scenario import Scenario
 
 ADVERTISED_HOST = "127.0.0.1"
 SHUTDOWN_TIMEOUT_SECONDS = 3.0
@@ -36,9 +38,11 @@ class ReplicaProcesses:
     """Starts, signals and kills replicas. Overlapping outages of one replica nest."""
 
     def __init__(
-        self, layout: RunLayout, replica_count: int, bind_host: str, monitor: ResourceMonitor
+        self, scenario: Scenario, layout: RunLayout, bind_host: str, monitor: ResourceMonitor
     ) -> None:
-        self.indices = range(replica_count)
+        self.indices = range(replica_count := scenario.replica_count)
+        study_count = sum(table.count for table in scenario.studies)
+        self._worker_count = min(count_default_workers(), study_count)
         self._layout = layout
         self._bind_host = bind_host
         self._monitor = monitor
@@ -106,7 +110,7 @@ class ReplicaProcesses:
         command = [sys.executable, "-m", "blindtune", "coordinator"]
         command += [str(self._layout.get_kit_directory("replicas", name))]
         command += ["--data-directory", str(self._layout.get_data_directory(name))]
-        command += ["--listen-host", self._bind_host]
+        command += ["--listen-host", self._bind_host, "--proposal-workers", str(self._worker_count)]
         with self._layout.get_log_path(name).open("ab") as log_file:
             process = subprocess.Popen(
                 command,
