@@ -34,13 +34,11 @@ from blindtune.simulation.trace.events import Stalled
 from blindtune.simulation.virtual_loop import START_TIME
 from blindtune.site.core.assignments import Assignments
 from tests.checker.support import find_violations, run_checker
-from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.faults import (
     ChangeRoster,
     DelayMessages,
     ResetConnections,
 )
-from tests.deterministic.generator import generate_scenario
 from tests.deterministic.verdict import build_evidence, publish_results
 from tests.virtual.support import build_cluster
 from tests.virtual.test_returning_sites import build_returning_site_cluster
@@ -164,10 +162,12 @@ def test_sites_that_afford_only_the_lowest_split_weight_count(monkeypatch):
     assert UNEXCUSED in find_violations(build_cluster({"total_noise": 0.2}, **fields))
 
 
-@pytest.mark.parametrize("seed", [1000839, 1007069])
-def test_an_offer_that_sites_first_see_after_an_outage_is_judged_from_its_opening(seed):
-    cluster = VirtualCluster(generate_scenario(seed))
-    assert get_excuses(cluster, majority_outages=cluster.majority_outages)
+def test_an_offer_that_sites_first_see_after_an_outage_is_judged_from_its_opening():
+    cuts = tuple(
+        scenario_faults.DisconnectSites(at_seconds=0.3, duration_seconds=seconds, sites=sites)
+        for seconds, sites in ((10.0, (0, 1)), (22.0, (1, 4)))
+    )
+    assert get_excuses(build_cluster(training_slots=(1,) * 4, faults=cuts)) == {"too_few_sites"}
 
 
 def test_an_offer_that_is_abandoned_during_a_short_outage_is_reported(monkeypatch):

@@ -112,15 +112,32 @@ class SiteActivity:
         return np.isin(rows, np.append(report_rows[is_declined | is_dropped], silent_rows))
 
     def select_declining(self, study_indices: IntArray, times: FloatArray) -> BoolArray:
-        """Return whether the site had declined each study by `times`, and trains it no more."""
+        """Return whether the site had declined each study by `times`, and not trained it since.
+
+        A training that failed counts only if it was the site's last one of that study.
+        """
         rows, report_times, is_declined, _ = self._reports
         studies = np.append(self._decisions.study_indices, -1)
-        last_start_times = np.full(max(self._decisions.studies, default=0) + 2, -np.inf)
-        decline_times = -last_start_times
-        np.maximum.at(last_start_times, studies[self.training_rows], self.training_start_times)
-        is_final = is_declined & (report_times >= last_start_times[studies[rows]])
-        np.minimum.at(decline_times, studies[rows[is_final]], report_times[is_final])
-        return np.asarray(decline_times[study_indices] <= times)
+        is_declining = np.zeros(len(times), np.bool_)
+        for study in np.intersect1d(studies[rows[is_declined]], study_indices):
+            is_own = is_declined & (studies[rows] == study)
+            starts = np.r_[self.training_start_times[studies[self.training_rows] == study], np.inf]
+            ends = starts[starts.searchsorted(report_times[is_own], "right")]
+            is_refusal = np.isinf(ends) | np.isinf(self.start_times[rows[is_own]])
+            refusals = IntervalSet(zip(report_times[is_own], ends * is_refusal, strict=True))
+            is_declining |= (study_indices == study) & (refusals.find_last_ends(times) >= times)
+        return is_declining
+
+    def select_started(self, rows: IntArray, times: FloatArray) -> BoolArray:
+        """Return whether the process that ran at `times` had started each training."""
+        process_starts = IntervalSet(
+            (event.time, event.time) for event in self._events if isinstance(event, events.Started)
+        )
+        limits, last_start_times = np.full((2, len(self.start_times)), -np.inf)
+        limits[rows] = times
+        is_earlier = self.training_start_times <= limits[self.training_rows]
+        last_start_times[self.training_rows[is_earlier]] = self.training_start_times[is_earlier]
+        return np.asarray(last_start_times[rows] > process_starts.find_last_ends(times))
 
     def find_ready_times(self, rows: IntArray, end_times: FloatArray) -> FloatArray:
         """Return each first report since the site last lost the result, or infinity."""

@@ -138,11 +138,11 @@ class StallCheck:
             > times + seconds
         )
         has_refused = activity.select_refused(rows)
-        has_started = (activity.start_times[rows] <= times) & responds & ~has_refused
+        is_ready = responds & (activity.find_ready_times(rows, times) <= times)
+        has_started = (is_ready | activity.select_started(rows, times)) & responds & ~has_refused
         # Only the last assignment is known, so any site may be in an earlier one.
         is_awaited = is_assigned[rows] | (decisions.assignments.last_times[rows] > times)
         is_awaited &= ~is_gone & ~has_started & ~has_refused
-        is_ready = responds & (activity.find_ready_times(rows, times) <= times)
         return SiteStalls(unstarted_rows, is_idle, is_ready, has_started, is_awaited)
 
     def list_stalls(self, sites: Sequence[SiteStalls]) -> list[str]:
