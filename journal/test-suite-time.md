@@ -77,3 +77,28 @@ Tried and rejected:
 - **An empty `SSL_CERT_FILE`.** It saves 0.1 s per import of aiohttp, but the installation tests need the real one.
 
 Hypothesis's deadline and its `too_slow` check are off, because they would fail at niceness 19.
+
+## 2,400 tests
+
+At `a1bd5da` the tests took 1,550 CPU-seconds: one run in two parts, with 2 workers on 12 shared cores, at load averages up to 110.
+mypy without a cache took 26, and collection takes 7 s per worker. With 12 cores a replica starts 6 search workers, and with 2 cores one.
+
+| Tests | CPU-seconds | Where they go |
+|---|---|---|
+| The digits tutorial | 169 | About two thirds in trainer processes |
+| The screening tutorial | 58 | Not profiled |
+| `test_simulate.py` | 218 | 154 in five tests of replica faults |
+| `test_seeds.py`, 200 seeds | 137 | A flat profile: no function has 3% |
+| The two slot tests | 115 | Three of their four cases ran 4 seeds each |
+| `test_procedures.py` | 104 | The largest test starts 12 replicas, each with etcd and a search worker |
+
+Nothing below was adopted. Figures are CPU-seconds for the imports of a replica and of a site agent, as medians of 5.
+
+| Option | Replica | Site |
+|---|---|---|
+| As it is | 0.73 | 0.50 |
+| No garbage collection during the imports | 0.70 | 0.45 |
+| An empty `SSL_CERT_FILE` | 0.68 | 0.47 |
+
+A replica imports `scipy.special` again, for the intervals of reported metrics, which takes 0.17 s. A lazy import would block the
+leader's event loop for that long in mid-campaign.
