@@ -1,7 +1,10 @@
 """A site returns after the rounds were prepared, and is then one of exactly K sites (P4)."""
 
 import pytest
+from msgspec.structs import replace
 
+from blindtune.coordinator.leader.announcements import SyncBuilder
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, records
 from blindtune.simulation.scenario_faults import (
@@ -116,6 +119,21 @@ def test_a_sync_omits_the_trial_numbers_that_the_site_has():
     digests = [event.digest for event in trace if event.kind == "Sync"]
     update = cluster.traces.load_message(digests[1]).update
     assert (len(update.opened_ids), len(update.trial_numbers)) == (1, 0)
+
+
+@pytest.mark.parametrize(("slot_count", "expected_order"), [(0, [0, 1]), (1, [1, 0])])
+def test_only_a_site_with_a_queue_gets_the_order_of_the_offers(slot_count, expected_order):
+    fields = STUDY_FIELDS | {"trial_count": 8, "concurrent_trials": 2}
+    cluster, state = build_cluster(fields, training_slots=(0,) * 4), CampaignState()
+    run_without_failures(cluster)
+    payloads = iter(cluster.log.payloads)
+    while len(state.trials) < 2:
+        state.apply_payload(next(payloads))
+    state.trials.opened_time[:], state.trials.assigned[:] = [2, 1], 15
+    profile = replace(state.profiles[0], training_slots=slot_count)
+    hello = messages.Hello(1, state.sessions[0], profile, 0, 1, 0, 0)
+    (assignment,) = SyncBuilder(state).build_sync(0, hello).update.assignments
+    assert assignment.evaluation_ids.argsort().tolist() == expected_order
 
 
 def test_the_kth_site_gets_new_rounds_as_soon_as_it_returns():

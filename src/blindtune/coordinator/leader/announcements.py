@@ -28,12 +28,19 @@ _MAX_SYNC_PREFIX_COUNT = 256
 MAX_STUDY_PAGE_BYTES = 2**20
 
 
-def _list_assignments(state: CampaignState, rows: IntArray) -> list[Assignment]:
-    """List the evaluations in the order of their offers, as far as their sites are equal."""
+def _has_queues(state: CampaignState) -> bool:
+    return any(profile and profile.training_slots for profile in state.profiles)
+
+
+def _list_assignments(state: CampaignState, rows: IntArray, has_queues: bool) -> list[Assignment]:
+    """List the evaluations in the order of their offers, as far as their sites are equal.
+
+    Only a site's queue needs that order, and the order of ids compresses better.
+    """
     trials = state.trials
-    rows = rows[np.argsort(trials.opened_time[rows], kind="stable")]
+    if has_queues:
+        rows = rows[np.argsort(trials.opened_time[rows], kind="stable")]
     bitmaps = trials.assigned[rows]
-    has_queues = any(profile and profile.training_slots for profile in state.profiles)
     deadline_times = np.where(has_queues, trials.deadline[rows], np.inf)
     keys = np.hstack([deadline_times[:, None].view(np.uint8), bitmaps])
     keys = keys.view(f"V{keys.shape[1]}").ravel()
@@ -127,7 +134,7 @@ def build_update(
         ended_round_ids=ended_round_ids,
         hash_prefixes=state.get_hash_prefixes(announced_index),
         waiting_ids=state.waiting.evaluation_ids[state.waiting.find_open_rows(ids[is_waiting])],
-        assignments=_list_assignments(state, assigned_rows),
+        assignments=_list_assignments(state, assigned_rows, _has_queues(state)),
         study_ends=state.list_study_ends(announced_index),
     )
 
@@ -142,8 +149,15 @@ class SyncBuilder:
         self._opened_ids, order = np.unique(open_ids, return_index=True)
         self._trial_numbers = np.r_[trials.trial_number, state.waiting.trial_number][order]
         self._waiting_ids = state.waiting.evaluation_ids.copy()
-        self._assignments = _list_assignments(state, np.arange(len(trials)))
+        self._has_queues = _has_queues(state)
+        self._list_assignments = functools.cache(
+            functools.partial(_list_assignments, state, np.arange(len(trials)))
+        )
         self._locked_ids = trials.evaluation_ids[state.select_committed()]
+        # A site that replaced its key has an earlier roster entry with the same name.
+        self._indices_by_name: dict[str, list[int]] = {}
+        for index, site in enumerate(state.roster.sites):
+            self._indices_by_name.setdefault(site.name, []).append(index)
         self._planned_rows = np.flatnonzero(trials.plan_index)
         self._count_term_bytes = functools.cache(lambda index: len(encode_struct(terms[index])))
         self._read_history = functools.cache(state.read_history)
@@ -162,8 +176,7 @@ class SyncBuilder:
     def _iterate_charges(self, site_name: str, known_index: int) -> Iterator[tuple[AnyArray, ...]]:
         """Yield the ids, studies and kinds of what plans above `known_index` charged to a site."""
         state, trials = self._state, self._state.trials
-        # A site that replaced its key has an earlier roster entry with the same name.
-        indices = [index for index, site in enumerate(state.roster.sites) if site.name == site_name]
+        indices = self._indices_by_name[site_name]
 
         def find_rows(table: History | EvaluationTable, rows: IntArray) -> IntArray:
             if not len(rows := rows[table.plan_index[rows] > known_index]):
@@ -206,6 +219,7 @@ class SyncBuilder:
         update = self._announce_trials(hello.trial_limit)
         if not hello.has_trial_numbers:
             update = replace(update, trial_numbers=self._trial_numbers)
+        has_queues = self._has_queues or hello.profile.training_slots > 0
         prefix_index = max(known_index, state.log_index - _MAX_SYNC_PREFIX_COUNT)
         return Sync(
             update=replace(
@@ -214,7 +228,7 @@ class SyncBuilder:
                 opened_ids=self._opened_ids,
                 hash_prefixes=self._get_hash_prefixes(prefix_index),
                 waiting_ids=self._waiting_ids,
-                assignments=self._assignments,
+                assignments=self._list_assignments(has_queues),
                 confirmation_ids=np.union1d(update.confirmation_ids, charged_ids[is_confirmation]),
                 study_ends=state.list_study_ends(known_index),
             ),
