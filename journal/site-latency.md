@@ -59,6 +59,9 @@ time on shared cores, three times.
 | The same, and no `np.isin` over all open ids | Site, ms | 11, 18, 10 | 8, 7, 6 |
 | The same, shared hash prefixes, and charges only from planned rows | Leader, ms to build and encode 240 | 66, 82, 80 | 75, 50, 56 |
 | The exposure statement looks up only the site's rows | The same | 75, 50, 56 | 39, 40, 22 |
+| Assignments in the order of ids, unless a site has a queue | kB at 1,000 sites with 87,000 trials | 70.8 | 39.3 |
+| The same | Leader, ms in each step that has a `Hello` | 27, 25, 25 | 3, 3, 2 |
+| Sites indexed by name | Leader, ms to build 1,000 | 106, 94, 138 | 131, 103, 70 |
 | No effective size where the whole groups suffice | Site, ms per `Plan` | 5.7, 6.2, 6.6 | 4.9, 5.1, 5.4 |
 | One thread switch for the ledger and the secrets | Site, us per release | 20.0, 19.6, 20.9 | 20.0, 19.4, 21.0 |
 | Fewer look-ups per `Update` | The same | 20.0, 19.4, 21.0 | 19.3, 19.2, 20.7 |
@@ -71,12 +74,14 @@ The single thread switch saves no CPU time, and its effect on latency was not me
 No change in a round's duration could be shown. On 20 cores it was 2.72 s before, and 2.37 and 2.46 s after, but the first run
 also had `perf` attached, and the machine's other load varied.
 
+At 1,000 sites, in one run on separate machines, every sampled site had its `Sync` 4.4 s after the leader's death, and the first release
+came at 15.1 s. Most of that gap is therefore in the leader's steps. The first plan had 131 kB, which is 0.5 s of a link.
+
 ## Wrong guesses, and what was not adopted
 
 - **`Sync` was believed to cost the leader 2 ms per site.** It cost 0.2 to 0.6 ms.
 - **A `Sync` that is only the difference to the site's position.** The leader would have to keep recent events, and the checkers
-  read a `Sync` as a snapshot. It was not built. A `Sync` still has 1.1 to 1.4 bytes per unfinished trial, which is 0.5 s of a link
-  per 100,000 trials.
+  read a `Sync` as a snapshot. It was not built. A `Sync` still has 0.5 to 1.4 bytes per unfinished trial.
 - **Decompressing split members through their set bits:** 0.3 against 1.0 ms for a sparse plan, but 1.5 against 0.5 ms for a dense one.
   Assignment through a boolean mask was slower for both.
 - **Faster masks.** One mask of 1,500 values takes 1.9 us, of which 1.1 us initialize the cipher. At 1,000 sites with 50
