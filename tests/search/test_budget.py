@@ -17,17 +17,20 @@ CONFIRMATION_EPOCHS = 2 * 27
 RUNG_PRECISIONS = np.array([1.0, 2.0, 3.0, 5.0])
 
 
-def plan_rungs(gains: list[float], precision: float = np.inf) -> IntArray:
+def plan_rungs(
+    gains: list[float], precision: float = np.inf, trial_count: int = TRIAL_COUNT, **fields: int
+) -> IntArray:
     """Return each step's rung, if every promotion to rung `i + 1` has the gain `gains[i]`."""
-    objective = SmoothBowl(4, 0)
-    study = DrivenStudy(objective, build_spec(objective, trial_count=TRIAL_COUNT))
+    objective, step_count = SmoothBowl(4, 0), 4 * trial_count
+    spec = build_spec(objective, trial_count=trial_count, **fields)
+    study = DrivenStudy(objective, spec)
     no_steps = Steps.create_empty(len(study.space.names))
     limits = SearchLimits(
-        EPOCH_BUDGET, no_steps, no_steps.codes, TRIAL_COUNT, precision, RUNG_PRECISIONS, 5.0
+        step_count, no_steps, no_steps.codes, trial_count, precision, RUNG_PRECISIONS, 5.0
     )
     budget = Budget(study.spec, study.get_results(), limits, confirmation_count=2)
-    queues = [np.full(EPOCH_BUDGET, gain) for gain in [0.0, *gains]]
-    return budget.charge_steps(queues, EPOCH_BUDGET, EPOCH_BUDGET)[0]
+    queues = [np.full(step_count, gain) for gain in [0.0, *gains]]
+    return budget.charge_steps(queues, step_count, step_count)[0]
 
 
 @pytest.mark.parametrize("rung", [1, 2, 3])
@@ -55,3 +58,16 @@ def test_trials_start_throughout_the_study() -> None:
     spent_shares = np.cumsum(ADDED_EPOCHS[rungs]) / ADDED_EPOCHS[rungs].sum()
     assert 0.4 < np.median(spent_shares[rungs == 0]) < 0.5
     assert rungs[-1] > 0
+
+
+def test_large_study_gives_rungs_with_equal_gains_equal_epochs() -> None:
+    epochs = (
+        np.bincount(plan_rungs([1.0, 1.0, 1.0], trial_count=1000, concurrent_trials=100))
+        * ADDED_EPOCHS
+    )
+    assert np.ptp(epochs[1:]) <= 2 * ADDED_EPOCHS[-1]
+
+
+def test_large_study_ends_its_promotions_before_its_overlapping_trials() -> None:
+    rungs = plan_rungs([1.0, 1.0, 1.0], trial_count=1000, concurrent_trials=100)
+    assert 80 <= np.argmax(rungs[::-1] > 0) <= 120

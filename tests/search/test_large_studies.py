@@ -17,6 +17,7 @@ from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.niches import Niches
 from blindtune.search.ranking import Ranker
 from blindtune.search.search import Search
+from blindtune.search.tournaments import Tournaments
 from blindtune.simulation.objectives import RidgeAndCliff, SmoothBowl
 from tests.search.driver import DrivenStudy, build_spec
 
@@ -52,14 +53,26 @@ class TwoPeaks:
 
     space = SearchSpace({name: {"type": "float", "low": 0.0, "high": 1.0} for name in "abcdef"})
     encoder = FeatureEncoder(space)
+    version = 1
     peaks = np.array([[0.3], [0.55]])
 
-    def predict_values(self, codes: np.ndarray) -> np.ndarray:
+    def predict_values(self, codes: np.ndarray, sd_count: float = 0.0) -> np.ndarray:
         squares = ((codes[:, None] - self.peaks) ** 2).sum(axis=2)
         return -np.minimum(0.1 + 0.3 * squares[:, 0], 4 * squares[:, 1])
 
     def compute_sensitivities(self) -> np.ndarray:
         return np.ones(len(self.space.names))
+
+
+def test_the_best_niche_gets_more_proposals_in_the_last_third_of_the_trials() -> None:
+    def count_proposals_near_the_best_peak(progress: float) -> int:
+        surrogate, rng = TwoPeaks(), np.random.default_rng(0)
+        ranked_codes = np.vstack([np.full(6, 0.55), surrogate.space.sample_codes(rng, 200)])
+        tournaments = Tournaments(surrogate.space, surrogate)
+        codes = tournaments.propose_codes(ranked_codes, progress, 500, rng)
+        return np.count_nonzero(surrogate.predict_values(codes) > -0.1)
+
+    assert count_proposals_near_the_best_peak(0.7) > 1.3 * count_proposals_near_the_best_peak(0.6)
 
 
 def measure_peak_distance(seed: int) -> float:

@@ -3,6 +3,7 @@
 No rung has a quota. New trials keep pace with the promotions' spending, and each promotion goes to
 the highest index: its gain, over its cost, over what its rung has cost so far. The last divisor
 hedges the gains, which rest on few releases at the high rungs: a rung cannot be neglected for long.
+A large study omits the first divisor, because its releases take more time than their epochs do.
 """
 
 import math
@@ -23,12 +24,25 @@ INITIAL_TRIAL_COUNT = 10
 LAST_START_FRACTION = 0.9
 # Confirmations start at this fraction of `max_seconds` at the latest.
 LAST_STEP_TIME_FRACTION = 0.9
+# Confirmations start while the unreleased steps have up to this share of the search's epochs,
+# or before up to this share of a large study's trials.
+OVERLAP_SHARE = 0.15
 
 
 def plan_confirmations(spec: StudySpec) -> int:
     """Return the number of confirmations, which get at most half of `max_epochs`."""
     limit = (spec.max_epochs or math.inf) / (2 * spec.rung_epochs[-1])
     return int(min(count_confirmations(spec), limit))
+
+
+def count_overlapping_trials(spec: StudySpec, is_extended: bool) -> int:
+    """Return how many of a study's last trials may start after its confirmations.
+
+    Such a trial can win only as a challenger, for which only a large study keeps the epochs.
+    """
+    if is_extended or plan_confirmations(spec) - (spec.baseline is not None) <= 2:
+        return 0
+    return min(spec.concurrent_trials, int(OVERLAP_SHARE * spec.trial_count))
 
 
 class Budget:
@@ -75,6 +89,10 @@ class Budget:
         self._enqueued_count = min(len(limits.enqueued), limits.trial_count)
         self._start_count = max(start_count, self._enqueued_count)
         self._trial_count = limits.trial_count
+        self._cost_power = 1 if count_overlapping_trials(spec, is_extended=False) else 2
+        # Promotions end earlier by the overlapping trials, and by as many that are then open.
+        overlap_share = count_overlapping_trials(spec, limits.is_extended) / spec.trial_count
+        self._last_start_fraction = LAST_START_FRACTION + 2 * overlap_share
         self._is_late = limits.time_fraction >= LAST_STEP_TIME_FRACTION
 
     def charge_steps(
@@ -116,13 +134,14 @@ class Budget:
         def compute_index(rung: int) -> float:
             """A promotion costs its share of whichever resource is scarcest."""
             cost = max(map(truediv, costs[rung], spare))
-            return float(gains[rung] / (cost**2 * (self.counts[rung] + 1)))
+            return float(gains[rung] / (cost**self._cost_power * (self.counts[rung] + 1)))
 
         return max(rungs, key=compute_index, default=None)
 
     def _is_start_due(self, spare: Sequence[float]) -> bool:
         resources = zip((self.counts[1:] @ self._costs[1:]).tolist(), spare, strict=True)
-        progress = max(spent / (spent + left) for spent, left in resources) / LAST_START_FRACTION
+        progress = max(spent / (spent + left) for spent, left in resources)
+        progress /= self._last_start_fraction
         started_count = int(self.counts[0])
         total_count = started_count + self._start_count
         initial_count = min(INITIAL_TRIAL_COUNT, total_count / 2)

@@ -6,7 +6,12 @@ from scipy.special import ndtri
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import Outcome, Recommendation, RepeatRequest, StudySpec
 from blindtune.search.advice import NEW_TRIAL, Advice, SearchLimits, Steps
-from blindtune.search.budget import Budget, plan_confirmations
+from blindtune.search.budget import (
+    OVERLAP_SHARE,
+    Budget,
+    count_overlapping_trials,
+    plan_confirmations,
+)
 from blindtune.search.confirmation import encode_baseline, match_codes, select_noisy_confirmations
 from blindtune.search.history import History
 from blindtune.search.intervals import QUANTILES
@@ -21,21 +26,8 @@ from blindtune.search.recommendation import (
 
 # A study makes at most this many attempts per planned confirmation, so that it always ends.
 ATTEMPTS_PER_CONFIRMATION = 3
-# Confirmations start while the unreleased steps have up to this share of the search's epochs,
-# or before up to this share of a large study's trials.
-OVERLAP_SHARE = 0.15
 # Overfitting and dropouts are assumed to explain at most this fraction of the range in a release.
 RELEASE_MARGIN = 0.05
-
-
-def count_overlapping_trials(spec: StudySpec, is_extended: bool) -> int:
-    """Return how many of a study's last trials may start after its confirmations.
-
-    Such a trial can win only as a challenger, for which only a large study keeps the epochs.
-    """
-    if is_extended or plan_confirmations(spec) - (spec.baseline is not None) <= 2:
-        return 0
-    return min(spec.concurrent_trials, int(OVERLAP_SHARE * spec.trial_count))
 
 
 def find_current_confirmations(

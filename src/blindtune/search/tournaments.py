@@ -19,7 +19,8 @@ from blindtune.search.niches import Niches
 MIN_TRIAL_COUNT = 400
 # The candidates per proposal. A jump has twice as many.
 TOURNAMENT_SIZE = 7
-# The best niche's share of the proposals, at the start and from a third of the trials on.
+# The best niche's share of the proposals, at the start and in the second third of the trials. The
+# last third has the first share again, and refines the finalists.
 BEST_FRACTIONS = (0.5, 0.15)
 # This share of the other tournaments are jumps. Half of those redraw a random part of any center's
 # settings, often at their bounds, and half draw all settings as the initial design does.
@@ -68,7 +69,8 @@ class Tournaments:
 
     def _run_tournaments(self, progress: float, count: int, rng: np.random.Generator) -> FloatArray:
         space, centers = self._space, self._niches.centers
-        is_other = rng.random(count) > np.interp(3 * progress, (0, 1), BEST_FRACTIONS)
+        best_fraction = np.interp(3 * progress if progress < 2 / 3 else 0, (0, 1), BEST_FRACTIONS)
+        is_other = rng.random(count) > best_fraction
         is_jump = is_other & (rng.random(count) < JUMP_FRACTION)
         niches = is_other * rng.integers(~is_jump & (len(centers) > 1), len(centers), count)
         self._niches.trial_counts += np.bincount(niches[~is_jump], minlength=len(centers))
