@@ -16,6 +16,7 @@ ENDED = READY | LOST | DECLINED | FAILED
 # A query has at most this many evaluations, and this many pairs of an evaluation and a site.
 _MAX_QUERY_SIZE, _MAX_QUERY_CELL_COUNT = 16384, 4_000_000
 _KEPT_QUERY_COUNT = 8
+_ROW_CACHE_SIZE = 2**20
 # A budget that is fully reserved again after this many refunds counts as spent.
 _MAX_REFUND_COUNT = 2
 
@@ -24,8 +25,8 @@ class Progress:
     """Volatile columns of the open evaluations, which change as reports arrive.
 
     Attributes:
-        status_index: The row in a separate matrix of statuses. Moving a column of 80,000 rows and
-            1,000 sites at each release would stall the leader.
+        status_index: The index in each site's array of statuses. Moving 80,000 rows of 1,000
+            sites at each release would stall the leader.
         lost_count: The sites that will report no result.
         deadline_seconds: The length of the deadline, of which `base_seconds` is not for training.
         ready_time: When the latest result was reported.
@@ -47,7 +48,8 @@ class Progress:
         self._context = context
         self._trials = context.state.trials
         self._trials.add_declared_columns(Progress)
-        self._statuses = np.zeros((1, context.state.roster.site_count), np.uint8)
+        self._statuses = np.zeros((context.state.roster.site_count, 1), np.uint8)
+        self._row_cache = np.zeros(_ROW_CACHE_SIZE, np.int64)
         self._queries: dict[int, tuple[IntArray, BoolArray]] = {}
         self._study_declines: dict[int, IntArray] = {}
         self._reservation_times: dict[int, float] = {}
@@ -60,11 +62,11 @@ class Progress:
     def add_offers(self) -> None:
         """Fill the columns of the evaluations that have opened since the last call."""
         trials, rows = self._trials, np.flatnonzero(self.status_index == 0)
-        if len(trials) >= len(self._statuses):
-            self._statuses = np.pad(self._statuses, ((0, len(trials)), (0, 0)))
-        is_free = np.bincount(self.status_index, minlength=len(self._statuses)) == 0
+        if len(trials) >= len(self._statuses[0]):
+            self._statuses = np.pad(self._statuses, ((0, 0), (0, len(trials))))
+        is_free = np.bincount(self.status_index, minlength=len(self._statuses[0])) == 0
         self.status_index[rows] = 1 + np.flatnonzero(is_free[1:])[: len(rows)]
-        self._statuses[self.status_index[rows]] = 0
+        self._statuses[:, self.status_index[rows]] = 0
         state = self._context.state
         self.deadline_seconds[rows] = state.compute_deadline_seconds(rows)
         for study_index, indices in group_indices_by_value(trials.study_indices[rows]):
@@ -72,7 +74,7 @@ class Progress:
 
     def get_statuses(self, rows: IntArray) -> UInt8Array:
         """Return the status bits in the shape (evaluations, sites)."""
-        return self._statuses.take(self.status_index[rows], axis=0)
+        return self._statuses.T[self.status_index[rows]]
 
     def select_pending(self, rows: IntArray, statuses: UInt8Array) -> BoolArray:
         """Return the assigned sites that have queued or run the evaluations."""
@@ -81,11 +83,21 @@ class Progress:
 
     def add_failed_plan(self, evaluation_ids: IntArray, missing_members: BoolArray) -> None:
         indices = self.status_index[self._trials.find_open_rows(evaluation_ids)]
-        self._statuses[indices] |= missing_members * np.uint8(MISSED)
+        self._statuses[np.ix_(missing_members, indices)] |= MISSED
+
+    def _find_reported_rows(self, ids: IntArray) -> IntArray:
+        """All sites report the same ids, so a cache of their rows saves most binary searches."""
+        if not len(open_ids := self._trials.evaluation_ids):
+            return ids[:0]
+        rows = np.minimum(self._row_cache[keys := ids & (_ROW_CACHE_SIZE - 1)], len(open_ids) - 1)
+        if len(misses := np.flatnonzero(open_ids[rows] != ids)):
+            rows[misses] = self._trials.find_rows(ids[misses])
+            self._row_cache[keys[misses]] = np.maximum(rows[misses], 0)
+        return np.asarray(rows[rows >= 0])
 
     def add_report(self, site_index: int, evaluation_ids: IntArray, bit: int) -> IntArray:
         """Record `STARTED`, `READY` or `LOST`. Return the rows at which the site was pending."""
-        rows, statuses = self._trials.find_open_rows(evaluation_ids), self._statuses[:, site_index]
+        rows, statuses = self._find_reported_rows(evaluation_ids), self._statuses[site_index]
         earlier = statuses[self.status_index[rows]] & ENDED
         if bit == READY and len(found_rows := rows[earlier == LOST]):
             statuses[self.status_index[found_rows]] ^= LOST | READY
@@ -102,7 +114,7 @@ class Progress:
     def add_decline(self, site_index: int, ids: IntArray, reason: int, now: float) -> None:
         """Record a `DeclineReason`, which is final until the site's next `Sync`."""
         rows, has_failed = self._trials.find_open_rows(ids), reason == DeclineReason.TRAINER_FAILURE
-        self._statuses[self.status_index[rows], site_index] = FAILED if has_failed else DECLINED
+        self._statuses[site_index, self.status_index[rows]] = FAILED if has_failed else DECLINED
         self._count_reports(rows)
         for index in [] if has_failed else np.unique(self._trials.study_indices[rows]).tolist():
             reasons = self._study_declines[index] = self.get_study_declines(index)
@@ -121,7 +133,7 @@ class Progress:
     def reset_sites(self, sites: BoolArray) -> None:
         """Forget the reports of `sites`, which repeat them after every `Sync`."""
         if sites.any():
-            self._statuses &= np.where(sites, MISSED, 255).astype(np.uint8)
+            self._statuses[sites] &= MISSED
             self._count_reports(np.flatnonzero(self.ready_count + self.lost_count))
         for values in (*self._study_declines.values(), *self._refund_counts.values()):
             values[sites] = 0
@@ -133,9 +145,9 @@ class Progress:
         is_distant = trials.deadline > now + 3 * self._context.closing_seconds
         is_queried = (fractions > 0) | ~is_distant | np.isinf(trials.deadline)
         rows = np.flatnonzero(is_queried & (fractions != 1) & (trials.round_id == 0))
-        size = min(_MAX_QUERY_SIZE, _MAX_QUERY_CELL_COUNT // self._statuses.shape[1])
+        size = min(_MAX_QUERY_SIZE, _MAX_QUERY_CELL_COUNT // len(self._statuses))
         rows = np.sort(rows[np.argsort(-fractions[rows])[:size]])
-        is_unreported = (self.get_statuses(rows) & ENDED == 0).T.copy()
+        is_unreported = self._statuses.take(self.status_index[rows], axis=1) & ENDED == 0
         self._queries[barrier_index] = trials.evaluation_ids[rows], is_unreported
         self._queries.pop(barrier_index - _KEPT_QUERY_COUNT, None)
         return self._queries[barrier_index][0]
@@ -150,7 +162,7 @@ class Progress:
 
     def get_study_declines(self, study_index: int) -> IntArray:
         """Return, per site, the `DeclineReason` for which it serves no more of the study, or 0."""
-        return self._study_declines.get(study_index, np.zeros(self._statuses.shape[1], np.int64))
+        return self._study_declines.get(study_index, np.zeros(len(self._statuses), np.int64))
 
     def expire_reservations(self) -> None:
         """A site has its refunds once the evaluations that were open at its decline have closed."""
