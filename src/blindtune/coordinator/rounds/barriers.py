@@ -54,6 +54,10 @@ class Barriers:
         """When the first barrier without a quorum was sent, or infinity."""
         return self._sent_times.get(self.quorum_index + 1, math.inf)
 
+    def is_congested(self, now: float) -> bool:
+        """Return whether a barrier has lacked its quorum for longer than the recent ones took."""
+        return now > self.unanswered_time + self.round_trip + QUEUE_SECONDS
+
     def start_barrier(self, now: float) -> int:
         """Return the index of a barrier that is sent now."""
         self.sent_index, self.last_sent_time = self.sent_index + 1, now

@@ -106,7 +106,9 @@ class Admission:
     def _admit_steps(self, assigner: Assigner, studies: list[_StudySteps], limit: int) -> int:
         times, count = self._virtual_times, 0
         demand = sum(len(study.steps) for study in studies)
-        size = _BATCH_SLOT_FRACTION * self._get_median_slot_count()
+        size = min(
+            _BATCH_SLOT_FRACTION * self._get_median_slot_count(), limit / max(len(studies), 1)
+        )
         waiting = {study.driver.study.index: study for study in studies}
         while waiting and count < limit:
             index = min(waiting, key=times.__getitem__)

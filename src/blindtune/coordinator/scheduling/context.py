@@ -9,14 +9,13 @@ from blindtune.coordinator.scheduling.groups import Groups
 from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol.bitmaps import unpack_rows
-from blindtune.protocol.deadlines import compute_closing_seconds
+from blindtune.protocol.deadlines import HEARTBEAT_SECONDS, compute_closing_seconds
 from blindtune.schema.arrays import BoolArray, IntArray, UInt8Array
 
 # The least interval of the work that grows with the open evaluations.
 SCAN_SECONDS = 0.1
 # At these intervals, rounds take a quarter of a site's uplink, and most of the leader's link.
 _INTERVAL_PER_SITE, _INTERVAL_PER_PAIR = 0.0022, 3.2e-6
-_MAX_CONGESTED_INTERVAL = 3.0
 
 
 @dataclass(frozen=True)
@@ -37,7 +36,8 @@ class SchedulerContext:
     @property
     def round_interval(self) -> float:
         """Most of a round's cost is fixed, so congested links or processors get fewer rounds."""
-        seconds = min(self.sites.barriers.queueing_delay, _MAX_CONGESTED_INTERVAL)
+        barriers = self.sites.barriers
+        seconds = min(barriers.queueing_delay, HEARTBEAT_SECONDS + 2 * barriers.base_round_trip)
         return max(self.min_round_interval, seconds)
 
     @property

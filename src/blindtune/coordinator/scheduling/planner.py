@@ -34,8 +34,7 @@ class RoundPlanner:
         context, trials = self._context, self._context.state.trials
         barriers = context.sites.barriers
         # A plan would only wait behind the unanswered requests, while its cohorts go stale.
-        is_congested = now > barriers.unanswered_time + barriers.round_trip + QUEUE_SECONDS
-        if now < self.next_plan_time or is_congested:
+        if now < self.next_plan_time or barriers.is_congested(now):
             return False
         self.attempt_time, self.next_plan_time = now, now + SCAN_SECONDS
         # Congestion can pass at any time, so only the shortest round trip rules an attempt out.

@@ -4,10 +4,13 @@ import math
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from blindtune.coordinator.rounds.barriers import QUEUE_SECONDS
 from blindtune.coordinator.scheduling.context import SchedulerContext
 from blindtune.coordinator.scheduling.progress import Progress
 
-_MIN_SIZE, _MAX_GROWTH = 64.0, 4.0
+_MIN_SIZE = 64.0
+# One batch shows at most this multiple of its size. Each plan admits two deadlines.
+_OFFER_GROWTH, _PLAN_GROWTH = 4.0, 2.0
 # Before any answer, this many offers leave, and this many releases are assumed to be possible.
 _INITIAL_OFFER_COUNT, _INITIAL_RELEASE_COUNT = 2000, 1500
 # Offers that may wait for the first rounds to show their capacity. Each release takes one away.
@@ -40,14 +43,15 @@ class _Batch:
 class Capacity:
     """How many evaluations can be in flight with a bounded queue, as in TCP Vegas."""
 
-    def __init__(self, size: float) -> None:
+    def __init__(self, size: float, growth: float = _OFFER_GROWTH) -> None:
         self.size, self.in_flight_count = max(size, _MIN_SIZE), 0
+        self.was_congested, self._growth = False, growth
         self._batches: list[tuple[int, _Batch]] = []
 
     def add_batch(self, key: int, count: int, now: float, recent_count: float = 0.0) -> None:
         """On a short round trip, few are in flight, so `recent_count` also permits growth."""
         self.in_flight_count += count
-        max_size = _MAX_GROWTH * max(self.in_flight_count, recent_count)
+        max_size = self._growth * max(self.in_flight_count, recent_count)
         self._batches.append((key, _Batch(count, self.in_flight_count, self.size, max_size, now)))
 
     def end_batches(
@@ -67,7 +71,7 @@ class Capacity:
                 size = batch.in_flight_count / load if load > 0 else math.inf
                 self.size = max(self.size, min(size, batch.max_size))
             else:
-                size = max(batch.window_size, batch.in_flight_count)
+                size, self.was_congested = max(batch.window_size, batch.in_flight_count), True
                 self.size = max(size * (base + queue) / batch.seconds, _MIN_SIZE)
 
 
@@ -80,7 +84,7 @@ class Window:
         self._queue_seconds = max(_QUEUE_SECONDS, context.min_round_interval)
         open_count = len(context.state.trials)
         self._offers = Capacity(open_count / 2)
-        self.plans = Capacity(open_count / 2 or _INITIAL_RELEASE_COUNT)
+        self.plans = Capacity(open_count / 2 or _INITIAL_RELEASE_COUNT, _PLAN_GROWTH)
         self._initial_count = 0 if open_count else _INITIAL_OFFER_COUNT
         times = context.state.trials.opened_time
         recent_count = (times > times.max(initial=0) - _PACING_SECONDS).sum()
@@ -114,13 +118,18 @@ class Window:
         link_count -= (is_recent | (remaining < seconds)).sum()
         # Evaluations with distant deadlines can wait for several windows.
         round_count = 2 * self.plans.size - (2 * seconds / remaining.clip(2 * seconds)).sum()
+        round_count *= max(lengths.min() / (2 * seconds), 1) if len(lengths) else 1
         return max(int(link_count), 0), max(int(round_count), 0)
 
     def count_free_offers(self, now: float) -> int:
         """Return how many offers may leave. Only the first ones may wait for a deadline."""
         state, (link_count, round_count) = self._context.state, self.count_free_deadlines(now)
-        count = min(link_count, round_count + max(_EARLY_OFFER_COUNT - state.release_count, 0))
-        count -= int((state.trials.deadline == math.inf).sum())
+        # A capacity shrinks only once its late batch has ended.
+        if (barriers := self._barriers).is_congested(now):
+            return 0
+        if not self.plans.was_congested and barriers.queueing_delay < QUEUE_SECONDS:
+            round_count += max(_EARLY_OFFER_COUNT - state.release_count, 0)
+        count = min(link_count, round_count) - int((state.trials.deadline == math.inf).sum())
         count = min(count, int(self._offers.size) - self._offers.in_flight_count)
         return max(count, self._initial_count, 0)
 
