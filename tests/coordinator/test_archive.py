@@ -92,6 +92,13 @@ async def test_ended_studies_leave_memory_and_the_snapshot(log, load_state, tmp_
     assert caplog.text == ""
 
 
+async def test_ended_studies_leave_memory_however_little_the_log_grows(load_state, monkeypatch):
+    monkeypatch.setattr(state_loader, "_MIN_LOG_BYTES", 2**40)
+    assert not any(study.archived for study in (await load_state(1)).studies)
+    monkeypatch.setattr(state_loader, "_MIN_ENDED_RELEASE_COUNT", 20)
+    assert (await load_state(1)).studies[1].archived
+
+
 async def test_a_study_that_is_extended_while_its_tables_are_written_loses_nothing(log, load_state):
     events = [type(records.decode_record(entry.payload).event) for entry in log[0]]
     state = await load_state(entries_per_snapshot=events.index(records.StudyExtended) - 1)

@@ -30,6 +30,8 @@ ARCHIVE_DIRECTORY_NAME = "ended-studies"
 # That keeps both its amortized cost and the replay after a restart proportional to the state.
 _MIN_LOG_BYTES = 8 * 2**20
 _LOG_TO_SNAPSHOT_RATIO = 0.125
+# One is also due when it would free this many releases of ended studies, and half of the history.
+_MIN_ENDED_RELEASE_COUNT = 10_000
 # Only a site that is further behind costs the leader a read of the log file.
 _KEPT_HASH_COUNT = 16_384
 
@@ -56,14 +58,15 @@ class StateLoader:
         self._log_path = log_path
         self._archive = FileArchive(data_directory / ARCHIVE_DIRECTORY_NAME, log_path)
         self.state = CampaignState()
-        self._snapshot_bytes = self._log_bytes = 0
+        self._snapshot_bytes = self._log_bytes = self._end_count = self._ended_release_count = 0
         self._writer: asyncio.Task[None] | None = None
 
     async def reset_state(self) -> None:
         """Go back to the snapshot, or to the empty state if the log does not confirm that."""
         await self.wait_for_snapshot()
         self.state = await asyncio.to_thread(self._read_verified_snapshot)
-        self._log_bytes = 0
+        self._log_bytes = self._ended_release_count = 0
+        self._end_count = len(self.state.study_ends)
 
     def _read_verified_snapshot(self) -> CampaignState:
         if not self._snapshot_path.exists():
@@ -92,10 +95,15 @@ class StateLoader:
         """Count the applied `payloads`, and return a copy of the state if a snapshot is due."""
         self._log_bytes += sum(map(len, payloads))
         due_bytes = max(_MIN_LOG_BYTES, _LOG_TO_SNAPSHOT_RATIO * self._snapshot_bytes)
-        if self._log_bytes < due_bytes or (self._writer and not self._writer.done()):
+        for _, study_index in self.state.study_ends[self._end_count :]:
+            self._ended_release_count += self.state.studies[study_index].progress.release_count
+            self._end_count += 1
+        due_count = max(_MIN_ENDED_RELEASE_COUNT, len(self.state.history) / 2)
+        is_due = self._log_bytes >= due_bytes or self._ended_release_count >= due_count
+        if not is_due or (self._writer and not self._writer.done()):
             return None
         arrays = capture_snapshot(self.state)
-        self._log_bytes = 0
+        self._log_bytes = self._ended_release_count = 0
         self._snapshot_bytes = sum(array.nbytes for array in arrays.values())
         keys, ended_studies = _list_archived_keys(self.state), capture_ended_studies(self.state)
         return CapturedSnapshot(arrays, self.state.log_index, keys, ended_studies)
