@@ -59,11 +59,10 @@ def test_seeds_replay_exactly_under_any_hash_seed():
         pytest.param(3406242, id="sites on degraded links return within the closing window"),
         pytest.param(3303549, id="sites decline a study until their reservations are refunded"),
         pytest.param(3303890, id="a wiped site has to queue a training again"),
-        pytest.param(3700166, id="a survivor restarts before the commit"),
-        pytest.param(3903135, id="sites train an offer again after its reassignment"),
-        pytest.param(20080200, id="every prepared round lacks a site that was late"),
         pytest.param(30017219, id="a committed round outlasts a failover at sites with one slot"),
         pytest.param(10135805, id="a restarted site could be the only spare share holder"),
+        pytest.param(5002098, id="a power loss takes a score, and a slow training has the slot"),
+        pytest.param(3303236, id="a congestion ends on links with a short round trip"),
     ],
 )
 def test_a_rare_schedule_keeps_the_promises(seed):

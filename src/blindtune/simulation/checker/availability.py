@@ -112,7 +112,7 @@ class SiteActivity:
         return np.isin(rows, np.append(report_rows[is_declined | is_dropped], silent_rows))
 
     def select_declining(self, study_indices: IntArray, times: FloatArray) -> BoolArray:
-        """Return whether the site had declined each study by `times`, and not trained it since.
+        """Return whether the site had declined each study by `times`, and trained no later offer.
 
         A training that failed counts only if it was the site's last one of that study.
         """
@@ -121,10 +121,12 @@ class SiteActivity:
         is_declining = np.zeros(len(times), np.bool_)
         for study in np.intersect1d(studies[rows[is_declined]], study_indices):
             is_own = is_declined & (studies[rows] == study)
-            starts = np.r_[self.training_start_times[studies[self.training_rows] == study], np.inf]
-            ends = starts[starts.searchsorted(report_times[is_own], "right")]
-            is_refusal = np.isinf(ends) | np.isinf(self.start_times[rows[is_own]])
-            refusals = IntervalSet(zip(report_times[is_own], ends * is_refusal, strict=True))
+            is_trained = studies[self.training_rows] == study
+            opened = np.sort(self._decisions.opened_times[self.training_rows[is_trained]])
+            ends = np.append(opened, np.inf)[opened.searchsorted(report_times[is_own], "right")]
+            is_last = report_times[is_own] >= self.training_start_times[is_trained].max(initial=0)
+            is_refusal = is_last | np.isinf(self.start_times[rows[is_own]])
+            refusals = IntervalSet(map(tuple, np.c_[report_times[is_own], ends][is_refusal]))
             is_declining |= (study_indices == study) & (refusals.find_last_ends(times) >= times)
         return is_declining
 
@@ -148,6 +150,12 @@ class SiteActivity:
         is_kept = (report_times >= loss_times[report_rows]) & ~is_declined & ~is_dropped
         np.minimum.at(ready_times, report_rows[is_kept], report_times[is_kept])
         return np.asarray(ready_times[rows])
+
+    def find_last_report_times(self, rows: IntArray) -> FloatArray:
+        """Return when the site last reported on each evaluation, or negative infinity."""
+        times = np.full(len(self.start_times), -np.inf)
+        np.maximum.at(times, *self._reports[:2])
+        return times[rows]
 
     def list_silences(self, seconds: float) -> list[Interval]:
         """Return the intervals of over `seconds` in which no leader served the site."""
