@@ -5,8 +5,9 @@ import pytest
 from msgspec.structs import replace
 
 from blindtune.coordinator.scheduling import admission
+from blindtune.coordinator.scheduling.progress import LOST
 from blindtune.coordinator.scheduling.serving import Serving
-from blindtune.protocol import records
+from blindtune.protocol import messages, records
 from blindtune.schema.study import EndReason, Outcome
 from blindtune.simulation.scenario_faults import DegradeLinks, DisconnectSites
 from blindtune.simulation.virtual_loop import START_TIME
@@ -133,3 +134,18 @@ def test_the_window_grows_although_few_offers_are_in_flight_on_a_short_round_tri
     study = create_study(9000, deadline_base_seconds=15.0, deadline_cost_factor=12.0)
     cluster = build_cluster(study, training_seconds=(5.0,) * 4, time_limit_seconds=5.0)
     assert len(run_until_time_limit(cluster).trials) == 9000
+
+
+def test_trainings_that_were_reported_lost_can_still_release_an_evaluation_with_a_decline():
+    """A site reports a training as lost when it is unassigned, and may be assigned again."""
+    cluster = build_cluster(create_study(1), training_seconds=(3.0,) * 4)
+
+    def report_loss_and_failure():
+        core = cluster.find_leader().core
+        ids = core.state.trials.evaluation_ids
+        core.scheduler.progress.add_report(0, ids, LOST)
+        failure = messages.Decline(ids, messages.DeclineReason.TRAINER_FAILURE)
+        core.handle_message(1, failure, cluster.loop.now)
+
+    cluster.loop.call_later(1.5, report_loss_and_failure)
+    assert not run_without_failures(cluster).counts["abandoned"]

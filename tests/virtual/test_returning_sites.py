@@ -22,7 +22,14 @@ from tests.deterministic.scenario import (
     build_scenario,
     build_study_spec,
 )
-from tests.virtual.support import build_cluster, list_events, run_without_failures, silence_sites
+from tests.virtual.support import (
+    build_cluster,
+    create_study,
+    list_events,
+    list_times,
+    run_without_failures,
+    silence_sites,
+)
 
 DROPOUTS = range(8, 12)
 STUDY_FIELDS = {"trial_count": 1, "rung_epochs": (1,)}
@@ -161,3 +168,34 @@ def test_an_old_round_that_lacks_few_sites_is_used_until_its_replacement_is_prep
     run_without_failures(cluster)
     first_opening = list_events(cluster, records.RoundOpened)[0]
     assert list_events(cluster, records.RoundPlanned)[0].plan.round_id < first_opening.round_id + 4
+
+
+def test_a_survivor_that_restarts_before_the_commit_gets_the_plan_again():
+    cluster = build_cluster(create_study(1), site_count=3)
+    delays = cluster.network.added_delays
+
+    def restart_after_first_submission(site_index, message):
+        if isinstance(message, messages.Submit) and not delays:
+            delays[1] = 1.0
+            cluster.loop.call_later(0.1, delays.update, {1: 0.0})
+            cluster.loop.call_later(0.1, cluster.sites[0].stop_process)
+            cluster.loop.call_later(0.2, cluster.sites[0].start_process, cluster.roster)
+        return message
+
+    cluster.network.intercept_message = restart_after_first_submission
+    assert not run_without_failures(cluster).counts["abandoned"]
+
+
+def test_rounds_that_lack_a_late_site_are_replaced_when_it_responds_again():
+    cluster = build_cluster(create_study(1), training_seconds=(6.0,) * 4)
+
+    def delay_escrows(site_index, message):
+        if site_index == 0 and isinstance(message, messages.Escrow):
+            cluster.network.added_delays[0] = max(START_TIME + 4.0 - cluster.loop.now, 0)
+            cluster.loop.call_later(0, cluster.network.added_delays.clear)
+        return message
+
+    cluster.network.intercept_message = delay_escrows
+    run_without_failures(cluster)
+    opened_seconds = list_times(cluster, records.RoundOpened) - START_TIME
+    assert ((opened_seconds > 4.0) & (opened_seconds < 4.3)).sum() > 1
