@@ -33,6 +33,8 @@ ROWS = sorted(
     key=lambda row: int(row["evaluation_id"]),
 )
 IDS = np.array([row["evaluation_id"] for row in ROWS] + [2**62], np.int64)
+# From docs/explanation-guarantees.md.
+LEASE_SECONDS, CLOSING_SECONDS, OVERDUE_SECONDS = 15, 12, 10
 violations = defaultdict(list)
 
 
@@ -88,7 +90,7 @@ def read_site(site_index):
                 if b"ScoresStored" in payload[:40]:
                     entry = decode_entry(payload)
                     scores[find_rows(entry.evaluation_ids)] = np.nan_to_num(entry.scores, nan=-1)
-    return received, sent, alarms, ready_times, has_refused, scores, start_times > end_times
+    return received, sent, alarms, ready_times, has_refused, scores, start_times, end_times
 
 
 def compute_epsilon(rho, delta):
@@ -103,6 +105,7 @@ def select_responding(start_time, end_time):
     is_responding[slice(*SCENARIO["sites"].get("offline_sites", (0, 0)))] = False
     for fault in SCENARIO.get("faults", []):
         is_outage = fault["kind"].endswith(("_sites", "_replicas"))
+        is_outage &= 2 * fault.get("replica_count", np.inf) > SCENARIO.get("replica_count", 1)
         fault_end = fault["at_seconds"] + fault.get("duration_seconds", 0)
         if is_outage and fault["at_seconds"] <= end_time and fault_end >= start_time:
             is_responding[slice(*fault.get("sites", (0, SITE_COUNT)))] = False
@@ -111,7 +114,7 @@ def select_responding(start_time, end_time):
 
 with multiprocessing.get_context("fork").Pool(3) as pool:
     received, sent, alarms, *matrices = zip(*pool.map(read_site, range(SITE_COUNT)), strict=True)
-ready_times, has_refused, scores, has_rerun = (np.array(matrix).T for matrix in matrices)
+ready_times, has_refused, scores, start_times, end_times = (np.array(item).T for item in matrices)
 means, noise_sds = parse_column("mean"), parse_column("noise_sd")
 opened, deadlines, closed = (parse_column(f"{x}_seconds") for x in ("opened", "deadline", "closed"))
 outcomes = np.array([Outcome[row["outcome"].upper()] for row in ROWS] + [0])
@@ -160,7 +163,10 @@ is_later_rung = (IDS % MAX_RUNG_COUNT > 0) & (parse_column("is_confirmation") ==
 is_ordered = follows_promotion & (np.roll(closed, 1) <= opened)
 report_rows("P3: a rung without an earlier promotion", is_later_rung & ~is_ordered)
 has_ended = outcomes != Outcome.PROMOTED
-report_rows("P3: a site trained a trial that it saw end", has_ended & has_rerun.any(axis=1))
+has_rerun = (start_times > end_times).any(axis=1)
+report_rows("P3: a site trained a trial that it saw end", has_ended & has_rerun)
+exceeds_lease = np.fmax.reduce(start_times, axis=1) > end_times.min(axis=1) + LEASE_SECONDS
+report_rows("P3: a training started over one lease after its trial", has_ended & exceeds_lease)
 
 # P0, P1 and P2: recompute cohorts, means and charges from the plans that the sites served.
 row_terms = [terms[row["study"]] for row in ROWS]
@@ -172,6 +178,7 @@ for row, item in enumerate(row_terms):
 precisions, exposures, weights = np.zeros((3, *cohorts.shape), np.float32)
 reveal_counts, quorum_times = np.zeros(len(IDS), int), np.full(len(IDS), np.inf)
 attempts, dropped_out = np.zeros(len(IDS), int), np.zeros_like(cohorts)
+submit_times = np.full(len(IDS), np.inf)
 for round_id, plan in sorted(plans.items()):
     rows, groups = find_rows(plan.evaluation_ids), ROSTER.get_dataset(plan.dataset).group_indices
     whole = unpack_bitmaps(plan.cohorts, len(rows), groups.max() + 1)[:, groups]
@@ -185,6 +192,7 @@ for round_id, plan in sorted(plans.items()):
     precisions[rows] = np.maximum(precisions[rows], charges)
     exposures[rows] = np.maximum(exposures[rows], charges * ~whole)
     attempts[rows] += 1
+    submit_times[rows] = np.minimum(submit_times[rows], send_times["Submit", round_id].min())
     dropped_out[rows] = np.isfinite(send_times["Dropped", round_id])
     if np.isfinite(send_times["Reveal", round_id]).any():
         survivors = unpack_bitmaps(commits[round_id].survivors, 1)[0]
@@ -197,6 +205,8 @@ for round_id, plan in sorted(plans.items()):
         weights[rows] = plan_weights * survivors
 report_rows("P1: shares revealed in two rounds", reveal_counts > 1)
 report_rows("P1: fewer than K sites", (reveal_counts > 0) & ((weights > 0).sum(axis=1) < K))
+effective_sizes = weights.sum(axis=1) ** 2 / (weights**2).sum(axis=1).clip(1e-30)
+report_rows("P1: an effective size below K / 3", (reveal_counts > 0) & (effective_sizes < K / 3))
 report_rows("P1: a cohort differs", is_released & ((weights > 0) != cohorts).any(axis=1))
 report_rows("P1: a release before K reveals", is_released & (quorum_times > closed + 0.1))
 keys = Counter((row["study"], row["trial"], row["epochs"]) for row in ROWS if row["mean"])
@@ -206,6 +216,9 @@ worst_scores = np.array([not item.maximize for item in row_terms] + [0], np.floa
 scores = np.where(weights > 0, np.where(scores == -1, worst_scores[:, None], scores), 0)
 errors = (means - (weights * scores).sum(axis=1) / weights.sum(axis=1).clip(1e-30)) / noise_sds
 report_rows("P1: a mean is over 6 noise_sd from the ledgers' scores", np.abs(errors) > 6)
+errors = errors[np.isfinite(errors)]
+if len(errors) and errors.std() < 1 - 6 / np.sqrt(2 * len(errors)):
+    violations["P2: the noise is below noise_sd"].append(errors.std())
 observation_count = 0
 for path in sorted(Path(f"{DIRECTORY}.client").glob("*.npz")):
     columns = EvaluationColumns.decode_npz(path.read_bytes())
@@ -230,17 +243,32 @@ for site_index, precision in enumerate(precisions.sum(axis=0, dtype=float)):
         violations["P0: an exposure budget is overspent"].append(site_index)
 
 # P4: only the scenario's own outages, dropouts and the sites' declines excuse an abandonment.
-is_abandoned = outcomes == Outcome.ABANDONED
+studies = {study["name"]: study for study in CAMPAIGN["studies"]}
+is_abandoned, deadline_lengths = outcomes == Outcome.ABANDONED, np.zeros(len(IDS))
+for index, row in enumerate(ROWS):
+    study = studies[row["study"]]
+    is_abandoned[index] |= row["outcome"] == "cancelled" and study["state"] != "cancelled"
+    spec, epochs = study["spec"], int(row["epochs"])
+    epochs -= spec["rung_epochs"][rungs[index] - 1] if is_later_rung[index] else 0
+    training_seconds = spec["deadline_cost_factor"] * spec["seconds_per_epoch"] * epochs
+    deadline_lengths[index] = spec["deadline_base_seconds"] + training_seconds
+# A deadline has started before the first submission, whatever the results say.
+is_extended = np.fmin(deadlines, np.inf) > submit_times + deadline_lengths
+report_rows("P4: a deadline started after the first submission", is_extended)
+for row in np.flatnonzero(closed > deadlines + OVERDUE_SECONDS):
+    if select_responding(deadlines[row], deadlines[row] + OVERDUE_SECONDS).any():
+        violations["P4: still open long after its deadline"].append(int(IDS[row]))
 report_rows("P4: a release after its deadline", is_released & (closed > deadlines))
 report_rows("P4: an abandoned evaluation has a mean", is_abandoned & is_released)
 states = Counter(study["state"] for study in CAMPAIGN["studies"])
 if unclosed_ids and "running" not in states:
     violations["P4: an evaluation never closed"] = sorted(unclosed_ids)
-window = min(12, SCENARIO.get("aggregation", {}).get("deadline_base_seconds", 15))
+window = min(CLOSING_SECONDS, SCENARIO.get("aggregation", {}).get("deadline_base_seconds", 15))
 abandonments = defaultdict(list)
 for row in np.flatnonzero(is_abandoned):
     deadline = np.fmax(deadlines[row], closed[row])
-    is_willing = assigned[row] & ~has_refused[row]
+    # Assigning fewer than K sites is no excuse.
+    is_willing = (assigned[row] | (assigned[row].sum() < K)) & ~has_refused[row]
     is_ready = ready_times[row] <= deadline - window
     in_window = is_willing & select_responding(deadline - window, deadline)
     throughout = is_willing & select_responding(opened[row], deadline)
@@ -252,6 +280,8 @@ for row in np.flatnonzero(is_abandoned):
         label = "excused: dropouts in its last round left fewer than K"
     elif (is_willing & select_responding(deadline, deadline)).sum() >= K:
         label = "excused: K sites responded at the deadline, but were not ready in the window"
+    elif (assigned[row] & select_responding(deadline, deadline)).sum() >= K:
+        label = "excused: declines and withheld reports left fewer than K"
     else:
         label = "excused: fewer than K assigned sites responded at the deadline"
     if label.startswith("P4"):
@@ -263,12 +293,14 @@ for row in np.flatnonzero(is_abandoned):
 
 release_times = np.sort(np.append(closed[is_released], [0, DURATION]))
 gap_indices = np.diff(release_times).argsort()[:-4:-1]
-errors = errors[np.isfinite(errors)]
 print(
     f"{DIRECTORY.name}: {DURATION:.0f} s, studies {dict(states)}, {is_released.sum()} releases, "
     f"{is_abandoned.sum()} abandoned, {observation_count} client observations\n"
     f"  {len(errors)} means recomputed, error {errors.std():.3f} noise_sd; most spent: "
     f"{max(budget_shares):.4f} of epsilon, exposure {spent_exposures.max():.2f}\n"
+    f"  {(is_released & (closed > opened + deadline_lengths)).sum()} releases would be late if "
+    f"deadlines ran from the offer; {(is_abandoned & np.isfinite(quorum_times)).sum()} abandoned "
+    f"evaluations had K reveals; {len(unclosed_ids)} were open at the end\n"
     f"  longest intervals without a release: "
     f"{[release_times[index : index + 2].round(1).tolist() for index in gap_indices]}"
 )
