@@ -15,6 +15,8 @@ from blindtune.schema.study import MAX_TOTAL_NOISE
 
 # A site that is this many hard timeouts behind the others gets nothing more until it has caught up.
 _MAX_BACKLOG_TIMEOUTS = 2
+# Within this time, a leader with few spare sites hands over to a replica that reaches a silent one.
+_CUT_SECONDS = 5.0
 _RECONNECT_SECONDS = 2.0
 
 
@@ -25,6 +27,7 @@ class SiteDirectory:
         is_synchronized: The site has been sent `Sync` on its current connection.
         is_expected: The site responds, or may be reconnecting.
         is_responding: It is synchronized, and has not been silent for longer than its link needs.
+        may_be_cut: It has only just gone silent, and may still reach another replica.
         is_prompt: It responds, and at most `max_lag` later than the K-th site.
         joined_times: When each site was last synchronized.
         is_inherited: The site was connected when the term began, and awaits `Sync`. It can help
@@ -45,6 +48,7 @@ class SiteDirectory:
         self.is_connected = np.zeros(site_count, np.bool_)
         self.is_synchronized = np.zeros(site_count, np.bool_)
         self.is_expected, self.is_responding, self.is_prompt = np.zeros((3, site_count), np.bool_)
+        self.may_be_cut = np.zeros(site_count, np.bool_)
         self.max_lag = QUEUE_SECONDS
         self.joined_times = np.full(site_count, -np.inf)
         self.is_inherited = np.zeros(site_count, np.bool_)
@@ -80,6 +84,7 @@ class SiteDirectory:
         self.is_expected = silent_seconds <= reconnect_seconds + self.max_lag + barriers.lags
         self.is_responding = self.is_synchronized & (silent_seconds <= self.max_lag + barriers.lags)
         self.silence_times[self.is_synchronized & ~self.is_responding] = now
+        self.may_be_cut = self.is_connected & ~self.is_responding & (silent_seconds < _CUT_SECONDS)
         self.is_prompt = self.is_responding & (np.maximum(backlogs, barriers.lags) <= self.max_lag)
 
     def select_reachable(self) -> BoolArray:

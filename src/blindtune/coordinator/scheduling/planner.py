@@ -66,8 +66,11 @@ class RoundPlanner:
         usable = prepared.participants & sites.is_responding & groups.dataset.active_mask
         if (sites.is_responding > prepared.participants).any():
             engine.request_rounds(1, now)
-        # A restarted site can never get this round's shares, and so cannot replace a dropout.
-        if prepared.opened_before < np.inf and usable.sum() <= groups.assignment_size:
+        # A restarted or cut site never gets this round's shares, so it cannot replace a dropout.
+        lacks_site = (
+            prepared.opened_before < np.inf or (sites.may_be_cut > prepared.participants).any()
+        )
+        if lacks_site and usable.sum() <= groups.assignment_size:
             rows = rows[self.closing.select_closing(rows, now)]
         if not len(rows := rows[self.closing.select_due(groups, rows, usable, now)]):
             return 0
