@@ -11,6 +11,8 @@ from blindtune.coordinator.scheduling.progress import Progress
 _MIN_SIZE = 64.0
 # One batch shows at most this multiple of its size. Each plan admits two deadlines.
 _OFFER_GROWTH, _PLAN_GROWTH = 4.0, 2.0
+# After a congestion, one fast batch may only have met an idle moment.
+_CONGESTED_GROWTH = 1.25
 # Before any answer, this many offers leave, and this many releases are assumed to be possible.
 _INITIAL_OFFER_COUNT, _INITIAL_RELEASE_COUNT = 2000, 1500
 # Offers that may wait for the first rounds to show their capacity. Each release takes one away.
@@ -52,6 +54,8 @@ class Capacity:
         """On a short round trip, few are in flight, so `recent_count` also permits growth."""
         self.in_flight_count += count
         max_size = self._growth * max(self.in_flight_count, recent_count)
+        if self.was_congested:
+            max_size = min(max_size, _CONGESTED_GROWTH * self.size)
         self._batches.append((key, _Batch(count, self.in_flight_count, self.size, max_size, now)))
 
     def end_batches(
@@ -72,7 +76,7 @@ class Capacity:
                 self.size = max(self.size, min(size, batch.max_size))
             else:
                 size, self.was_congested = max(batch.window_size, batch.in_flight_count), True
-                self.size = max(size * (base + queue) / batch.seconds, _MIN_SIZE)
+                self.size = max(min(self.size, size * (base + queue) / batch.seconds), _MIN_SIZE)
 
 
 class Window:
@@ -101,9 +105,10 @@ class Window:
         self._offers.end_batches(
             lambda index, _: seconds if index <= barriers.quorum_index else None, base, queue
         )
-        base = 2 * base + _ROUND_SECONDS
+        # No time of a round counts as fixed: an overestimated round trip would inflate the size.
+        limit = 2 * (base + queue) + _ROUND_SECONDS
         self.plans.end_batches(
-            lambda round_id, time: None if round_id in rounds else now - time, base, 2 * queue
+            lambda round_id, time: None if round_id in rounds else now - time, 0.0, limit
         )
 
     def count_free_deadlines(self, now: float) -> tuple[int, int]:
