@@ -31,6 +31,10 @@ no message. Each condition was removed in turn, to see which test in `tests/virt
 | 20 trials in a row, of which 3 follow each other without overlap | It ends at the second deadline, which one disturbance can span |
 | 20 such periods instead of 3, once the study has a release | A slow period of 6 deadlines ends a healthy study |
 
+The examination has since moved to the deadline itself, where K results of which the last came within that time also count. At the
+earlier moment, a site that had just been killed still looked available. Requiring a message within 2.1 s missed every examination of
+another test, whose heartbeats had a fixed phase, and 2.5 s counted the killed sites again.
+
 Congested links suspend the count. No test covers that condition.
 
 ## Limits

@@ -65,3 +65,15 @@ def test_slot_utilization_is_known_only_for_sites_with_a_limit():
 def test_a_slow_site_that_every_cohort_needs_is_not_overbooked_before_it_is_measured():
     result = run_campaign([0.5] * 3 + [7], 4, 300, training_slots=1)
     assert result.state.release_count >= 3
+
+
+def test_small_studies_on_single_slots_end_one_by_one():
+    result = run_campaign([1] * 4, 4, 300, studies=[{"trial_count": 4}] * 4, training_slots=1)
+    first_end_time = min(study.progress.ended_time for study in result.state.studies)
+    assert first_end_time - result.start_time < result.duration_seconds / 2
+
+
+def test_every_study_gets_a_part_of_each_batch_of_offers():
+    studies = [{"concurrent_trials": 2000}] * 8
+    trials = build_campaign([1] * 4, 4, 2, studies=studies).run_campaign().state.trials
+    assert len(set(trials.study_indices[trials.opened_time == trials.opened_time.max()])) == 8

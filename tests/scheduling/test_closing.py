@@ -21,6 +21,11 @@ def test_a_partial_evaluation_waits_only_for_the_groups_that_keep_up():
     assert get_durations(result).max() < 20
 
 
+def test_a_partial_evaluation_waits_while_results_keep_arriving():
+    site_costs = [1] * 18 + [1.14**power for power in (1, 2, 3, 4) for _ in range(2)]
+    assert get_cohorts(run_campaign(site_costs, 8, 40, training_time_log_sigma=0)).all()
+
+
 @pytest.mark.parametrize("cost_base", [1.0, 1.6])
 def test_a_complete_evaluation_waits_for_slow_groups(cost_base):
     fields = {"studies": [{"concurrent_trials": 100}], "kinds": COMPLETE, "cost_base": cost_base}

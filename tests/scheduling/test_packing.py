@@ -74,3 +74,10 @@ def test_a_full_round_leaves_the_latest_deadlines_to_another():
     count = MAX_PLAN_EVALUATIONS + 1
     rounds = list_rounds([4] * count, remaining_seconds=2 * count - np.arange(count))
     assert rounds == [list(range(1, count)), [0]]
+
+
+def test_retries_go_ahead_of_a_backlog_in_their_own_round():
+    count = MAX_PLAN_EVALUATIONS - 1
+    is_first_attempt = np.arange(count) < count - 2
+    assert list_rounds([4] * count, is_first_attempt=is_first_attempt)[0] == [count - 2, count - 1]
+    assert len(list_rounds([4] * 9, is_first_attempt=is_first_attempt[-9:])) == 1

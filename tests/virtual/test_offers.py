@@ -149,3 +149,20 @@ def test_trainings_that_were_reported_lost_can_still_release_an_evaluation_with_
 
     cluster.loop.call_later(1.5, report_loss_and_failure)
     assert not run_without_failures(cluster).counts["abandoned"]
+
+
+def test_distant_deadlines_start_with_their_offers():
+    study = create_study(12_000, seconds_per_epoch=60.0, deadline_cost_factor=12.0)
+    cluster = build_cluster(
+        study, training_seconds=(60.0,) * 4, latency=0.3, time_limit_seconds=9.0
+    )
+    trials = run_until_time_limit(cluster).trials
+    window = cluster.find_leader().core.scheduler.admission.window
+    assert np.isfinite(trials.deadline).all()
+    assert window.count_free_deadlines(cluster.loop.now)[1] > 30_000
+
+
+def test_no_offer_leaves_while_the_sites_do_not_answer():
+    faults = (DegradeLinks(at_seconds=1, round_trip_ms=6000),)
+    trials = run_large_study(4.0, faults=faults)
+    assert trials.opened_time.max() - START_TIME < 2

@@ -39,7 +39,8 @@ def _prefer_ending_study(studies: list[_StudySteps], slot_count: float) -> None:
     """Studies that end together would queue their confirmations at the slowest site."""
     ending = []
     for index, study in enumerate(pending.driver.study for pending in studies):
-        spec = study.spec
+        if (spec := study.spec).max_seconds:  # It would lose trials, and not only wait.
+            return
         epochs = (spec.trial_count - study.progress.started_count) * spec.rung_epochs[0]
         if epochs <= _ENDING_TRAINING_COUNT * spec.rung_epochs[-1]:
             ending.append((epochs * spec.seconds_per_epoch / spec.priority, index))
