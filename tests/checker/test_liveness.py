@@ -40,7 +40,7 @@ from tests.deterministic.faults import (
     ResetConnections,
 )
 from tests.deterministic.verdict import build_evidence, publish_results
-from tests.virtual.support import build_cluster
+from tests.virtual.support import build_cluster, create_study
 from tests.virtual.test_returning_sites import build_returning_site_cluster
 from tests.virtual.test_share_holders import ExactQuorum
 
@@ -211,6 +211,17 @@ def test_an_absence_excuses_no_wait_behind_an_empty_queue(monkeypatch):
         return apply_assignment(assignments, assignment, includes_site and not is_lost)
 
     monkeypatch.setattr(Assignments, "apply_assignment", lose_repeated_assignment)
+    assert UNEXCUSED in find_violations(cluster)
+
+
+def test_a_score_that_a_restart_on_the_same_disk_loses_is_reported(monkeypatch):
+    cluster = build_cluster(
+        create_study(1, seconds_per_epoch=8.0, deadline_cost_factor=1.0),
+        training_seconds=(8.0, 8.0, 14.0, 100.0),
+        faults=(RestartSites(at_seconds=12.0, duration_seconds=6.0, sites=(0, 1)),),
+        time_limit_seconds=30,
+    )
+    cluster.loop.call_later(17, monkeypatch.setattr, Assignments, "create_reports", lambda self: [])
     assert UNEXCUSED in find_violations(cluster)
 
 

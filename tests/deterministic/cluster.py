@@ -38,7 +38,6 @@ class VirtualCluster(FaultInjector):
     Attributes:
         rosters: Every version of the roster.
         fault_counts: How often each kind of fault took effect.
-        fault_times_by_term: When a fault last hit the leader of each term.
     """
 
     def __init__(self, scenario: VirtualScenario) -> None:
@@ -51,7 +50,6 @@ class VirtualCluster(FaultInjector):
         self.traces = MemoryTraces()
         self.commands: list[Command] = [CreateStudy(spec) for spec in scenario.studies]
         self.fault_counts: Counter[str] = Counter()
-        self.fault_times_by_term: dict[int, float] = {}
         self.replicas = [
             VirtualReplica(
                 index,
@@ -146,8 +144,6 @@ class VirtualCluster(FaultInjector):
             crash_point = (leader if replicas and leader else processes[0]).crash_point
             await crash_point.wait_for_effects(self._rng.choice(self.scenario.effect_counts))
         self.fault_counts[fault.kind] += 1
-        if isinstance(fault, faults.LeaderFault):
-            self.fault_times_by_term[self.log.term] = self.loop.now
         match fault:
             case faults.PauseLeader():
                 replica = self.replicas[replicas[0]]
@@ -206,6 +202,7 @@ class VirtualCluster(FaultInjector):
             process.stop_process()
         if isinstance(site := processes[0], VirtualSite):
             if isinstance(fault, PowerOffSites):
+                site.power_loss_times.append(self.loop.now)
                 site.disk.lose_unsynced_writes()
             elif isinstance(fault, faults.WipeSites | faults.RollbackSites):
                 site.disk_loss_times.append(self.loop.now)

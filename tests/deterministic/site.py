@@ -79,6 +79,7 @@ class VirtualSite:
         )
         self.outages: list[tuple[float, float]] = []
         self.disk_loss_times: list[float] = []
+        self.power_loss_times: list[float] = []
         self._scenario = scenario
         self._network = network
         self._loop = network.loop

@@ -121,8 +121,7 @@ def _remove_known_gaps(
             gaps["gap_short_deadline"] += 1
         else:
             window_time = closed_time - evidence.closing_seconds - _CUT_HANDOVER_SECONDS
-            times = cluster.fault_times_by_term.values()
-            if sum(window_time < time < closed_time for time in times) > 1:
+            if sum(window_time < time < closed_time for time in cluster.leader_fault_times) > 1:
                 counts["failed_with_repeated_leader_faults"] = 1
     counts.update(gaps, gap_lacks_shares=sum(LACKS_SHARES in text for text in check.violations))
     known = [LACKS_SHARES] + [UNEXCUSED] * (gaps.total() == len(check.unexcused_ids))
@@ -182,6 +181,7 @@ def build_evidence(cluster: VirtualCluster) -> Evidence:
             if isinstance(fault, DegradeLinks)
         ],
         disk_loss_times={site.index: site.disk_loss_times for site in cluster.sites},
+        power_loss_times={site.index: site.power_loss_times for site in cluster.sites},
         site_outages={
             site.index: site.outages + _list_replays(cluster, site.index) for site in cluster.sites
         },

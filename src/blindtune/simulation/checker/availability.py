@@ -18,8 +18,10 @@ from blindtune.simulation.trace.packing import unpack_batches
 class IntervalSet:
     """A union of intervals, which may overlap."""
 
-    def __init__(self, intervals: Iterable[Interval]) -> None:
-        self._starts, ends = np.array([(-np.inf, -np.inf), *sorted(intervals)]).T
+    def __init__(self, intervals: Iterable[Interval] | FloatArray) -> None:
+        pairs = intervals if isinstance(intervals, np.ndarray) else list(intervals)
+        bounds = np.append([-np.inf, -np.inf], pairs).reshape(-1, 2)
+        self._starts, ends = bounds[bounds[:, 0].argsort(kind="stable")].T
         self._ends = np.maximum.accumulate(ends)
 
     def find_last_ends(self, times: FloatArray) -> FloatArray:
@@ -73,6 +75,8 @@ class SiteActivity:
             *_iterate_absences(evidence, trace_events),
         ]
         self._disk_loss_times = np.sort([-np.inf, *evidence.disk_loss_times.get(site_index, ())])
+        power_loss_times = evidence.power_loss_times.get(site_index, ())
+        self._power_losses = IntervalSet((time, time) for time in power_loss_times)
         self._sent = [
             event
             for event in trace_events
@@ -111,23 +115,27 @@ class SiteActivity:
         silent_rows = self._decisions.find_rows(silent_ids)
         return np.isin(rows, np.append(report_rows[is_declined | is_dropped], silent_rows))
 
-    def select_declining(self, study_indices: IntArray, times: FloatArray) -> BoolArray:
-        """Return whether the site had declined each study by `times`, and trained no later offer.
+    @functools.cached_property
+    def _open_intervals(self) -> IntervalSet:
+        return IntervalSet(np.c_[self._decisions.opened_times, self._decisions.closed_times])
 
-        A training that failed counts only if it was the site's last one of that study.
+    def select_declining(self, study_indices: IntArray, times: FloatArray) -> BoolArray:
+        """Return whether the site had declined each study by `times`, and not yet resumed it.
+
+        A site that refuses an offer and later trains again has had to wait for its refunds. Those
+        come when the evaluations that were open at the refusal have closed.
         """
         rows, report_times, is_declined, _ = self._reports
         studies = np.append(self._decisions.study_indices, -1)
         is_declining = np.zeros(len(times), np.bool_)
         for study in np.intersect1d(studies[rows[is_declined]], study_indices):
-            is_own = is_declined & (studies[rows] == study)
-            is_trained = studies[self.training_rows] == study
-            opened = np.sort(self._decisions.opened_times[self.training_rows[is_trained]])
-            ends = np.append(opened, np.inf)[opened.searchsorted(report_times[is_own], "right")]
-            is_last = report_times[is_own] >= self.training_start_times[is_trained].max(initial=0)
-            is_refusal = is_last | np.isinf(self.start_times[rows[is_own]])
-            refusals = IntervalSet(map(tuple, np.c_[report_times[is_own], ends][is_refusal]))
-            is_declining |= (study_indices == study) & (refusals.find_last_ends(times) >= times)
+            starts = report_times[is_own := is_declined & (studies[rows] == study)]
+            is_refusal = np.isinf(self.start_times[rows[is_own]])
+            ends = np.where(is_refusal, self._open_intervals.find_last_ends(starts), -np.inf)
+            training_times = self.training_start_times[studies[self.training_rows] == study]
+            ends[starts >= training_times.max(initial=-np.inf)] = np.inf
+            last_ends = IntervalSet(np.c_[starts, ends]).find_last_ends(times)
+            is_declining |= (study_indices == study) & (last_ends >= times)
         return is_declining
 
     def select_started(self, rows: IntArray, times: FloatArray) -> BoolArray:
@@ -151,11 +159,11 @@ class SiteActivity:
         np.minimum.at(ready_times, report_rows[is_kept], report_times[is_kept])
         return np.asarray(ready_times[rows])
 
-    def find_last_report_times(self, rows: IntArray) -> FloatArray:
-        """Return when the site last reported on each evaluation, or negative infinity."""
-        times = np.full(len(self.start_times), -np.inf)
-        np.maximum.at(times, *self._reports[:2])
-        return times[rows]
+    def select_lost_scores(self, rows: IntArray, end_times: FloatArray) -> BoolArray:
+        """Return whether a power loss before `end_times` followed each evaluation's last report."""
+        report_times = np.full(len(self.start_times), -np.inf)
+        np.maximum.at(report_times, *self._reports[:2])
+        return np.asarray(report_times[rows] <= self._power_losses.find_last_ends(end_times))
 
     def list_silences(self, seconds: float) -> list[Interval]:
         """Return the intervals of over `seconds` in which no leader served the site."""

@@ -35,6 +35,7 @@ class Evidence:
         link_degradations: The intervals in which some link was slower than without a fault.
         site_outages: By site index, when the harness stopped the site or cut its link.
         disk_loss_times: By site index, when the harness wiped or rolled back the site's disk.
+        power_loss_times: By site index, when the harness dropped the unsynced writes of its disk.
         clock_tolerance: The largest difference between any two clocks.
         max_silence: Without a fault schedule, a site that receives nothing for longer may be cut
             off, and does not count as responding, unless a leader fault explains it.
@@ -55,6 +56,7 @@ class Evidence:
     link_degradations: Sequence[Interval] = ()
     site_outages: Mapping[int, Sequence[Interval]] = field(default_factory=dict)
     disk_loss_times: Mapping[int, Sequence[float]] = field(default_factory=dict)
+    power_loss_times: Mapping[int, Sequence[float]] = field(default_factory=dict)
     clock_tolerance: float = 0.0
     max_silence: float = math.inf
 

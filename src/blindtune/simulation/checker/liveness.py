@@ -194,10 +194,9 @@ class LivenessCheck:
         join_times = IntervalSet(first_times.values()).find_last_ends(end_times)
         possible_times[join_times > self._final_plan_times] = np.inf
         ready_times = activity.find_ready_times(rows, end_times)
-        # A new process repeats its uncommitted reports, unless a power loss took the scores.
-        is_lost = activity.find_last_report_times(rows) < join_times
-        ready_times[is_lost & np.isinf(self._final_plan_times)] = np.inf
-        ready_times = np.minimum(ready_times, possible_times)
+        # A new process repeats the uncommitted reports whose scores were synced.
+        is_lost = activity.select_lost_scores(rows, end_times) & np.isinf(self._final_plan_times)
+        ready_times = np.minimum(np.where(is_lost, np.inf, ready_times), possible_times)
         is_counted = np.maximum(ready_times, return_times) <= self._closing_times
         is_counted &= ~activity.select_refused(rows)
         # A committed round needs the shares that the site lost with its disk.

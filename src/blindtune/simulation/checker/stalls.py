@@ -125,7 +125,8 @@ class StallCheck:
         is_idle = IntervalSet(unusable).find_last_ends(times + seconds) <= times
         if is_idle.any():
             is_idle &= budgets.select_affordable(studies)
-            is_idle &= ~activity.select_declining(studies, times + seconds)
+            for bounds in times, times + seconds:
+                is_idle &= ~activity.select_declining(studies, bounds)
 
         rows, times = self._delayed_rows, self._due_times
         if not len(rows):
