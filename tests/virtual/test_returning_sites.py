@@ -8,6 +8,7 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, records
 from blindtune.simulation.scenario_faults import (
+    DisconnectLeader,
     KillLeader,
     RestartSites,
 )
@@ -199,3 +200,10 @@ def test_rounds_that_lack_a_late_site_are_replaced_when_it_responds_again():
     run_without_failures(cluster)
     opened_seconds = list_times(cluster, records.RoundOpened) - START_TIME
     assert ((opened_seconds > 4.0) & (opened_seconds < 4.3)).sum() > 1
+
+
+def test_no_round_without_a_spare_site_is_committed_before_a_cut_leader_hands_over():
+    cut = DisconnectLeader(at_seconds=0.15, sites=(0, 1))
+    cluster = build_cluster(create_study(4), site_count=3, minimum_cohort_size=2, faults=(cut,))
+    silence_sites(cluster, [1], messages.SealedShares, end_seconds=30.0)
+    assert not run_without_failures(cluster).counts["abandoned"]
