@@ -44,6 +44,23 @@ Mean regret x 1000 on the tuning problems, with `rate_limited_sweep`:
 
 Studies of 400 to 999 trials get only the larger share for the best niche, and were not measured.
 
+With 1,000 open trials and three times as long epochs, 30 pairs ended 6 +- 1 s sooner, with a change of regret of -1 +- 9%. Under the production leader in virtual time,
+with one study of each kind of the reference campaign and its faults, the mean end fell from 153 to 148 s (one seed).
+
+## Small studies, measured again
+
+Their search is unchanged, so the first two columns differ only by the scheduler and by chance. Regret x 1000 at 300 trials, 40 runs each:
+
+    python -m benchmarks.search small --split held-out --families network lcbench --seed-offset 10 \
+        --set trial_count=300 concurrent_trials=8 --lcbench-directory DIR --output-path output/search.jsonl
+
+| Held-out | `c984098` | `a1bd5da` | `cf0e848` | Best packaged peer, recorded on other seeds |
+|---|---|---|---|---|
+| Real training | 68.5 +- 2.5 | 69.6 +- 2.4 | 76.8 +- 3.4 | 69.2 |
+| LCBench | 26.8 +- 2.0 | 25.4 +- 1.8 | 23.2 +- 2.0 | 23.7 |
+
+**LCBench may be worse than at `cf0e848`:** by 16% here (1.3 standard errors), and by 7% and -3% in [two earlier comparisons](search-simplification.md).
+
 ## One slot per site
 
 In `scenarios/single_slots_eight_studies.toml`, the slowest site needs 790 to 890 s for the nine confirmations. It trains them without a gap, but with shares in
