@@ -7,8 +7,8 @@ repeat, so real runs cover a few dozen schedules. And `promise_violations` was a
 
 ## The simulator
 
-`simulation/virtual/` puts thin shells around the production `SiteCore` and `LeaderCore`. A seed costs about
-0.11 CPU-seconds, the checker included.
+`tests/deterministic/` puts thin shells around the production `SiteCore` and `LeaderCore`. A seed first cost about
+0.11 CPU-seconds, the checker included, and costs 0.5 since one-fault-model.md.
 
 | Decision | Alternative | Why |
 |---|---|---|
@@ -127,3 +127,74 @@ and cuts: 2,946 `too_few_sites` and 118 `overload`. No 240-site run was judged.
 Of the earlier findings it would report run 8. A and B abandon nothing, and in C and D fewer than K sites of a cohort stayed through
 the attempts, so those would appear only as counts. A leader that is starved for 10 s while its sites run is reported.
 Runs on separate machines have no schedule, and keep the rule of 2 s.
+
+## The 70 failing seeds
+
+On `b6ad8fb`, 70 of 50,000 seeds failed (independent-promise-check.md). Only five of their numbers were kept, so the causes
+come from those and from about 30,000 further runs. Some sweeps took only seeds with several faults, small budgets or a cut leader.
+
+### Faults of the product
+
+| Cause | Seeds | Fix |
+|---|---|---|
+| A leader that was cut from some sites committed a round with exactly K share holders. The cut sites never got shares, so one dropout lost it | 3100692, 20066090, 40085011 | Two rules; see below |
+| A survivor restarted before the commit, and was assumed to have the plan | 3700166, 44 | It gets a late plan |
+| Trainings that a reassignment had revoked counted as lost for good, so one decline closed the offer | 3903135, 10426412 | Only declines close it |
+| Prepared rounds lacked a site that had only been late, and were replaced after a hard timeout | 20080200 | A site that responds again counts as joined |
+| A round without a spare site was planned while a restarted site waited for the next one | 10135805, 10607446 | Only the closing window takes that round |
+| Stall: a committed evaluation counted as queued at sites that never reported it to a new leader | 30017219, 30046664 | It is load only where it runs |
+| Stall: after a congestion, the next offer was still 3 s away | 3303236, 30457203 | The interval is at most 2 s + 2 round trips |
+
+The cut leader needs both rules. With at most 1.1 K sites, it hands over 0.5 s after its gateway finds a site silent that another
+replica reaches. Until then it plans only what is in its closing window. Of 88 seeds with a partial cut and dropouts, two of them known failures:
+
+| | Failed |
+|---|---|
+| Neither rule | 7 |
+| Only the prompt handover | 7 |
+| Only the wait | 7 |
+| Both | 2, each with several leader faults |
+
+The first guess was that the handover sufficed: it fixed four of the first five such seeds. Awaiting silent sites 1.5 s longer did not fix the fifth.
+
+A seed is a poor regression test. Three stopped failing without their fixes after an unrelated change of timing, so
+`test_returning_sites.py` and `test_offers.py` script those schedules.
+
+### Faults of the checker and the harness
+
+| Report | Seeds | Change |
+|---|---|---|
+| None, for sites that returned up to 0.5 s before the closing window | `short_deadline_cuts` | The tolerance for clocks is 1 ms, the rounding of the results |
+| A stall at a site that was cut before its first `Sync` | 10416410 | That silence counts like a later one |
+| A stall while sites had reserved their whole budgets | 3303549, 5002648 | A refusal lasts until the refund |
+| A late deadline, by a training that a restart had ended | 3303890 | Only the current process's trainings have started |
+| P4, with 5.6 s for a handshake and a round at a round trip of 1.75 s | 10724602, 3406242 | With degraded links, seeds are judged by the whole closing window |
+| P4, with a score that a power loss had taken | 5002098 | The site is judged by its training time. The first version did that after any restart, which a second check rejected |
+| P4, after a replayed `Lead` left a site waiting for `Sync` | 10061201 | The connection ends with the fault, as TLS would end it |
+| An exception: a deposed leader lacked the study of a command | 3304648 | The command waits for the next leader |
+
+Both simulators now detect a cut from all sites after 1.75 s, and from some after 3.75 s. A test compares both with the gateway.
+
+### What remains
+
+| Code | Unfiltered seeds | Failed |
+|---|---|---|
+| `b6ad8fb` | 50,000 | 70 |
+| `9a3a7d3`, with the shorter interval | 6,633 from 3,305,500 | 1 |
+| `c984098`, partly with the wait for cut sites | 7,681 from 5,000,000 | 6; the checker's changes removed 2 |
+| `687d7f2` | 6,587 from 6,100,000 | 0 |
+
+These seeds still failed when they were last run, and nothing excuses them:
+
+| Seeds | Cause |
+|---|---|
+| 3308572, 5004184, 20179804, 40067884 | Several leader faults in one closing window, which covers one. The summary counts them as `failed_with_repeated_leader_faults` |
+| 5004049 | Probably the checker. A deadline started with K results, one of those sites was wiped, and the checker expects a queued site to have started at once |
+| 5005573 | Probably the checker. A stall counts a site that only the followers reach |
+| 5003597 | K = n = 23 with dropouts ends after 824 s, and the limit is 600 s |
+
+| Counted gap | Seeds of the last sweep | With default settings | Removable |
+|---|---|---|---|
+| Short deadline | 30 | No: they have a base of 5 s | No |
+| Roster change | 29 | Only if sites restart before the leader has adopted the roster, against the documented steps. With 11 s between replicas and sites, 1 of 43 such seeds kept it; all its sites had lost power | Only if sites served two rosters |
+| Missing shares | 2 | Yes, near K: a site starts after a round's preparation, and a holder drops out after the commit | Only with a key on disk (late-plans.md) |

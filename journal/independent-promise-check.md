@@ -301,7 +301,7 @@ little or none follows. The campaign is also nearly over at the fourth outage, w
 The 50,000 are ten ranges that start at 3,000,000 + 100,000 i, with 12,000 seeds for i = 3 and 4 and 3,250 otherwise. None broke P0 to P3 or had a wrong total.
 Of 20 replayed P4 failures, 9 have a leader that is cut from sites (such as 3100692). The others (such as 3700166 and 3903135) and the
 stalls are not diagnosed. All 26 P4 seeds that were replayed on `1db7a1e` still fail. The three known gaps fail no seed: 26,000 of the seeds
-counted 373 for short deadlines, 239 for roster changes and 18 for missing shares.
+counted 373 for short deadlines, 239 for roster changes and 18 for missing shares. deterministic-simulation.md has the later diagnosis.
 
 ### Faults found
 
