@@ -100,15 +100,17 @@ class CampaignGenerator:
     def _start_trials(self, trial_count):
         study_indices = self._rng.integers(STUDY_COUNT, size=trial_count)
         codes = self._rng.random(trial_count * SETTING_COUNT, np.float32).astype(np.float64)
-        self._log_event(records.TrialsStarted(self.state.trials.trial_limit, study_indices, codes))
+        self._log_event(
+            records.TrialsStarted(self.state.evaluations.trial_limit, study_indices, codes)
+        )
         self._announce_events()
 
     def run_round(self):
         state, rng, roster = self.state, self._rng, self._roster
         for remaining_count in range(TRIAL_BATCHES_PER_ROUND, 0, -1):
-            self._start_trials((OPEN_EVALUATION_COUNT - len(state.trials)) // remaining_count)
-        rows = np.sort(rng.choice(len(state.trials), EVALUATIONS_PER_ROUND, replace=False))
-        ids = state.trials.evaluation_ids[rows]
+            self._start_trials((OPEN_EVALUATION_COUNT - len(state.evaluations)) // remaining_count)
+        rows = np.sort(rng.choice(len(state.evaluations), EVALUATIONS_PER_ROUND, replace=False))
+        ids = state.evaluations.evaluation_ids[rows]
         for batch in np.array_split(ids, SCORE_BATCHES_PER_ROUND):
             self._persist_entry(ledger_entries.ScoresStored(batch, rng.random(len(batch))))
         group_indices = roster.datasets[0].group_indices
@@ -127,7 +129,7 @@ class CampaignGenerator:
             encode_bitmap(cohorts),
             version=messages.PLAN_VERSION,
         )
-        plan = add_plan_digests(plan, self._table_digest, state.trials, rows, state.catalog)
+        plan = add_plan_digests(plan, self._table_digest, state.evaluations, rows, state.catalog)
         self._log_event(records.RoundOpened(round_id))
         self._log_event(records.RoundPlanned(plan))
         member_ids = ids[cohorts[:, group_indices[AUDITED_SITE]]]

@@ -54,11 +54,13 @@ class LogGenerator:
             spec = StudySpec(name=f"study-{index}", trainer="net", search_space=SEARCH_SPACE)
             self._log_event(records.StudyCreated(spec, (0.5,) * len(spec.rung_epochs)))
         pending = np.tile(indices, trial_count)
-        while len(pending) or len(state.trials):
+        while len(pending) or len(state.evaluations):
             started, pending = np.split(pending, [TRIALS_PER_ROUND])
             if len(started):
                 codes = self._rng.random(len(started) * SETTING_COUNT)
-                self._log_event(records.TrialsStarted(state.trials.trial_limit, started, codes))
+                self._log_event(
+                    records.TrialsStarted(state.evaluations.trial_limit, started, codes)
+                )
             self._run_round()
             study = state.studies[self._rng.choice(indices)]
             recommendation = Recommendation(len(study.trials) - 1, 0.5, 0.4, 0.6)
@@ -69,7 +71,7 @@ class LogGenerator:
 
     def _run_round(self) -> None:
         state, roster, rng = self.state, self.state.roster, self._rng
-        ids, round_id = state.trials.evaluation_ids.copy(), state.highest_round_id + 1
+        ids, round_id = state.evaluations.evaluation_ids.copy(), state.highest_round_id + 1
         sites, totals = (
             encode_bitmap(roster.active_mask),
             rng.integers(2**32, size=len(ids), dtype=np.uint64),

@@ -29,7 +29,7 @@ def measure_steps(ended_study_count: int = 9990) -> None:
     run_step, milliseconds = LeaderCore.run_step, []
 
     def time_step(self: LeaderCore, now: float) -> LeaderEffects:
-        has_trials, start_time = len(self.state.trials), time.thread_time()
+        has_trials, start_time = len(self.state.evaluations), time.thread_time()
         effects = run_step(self, now)
         if has_trials:
             milliseconds.append(1000 * (time.thread_time() - start_time))

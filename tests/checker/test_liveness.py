@@ -302,7 +302,9 @@ def test_a_returned_site_that_the_leader_left_without_shares_is_reported(monkeyp
 
 
 def test_a_roster_change_is_no_excuse(monkeypatch):
-    monkeypatch.setattr(CampaignState, "select_committed", lambda self: self.trials.round_id >= 0)
+    monkeypatch.setattr(
+        CampaignState, "select_committed", lambda self: self.evaluations.round_id >= 0
+    )
     assert UNEXCUSED in find_violations(
         build_cluster(faults=(ChangeRoster(at_seconds=0.6, duration_seconds=1.0),))
     )

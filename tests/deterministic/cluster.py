@@ -103,7 +103,7 @@ class VirtualCluster(FaultInjector):
         state = leader.core.state
         return (
             state.log_index == len(self.log.payloads)
-            and not len(state.trials)
+            and not len(state.evaluations)
             and not len(state.waiting)
             and all(study.progress.state.is_terminal for study in state.studies)
         )

@@ -71,7 +71,7 @@ def check_short_cohort_aborts_the_round():
         campaign.run_until_event(records.RoundPlanned | records.RoundCommitted)
         if campaign.get_events(records.RoundCommitted):
             return False
-    campaign.now = float(campaign.leader.state.trials.deadline.min()) - 5
+    campaign.now = float(campaign.leader.state.evaluations.deadline_time.min()) - 5
     campaign.run_until_event(records.EvaluationsClosed | records.RoundCommitted)
     assert campaign.get_events(records.RoundPlanned)
     return not campaign.get_events(records.RoundCommitted)

@@ -49,7 +49,7 @@ def test_no_trial_starts_while_no_group_is_whole_and_the_missing_sites_are_named
     study, connected = state.studies[0], campaign.leader.sites.is_synchronized
     assert Serving(state).find_awaited_sites(study, connected).tolist() == [0, 4]
     campaign.loop.run_until(campaign.loop.now + 15)
-    assert len(state.trials) > 0 == len(Serving(state).find_awaited_sites(study, connected))
+    assert len(state.evaluations) > 0 == len(Serving(state).find_awaited_sites(study, connected))
 
 
 def test_slot_utilization_is_known_only_for_sites_with_a_limit():
@@ -75,5 +75,5 @@ def test_small_studies_on_single_slots_end_one_by_one():
 
 def test_every_study_gets_a_part_of_each_batch_of_offers():
     studies = [{"concurrent_trials": 2000}] * 8
-    trials = build_campaign([1] * 4, 4, 2, studies=studies).run_campaign().state.trials
+    trials = build_campaign([1] * 4, 4, 2, studies=studies).run_campaign().state.evaluations
     assert len(set(trials.study_indices[trials.opened_time == trials.opened_time.max()])) == 8

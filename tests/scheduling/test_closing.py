@@ -107,7 +107,7 @@ def test_a_partial_evaluation_with_a_safe_cohort_waits_no_longer_after_a_reconne
         [1] * 30, 8, 33, faults=[outage], dropout_probability=0.05, mid_round_dropout_fraction=0.0
     )
     state = campaign.run_campaign().state
-    assert state.trials.opened_time.min() > state.history.opened_time.max()
+    assert state.evaluations.opened_time.min() > state.history.opened_time.max()
 
 
 def test_a_small_study_beside_a_large_one_does_not_await_silent_sites_until_the_reserve():

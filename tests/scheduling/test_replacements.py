@@ -19,7 +19,7 @@ def test_a_disconnected_site_gets_no_offer_and_lengthens_no_other_queue(kind):
     result = run_campaign(
         [1] * 12, 4, 35, studies=[{"arrival_seconds": 10}], training_slots=1, **fields
     )
-    offer_counts = unpack_rows(result.state.trials.assigned, 12).sum(axis=0)
+    offer_counts = unpack_rows(result.state.evaluations.assigned, 12).sum(axis=0)
     assert offer_counts[:4].max() == 0 < offer_counts.max() <= 3
 
 
@@ -80,4 +80,4 @@ def test_a_site_that_hangs_is_replaced_before_the_deadline():
     faults = [build_fault("slow_training", 0, 5, sites=[0, 4], cost_factor=50)]
     studies = [{"concurrent_trials": 4}]
     result = run_campaign([1] * 12, 4, 160, studies=studies, training_slots=1, faults=faults)
-    assert result.state.trials.opened_time.min() > result.start_time + 5
+    assert result.state.evaluations.opened_time.min() > result.start_time + 5

@@ -10,7 +10,7 @@ def summarize_state(state):
         "head_hash": state.get_entry_hash(state.log_index).hex(),
         "roster_digest": state.roster.digest.hex(),
         "release_count": state.release_count,
-        "open_id_sum": int(state.trials.evaluation_ids.sum()),
+        "open_id_sum": int(state.evaluations.evaluation_ids.sum()),
         "cohort_member_count": sum(int(np.unpackbits(table.cohort).sum()) for table in histories),
         "studies": [
             {

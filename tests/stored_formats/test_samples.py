@@ -82,7 +82,7 @@ def test_snapshot_restores_what_the_log_gives_at_its_index(samples):
         if entry.index <= restored.log_index:
             replayed.apply_payload(entry.payload)
     assert restored.get_hash_prefixes(0) == replayed.get_hash_prefixes(0)
-    np.testing.assert_equal(restored.trials.trial_number, replayed.trials.trial_number)
+    np.testing.assert_equal(restored.evaluations.trial_number, replayed.evaluations.trial_number)
     for study, expected_study in zip(restored.studies, replayed.studies, strict=True):
         assert study.progress == expected_study.progress
         np.testing.assert_equal(study.trials.cohorts, expected_study.trials.cohorts)

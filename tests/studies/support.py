@@ -73,7 +73,7 @@ class ScriptedCampaign:
         return 0.9 - 0.5 * (np.clip(codes[:, 0], 0, 1) - 0.3) ** 2
 
     def release_evaluations(self):
-        trials, round_id = self.state.trials, self.state.highest_round_id + 1
+        trials, round_id = self.state.evaluations, self.state.highest_round_id + 1
         if not len(ids := trials.evaluation_ids.copy()):
             return
         scores = self.compute_scores(trials.codes)
@@ -88,11 +88,11 @@ class ScriptedCampaign:
     def run_steps(self, step_count, select_failing=None):
         for _ in range(step_count):
             self.open_evaluations()
-            if select_failing and len(trials := self.state.trials):
+            if select_failing and len(trials := self.state.evaluations):
                 self.fail_evaluations(trials.evaluation_ids[select_failing(trials)])
             self.release_evaluations()
 
     def run_to_end(self, select_failing=None):
         self.run_steps(500, select_failing)
         assert all(study.progress.state.is_terminal for study in self.state.studies)
-        assert len(self.state.trials) == len(self.state.waiting) == 0
+        assert len(self.state.evaluations) == len(self.state.waiting) == 0

@@ -77,7 +77,7 @@ def test_a_release_after_twenty_failures_lets_the_study_continue():
     study = campaign.create_study(total_noise=0.2, sampler="random")
     for _ in range(45):
         campaign.open_evaluations()
-        campaign.fail_evaluations(campaign.state.trials.evaluation_ids[1:].copy())
+        campaign.fail_evaluations(campaign.state.evaluations.evaluation_ids[1:].copy())
     assert study.progress.failure_streak >= 20
     campaign.run_to_end()
     assert (study.progress.end_reason, study.progress.finished_count) == (EndReason.TRIAL_COUNT, 30)

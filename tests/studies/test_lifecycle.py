@@ -17,7 +17,7 @@ ENQUEUE = EnqueueTrials("study", [{"x": 0.3125, "y": 0.5}])
 
 
 def close_evaluations(campaign, outcome):
-    if len(ids := campaign.state.trials.evaluation_ids.copy()):
+    if len(ids := campaign.state.evaluations.evaluation_ids.copy()):
         campaign.log_event(records.EvaluationsClosed(ids, outcome))
 
 

@@ -48,7 +48,7 @@ def test_a_smaller_study_confirms_after_its_last_trial():
 @pytest.mark.parametrize("includes_confirmations", [False, True])
 def test_only_abandoned_confirmations_are_repeated(includes_confirmations):
     campaign, study = start_confirmations()
-    trials = campaign.state.trials
+    trials = campaign.state.evaluations
     ids = trials.evaluation_ids[~trials.is_confirmation | includes_confirmations]
 
     campaign.log_event(records.EvaluationsClosed(ids, Outcome.ABANDONED))

@@ -114,7 +114,7 @@ def test_abandoned_repeats_are_replaced():
     campaign, study = complete_study()
     campaign.execute_command(ConfirmStudy("study", 2))
     campaign.open_evaluations()
-    ids = campaign.state.trials.evaluation_ids[:2].copy()
+    ids = campaign.state.evaluations.evaluation_ids[:2].copy()
     campaign.log_event(records.EvaluationsClosed(ids, Outcome.ABANDONED))
     campaign.run_to_end()
     assert (len(ids), study.recommendation.confirmation_count) == (2, 3)

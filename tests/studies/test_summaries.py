@@ -32,7 +32,7 @@ def test_finish_time_separates_the_overhead_from_the_time_per_epoch(overhead, ep
     start_time, end_times = campaign.now, []
     while not study.progress.state.is_terminal:
         campaign.open_evaluations()
-        trials = campaign.state.trials
+        trials = campaign.state.evaluations
         epochs = study.count_epochs(get_rungs(trials.evaluation_ids), trials.is_confirmation)
         campaign.now += float((overhead + epoch_seconds * epochs).sum())
         campaign.release_evaluations()

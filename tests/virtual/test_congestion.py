@@ -35,7 +35,7 @@ def test_the_leader_stops_offering_while_no_site_answers():
     cut = DisconnectSites(at_seconds=0.3)
     cluster = build_cluster(create_study(20_000), faults=(cut,), time_limit_seconds=8.0)
     cluster.run_campaign()
-    assert 0 < len(cluster.find_leader().core.state.trials) <= 2000
+    assert 0 < len(cluster.find_leader().core.state.evaluations) <= 2000
 
 
 def test_a_new_leader_continues_at_the_release_rate_of_the_last_one():

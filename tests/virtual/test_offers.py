@@ -28,15 +28,17 @@ def test_an_offer_without_k_sites_gets_no_deadline_and_is_abandoned_after_the_le
     cut = DisconnectSites(at_seconds=1, duration_seconds=60, sites=(0, 2))
     cluster = build_cluster(create_study(2), faults=(cut,), **SINGLE_SLOTS)
     history = run_without_failures(cluster).state.history
-    [closed_seconds] = history.closed_time[np.isinf(history.deadline)] - START_TIME
+    [closed_seconds] = history.closed_time[np.isinf(history.deadline_time)] - START_TIME
     assert 1 + DEADLINE_SECONDS < closed_seconds < 8 + DEADLINE_SECONDS
 
 
 def test_a_deadline_starts_once_the_responding_sites_have_started():
     cut = DisconnectSites(at_seconds=1, sites=(0, 1))
     cluster = build_cluster(create_study(2), faults=(cut,), **SINGLE_SLOTS)
-    first_deadline, second_deadline = run_without_failures(cluster).state.history.deadline[:2]
-    assert second_deadline - first_deadline == pytest.approx(8, abs=0.5)
+    first_deadline_time, second_deadline_time = run_without_failures(
+        cluster
+    ).state.history.deadline_time[:2]
+    assert second_deadline_time - first_deadline_time == pytest.approx(8, abs=0.5)
 
 
 @pytest.mark.parametrize("slow_site_count", [2, 4])
@@ -50,24 +52,24 @@ def test_trainings_that_outlast_their_deadlines_in_a_slot_end_the_study(slow_sit
 def test_no_more_evaluations_open_than_a_site_accepts(monkeypatch):
     monkeypatch.setattr(admission, "MAX_OPEN_EVALUATIONS", 30)
     cluster = build_cluster(create_study(50), training_seconds=(9.0,) * 4, time_limit_seconds=3.0)
-    assert len(run_until_time_limit(cluster).trials) == 30
+    assert len(run_until_time_limit(cluster).evaluations) == 30
 
 
 def run_large_study(seconds, **fields):
     """Return the open evaluations after `seconds`, before any training has finished."""
     fields |= {"training_seconds": (15.0,) * 4, "time_limit_seconds": seconds}
-    return run_until_time_limit(build_cluster(create_study(30_000), **fields)).trials
+    return run_until_time_limit(build_cluster(create_study(30_000), **fields)).evaluations
 
 
 def test_few_deadlines_start_before_the_sites_have_shown_how_many_they_can_release():
     trials = run_large_study(7.0, latency=0.3)
-    assert 1000 < np.isfinite(trials.deadline).sum() <= 3000 < len(trials) < 12_000
+    assert 1000 < np.isfinite(trials.deadline_time).sum() <= 3000 < len(trials) < 12_000
     assert np.histogram(trials.opened_time - START_TIME, range(8))[0].max() < 4500
 
 
 def test_slow_links_get_no_more_evaluations_than_a_closing_window_can_release():
     trials = run_large_study(10.0, latency=0.3, megabits_per_second=0.03)
-    assert 0 < np.isfinite(trials.deadline).sum() <= len(trials) <= 2000
+    assert 0 < np.isfinite(trials.deadline_time).sum() <= len(trials) <= 2000
 
 
 def test_offers_continue_when_the_round_trip_itself_grows():
@@ -133,7 +135,7 @@ def test_a_site_that_declares_an_invalid_budget_never_joins(fields):
 def test_the_window_grows_although_few_offers_are_in_flight_on_a_short_round_trip():
     study = create_study(9000, deadline_base_seconds=15.0, deadline_cost_factor=12.0)
     cluster = build_cluster(study, training_seconds=(5.0,) * 4, time_limit_seconds=5.0)
-    assert len(run_until_time_limit(cluster).trials) == 9000
+    assert len(run_until_time_limit(cluster).evaluations) == 9000
 
 
 def test_trainings_that_were_reported_lost_can_still_release_an_evaluation_with_a_decline():
@@ -142,7 +144,7 @@ def test_trainings_that_were_reported_lost_can_still_release_an_evaluation_with_
 
     def report_loss_and_failure():
         core = cluster.find_leader().core
-        ids = core.state.trials.evaluation_ids
+        ids = core.state.evaluations.evaluation_ids
         core.scheduler.progress.add_report(0, ids, LOST)
         failure = messages.Decline(ids, messages.DeclineReason.TRAINER_FAILURE)
         core.handle_message(1, failure, cluster.loop.now)
@@ -156,9 +158,9 @@ def test_distant_deadlines_start_with_their_offers():
     cluster = build_cluster(
         study, training_seconds=(60.0,) * 4, latency=0.3, time_limit_seconds=9.0
     )
-    trials = run_until_time_limit(cluster).trials
+    trials = run_until_time_limit(cluster).evaluations
     window = cluster.find_leader().core.scheduler.admission.window
-    assert np.isfinite(trials.deadline).all()
+    assert np.isfinite(trials.deadline_time).all()
     assert window.count_free_deadlines(cluster.loop.now)[1] > 30_000
 
 

@@ -135,9 +135,9 @@ def test_only_a_site_with_a_queue_gets_the_order_of_the_offers(slot_count, expec
     cluster, state = build_cluster(fields, training_slots=(0,) * 4), CampaignState()
     run_without_failures(cluster)
     payloads = iter(cluster.log.payloads)
-    while len(state.trials) < 2:
+    while len(state.evaluations) < 2:
         state.apply_payload(next(payloads))
-    state.trials.opened_time[:], state.trials.assigned[:] = [2, 1], 15
+    state.evaluations.opened_time[:], state.evaluations.assigned[:] = [2, 1], 15
     profile = replace(state.profiles[0], training_slots=slot_count)
     hello = messages.Hello(1, state.sessions[0], profile, 0, 1, 0, 0)
     (assignment,) = SyncBuilder(state).build_sync(0, hello).update.assignments

@@ -115,8 +115,8 @@ class RunningChange:
     def _restart_replicas(self):
         cluster, revoked_site = self.cluster, self._revoked_site
         state = cluster.find_leader().core.state
-        self.open_ids = state.trials.evaluation_ids.copy()
-        self.planned_ids = self.open_ids[state.trials.round_id > 0]
+        self.open_ids = state.evaluations.evaluation_ids.copy()
+        self.planned_ids = self.open_ids[state.evaluations.round_id > 0]
         self.committed_ids = self.open_ids[state.select_committed()]
         cluster.roster = cluster.rosters[2] = change_roster(
             cluster.roster,
@@ -188,7 +188,9 @@ def test_a_committed_round_that_cannot_finish_gets_no_second_total(is_restore):
 
 
 def test_the_audit_and_the_checker_report_a_total_under_each_roster(monkeypatch):
-    monkeypatch.setattr(CampaignState, "select_committed", lambda self: self.trials.round_id < 0)
+    monkeypatch.setattr(
+        CampaignState, "select_committed", lambda self: self.evaluations.round_id < 0
+    )
     target = "blindtune.coordinator.leader.roster_adoption._shows_lost_entry"
     monkeypatch.setattr(target, lambda state, hello: False)
     cluster = RunningChange(messages.SealedShares, 0.0).cluster

@@ -47,7 +47,7 @@ def drop_checkpoint_spending(monkeypatch):
 
 def drop_snapshot_charges(monkeypatch):
     def capture_snapshot(state):
-        return snapshot.capture_snapshot(state) | {"open/charged": 0 * state.trials["charged"]}
+        return snapshot.capture_snapshot(state) | {"open/charged": 0 * state.evaluations["charged"]}
 
     monkeypatch.setattr(replica, "capture_snapshot", capture_snapshot)
 

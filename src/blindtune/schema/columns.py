@@ -18,12 +18,13 @@ class _Table(Protocol):
 class Column(Generic[Element]):
     """Declares a column as a class attribute. Reading the attribute returns a view of it."""
 
-    def __init__(self, dtype: type[Element], default: float = 0) -> None:
+    def __init__(self, dtype: type[Element], default: float = 0, stored_name: str = "") -> None:
         self.dtype = dtype
         self.default = default
+        self.name = stored_name
 
     def __set_name__(self, owner: type, name: str) -> None:
-        self.name = name
+        self.name = self.name or name
 
     def __get__(self, table: _Table, owner: type) -> NDArray[Element]:
         return table[self.name]

@@ -31,7 +31,7 @@ def build_status(replica: ReplicaInterface, state: CampaignState) -> api.Replica
         slot_utilization=float(utilization.mean()) if len(utilization) else None,
         study_count=len(state.studies),
         unfinished_study_count=sum(study.progress.ended_time is None for study in state.studies),
-        open_evaluation_count=len(state.trials),
+        open_evaluation_count=len(state.evaluations),
         waiting_trial_count=len(state.waiting),
         closed_evaluation_count=state.count_closed_evaluations(),
         release_count=state.release_count,

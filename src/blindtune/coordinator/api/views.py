@@ -84,12 +84,12 @@ def capture_evaluations(state: CampaignState, study: Study) -> Callable[[], Eval
     outcomes = trials.outcomes.copy()
     means = trials.means.copy()
     noise_sds = trials.noise_sds.copy()
-    open_rows = np.flatnonzero(state.trials.study_indices == study.index)
+    open_rows = np.flatnonzero(state.evaluations.study_indices == study.index)
     open_columns = {
-        "evaluation_id": state.trials.evaluation_ids[open_rows],
-        "trial_number": state.trials.trial_number[open_rows],
-        "opened_time": state.trials.opened_time[open_rows],
-        "deadline": state.trials.deadline[open_rows],
+        "evaluation_id": state.evaluations.evaluation_ids[open_rows],
+        "trial_number": state.evaluations.trial_number[open_rows],
+        "opened_time": state.evaluations.opened_time[open_rows],
+        "deadline": state.evaluations.deadline_time[open_rows],
         "closed_time": np.full(len(open_rows), np.nan),
         "effective_size": np.full(len(open_rows), np.nan),
         "is_fallback": np.zeros(len(open_rows), np.bool_),

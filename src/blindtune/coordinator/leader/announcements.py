@@ -37,17 +37,17 @@ def _list_assignments(state: CampaignState, rows: IntArray, has_queues: bool) ->
 
     Only a site's queue needs that order, and the order of ids compresses better.
     """
-    trials = state.trials
+    evaluations = state.evaluations
     if has_queues:
-        rows = rows[np.argsort(trials.opened_time[rows], kind="stable")]
-    bitmaps = trials.assigned[rows]
-    deadline_times = np.where(has_queues, trials.deadline[rows], np.inf)
+        rows = rows[np.argsort(evaluations.opened_time[rows], kind="stable")]
+    bitmaps = evaluations.assigned[rows]
+    deadline_times = np.where(has_queues, evaluations.deadline_time[rows], np.inf)
     keys = np.hstack([deadline_times[:, None].view(np.uint8), bitmaps])
     keys = keys.view(f"V{keys.shape[1]}").ravel()
     _, first_positions, batches = np.unique(keys, return_index=True, return_inverse=True)
     return [
         Assignment(
-            evaluation_ids=trials.evaluation_ids[rows[positions]],
+            evaluation_ids=evaluations.evaluation_ids[rows[positions]],
             sites=bitmaps[positions[0]].tobytes(),
             deadline_time=float(deadline_times[positions[0]]),
         )
@@ -58,7 +58,7 @@ def _list_assignments(state: CampaignState, rows: IntArray, has_queues: bool) ->
 def _announce_trials(state: CampaignState, trial_limit: int) -> Update:
     """Return an update that opens the unfinished trials from the id `trial_limit` on."""
     new, setting_counts = EvaluationTable(), state.catalog.setting_counts
-    for table in (state.trials, state.waiting):
+    for table in (state.evaluations, state.waiting):
         rows = np.arange(
             table.evaluation_ids.searchsorted(trial_limit * MAX_RUNG_COUNT), len(table)
         )
@@ -72,7 +72,7 @@ def _announce_trials(state: CampaignState, trial_limit: int) -> Update:
         )
     return Update(
         position=state.get_position(),
-        trial_limit=state.trials.trial_limit,
+        trial_limit=state.evaluations.trial_limit,
         studies=[],
         closed_ids=NO_IDS,
         outcomes=NO_BYTES,
@@ -94,7 +94,7 @@ def build_update(
     """
     changed_ids, changes, assigned_ids = [NO_IDS], [NO_BYTES], [NO_IDS]
     ended_round_ids: list[int] = []
-    study_count, trial_limit, has_changes = len(state.studies), state.trials.trial_limit, False
+    study_count, trial_limit, has_changes = len(state.studies), state.evaluations.trial_limit, False
     for event in events:
         match event:
             case records.RoundReleased() | records.TrialsDecided():
@@ -120,17 +120,21 @@ def build_update(
         has_changes = True
     if not has_changes:
         return None
-    trials, ids, outcomes = state.trials, np.concatenate(changed_ids), np.concatenate(changes)
+    evaluations, ids, outcomes = (
+        state.evaluations,
+        np.concatenate(changed_ids),
+        np.concatenate(changes),
+    )
     is_waiting = outcomes == Outcome.WAITING.value
-    promoted_rows = trials.find_open_rows(np.sort(ids[outcomes == Outcome.PROMOTED.value]) + 1)
-    assigned_rows = trials.find_open_rows(np.unique(np.concatenate(assigned_ids)))
+    promoted_rows = evaluations.find_open_rows(np.sort(ids[outcomes == Outcome.PROMOTED.value]) + 1)
+    assigned_rows = evaluations.find_open_rows(np.unique(np.concatenate(assigned_ids)))
     update = _announce_trials(state, trial_limit)
     return replace(
         update,
         studies=state.catalog.terms[study_count:],
         closed_ids=ids[~is_waiting],
         outcomes=outcomes[~is_waiting],
-        opened_ids=np.concatenate([trials.evaluation_ids[promoted_rows], update.opened_ids]),
+        opened_ids=np.concatenate([evaluations.evaluation_ids[promoted_rows], update.opened_ids]),
         ended_round_ids=ended_round_ids,
         hash_prefixes=state.get_hash_prefixes(announced_index),
         waiting_ids=state.waiting.evaluation_ids[state.waiting.find_open_rows(ids[is_waiting])],
@@ -144,21 +148,21 @@ class SyncBuilder:
 
     def __init__(self, state: CampaignState) -> None:
         self._state = state
-        trials, terms = state.trials, state.catalog.terms
-        open_ids = np.r_[trials.evaluation_ids, state.waiting.evaluation_ids]
+        evaluations, terms = state.evaluations, state.catalog.terms
+        open_ids = np.r_[evaluations.evaluation_ids, state.waiting.evaluation_ids]
         self._opened_ids, order = np.unique(open_ids, return_index=True)
-        self._trial_numbers = np.r_[trials.trial_number, state.waiting.trial_number][order]
+        self._trial_numbers = np.r_[evaluations.trial_number, state.waiting.trial_number][order]
         self._waiting_ids = state.waiting.evaluation_ids.copy()
         self._has_queues = _has_queues(state)
         self._list_assignments = functools.cache(
-            functools.partial(_list_assignments, state, np.arange(len(trials)))
+            functools.partial(_list_assignments, state, np.arange(len(evaluations)))
         )
-        self._locked_ids = trials.evaluation_ids[state.select_committed()]
+        self._locked_ids = evaluations.evaluation_ids[state.select_committed()]
         # A site that replaced its key has an earlier roster entry with the same name.
         self._indices_by_name: dict[str, list[int]] = {}
         for index, site in enumerate(state.roster.sites):
             self._indices_by_name.setdefault(site.name, []).append(index)
-        self._planned_rows = np.flatnonzero(trials.plan_index)
+        self._planned_rows = np.flatnonzero(evaluations.plan_index)
         self._count_term_bytes = functools.cache(lambda index: len(encode_struct(terms[index])))
         self._read_history = functools.cache(state.read_history)
         self._get_hash_prefixes = functools.cache(state.get_hash_prefixes)
@@ -175,7 +179,7 @@ class SyncBuilder:
 
     def _iterate_charges(self, site_name: str, known_index: int) -> Iterator[tuple[AnyArray, ...]]:
         """Yield the ids, studies and kinds of what plans above `known_index` charged to a site."""
-        state, trials = self._state, self._state.trials
+        state, evaluations = self._state, self._state.evaluations
         indices = self._indices_by_name[site_name]
 
         def find_rows(table: History | EvaluationTable, rows: IntArray) -> IntArray:
@@ -200,12 +204,16 @@ class SyncBuilder:
                 history.study_index[rows],
                 history.is_confirmation[rows],
             )
-        rows = find_rows(trials, self._planned_rows)
-        yield trials.evaluation_ids[rows], trials.study_indices[rows], trials.is_confirmation[rows]
+        rows = find_rows(evaluations, self._planned_rows)
+        yield (
+            evaluations.evaluation_ids[rows],
+            evaluations.study_indices[rows],
+            evaluations.is_confirmation[rows],
+        )
 
     def build_sync(self, site_index: int, hello: Hello) -> Sync:
         """Return the unfinished trials, and the charges and locks that the ledger may lack."""
-        state, trials = self._state, self._state.trials
+        state, evaluations = self._state, self._state.evaluations
         # After a restore from a backup, the ledger's index can refer to entries not in this log.
         newer_rosters = [
             index
@@ -237,6 +245,6 @@ class SyncBuilder:
             charged_study_indices=study_indices,
             locked_ids=self._locked_ids,
             active_round_ids=list(state.rounds),
-            exposure=state.exposure.create_statement(site_index, state.roster, trials),
+            exposure=state.exposure.create_statement(site_index, state.roster, evaluations),
             failure_rho=dict(state.exposure.failure_rho.get(site_name, {})),
         )

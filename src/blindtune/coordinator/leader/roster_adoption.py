@@ -34,7 +34,7 @@ class RosterAdoption:
 
     def abandon_overdue_evaluations(self, now: float) -> None:
         """Committed evaluations keep their deadlines. The others will be offered again."""
-        is_overdue = self._state.select_committed() & (self._state.trials.deadline <= now)
+        is_overdue = self._state.select_committed() & (self._state.evaluations.deadline_time <= now)
         _abandon_evaluations(self._state, self._outbox, is_overdue, now)
 
     def try_adoption(self, now: float) -> bool:
@@ -61,13 +61,13 @@ class RosterAdoption:
 def _abandon_evaluations(
     state: CampaignState, outbox: Outbox, is_abandoned: BoolArray, now: float
 ) -> None:
-    if len(ids := state.trials.evaluation_ids[is_abandoned]):
+    if len(ids := state.evaluations.evaluation_ids[is_abandoned]):
         outbox.log_event(records.EvaluationsClosed(ids, Outcome.ABANDONED), now)
 
 
 def _shows_lost_entry(state: CampaignState, hello: Hello) -> bool:
     locked_ids = convert_evaluation_ids(hello.locked_ids, state.roster.version)
-    lacks_commit = len(state.trials.find_open_rows(locked_ids)) > 0
+    lacks_commit = len(state.evaluations.find_open_rows(locked_ids)) > 0
     return lacks_commit or hello.entry_hash != state.get_entry_hash(hello.log_index)
 
 
@@ -82,5 +82,5 @@ def end_restored_trials(
     if not any(_shows_lost_entry(state, hello) for hello in hellos):
         return False
     prune_trials(outbox, state.waiting.evaluation_ids[state.waiting.is_renumbered], now)
-    _abandon_evaluations(state, outbox, state.trials.is_renumbered, now)
+    _abandon_evaluations(state, outbox, state.evaluations.is_renumbered, now)
     return True

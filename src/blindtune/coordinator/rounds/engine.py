@@ -114,11 +114,16 @@ class RoundEngine:
         self._fail_rounds((round_ for round_ in pool if round_.data.round_id < plan.round_id), now)
         prepared = self._rounds[plan.round_id]
         data, state = prepared.data, self._state
-        rows, digest = state.trials.find_rows(plan.evaluation_ids), data.preparation.table_digest
-        data.plan = add_plan_digests(plan, digest, state.trials, rows, state.catalog)
+        rows, digest = (
+            state.evaluations.find_rows(plan.evaluation_ids),
+            data.preparation.table_digest,
+        )
+        data.plan = add_plan_digests(plan, digest, state.evaluations, rows, state.catalog)
         self._outbox.log_event(records.RoundPlanned(data.plan), now)
         data.max_lag = max_lag
-        data.commit_time = state.trials.deadline[rows].min() - self._sites.barriers.hard_timeout
+        data.commit_time = (
+            state.evaluations.deadline_time[rows].min() - self._sites.barriers.hard_timeout
+        )
         prepared.apply_event(RoundEvent.COMPLETED, now)
         self._pool_policy.record_plan(now)
 
@@ -191,7 +196,7 @@ class RoundEngine:
     def abort_closed_rounds(self, now: float) -> None:
         """After evaluations closed without a release, end the rounds that must not release."""
         for planned in self._list_rounds(Phase.SUBMISSION, *COMMITTED_PHASES):
-            is_closed = self._state.trials.find_rows(planned.data.plan.evaluation_ids) < 0
+            is_closed = self._state.evaluations.find_rows(planned.data.plan.evaluation_ids) < 0
             if planned.phase is Phase.SUBMISSION and is_closed.any():
                 planned.apply_event(RoundEvent.FAILED, now)
             elif is_closed.all():

@@ -160,7 +160,7 @@ class MaskRemovalPhase(PhaseHandler):
         context, data = self._context, self._data
         if data.totals is None:
             return None
-        is_open = context.state.trials.find_rows(data.plan.evaluation_ids) >= 0
+        is_open = context.state.evaluations.find_rows(data.plan.evaluation_ids) >= 0
         ids = data.plan.evaluation_ids[is_open]
         totals = data.totals[data.plan.select_values(is_open)]
         outcomes = context.state.get_release_outcomes(ids)

@@ -84,13 +84,14 @@ def capture_snapshot(state: CampaignState) -> dict[str, AnyArray]:
         format_version=3,
         study_headers=[(study.definition, study.progress) for study in state.studies],
         archived_studies={study.index: study.archived for study in state.studies if study.archived},
-        trial_limit=state.trials.trial_limit,
+        trial_limit=state.evaluations.trial_limit,
         **{name: getattr(state, name) for name in _STATE_FIELDS},
     )
     arrays: dict[str, AnyArray] = {"header": np.frombuffer(encode_struct(header), np.uint8)}
-    for prefix, table in (("open", state.trials), ("waiting", state.waiting)):
+    for prefix, table in (("open", state.evaluations), ("waiting", state.waiting)):
         for name in (*_TRIAL_FIELDS, *(column.name for column in list_columns(EvaluationTable))):
-            arrays[f"{prefix}/{name}"] = getattr(table, name).copy()
+            array = getattr(table, name) if name in _TRIAL_FIELDS else table[name]
+            arrays[f"{prefix}/{name}"] = array.copy()
     for prefix, history in (("history", state.history), ("former_charges", state.former_charges)):
         arrays |= {f"{prefix}/{name}": array for name, array in history.get_columns().items()}
     for study in state.studies:
@@ -158,8 +159,8 @@ def restore_snapshot(arrays: dict[str, AnyArray], archive: Archive | None = None
         state.add_study(study)
     _restore_table(state.history, "history", arrays)
     _restore_table(state.former_charges, "former_charges", arrays)
-    _restore_evaluations(state.trials, "open", arrays)
-    state.trials.trial_limit = header.trial_limit
+    _restore_evaluations(state.evaluations, "open", arrays)
+    state.evaluations.trial_limit = header.trial_limit
     if header.format_version < 3:
         derive_trial_numbers(state)
     if header.format_version == 1:

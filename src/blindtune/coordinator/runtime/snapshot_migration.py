@@ -43,7 +43,7 @@ def complete_version_1_state(state: CampaignState, header: bytes) -> None:
         study.trials.cohorts[history.trial_number[rows], get_rungs(ids)] = history.cohort[rows]
         for rung in get_rungs(ids[history.plan_index[rows] == 0]).tolist():
             study.progress.charged_counts[rung] -= rung > 0
-    for study_index, rows in group_indices_by_value(state.trials.study_indices):
-        trial_ids = get_trial_ids(state.trials.evaluation_ids[rows])
+    for study_index, rows in group_indices_by_value(state.evaluations.study_indices):
+        trial_ids = get_trial_ids(state.evaluations.evaluation_ids[rows])
         numbers = state.studies[study_index].trials.trial_id.searchsorted(trial_ids)
-        state.trials.trial_number[rows] = numbers
+        state.evaluations.trial_number[rows] = numbers

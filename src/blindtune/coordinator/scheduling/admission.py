@@ -66,13 +66,17 @@ class Admission:
 
     def offer_steps(self, lacks_round: bool, now: float) -> int:
         """Offer what the window and the queues admit, and return the count."""
-        context, state, trials = self._context, self._context.state, self._context.state.trials
+        context, state, evaluations = (
+            self._context,
+            self._context.state,
+            self._context.state.evaluations,
+        )
         assigner = Assigner(context, self._progress, self._slots)
         assigner.replace_lost_sites(now)
         limit = self.window.count_free_offers(now)
         seconds = context.round_interval * (_STARVED_RATE_FRACTION if lacks_round else 1)
         limit = min(limit, math.ceil(self.window.count_paced(seconds)))
-        limit = min(limit, MAX_OPEN_EVALUATIONS - len(trials) - len(state.waiting))
+        limit = min(limit, MAX_OPEN_EVALUATIONS - len(evaluations) - len(state.waiting))
         studies = self._collect_steps(assigner, now)
         _prefer_ending_study(studies, self._get_median_slot_count())
         offer_count = self._admit_steps(assigner, studies, limit)
@@ -147,8 +151,10 @@ class Admission:
 
     def count_demands(self, now: float) -> dict[StudyDriver, int]:
         """Return each study's share of the steps that can open soon. More would go stale."""
-        roster, trials = self._context.state.roster, self._context.state.trials
-        planned = np.unique(trials.study_indices[trials.round_id != 0], return_counts=True)
+        roster, evaluations = self._context.state.roster, self._context.state.evaluations
+        planned = np.unique(
+            evaluations.study_indices[evaluations.round_id != 0], return_counts=True
+        )
         planned_counts = dict(zip(planned[0].tolist(), planned[1].tolist(), strict=True))
         demands = {
             driver: driver.count_demand(planned_counts.get(driver.study.index, 0))

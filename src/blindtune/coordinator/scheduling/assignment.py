@@ -29,7 +29,7 @@ class Assigner:
         self.has_queues = bool(self._has_limit.any())
         if self.has_queues:
             rows = np.flatnonzero(
-                (context.state.trials.assigned & pack_rows(self._has_limit)).any(1)
+                (context.state.evaluations.assigned & pack_rows(self._has_limit)).any(1)
             )
             statuses = progress.get_statuses(rows)
             is_pending = progress.select_pending(rows, statuses)
@@ -101,20 +101,28 @@ class Assigner:
 
     def replace_lost_sites(self, now: float) -> None:
         """Restore the margin of the evaluations that have lost sites."""
-        context, progress, trials = self._context, self._progress, self._context.state.trials
-        is_partial = (trials.assigned != pack_rows(context.state.roster.active_mask)).any(axis=1)
-        all_rows = np.flatnonzero((trials.round_id == 0) & is_partial)
+        context, progress, evaluations = (
+            self._context,
+            self._progress,
+            self._context.state.evaluations,
+        )
+        is_partial = (evaluations.assigned != pack_rows(context.state.roster.active_mask)).any(
+            axis=1
+        )
+        all_rows = np.flatnonzero((evaluations.round_id == 0) & is_partial)
         for groups, rows in context.split_by_dataset(all_rows):
-            rows = rows[(trials.assigned[rows] != pack_rows(groups.dataset.active_mask)).any(1)]
+            rows = rows[
+                (evaluations.assigned[rows] != pack_rows(groups.dataset.active_mask)).any(1)
+            ]
             if not self.has_queues:  # The previous leader logged an offer without its assignment.
                 sites = groups.dataset.active_mask
-                self.assign_sites(trials.evaluation_ids[rows], sites)
+                self.assign_sites(evaluations.evaluation_ids[rows], sites)
                 continue
             statuses = progress.get_statuses(rows)
             ready = (statuses & READY > 0) & context.sites.is_expected
             pending = progress.select_pending(rows, statuses) & context.sites.is_responding
             # A training that has taken half of the deadline may not finish within it.
-            is_late = now > trials.deadline[rows] - progress.deadline_seconds[rows] / 2
+            is_late = now > evaluations.deadline_time[rows] - progress.deadline_seconds[rows] / 2
             viable = ready | (pending & ~is_late[:, None])
             is_short = groups.count_whole(viable) < groups.minimum_size
             is_short |= viable.sum(axis=1) < groups.assignment_size
@@ -123,10 +131,10 @@ class Assigner:
                 self._replace_sites(groups, rows[index : index + 1], viable[index])
 
     def _replace_sites(self, groups: Groups, row: IntArray, viable: BoolArray) -> None:
-        context, trials = self._context, self._context.state.trials
-        assigned = context.unpack_sites(trials.assigned[row])[0]
+        context, evaluations = self._context, self._context.state.evaluations
+        assigned = context.unpack_sites(evaluations.assigned[row])[0]
         status = self._progress.get_statuses(row)[0]
-        eligible = self.select_eligible(context.state.studies[trials.study_indices[row[0]]])
+        eligible = self.select_eligible(context.state.studies[evaluations.study_indices[row[0]]])
         work = self._slots.compute_row_work(row)
         times = np.where(viable, 0, self._predict_finish_times(work[0], eligible & ~assigned))
         added = groups.select_earliest(times) & ~assigned
@@ -138,7 +146,7 @@ class Assigner:
         if not has_cohort or remaining.sum() < groups.assignment_size:
             kept = added | assigned
         if (kept != assigned).any():
-            self.assign_sites(trials.evaluation_ids[row], kept)
+            self.assign_sites(evaluations.evaluation_ids[row], kept)
             self.add_load(added, work)
 
     def assign_sites(self, evaluation_ids: IntArray, sites: BoolArray) -> None:

@@ -29,31 +29,37 @@ class ClosingRule:
     def select_closing(self, rows: IntArray, now: float) -> BoolArray:
         """Return which evaluations are in their closing window."""
         seconds = np.minimum(self._progress.base_seconds[rows], self._context.closing_seconds)
-        return np.asarray(now >= self._context.state.trials.deadline[rows] - seconds)
+        return np.asarray(now >= self._context.state.evaluations.deadline_time[rows] - seconds)
 
     def select_due(
         self, groups: Groups, rows: IntArray, usable: BoolArray, now: float
     ) -> BoolArray:
         """Return which evaluations should be planned now, with the `usable` sites."""
-        context, progress, trials = self._context, self._progress, self._context.state.trials
+        context, progress, evaluations = (
+            self._context,
+            self._progress,
+            self._context.state.evaluations,
+        )
         members = groups.dataset.active_mask & context.sites.is_expected
-        assigned_counts = np.bitwise_count(trials.assigned[rows] & pack_rows(members)).sum(1, int)
+        assigned_counts = np.bitwise_count(evaluations.assigned[rows] & pack_rows(members)).sum(
+            1, int
+        )
         serving_counts = assigned_counts - progress.lost_count[rows]
         has_majority = 3 * progress.ready_count[rows] >= 2 * serving_counts
         ready_times = progress.ready_time[rows]
-        ages = ready_times - (trials.deadline[rows] - progress.deadline_seconds[rows])
+        ages = ready_times - (evaluations.deadline_time[rows] - progress.deadline_seconds[rows])
         fraction = min(_MAX_STRAGGLER_FRACTION, _STRAGGLER_VALUE / groups.dataset.active_count)
         timeouts = context.sites.barriers.base_round_trip / 2 + fraction * ages
         skips_stragglers = has_majority & (now >= ready_times + timeouts)
         # Where slots are short, only groups that keep up are assigned, and all of them are awaited.
-        skips_stragglers &= ~trials.is_complete[rows] & (assigned_counts == members.sum())
+        skips_stragglers &= ~evaluations.is_complete[rows] & (assigned_counts == members.sum())
         # By the counts alone, most evaluations still await a group that has lost no member.
         absent_count = groups.dataset.active_count - (members & (self.exempt_times < now)).sum()
         unawaited_counts = groups.largest_size * (progress.lost_count[rows] + absent_count)
         unawaited_counts += members.sum() * (assigned_counts < members.sum())
         may_be_due = serving_counts - progress.ready_count[rows] <= unawaited_counts
         is_due = self.select_closing(rows, now)
-        self._exempt_pending_sites(rows[is_due & trials.is_complete[rows]], now)
+        self._exempt_pending_sites(rows[is_due & evaluations.is_complete[rows]], now)
         indices = np.flatnonzero(~is_due & (may_be_due | skips_stragglers))
         is_due[indices] = self._select_finished(
             groups, rows[indices], usable, skips_stragglers[indices], now
@@ -78,7 +84,7 @@ class ClosingRule:
         context, size = self._context, groups.minimum_size
         statuses = self._progress.get_statuses(rows)
         is_ready, pending = statuses & READY > 0, self._progress.select_pending(rows, statuses)
-        is_confirmation = context.state.trials.is_confirmation[rows]
+        is_confirmation = context.state.evaluations.is_confirmation[rows]
         pending[~is_confirmation] &= self.exempt_times < now
         ready, expected = is_ready & usable, (is_ready | pending) & context.sites.is_expected
         whole_counts, expected_counts = groups.count_whole(ready), groups.count_whole(expected)

@@ -58,10 +58,14 @@ def choose_cohorts(
     now: float,
 ) -> DueCohorts:
     """Whole groups come first. A site is doubtful if its link is slow, or it missed an attempt."""
-    trials, size, is_prompt = context.state.trials, groups.minimum_size, context.sites.is_prompt
+    evaluations, size, is_prompt = (
+        context.state.evaluations,
+        groups.minimum_size,
+        context.sites.is_prompt,
+    )
     dropout_probability = context.engine.dropout_probability
     slack, safe_size, first_size = groups.compute_margins(int(usable.sum()), dropout_probability)
-    remaining, plan_counts = trials.deadline[rows] - now, trials.plan_count[rows]
+    remaining, plan_counts = evaluations.deadline_time[rows] - now, evaluations.plan_count[rows]
     is_urgent = is_closing | (plan_counts >= RETRY_COUNT)
     retry_seconds = _RETRY_SECONDS + _RETRY_ROUND_TRIPS * context.sites.barriers.base_round_trip
     is_last_attempt = (remaining < retry_seconds) | (plan_counts > RETRY_COUNT)
@@ -72,7 +76,7 @@ def choose_cohorts(
     sites &= can_split | groups.select_whole(sites)
     reliable = sites & is_prompt & (statuses & MISSED == 0)
     reliable_counts, reliable_whole_counts = reliable.sum(axis=1), groups.count_whole(reliable)
-    omits_doubtful = (reliable_whole_counts >= safe_size) & ~trials.is_complete[rows]
+    omits_doubtful = (reliable_whole_counts >= safe_size) & ~evaluations.is_complete[rows]
     needs_split = groups.count_whole(sites) < size
     omits_doubtful |= (reliable_counts >= safe_size) & (is_urgent | needs_split)
     sites[omits_doubtful] = reliable[omits_doubtful]

@@ -48,7 +48,7 @@ class SchedulerContext:
 
     def split_by_dataset(self, rows: IntArray) -> list[tuple[Groups, IntArray]]:
         """Return each dataset of the open evaluations in `rows`, with its rows."""
-        datasets = self.state.catalog.group_by_dataset(self.state.trials.study_indices[rows])
+        datasets = self.state.catalog.group_by_dataset(self.state.evaluations.study_indices[rows])
         return [(self.serving.groups[name], rows[indices]) for name, indices in datasets]
 
     def unpack_sites(self, bitmaps: UInt8Array) -> BoolArray:

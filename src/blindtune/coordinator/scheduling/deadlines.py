@@ -12,8 +12,8 @@ def start_deadlines(
     context: SchedulerContext, progress: Progress, has_queue: BoolArray, limit: int, now: float
 ) -> None:
     """Start the deadlines of up to `limit` offers that wait in no queue, or have K results."""
-    trials, size = context.state.trials, context.state.roster.minimum_cohort_size
-    if not len(rows := np.flatnonzero(np.isinf(trials.deadline))):
+    evaluations, size = context.state.evaluations, context.state.roster.minimum_cohort_size
+    if not len(rows := np.flatnonzero(np.isinf(evaluations.deadline_time))):
         return
     statuses, is_expected = progress.get_statuses(rows), context.sites.is_expected
     pending = progress.select_pending(rows, statuses) & is_expected
@@ -21,18 +21,18 @@ def start_deadlines(
     is_served = serving.sum(axis=1) >= size
     unserved_times = np.minimum(progress.unserved_time[rows], now)
     # Sites install a new roster at their own pace, so an offer from the last one waits for K sites.
-    awaits_sites = trials.is_renumbered[rows] & (context.sites.is_synchronized.sum() < size)
+    awaits_sites = evaluations.is_renumbered[rows] & (context.sites.is_synchronized.sum() < size)
     progress.unserved_time[rows] = np.where(is_served | awaits_sites, np.inf, unserved_times)
     is_queued = (pending & has_queue & (statuses & STARTED == 0)).any(axis=1)
     is_started = is_served & (~is_queued | (progress.ready_count[rows] >= size))
     rows = rows[is_started]
-    if len(rows := np.sort(rows[np.argsort(trials.opened_time[rows], kind="stable")[:limit]])):
-        event = records.DeadlinesStarted(trials.evaluation_ids[rows])
+    if len(rows := np.sort(rows[np.argsort(evaluations.opened_time[rows], kind="stable")[:limit]])):
+        event = records.DeadlinesStarted(evaluations.evaluation_ids[rows])
         context.outbox.log_event(event, now)
 
 
 def _count_spare_sites(context: SchedulerContext, rows: IntArray) -> IntArray:
-    counts = np.zeros(len(context.state.trials), np.int64)
+    counts = np.zeros(len(context.state.evaluations), np.int64)
     for groups, own_rows in context.split_by_dataset(rows):
         counts[own_rows] = groups.dataset.active_count - groups.minimum_size
     return counts[rows]
@@ -40,7 +40,7 @@ def _count_spare_sites(context: SchedulerContext, rows: IntArray) -> IntArray:
 
 def find_declined(context: SchedulerContext, progress: Progress) -> tuple[IntArray, BoolArray]:
     """Return the rows that fewer than K sites can serve, and whether mostly trainers failed."""
-    rows = np.flatnonzero((progress.declined_count > 0) & (context.state.trials.round_id == 0))
+    rows = np.flatnonzero((progress.declined_count > 0) & (context.state.evaluations.round_id == 0))
     rows = rows[progress.declined_count[rows] > _count_spare_sites(context, rows)]
     failure_counts = np.count_nonzero(progress.get_statuses(rows) & FAILED, axis=1)
     return rows, 2 * failure_counts > progress.declined_count[rows]
@@ -56,7 +56,7 @@ def select_overdue(
     """
     sites, size = context.sites, context.state.roster.minimum_cohort_size
     statuses, barriers = progress.get_statuses(rows), sites.barriers
-    available = sites.joined_times <= context.state.trials.opened_time[rows, None]
+    available = sites.joined_times <= context.state.evaluations.opened_time[rows, None]
     available &= sites.is_responding & (now < barriers.unanswered_time + barriers.hard_timeout / 2)
     # Time in a queue is not the study's fault.
     is_training = progress.select_pending(rows, statuses) & (~has_queue | (statuses & STARTED > 0))

@@ -27,22 +27,22 @@ class RoundPlanner:
         self._context, self._progress, self._capacity = context, progress, capacity
         self.closing = ClosingRule(context, progress)
         self.attempt_time = self.next_plan_time = self._retry_time = -np.inf
-        self.lacks_round = len(context.state.trials) > 0
+        self.lacks_round = len(context.state.evaluations) > 0
 
     def plan_rounds(self, now: float) -> bool:
         """Start the rounds that are due. Return whether there were any."""
-        context, trials = self._context, self._context.state.trials
+        context, evaluations = self._context, self._context.state.evaluations
         barriers = context.sites.barriers
         # A plan would only wait behind the unanswered requests, while its cohorts go stale.
         if now < self.next_plan_time or barriers.is_congested(now):
             return False
         self.attempt_time, self.next_plan_time = now, now + SCAN_SECONDS
         # Congestion can pass at any time, so only the shortest round trip rules an attempt out.
-        has_time = trials.deadline > now + 2 * barriers.base_round_trip + 3 * SCAN_SECONDS
+        has_time = evaluations.deadline_time > now + 2 * barriers.base_round_trip + 3 * SCAN_SECONDS
         has_sites = self._progress.ready_count >= context.state.roster.minimum_cohort_size
-        is_open = (trials.round_id == 0) & np.isfinite(trials.deadline)
+        is_open = (evaluations.round_id == 0) & np.isfinite(evaluations.deadline_time)
         datasets = context.split_by_dataset(np.flatnonzero(has_sites & has_time & is_open))
-        datasets.sort(key=lambda pair: trials.deadline[pair[1]].min())
+        datasets.sort(key=lambda pair: evaluations.deadline_time[pair[1]].min())
         round_count = sum(self._plan_dataset(groups, rows, now) for groups, rows in datasets)
         if round_count:
             link_seconds = round_count * context.round_interval / 4
@@ -57,7 +57,10 @@ class RoundPlanner:
 
     def _plan_dataset(self, groups: Groups, rows: IntArray, now: float) -> int:
         context, engine, sites = self._context, self._context.engine, self._context.sites
-        prepared, opened_times = engine.get_next_round(), context.state.trials.opened_time[rows]
+        prepared, opened_times = (
+            engine.get_next_round(),
+            context.state.evaluations.opened_time[rows],
+        )
         self.lacks_round = prepared is None
         if not prepared or opened_times.max() >= prepared.opened_before:
             engine.request_rounds(1, now)
@@ -97,10 +100,10 @@ class RoundPlanner:
         the first K sites have reported again and the others are about to.
         """
         context, progress, rows = self._context, self._progress, due.rows
-        trials, has_cohort = context.state.trials, due.sizes >= groups.minimum_size
+        evaluations, has_cohort = context.state.evaluations, due.sizes >= groups.minimum_size
         due_times = np.where(has_cohort, np.minimum(progress.due_time[rows], now), np.inf)
         progress.due_time[rows] = due_times
-        expected = trials.assigned[rows] & pack_rows(context.sites.is_expected)
+        expected = evaluations.assigned[rows] & pack_rows(context.sites.is_expected)
         possible_counts = np.bitwise_count(expected).sum(axis=1) - progress.lost_count[rows]
         is_batched = ~due.is_safe & ((possible_counts > due.sites.sum(axis=1)) | due.is_safe.any())
         round_trip = context.sites.barriers.base_round_trip
@@ -118,7 +121,10 @@ class RoundPlanner:
     ) -> bool:
         """Return False if the round's participants give no evaluation its cohort."""
         context, dataset, size = self._context, groups.dataset, groups.minimum_size
-        trials, balances = context.state.trials, context.serving.get_balances(dataset.name)
+        evaluations, balances = (
+            context.state.evaluations,
+            context.serving.get_balances(dataset.name),
+        )
         sites = due.sites[positions] & prepared.participants
         splits_groups, sizes = due.splits_groups[positions[0]], due.sizes[positions]
         # A cohort of whole groups gets no split members for a site that this round lacks.
@@ -135,7 +141,7 @@ class RoundPlanner:
             cohorts = plan_builder.split_all_groups(dataset, sites, balances)
         else:
             cohorts = plan_builder.add_split_members(dataset, sites, sizes[is_planned], balances)
-        if (is_confirmation := trials.is_confirmation[rows]).any():
+        if (is_confirmation := evaluations.is_confirmation[rows]).any():
             optional = sites & is_confirmation[:, None]
             cohorts = plan_builder.add_optional_members(dataset, cohorts, optional, balances)
         # A confirmation is repeated rather than released without a late site, if that can succeed.
@@ -146,8 +152,8 @@ class RoundPlanner:
             prepared.round_id,
             prepared.participants,
             dataset,
-            trials.evaluation_ids[rows],
-            trials.study_indices[rows],
+            evaluations.evaluation_ids[rows],
+            evaluations.study_indices[rows],
             cohorts,
             len(prepared.participants) if due.is_last_attempt[positions].any() else slack,
             context.state.catalog,

@@ -46,7 +46,7 @@ class Progress:
 
     def __init__(self, context: SchedulerContext) -> None:
         self._context = context
-        self._trials = context.state.trials
+        self._trials = context.state.evaluations
         self._trials.add_declared_columns(Progress)
         self._statuses = np.zeros((context.state.roster.site_count, 1), np.uint8)
         self._row_cache = np.zeros(_ROW_CACHE_SIZE, np.int64)
@@ -61,15 +61,15 @@ class Progress:
 
     def add_offers(self) -> None:
         """Fill the columns of the evaluations that have opened since the last call."""
-        trials, rows = self._trials, np.flatnonzero(self.status_index == 0)
-        if len(trials) >= len(self._statuses[0]):
-            self._statuses = np.pad(self._statuses, ((0, 0), (0, len(trials))))
+        evaluations, rows = self._trials, np.flatnonzero(self.status_index == 0)
+        if len(evaluations) >= len(self._statuses[0]):
+            self._statuses = np.pad(self._statuses, ((0, 0), (0, len(evaluations))))
         is_free = np.bincount(self.status_index, minlength=len(self._statuses[0])) == 0
         self.status_index[rows] = 1 + np.flatnonzero(is_free[1:])[: len(rows)]
         self._statuses[:, self.status_index[rows]] = 0
         state = self._context.state
         self.deadline_seconds[rows] = state.compute_deadline_seconds(rows)
-        for study_index, indices in group_indices_by_value(trials.study_indices[rows]):
+        for study_index, indices in group_indices_by_value(evaluations.study_indices[rows]):
             self.base_seconds[rows[indices]] = state.studies[study_index].spec.deadline_base_seconds
 
     def get_statuses(self, rows: IntArray) -> UInt8Array:
@@ -140,15 +140,15 @@ class Progress:
 
     def create_query(self, barrier_index: int, now: float) -> IntArray:
         """Return what a barrier asks about: all but the long trainings that no site has ended."""
-        trials, ended_counts = self._trials, self.ready_count + self.lost_count
-        fractions = ended_counts / np.bitwise_count(trials.assigned).sum(axis=1).clip(1)
-        is_distant = trials.deadline > now + 3 * self._context.closing_seconds
-        is_queried = (fractions > 0) | ~is_distant | np.isinf(trials.deadline)
-        rows = np.flatnonzero(is_queried & (fractions != 1) & (trials.round_id == 0))
+        evaluations, ended_counts = self._trials, self.ready_count + self.lost_count
+        fractions = ended_counts / np.bitwise_count(evaluations.assigned).sum(axis=1).clip(1)
+        is_distant = evaluations.deadline_time > now + 3 * self._context.closing_seconds
+        is_queried = (fractions > 0) | ~is_distant | np.isinf(evaluations.deadline_time)
+        rows = np.flatnonzero(is_queried & (fractions != 1) & (evaluations.round_id == 0))
         size = min(_MAX_QUERY_SIZE, _MAX_QUERY_CELL_COUNT // len(self._statuses))
         rows = np.sort(rows[np.argsort(-fractions[rows])[:size]])
         is_unreported = self._statuses.take(self.status_index[rows], axis=1) & ENDED == 0
-        self._queries[barrier_index] = trials.evaluation_ids[rows], is_unreported
+        self._queries[barrier_index] = evaluations.evaluation_ids[rows], is_unreported
         self._queries.pop(barrier_index - _KEPT_QUERY_COUNT, None)
         return self._queries[barrier_index][0]
 

@@ -101,26 +101,32 @@ class Scheduler:
             self._planner.expedite_retry()
 
     def _abandon_late(self, now: float) -> None:
-        context, progress, trials = self._context, self.progress, self._context.state.trials
+        context, progress, evaluations = (
+            self._context,
+            self.progress,
+            self._context.state.evaluations,
+        )
         # The next scan could be after the deadline. During a round, the leader does not idle.
-        margins = np.where(trials.round_id, 0, self._compute_idle_interval()) + 1.5 * SCAN_SECONDS
-        is_late = trials.deadline <= now + margins
+        margins = (
+            np.where(evaluations.round_id, 0, self._compute_idle_interval()) + 1.5 * SCAN_SECONDS
+        )
+        is_late = evaluations.deadline_time <= now + margins
         if len(rows := np.flatnonzero(is_late)):
             rows = rows[select_overdue(context, progress, rows, self.slots.has_limit, now)]
             for driver in self._drivers.list_drivers(now):
-                if len(own_rows := rows[trials.study_indices[rows] == driver.study.index]):
-                    driver.record_overdue_trainings(trials.opened_time[own_rows], now)
+                if len(own_rows := rows[evaluations.study_indices[rows] == driver.study.index]):
+                    driver.record_overdue_trainings(evaluations.opened_time[own_rows], now)
         is_late |= progress.unserved_time + progress.deadline_seconds <= now
         for round_id in context.engine.find_unfinishable_round_ids():
-            is_late |= trials.round_id == round_id
-        self._log_closing(trials.evaluation_ids[is_late], Outcome.ABANDONED, now)
+            is_late |= evaluations.round_id == round_id
+        self._log_closing(evaluations.evaluation_ids[is_late], Outcome.ABANDONED, now)
 
     def cancel_evaluations(self, now: float) -> None:
         """Close the evaluations of cancelled studies."""
-        studies, trials = self._context.state.studies, self._context.state.trials
-        for index in np.unique(trials.study_indices).tolist():
+        studies, evaluations = self._context.state.studies, self._context.state.evaluations
+        for index in np.unique(evaluations.study_indices).tolist():
             if studies[index].progress.state == StudyState.CANCELLED:
-                ids = trials.evaluation_ids[trials.study_indices == index]
+                ids = evaluations.evaluation_ids[evaluations.study_indices == index]
                 self._log_closing(ids, Outcome.CANCELLED, now)
 
     def _log_closing(
@@ -156,26 +162,32 @@ class Scheduler:
             driver.advance_study(demand, shortage, now)
 
     def _close_declined(self, now: float) -> None:
-        context, progress, trials = self._context, self.progress, self._context.state.trials
+        context, progress, evaluations = (
+            self._context,
+            self.progress,
+            self._context.state.evaluations,
+        )
         self._has_declines = False
-        for index in np.unique(trials.study_indices[progress.declined_count > 0]).tolist():
+        for index in np.unique(evaluations.study_indices[progress.declined_count > 0]).tolist():
             study, declines = context.state.studies[index], progress.get_study_declines(index)
             if not context.serving.can_serve(study, declines == 0):
                 self._cancel_unservable(index, now)
         rows, has_failed = find_declined(context, progress)
-        ids = trials.evaluation_ids[rows]
+        ids = evaluations.evaluation_ids[rows]
         self._log_closing(ids[has_failed], Outcome.ABANDONED, now, has_failed=True)
         self._log_closing(ids[~has_failed], Outcome.ABANDONED, now)
 
     def _cancel_unservable(self, study_index: int, now: float) -> None:
         """Rule 1: cancel what the sites that accepted it cannot release usefully."""
-        state, trials = self._context.state, self._context.state.trials
-        rows = np.flatnonzero((trials.study_indices == study_index) & (trials.round_id == 0))
+        state, evaluations = self._context.state, self._context.state.evaluations
+        rows = np.flatnonzero(
+            (evaluations.study_indices == study_index) & (evaluations.round_id == 0)
+        )
         accepted = self.progress.get_statuses(rows) & DECLINED == 0
         site_sets, indices = np.unique(accepted, axis=0, return_inverse=True)
         study, can_serve = state.studies[study_index], self._context.serving.can_serve
         is_servable = np.array([can_serve(study, sites) for sites in site_sets], np.bool_)
-        ids = trials.evaluation_ids[rows[~is_servable[indices.ravel()]]]
+        ids = evaluations.evaluation_ids[rows[~is_servable[indices.ravel()]]]
         self._log_closing(ids, Outcome.CANCELLED, now)
 
     def plan_rounds(self, now: float) -> None:

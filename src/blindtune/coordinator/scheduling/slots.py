@@ -49,7 +49,7 @@ class SiteSlots:
                 self._work[site_index] = _DECAY * self._work[site_index] + work
         if started_ids := sorted(ids - running.keys()):
             rows = self._progress.add_report(site_index, np.array(started_ids), STARTED)
-            started_ids = self._context.state.trials.evaluation_ids[rows].tolist()
+            started_ids = self._context.state.evaluations.evaluation_ids[rows].tolist()
             entries = [(now, work) for work in self.compute_row_work(rows)[:, site_index].tolist()]
             running.update(zip(started_ids, entries, strict=True))
 
@@ -74,7 +74,7 @@ class SiteSlots:
 
     def compute_row_work(self, rows: IntArray) -> FloatArray:
         """Return `compute_work` for open evaluations."""
-        trials = self._context.state.trials
-        has_checkpoint = self._context.unpack_sites(trials.checkpoint_sites[rows])
-        rungs = get_rungs(trials.evaluation_ids[rows])
-        return self.compute_work(trials.study_indices[rows], rungs, has_checkpoint)
+        evaluations = self._context.state.evaluations
+        has_checkpoint = self._context.unpack_sites(evaluations.checkpoint_sites[rows])
+        rungs = get_rungs(evaluations.evaluation_ids[rows])
+        return self.compute_work(evaluations.study_indices[rows], rungs, has_checkpoint)

@@ -86,11 +86,11 @@ class Window:
         """A new leader infers both capacities and the pace from the open evaluations of its log."""
         self._context, self._progress, self._barriers = context, progress, context.sites.barriers
         self._queue_seconds = max(_QUEUE_SECONDS, context.min_round_interval)
-        open_count = len(context.state.trials)
+        open_count = len(context.state.evaluations)
         self._offers = Capacity(open_count / 2)
         self.plans = Capacity(open_count / 2 or _INITIAL_RELEASE_COUNT, _PLAN_GROWTH)
         self._initial_count = 0 if open_count else _INITIAL_OFFER_COUNT
-        times = context.state.trials.opened_time
+        times = context.state.evaluations.opened_time
         recent_count = (times > times.max(initial=0) - _PACING_SECONDS).sum()
         self._recent_rate = self._offer_time = self._round_trip = 0.0
         self._inherited_rate = float(recent_count / _PACING_SECONDS)
@@ -114,7 +114,7 @@ class Window:
     def count_free_deadlines(self, now: float) -> tuple[int, int]:
         """Return how many more evaluations the links, and the rounds, can close in one window."""
         state, seconds = self._context.state, self._context.closing_seconds
-        remaining, lengths = state.trials.deadline - now, self._progress.deadline_seconds
+        remaining, lengths = state.evaluations.deadline_time - now, self._progress.deadline_seconds
         counts = [len(study.space.names) for study in state.running_studies.values()]
         offer_bytes = _OFFER_BYTES + _SETTING_BYTES * sum(counts) / max(len(counts), 1)
         rate = self._offers.size / (self._barriers.base_round_trip + self._queue_seconds)
@@ -134,7 +134,9 @@ class Window:
             return 0
         if not self.plans.was_congested and barriers.queueing_delay < QUEUE_SECONDS:
             round_count += max(_EARLY_OFFER_COUNT - state.release_count, 0)
-        count = min(link_count, round_count) - int((state.trials.deadline == math.inf).sum())
+        count = min(link_count, round_count) - int(
+            (state.evaluations.deadline_time == math.inf).sum()
+        )
         count = min(count, int(self._offers.size) - self._offers.in_flight_count)
         return max(count, self._initial_count, 0)
 

@@ -49,7 +49,7 @@ class CampaignState:
     """Everything that a replica knows from the log.
 
     Attributes:
-        trials: The open evaluations.
+        evaluations: The open evaluations.
         waiting: The released evaluations whose trials are neither promoted nor pruned yet.
         study_change_index: The log index at which a study was last created or changed its state.
         study_ends: The log index and the study index of each end of a study.
@@ -84,7 +84,7 @@ class CampaignState:
         self.catalog = StudyCatalog()
         self.rounds: dict[int, LoggedRound] = {}
         self.highest_round_id = 0
-        self.trials = EvaluationTable()
+        self.evaluations = EvaluationTable()
         self.waiting = EvaluationTable()
         self.history = History()
         self.former_charges = History()
@@ -172,7 +172,7 @@ class CampaignState:
     def select_committed(self) -> BoolArray:
         """Return whether each open evaluation is in a committed round."""
         round_ids = [round_id for round_id, logged in self.rounds.items() if logged.commit]
-        return np.isin(self.trials.round_id, round_ids)
+        return np.isin(self.evaluations.round_id, round_ids)
 
     def apply_payload(self, payload: bytes) -> None:
         """Fold the next log entry into the state."""
@@ -181,8 +181,11 @@ class CampaignState:
         self.entry_hashes += compute_entry_hash(self.get_entry_hash(index), index + 1, payload)
         self.time = record.time
         self._apply_event(record.event)
-        if record.format_version < 3 and (is_offer := np.isinf(self.trials.deadline)).any():
-            self._apply_event(records.DeadlinesStarted(self.trials.evaluation_ids[is_offer]))
+        if (
+            record.format_version < 3
+            and (is_offer := np.isinf(self.evaluations.deadline_time)).any()
+        ):
+            self._apply_event(records.DeadlinesStarted(self.evaluations.evaluation_ids[is_offer]))
 
     def _apply_event(self, event: records.LogEvent) -> None:
         match event:
@@ -213,12 +216,14 @@ class CampaignState:
             case records.TrialsDecided():
                 self._create_fold().decide_trials(event)
             case records.EvaluationsAssigned():
-                rows = self.trials.find_open_rows(event.evaluation_ids)
-                self.trials.assigned[rows] = np.frombuffer(event.sites, np.uint8)
+                rows = self.evaluations.find_open_rows(event.evaluation_ids)
+                self.evaluations.assigned[rows] = np.frombuffer(event.sites, np.uint8)
             case records.DeadlinesStarted():
-                rows = self.trials.find_open_rows(event.evaluation_ids)
+                rows = self.evaluations.find_open_rows(event.evaluation_ids)
                 deadline_times = self.time + self.compute_deadline_seconds(rows)
-                self.trials.deadline[rows] = np.minimum(self.trials.deadline[rows], deadline_times)
+                self.evaluations.deadline_time[rows] = np.minimum(
+                    self.evaluations.deadline_time[rows], deadline_times
+                )
             case records.TrialsEnqueued():
                 study = self.studies[event.study_index]
                 codes = event.codes.reshape(-1, len(study.space.names))
@@ -237,7 +242,7 @@ class CampaignState:
             case records.RoundsAborted():
                 for round_id in event.round_ids:
                     del self.rounds[round_id]
-                self.trials.round_id[np.isin(self.trials.round_id, event.round_ids)] = 0
+                self.evaluations.round_id[np.isin(self.evaluations.round_id, event.round_ids)] = 0
             case records.EvaluationsClosed():
                 self._create_fold().close_without_release(event)
             case records.RecommendationChanged():
@@ -277,7 +282,7 @@ class CampaignState:
     def size_bitmaps(self) -> None:
         """Fit the tables to the roster."""
         bitmap_size = count_bitmap_bytes(self.roster.site_count)
-        for table in (self.trials, self.waiting, self.history, self.former_charges):
+        for table in (self.evaluations, self.waiting, self.history, self.former_charges):
             table.widen_bitmaps(bitmap_size)
 
     def _change_study_state(self, event: records.StudyStateChanged) -> None:
@@ -314,22 +319,22 @@ class CampaignState:
         )
 
     def _plan_round(self, plan: Plan) -> None:
-        trials = self.trials
+        evaluations = self.evaluations
         self.rounds[plan.round_id].plan = plan
-        rows = trials.find_rows(plan.evaluation_ids)
+        rows = evaluations.find_rows(plan.evaluation_ids)
         cohorts = pack_rows(PlanCohorts(plan, self.roster).expand_to_sites())
-        is_new_charge = unpack_rows(cohorts & ~trials.charged[rows], self.roster.site_count)
-        trials.charged[rows] |= cohorts
-        trials.round_id[rows] = plan.round_id
-        trials.plan_index[rows] = self.log_index
-        trials.plan_count[rows] += 1
-        self.exposure.charge_plan(plan, self.roster, self.catalog, trials)
-        for study_index, positions in group_indices_by_value(trials.study_indices[rows]):
+        is_new_charge = unpack_rows(cohorts & ~evaluations.charged[rows], self.roster.site_count)
+        evaluations.charged[rows] |= cohorts
+        evaluations.round_id[rows] = plan.round_id
+        evaluations.plan_index[rows] = self.log_index
+        evaluations.plan_count[rows] += 1
+        self.exposure.charge_plan(plan, self.roster, self.catalog, evaluations)
+        for study_index, positions in group_indices_by_value(evaluations.study_indices[rows]):
             rho = self._site_costs.compute_rho(
                 self.studies[study_index],
                 self.profiles,
                 get_rungs(plan.evaluation_ids[positions]),
-                trials.is_confirmation[rows[positions]],
+                evaluations.is_confirmation[rows[positions]],
                 is_new_charge[positions],
             )
             self.spent_rho[plan.dataset] = self.spent_rho[plan.dataset] + rho
@@ -348,16 +353,16 @@ class CampaignState:
             survivors=decode_bitmap(commit.survivors, self.roster.site_count),
             roster=self.roster,
             catalog=self.catalog,
-            trials=self.trials,
+            trials=self.evaluations,
             record_counts=self._get_record_counts(),
         )
 
     def compute_deadline_seconds(self, rows: IntArray) -> FloatArray:
         """Return the length of the deadline of each open evaluation in `rows`."""
-        trials, seconds = self.trials, np.zeros(len(rows))
-        rungs = get_rungs(trials.evaluation_ids[rows])
-        is_confirmation = trials.is_confirmation[rows]
-        for study_index, indices in group_indices_by_value(trials.study_indices[rows]):
+        evaluations, seconds = self.evaluations, np.zeros(len(rows))
+        rungs = get_rungs(evaluations.evaluation_ids[rows])
+        is_confirmation = evaluations.is_confirmation[rows]
+        for study_index, indices in group_indices_by_value(evaluations.study_indices[rows]):
             study = self.studies[study_index]
             epochs = study.count_epochs(rungs[indices], is_confirmation[indices])
             seconds[indices] = study.compute_deadline_seconds(epochs)
@@ -365,16 +370,16 @@ class CampaignState:
 
     def get_release_outcomes(self, evaluation_ids: IntArray) -> UInt8Array:
         """Return `RoundReleased.outcomes`: a last rung completes its trial, and others wait."""
-        study_indices = self.trials.study_indices[self.trials.find_rows(evaluation_ids)]
+        study_indices = self.evaluations.study_indices[self.evaluations.find_rows(evaluation_ids)]
         is_last = get_rungs(evaluation_ids) == self.catalog.rung_counts[study_indices] - 1
         return np.where(is_last, Outcome.COMPLETED, Outcome.WAITING).astype(np.uint8)
 
     def _correct_times(self, seconds: float) -> None:
         """Shift the stored times that lie after `self.time`."""
-        trials = self.trials
-        trials.opened_time[trials.opened_time > self.time] += seconds
-        latest_times = self.time + self.compute_deadline_seconds(np.arange(len(trials)))
-        trials.deadline[trials.deadline > latest_times] += seconds
+        evaluations = self.evaluations
+        evaluations.opened_time[evaluations.opened_time > self.time] += seconds
+        latest_times = self.time + self.compute_deadline_seconds(np.arange(len(evaluations)))
+        evaluations.deadline_time[evaluations.deadline_time > latest_times] += seconds
 
         def correct_time(time: float) -> float:
             return time + seconds if time > self.time else time
@@ -395,5 +400,5 @@ class CampaignState:
         del self.rounds[event.round_id]
 
     def _create_fold(self) -> EvaluationFold:
-        tables = self.trials, self.waiting, self.history
+        tables = self.evaluations, self.waiting, self.history
         return EvaluationFold(*tables, self.studies, self.catalog, self.time, self.log_index)

@@ -21,7 +21,7 @@ from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
 class EvaluationFold:
     """The tables of `CampaignState`, and the `time` and `log_index` of the entry being applied."""
 
-    trials: EvaluationTable
+    evaluations: EvaluationTable
     waiting: EvaluationTable
     history: History
     studies: list[Study]
@@ -30,16 +30,19 @@ class EvaluationFold:
     log_index: int
 
     def start_trials(self, event: records.TrialsStarted) -> None:
-        trials, count = self.trials, len(event.study_indices)
+        evaluations, count = self.evaluations, len(event.study_indices)
         kinds = event.kinds if len(event.kinds) else np.zeros(count, np.uint8)
         is_confirmation = kinds == records.EvaluationKind.CONFIRMATION.value
         rungs = is_confirmation * (self.catalog.rung_counts[event.study_indices] - 1)
-        trial_ids, rows = event.first_trial_id + np.arange(count), len(trials) + np.arange(count)
+        trial_ids, rows = (
+            event.first_trial_id + np.arange(count),
+            len(evaluations) + np.arange(count),
+        )
         evaluation_ids = trial_ids * MAX_RUNG_COUNT + rungs
-        trials.add_trials(
+        evaluations.add_trials(
             evaluation_ids, event.study_indices, event.codes, self.catalog.setting_counts
         )
-        trials.trial_limit = event.first_trial_id + count
+        evaluations.trial_limit = event.first_trial_id + count
         for study_index, positions in group_indices_by_value(event.study_indices):
             study = self.studies[study_index]
             if len(event.enqueued_indices):
@@ -47,11 +50,13 @@ class EvaluationFold:
             else:
                 unstarted = study.find_unstarted_enqueued_indices()
                 enqueued_indices = np.append(unstarted, np.full(len(positions), -1))
-            trials.trial_number[rows[positions]] = len(study.trials) + np.arange(len(positions))
+            evaluations.trial_number[rows[positions]] = len(study.trials) + np.arange(
+                len(positions)
+            )
             study.trials.append_rows(
                 len(positions),
                 trial_id=trial_ids[positions],
-                codes=trials.codes[rows[positions], : len(study.space.names)],
+                codes=evaluations.codes[rows[positions], : len(study.space.names)],
                 enqueued_index=enqueued_indices[: len(positions)],
             )
         self._open_evaluations(rows, kinds)
@@ -64,16 +69,16 @@ class EvaluationFold:
             study.apply_decisions(numbers, rungs, event.outcomes[positions])
         if (is_promoted := event.outcomes == Outcome.PROMOTED.value).any():
             next_ids = event.evaluation_ids[is_promoted] + 1
-            self._copy_trials(self.waiting, rows[is_promoted], self.trials, next_ids)
-            self._open_evaluations(self.trials.find_rows(next_ids), event.kinds)
+            self._copy_trials(self.waiting, rows[is_promoted], self.evaluations, next_ids)
+            self._open_evaluations(self.evaluations.find_rows(next_ids), event.kinds)
         self.waiting.close_evaluations(event.evaluation_ids, NO_IDS)
 
     def store_release(self, event: records.RoundReleased, release: Release) -> None:
-        trials = self.trials
+        evaluations = self.evaluations
         # In log format 1, a release also promotes.
         is_promoted = event.outcomes == Outcome.PROMOTED.value
         outcomes = np.where(is_promoted, Outcome.WAITING.value, event.outcomes)
-        for study, positions, numbers, rungs in self._update_studies(trials, release.rows):
+        for study, positions, numbers, rungs in self._update_studies(evaluations, release.rows):
             study.store_release(numbers, rungs, release, positions)
             study.apply_decisions(numbers, rungs, outcomes[positions])
         self._append_history(
@@ -84,26 +89,26 @@ class EvaluationFold:
             effective_size=release.effective_sizes,
         )
         rows = release.rows[outcomes == Outcome.WAITING.value]
-        trials.checkpoint_sites[rows] = trials.assigned[rows]
-        self._copy_trials(trials, rows, self.waiting, trials.evaluation_ids[rows])
-        trials.close_evaluations(event.evaluation_ids, NO_IDS)
+        evaluations.checkpoint_sites[rows] = evaluations.assigned[rows]
+        self._copy_trials(evaluations, rows, self.waiting, evaluations.evaluation_ids[rows])
+        evaluations.close_evaluations(event.evaluation_ids, NO_IDS)
         if is_promoted.any():
             ids, outcomes = event.evaluation_ids[is_promoted], event.outcomes[is_promoted]
             self.decide_trials(records.TrialsDecided(ids, outcomes, np.zeros_like(outcomes)))
 
     def close_without_release(self, event: records.EvaluationsClosed) -> None:
-        rows = self.trials.find_rows(event.evaluation_ids)
-        is_refunded = (self.trials.plan_count[rows] == 0) & (not event.has_failed)
-        for study, positions, numbers, rungs in self._update_studies(self.trials, rows):
+        rows = self.evaluations.find_rows(event.evaluation_ids)
+        is_refunded = (self.evaluations.plan_count[rows] == 0) & (not event.has_failed)
+        for study, positions, numbers, rungs in self._update_studies(self.evaluations, rows):
             study.end_trials(numbers, rungs, event.outcome, is_refunded[positions])
             if event.has_failed:
                 study.record_failures(numbers, rungs)
         self._append_history(self.history, rows)
-        self.trials.close_evaluations(event.evaluation_ids, NO_IDS)
+        self.evaluations.close_evaluations(event.evaluation_ids, NO_IDS)
 
     def renumber_trials(self, roster_version: int, former_charges: History) -> None:
-        self._append_history(former_charges, np.flatnonzero(self.trials.plan_count))
-        for table in (self.trials, self.waiting):
+        self._append_history(former_charges, np.flatnonzero(self.evaluations.plan_count))
+        for table in (self.evaluations, self.waiting):
             table.renumber_trials(roster_version)
             trial_ids, rows = get_trial_ids(table.evaluation_ids), np.arange(len(table))
             table.is_renumbered[:] = True
@@ -113,22 +118,24 @@ class EvaluationFold:
 
     def _repeat_offers(self) -> None:
         """Sites charge a new id again, and refund the old one unless a plan had it."""
-        trials = self.trials
-        for study, rows, numbers, rungs in self._update_studies(trials, np.arange(len(trials))):
-            is_planned = trials.plan_count[rows] > 0
+        evaluations = self.evaluations
+        for study, rows, numbers, rungs in self._update_studies(
+            evaluations, np.arange(len(evaluations))
+        ):
+            is_planned = evaluations.plan_count[rows] > 0
             study.add_charges(numbers[is_planned], rungs[is_planned], 1)
             members = pack_rows(study.dataset.active_mask)
-            trials.assigned[rows] &= members
-            trials.assigned[rows[trials.is_confirmation[rows]]] = members
-        trials.opened_time[:], trials.deadline[:] = self.time, np.inf
-        trials.charged[:] = trials.plan_count[:] = trials.plan_index[:] = 0
+            evaluations.assigned[rows] &= members
+            evaluations.assigned[rows[evaluations.is_confirmation[rows]]] = members
+        evaluations.opened_time[:], evaluations.deadline_time[:] = self.time, np.inf
+        evaluations.charged[:] = evaluations.plan_count[:] = evaluations.plan_index[:] = 0
 
     def _open_evaluations(self, rows: IntArray, kinds: UInt8Array) -> None:
-        trials = self.trials
-        trials.opened_time[rows], trials.deadline[rows] = self.time, np.inf
-        trials.is_complete[rows] = kinds != records.EvaluationKind.PARTIAL.value
-        trials.is_confirmation[rows] = kinds == records.EvaluationKind.CONFIRMATION.value
-        for study, positions, numbers, rungs in self._update_studies(trials, rows):
+        evaluations = self.evaluations
+        evaluations.opened_time[rows], evaluations.deadline_time[rows] = self.time, np.inf
+        evaluations.is_complete[rows] = kinds != records.EvaluationKind.PARTIAL.value
+        evaluations.is_confirmation[rows] = kinds == records.EvaluationKind.CONFIRMATION.value
+        for study, positions, numbers, rungs in self._update_studies(evaluations, rows):
             study.open_evaluations(numbers, rungs, kinds[positions])
 
     def _copy_trials(
@@ -158,17 +165,17 @@ class EvaluationFold:
     def _append_history(
         self, history: History, rows: IntArray, **release_columns: AnyArray
     ) -> None:
-        trials = self.trials
+        evaluations = self.evaluations
         history.append_rows(
             len(rows),
-            evaluation_id=trials.evaluation_ids[rows],
-            study_index=trials.study_indices[rows],
-            trial_number=trials.trial_number[rows],
-            opened_time=trials.opened_time[rows],
-            deadline=trials.deadline[rows],
-            plan_index=trials.plan_index[rows],
-            charged=trials.charged[rows],
-            is_confirmation=trials.is_confirmation[rows],
+            evaluation_id=evaluations.evaluation_ids[rows],
+            study_index=evaluations.study_indices[rows],
+            trial_number=evaluations.trial_number[rows],
+            opened_time=evaluations.opened_time[rows],
+            deadline=evaluations.deadline_time[rows],
+            plan_index=evaluations.plan_index[rows],
+            charged=evaluations.charged[rows],
+            is_confirmation=evaluations.is_confirmation[rows],
             closed_time=self.time,
             closed_index=self.log_index,
             **release_columns,

@@ -17,7 +17,7 @@ class EvaluationTable(TrialTable):
     """Evaluations that are open, or else those that wait for their decision.
 
     Attributes:
-        deadline: A Unix time, or infinity for an offer. Snapshots store it under this name.
+        deadline_time: A Unix time, or infinity for an offer.
         round_id: 0 outside a round.
         plan_index: The log index of the latest plan.
         charged: The sites that any plan charged.
@@ -26,7 +26,7 @@ class EvaluationTable(TrialTable):
     """
 
     opened_time = Column(np.float64)
-    deadline = Column(np.float64)
+    deadline_time = Column(np.float64, stored_name="deadline")
     is_complete = Column(np.bool_)
     is_renumbered = Column(np.bool_)
     round_id = Column(np.int64)
@@ -83,7 +83,7 @@ class History(GrowingTable):
     plan_index = Column(np.int64)
     closed_index = Column(np.int64)
     opened_time = Column(np.float64)
-    deadline = Column(np.float64)
+    deadline_time = Column(np.float64, stored_name="deadline")
     closed_time = Column(np.float64)
     cohort = Column(np.uint8)
     charged = Column(np.uint8)

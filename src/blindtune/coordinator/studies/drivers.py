@@ -71,7 +71,9 @@ class StudyDrivers:
         limit = compute_active_study_limit(state.roster.active_count)
         running_indices = drivers.keys() & state.running_studies.keys()
         counts = Counter(state.studies[index].terms.dataset for index in running_indices)
-        unfinished = np.union1d(state.trials.study_indices, state.waiting.study_indices).tolist()
+        unfinished = np.union1d(
+            state.evaluations.study_indices, state.waiting.study_indices
+        ).tolist()
         studies = (state.studies[index] for index in {*state.running_studies, *unfinished})
         for study in sorted(studies, key=lambda study: (-study.spec.priority, study.index)):
             progress, dataset = study.progress, study.terms.dataset
@@ -86,7 +88,7 @@ class StudyDrivers:
         self, selections: Sequence[tuple[StudyDriver, IntArray]], now: float
     ) -> list[IntArray]:
         """Open these indices of each driver's `get_steps`, and return their evaluation ids."""
-        trial_limit = first_trial_id = self._state.trials.trial_limit
+        trial_limit = first_trial_id = self._state.evaluations.trial_limit
         opened_ids, promotions, starts = [], [], []
         for driver, indices in selections:
             steps, enqueued_indices = driver.take_steps(indices)

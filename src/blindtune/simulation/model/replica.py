@@ -155,10 +155,10 @@ class ModelReplica:
         for site_indices, message in effects.messages:
             is_sync = isinstance(message, Sync)
             seconds += len(site_indices) * (_SYNC_SECONDS if is_sync else _SENT_MESSAGE_SECONDS)
-        self._add_work(seconds + _OPEN_EVALUATION_SECONDS * len(state.trials))
+        self._add_work(seconds + _OPEN_EVALUATION_SECONDS * len(state.evaluations))
         durable_time = self._idle_time + _APPEND_SECONDS
         self._loop.call_at(durable_time, self._perform_effects, core, effects)
-        exact_time = state.trials.deadline.min(initial=math.inf) - _EXACT_TIMER_SECONDS
+        exact_time = state.evaluations.deadline_time.min(initial=math.inf) - _EXACT_TIMER_SECONDS
         tick_seconds = min(context.tick_seconds, exact_time - time)
         self.request_step(max(core.get_step_interval(), tick_seconds, ACTIVE_STEP_SECONDS))
 

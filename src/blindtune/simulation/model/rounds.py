@@ -48,20 +48,20 @@ class PlainAggregation:
     def _compute_totals(
         self, state: CampaignState, submissions: RoundSubmissions, survivors: BoolArray
     ) -> UInt64Array:
-        trials, catalog = state.trials, state.catalog
+        evaluations, catalog = state.evaluations, state.catalog
         plan, cohorts, ids = submissions.plan, submissions.cohorts, submissions.plan.evaluation_ids
         members = cohorts.expand_to_sites() & survivors
         times = self._queues.get_finish_times(ids).max(1, initial=0.0, where=members)
         self.trained_times.update(zip(ids.tolist(), times.tolist(), strict=True))
-        rows = trials.find_rows(ids)
-        study_indices = trials.study_indices[rows]
+        rows = evaluations.find_rows(ids)
+        study_indices = evaluations.study_indices[rows]
         epochs = catalog.rung_epochs[study_indices, get_rungs(ids)]
         encoded = np.zeros((len(rows), len(survivors)))
         for study_index, indices in group_indices_by_value(study_indices):
             terms = catalog.terms[study_index]
             study = self._studies_by_name[terms.name]
             params = study.space.decode_columns(
-                trials.codes[rows[indices], : len(study.space.names)]
+                evaluations.codes[rows[indices], : len(study.space.names)]
             )
             scores = compute_site_scores(study.objective, len(survivors), params, epochs[indices])
             encoded[indices] = encode_scores(scores, *terms.score_range, terms.maximize)
