@@ -87,3 +87,5 @@ One of four runs of the reference campaign abandoned 1,080 evaluations, and its 
 beside the test suite. There, starved sites made rounds take 5 to 6 s from 46 s on. Offers of 47.8 s were first planned at 53.0 s or later,
 the leader was paused at 55 s, and its successor released their round at 61.3 s. Of the 777, 522 were due at 61.4 s: the leader abandons
 0.3 s early, also in a committed round. A smaller margin there would have saved those (not built). The others were due at 60.8 s.
+
+journal/stragglers-and-failover.md continues from here.
