@@ -41,7 +41,7 @@ save no study any time, so it was not built.
 | `Sync` does not wait for the reveal requests; no session table is resent; rounds open one by one | With journal/site-latency.md, the first plan follows the election by 1.9 to 2.3 s, not 2.1 to 3.1. A committed round is released about 0.4 s **later** |
 | The pace of offers comes from the log | With the first two rows, 2,100 to about 2,350 releases/s in the next 20 s (model) |
 | Rejected: at most 2,300 evaluations per plan, oldest first | Over three real failovers, 16,900 releases took more than 6 s, against 9,200 |
-| Retries get a round ahead of the backlog | It ends 0.3 to 1.0 s before the backlog's |
+| Retries get a round ahead of the backlog | It ends 0.3 to 1.0 s before the backlog's. In two of three idle runs, rounds of 60 to 600 retries then took every prepared round, and 8,000 evaluations waited 2 s. So retries must be an eighth of the backlog |
 | A silent site is expected for 3.1 s, not 4.2 | About 500 releases above 6 s after the outage of 30 sites, from 1,000 |
 | Releases are announced with the next offers | Half as many updates. Together with journal/site-latency.md, the sites' CPU time fell from 2,035 to 1,646 s. Holding the *first* release too cost up to 1 s, so it is not held |
 | Statuses stored by site; a cache of rows | The repeated reports of 1,000 sites: 1.5 s, then 1.0 s, then 0.4 s |

@@ -76,8 +76,11 @@ def test_a_full_round_leaves_the_latest_deadlines_to_another():
     assert rounds == [list(range(1, count)), [0]]
 
 
-def test_retries_go_ahead_of_a_backlog_in_their_own_round():
-    count = MAX_PLAN_EVALUATIONS - 1
-    is_first_attempt = np.arange(count) < count - 2
-    assert list_rounds([4] * count, is_first_attempt=is_first_attempt)[0] == [count - 2, count - 1]
-    assert len(list_rounds([4] * 9, is_first_attempt=is_first_attempt[-9:])) == 1
+@pytest.mark.parametrize(("retry_count", "expected_sizes"), [(1500, [1500, 6500]), (600, [8000])])
+def test_only_many_retries_go_ahead_of_a_backlog(retry_count, expected_sizes):
+    rounds = list_rounds([4] * 8000, is_first_attempt=np.arange(8000) < 8000 - retry_count)
+    assert list(map(len, rounds)) == expected_sizes
+
+
+def test_retries_share_a_round_of_the_usual_size():
+    assert len(list_rounds([4] * 4, is_first_attempt=np.arange(4) < 2)) == 1

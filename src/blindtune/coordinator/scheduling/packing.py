@@ -25,8 +25,9 @@ def _divide_rounds(rounds: list[IntArray], keys: AnyArray, round_limit: int) -> 
 
 def _list_keys(due: DueCohorts, positions: IntArray, round_seconds: float) -> Iterator[AnyArray]:
     yield from (due.splits_groups, due.is_safe, due.remaining_seconds < round_seconds)
-    # A large round is slow, so retries go ahead of a backlog.
-    yield due.is_first_attempt & (2 * len(positions) > MAX_PLAN_EVALUATIONS)
+    # A large round is slow, so retries go ahead of a backlog. A few would use up its rounds.
+    has_retries = 8 * (~due.is_first_attempt[positions]).sum() > len(positions)
+    yield due.is_first_attempt & has_retries & (2 * len(positions) > MAX_PLAN_EVALUATIONS)
     yield due.has_slow_links
     # A minority of risky first attempts gets one round: by a retry, most have more sites.
     is_risky = ~due.is_safe & ~(due.is_first_attempt & (2 * due.is_safe.sum() > len(positions)))
