@@ -62,13 +62,8 @@ def test_an_outage_of_the_sites_is_not_measured_as_a_queue():
     assert barriers.last_round_trip == 0.5
 
 
-def test_after_a_congestion_a_fast_batch_grows_a_capacity_little_and_a_slow_one_never():
-    capacity = Capacity(1000)
-    for key in (1, 2):
-        capacity.add_batch(key, 500 * key, 0.0)
-    capacity.end_batches(lambda key, _: 4.0 if key == 1 else None, 0.0, 1.0)
-    capacity.end_batches(lambda *_: 4.0, 0.0, 1.0)
-    assert capacity.size == 250
-    capacity.add_batch(3, 250, 0.0)
-    capacity.end_batches(lambda *_: 0.1, 0.0, 1.0)
-    assert 250 < capacity.size < 375
+def test_a_first_batch_that_is_slightly_late_still_opens_the_window():
+    capacity = Capacity(0)
+    capacity.add_batch(1, 2000, 0.0)
+    capacity.end_batches(lambda *_: 1.1, 0.0, 1.0)
+    assert 1500 < capacity.size < 2000

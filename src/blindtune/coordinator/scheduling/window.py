@@ -11,8 +11,6 @@ from blindtune.coordinator.scheduling.progress import Progress
 _MIN_SIZE = 64.0
 # One batch shows at most this multiple of its size. Each plan admits two deadlines.
 _OFFER_GROWTH, _PLAN_GROWTH = 4.0, 2.0
-# After a congestion, one fast batch may only have met an idle moment.
-_CONGESTED_GROWTH = 1.25
 # Before any answer, this many offers leave, and this many releases are assumed to be possible.
 _INITIAL_OFFER_COUNT, _INITIAL_RELEASE_COUNT = 2000, 1500
 # Offers that may wait for the first rounds to show their capacity. Each release takes one away.
@@ -54,8 +52,6 @@ class Capacity:
         """On a short round trip, few are in flight, so `recent_count` also permits growth."""
         self.in_flight_count += count
         max_size = self._growth * max(self.in_flight_count, recent_count)
-        if self.was_congested:
-            max_size = min(max_size, _CONGESTED_GROWTH * self.size)
         self._batches.append((key, _Batch(count, self.in_flight_count, self.size, max_size, now)))
 
     def end_batches(
@@ -76,7 +72,7 @@ class Capacity:
                 self.size = max(self.size, min(size, batch.max_size))
             else:
                 size, self.was_congested = max(batch.window_size, batch.in_flight_count), True
-                self.size = max(min(self.size, size * (base + queue) / batch.seconds), _MIN_SIZE)
+                self.size = max(size * (base + queue) / batch.seconds, _MIN_SIZE)
 
 
 class Window:
