@@ -87,7 +87,7 @@ still changing, so only the first three rows ran the same code.
 | The sites' packets to the leader are lost; it resigns after 4.1 s | 0 | |
 | All disks stall for 300 of every 400 ms | 0 | |
 
-## Repeated runs
+## Repeated runs of 0.3.0
 
 Separate virtual machines with 8 cores each: three for the replicas, and 4 for the sites (10 or 11 for capacity and 1,000 sites). Their speeds can differ by a factor of 2.
 Every run ended at a time limit. Unless stated otherwise, nothing was abandoned, and the checker found no violation.
@@ -160,3 +160,73 @@ and TCP shows the two differently. With the firewall, a socket had no retransmis
 
 Two runs have only the coordinator's own count, and no checked report. The traces of seed 7102 were lost to a full disk. Seed 7161, which also had a 4 s outage, was stopped early, and its last count is
 from 17 s after its second cut began. The rates, 2% loss and the other faults were not repeated at `1db7a1e`.
+
+## Repeated runs of `21ca943`
+
+Virtual machines with 8 cores each: three for the replicas, and for the sites 4, or 7 for capacity and 9 for 1,000 sites. One more submitted the studies and ran the checker on the merged
+traces and ledgers. Their speeds can differ by a factor of 2, and their traffic passes through tunnels that use their cores. Every run ended at a time limit. **No run abandoned an evaluation or
+violated a promise.** Rows of `677371e` are from before the last changes to admission and to the handling of reports.
+
+### Rates
+
+Releases a second from 10 s to the limit, which is 60 s for capacity and otherwise 45 s.
+
+| Case | Runs | Seeds | Goal |
+|---|---|---|---|
+| `consortium.toml` on the shaper | 1,880, 1,857, 1,921 | 7241 to 7243 | |
+| Over real TCP, alternating with those | **140**, 1,910, 1,963 (patched) | The same | Within 10%: met in two of three |
+| The first seed again, patched | 1,915 | 7241 | Met |
+| With 2% loss, patched | 417 | 7251 | 500: **missed** |
+| One core per replica, real TCP, patched | 1,453 | 7261 | |
+| Capacity | 4,996, 4,892, 5,570 | 7222 to 7224 | 5,000: met in one of three |
+| Capacity, from 20 s | 5,082, 5,057, 5,581 | The same | Met |
+| Capacity at `677371e`, 50 s, 9 machines for the sites | 4,572; 4,913 from 20 s | 7221 | |
+
+**Two of five unpatched starts over real TCP collapsed** to about 100 releases a second: seed 7241, and seed 7214 below until its first fault. The window of offers starts at its minimum
+of 64, beside an initial batch of 2,000. If TCP's slow start makes that batch late, the window keeps the smaller of its old and its measured size. In the log, about 180 deadlines ran at a time, while rounds took
+only 1.5 s. *Patched* runs let the first congestion set the size from the batch alone, which `efce051` adopted. None of those four collapsed, but whether their first batches were late was not recorded.
+
+With 2% loss, a round of any size took about 3.5 s, and the window of plans allows about 3.75 s. Open evaluations fell from 11,000 to 4,000. That is the likely cause of the fall from the 747 to 977 of
+`b809ae7`, but this run was shorter, and one machine of sites waited for its host 43% of the time. On plain sockets, restarting BBR shortened the delays under loss.
+
+At capacity the leader's thread was 62 to 69% busy in its busiest 10 s. Of 70% at `677371e`, the sites' reports took 19, logging events 10, planning 9 and listing the studies 5. The gateway and the
+requests for advice took about 7 together, so neither was changed.
+
+### 1,000 sites
+
+`thousand_sites.toml` on the shaper. The leader is killed with about 79,000 evaluations open: at 160 of 185 s, or for `677371e` at 230 of 255 s. A first rung's deadline is 735 s, so none could
+expire in these runs. The tail of the latency also grows with a run's length.
+
+| Figure | `677371e`, seed 7231 | `21ca943`, seeds 7232 to 7234 | Goal |
+|---|---|---|---|
+| Release latency before the kill, p50, s | 5.7 | 5.8, 6.0, 5.3 | |
+| p99 | 12.3 | 10.8, 10.9, 10.5 | 8: **missed** |
+| p99 of the whole run | 30.9 | 15.2, 16.6, 15.6 | **Missed** |
+| The first leader's thread, busiest 10 s, % | 46 | 53, 58, 44 | 60: met |
+| The second leader's | 73 | 73, 70, 66 | **Missed** |
+| From the kill to the next release in the log, s | 15.1 | 12.6, 12.3, 14.1 | 6: **missed** |
+| Studies that the checker found stalled | 170 | 182, 185, 152 | |
+| Deadlines that started late | 43,604 | 2,219, 2,351, 1,554 | |
+
+A plan leaves every 3.2 s, a round takes about 3 s, and sites batch their reports for 1 s. With the links, that alone is nearly 8 s.
+
+No kill found a committed round. With seed 7232, the election ended after 0.6 s. The sites had `Lead` at 1.6 s and `Sync` at 3.6 s. The leader then applied their repeated reports, and
+began to plan at 6.8 s. The plan reached the sites at 8.7 s. In the run of `677371e`, those reports held 34,000 ids per site, and cost the leader 3.9 s.
+
+### Faults
+
+`consortium.toml` over real TCP with default deadlines and `trial_count = 15000`. Each run has all seven faults, 20 s apart and in another order, in 160 s (165 s for `677371e`). Leader faults last 15 s.
+A power-off now also drops the unsynced writes, by shutting down the replica's file system. Figures are the seconds from the fault to the release of a new plan.
+
+| Fault | `677371e`, seed 7211 | `21ca943`, seeds 7212 to 7214 |
+|---|---|---|
+| The leader is killed | 5.1 | 7.3, 4.7, 7.5 |
+| Paused | 6.5 | 8.9, 6.3, 7.1 |
+| Powered off | 6.5 | 4.8, 5.7, 5.5 |
+| It receives nothing from the sites | 6.9 | 7.6, 8.5, 7.1 |
+| The sites receive nothing from it; with seed 7213 its own firewall drops the packets | 12.3 | 8.9, 10.1, 11.7 |
+| A 4 s outage of all sites | 10.2 | 8.6, 10.1, 9.2 |
+| All disks stall for 300 of every 400 ms, for 19 s | 2.7 | 2.5, 2.9, 3.4 |
+
+Of the 21 faults of `21ca943`, 16 met about 12,000 to 16,000 open evaluations. The pause of seed 7214 came during its collapsed start, with about 1,000 open, and its outage met 9,600.
+The three that came 20 s after an outage met 4,000 to 10,000: admission recovers slowly from one. The checker found 4, 40 and 40 studies stalled.

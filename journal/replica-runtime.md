@@ -71,4 +71,5 @@ and steps are as far apart. That change was not measured alone: with it, a faste
 ## Listing 200 studies
 
 When a host with 125 of 1,000 sites was lost, most groups were split, and listings timed out: each study's notice estimated a release. On that roster the 200 estimates took 1.24 s.
-Sharing the groups and balances makes that 0.23 s, and the answers are kept for up to 10 s unless a connection or a study changes.
+Sharing the groups and balances makes that 0.23 s. `Serving` now also shares equal estimates: the first takes 7 ms, and each further one 0.05 ms. The replica keeps one `Serving` until its log grows,
+and no longer has a cache of its own.
