@@ -70,6 +70,8 @@ The time from a fault to a release depends on whether the old leader had just co
 
 The spread hides the effect of every row but perhaps the last. Each large loss followed one fast round, from which the window
 extrapolated beyond an overestimated round trip. The last row slowed the start on short links, so it is kept for rounds only.
+The fifth row was reverted: over real TCP, a late first batch kept the smallest window in 2 of 5 campaigns, and 2% loss left 417 releases a
+second. Without it, one machine gave 810, against 900 without any of these rows.
 On two cores, three runs of the fourth row abandoned nothing. One batch of ten runs filled the disk and is left out.
 
 ## Few slots

@@ -61,9 +61,8 @@ def select_overdue(
     # Time in a queue is not the study's fault.
     is_training = progress.select_pending(rows, statuses) & (~has_queue | (statuses & STARTED > 0))
     counts = (is_training & available).sum(axis=1)
-    is_overdue = counts > (_count_spare_sites(context, rows) - progress.declined_count[rows]).clip(
-        0
-    )
+    spare_counts = _count_spare_sites(context, rows) - progress.declined_count[rows]
+    is_overdue = counts > spare_counts.clip(0)
     # A site that is unavailable might have finished in time, unless no other site has.
     is_overdue |= (counts >= size) & (progress.ready_count[rows] == 0)
     is_recent = progress.ready_time[rows] > now - 2 - 3 * barriers.base_round_trip

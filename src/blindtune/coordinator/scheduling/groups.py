@@ -6,6 +6,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from blindtune.protocol.plan import select_whole_groups
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
@@ -60,14 +61,8 @@ class Groups:
         self.assignment_size = minimum_size + math.ceil(_ASSIGNMENT_MARGIN * minimum_size)
         self._indices = dataset.group_indices
         self._is_grouped = dataset.active_mask & dataset.has_groups
-        groups = [
-            np.flatnonzero(self._is_grouped & (self._indices == index))
-            for index in range(self._indices.max() + 1)
-        ]
-        self._sizes = np.array([len(members) for members in groups], np.float32)
+        self._sizes = dataset.group_sizes
         self.largest_size = max(int(self._sizes.max()), 1)
-        # Row i has each group's member i. Smaller groups repeat their members.
-        self._members = np.array([np.resize(group, self.largest_size) for group in groups]).T
 
     def compute_margins(self, site_count: int, dropout_probability: float) -> Margins:
         """Return the margins for a round of `site_count` sites."""
@@ -77,16 +72,13 @@ class Groups:
         needs_margin = _compute_slack(size, *losses, _FIRST_ABORT_PROBABILITY) > 0
         return Margins(slack, safe_size, safe_size if needs_margin else size)
 
-    def _select_groups(self, sites: BoolArray) -> BoolArray:
-        return np.asarray(sites.take(self._members, axis=-1).all(axis=-2))
-
     def select_whole(self, sites: BoolArray) -> BoolArray:
         """Return those of `sites` whose group has all its members in `sites`."""
-        return self._select_groups(sites).take(self._indices, axis=-1) & self._is_grouped
+        return select_whole_groups(self.dataset, sites)
 
     def count_whole(self, sites: BoolArray) -> IntArray:
         """Return the number of sites in `select_whole`."""
-        return np.asarray(self._select_groups(sites).astype(np.float32) @ self._sizes, np.int64)
+        return self.dataset.count_members(self.dataset.select_complete_groups(sites))
 
     def select_earliest(self, times: FloatArray) -> BoolArray:
         """Return at least `assignment_size` sites, or all whose finish `times` are finite.
