@@ -184,7 +184,7 @@ Releases a second from 10 s to the limit, which is 60 s for capacity and otherwi
 
 **Two of five unpatched starts over real TCP collapsed** to about 100 releases a second: seed 7241, and seed 7214 below until its first fault. The window of offers starts at its minimum
 of 64, beside an initial batch of 2,000. If TCP's slow start makes that batch late, the window keeps the smaller of its old and its measured size. In the log, about 180 deadlines ran at a time, while rounds took
-only 1.5 s. *Patched* runs let the first congestion set the size from the batch alone, which `efce051` adopted. None of those four collapsed, but whether their first batches were late was not recorded.
+only 1.5 s. *Patched* runs let the first congestion set the size from the batch alone. `efce051` does so for every congestion, and drops the limit on later growth; it was not run on these machines. None of those four collapsed, but whether their first batches were late was not recorded.
 
 With 2% loss, a round of any size took about 3.5 s, and the window of plans allows about 3.75 s. Open evaluations fell from 11,000 to 4,000. That is the likely cause of the fall from the 747 to 977 of
 `b809ae7`, but this run was shorter, and one machine of sites waited for its host 43% of the time. On plain sockets, restarting BBR shortened the delays under loss.
