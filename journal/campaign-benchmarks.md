@@ -488,3 +488,86 @@ Seeds 751 to 753, alternating on one machine. `d339344` was stopped at 120 s, be
 Bold figures miss their goal. **Seed 753 violated P4:** 1,080 evaluations were abandoned although K sites were ready and kept responding.
 Its files were not kept, and the cause is not known. With seed 752, `chest-0` opened nothing for 22 s from 31.7 s, before any fault.
 With seed 751, `benchmarks.score_run` gives 30.4 s and 40 studies, so its estimate of an optimum can be lower than the report's. The table has the report's figures.
+
+## Complete campaigns: `a1bd5da` to `21ca943` against both released commits
+
+Each group of six runs alternated on a fresh 32-core machine, and `benchmarks.score_run` scored them. Every study ended before the time limit
+(280, 300 and 340 s), so the limit favours neither commit. No run abandoned an evaluation or violated a promise. The earlier commits report no stalls.
+*Wait* is the time that the virtual cores waited for their host, beside 3,200 to 4,900 s of CPU time.
+
+| Scenario | Commit | Seed | Target, s | Stay | Regret 0.04, s | Final regret, median | Geometric | Duration, s | Intervals that cover | Width | Slowest tenth, % | Stalls | Wait, s |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `held_out_k60` | `d339344` | 8001 | 122.1 | 32 | 23.4 | 0.0156 | 0.0088 | 261 | 38 | 0.0082 | 75.4 | | 193 |
+| | `a1bd5da` | 8001 | 91.6 | 36 | 23.0 | 0.0132 | 0.0092 | 229 | 39 | 0.0049 | 73.5 | 4 | 84 |
+| | `d339344` | 8002 | 88.6 | 35 | 22.4 | 0.0179 | 0.0096 | 205 | 36 | 0.0070 | 76.4 | | 11 |
+| | `a1bd5da` | 8002 | 75.8 | 33 | 24.8 | 0.0181 | 0.0092 | 193 | 37 | 0.0050 | 73.8 | 0 | 8 |
+| | `d339344` | 8003 | 125.7 | 30 | 29.4 | 0.0190 | 0.0092 | 202 | 38 | 0.0072 | 79.5 | | 128 |
+| | `a1bd5da` | 8003 | 83.4 | 36 | 27.7 | 0.0188 | 0.0109 | 178 | 38 | 0.0048 | 78.3 | 3 | 20 |
+| `held_out_k160` | `d339344` | 8021 | 117.0 | 32 | 25.3 | 0.0167 | 0.0079 | 235 | 39 | 0.0077 | 78.0 | | 3 |
+| | `c251b03` | 8021 | 111.1 | 33 | 33.7 | 0.0100 | 0.0064 | 199 | 35 | 0.0050 | 81.8 | 4 | 432 |
+| | `d339344` | 8022 | 106.3 | 33 | 27.4 | 0.0110 | 0.0097 | 217 | 40 | 0.0075 | 77.5 | | 50 |
+| | `c251b03` | 8022 | 82.8 | 30 | 23.3 | 0.0110 | 0.0071 | 179 | 36 | 0.0050 | 81.8 | 0 | 4 |
+| | `d339344` | 8023 | 109.5 | 33 | 32.3 | 0.0112 | 0.0086 | 265 | 36 | 0.0083 | 77.6 | | 17 |
+| | `c251b03` | 8023 | 99.4 | 31 | 28.8 | 0.0180 | 0.0115 | 218 | 38 | 0.0048 | 81.7 | 0 | 10 |
+| `consortium` | `cf0e848` | 8031 | 47.6 | 37 | 28.7 | 0.0014 | 0.0017 | 259 | 37 | 0.0070 | 25.0 | | 30 |
+| | `21ca943` | 8031 | 34.3 | 40 | 25.2 | 0.0016 | 0.0015 | 322 | 37 | 0.0044 | 79.2 | 0 | 8 |
+| | `cf0e848` | 8032 | 49.0 | 39 | 36.3 | 0.0015 | 0.0013 | 219 | 38 | 0.0071 | 28.5 | | 71 |
+| | `21ca943` | 8032 | 41.0 | 40 | 31.3 | 0.0013 | 0.0014 | 281 | 36 | 0.0044 | 79.1 | 0 | 4 |
+| | `cf0e848` | 8033 | 48.8 | 31 | 31.3 | 0.0024 | 0.0032 | 223 | 39 | 0.0064 | 26.2 | | 18 |
+| | `21ca943` | 8033 | 49.6 | 33 | 36.6 | 0.0022 | 0.0026 | 276 | 36 | 0.0044 | 77.9 | 0 | 7 |
+
+- **The goal, 0.4 of the time of `d339344`, is missed:** the ratios are 0.75, 0.86 and 0.66 with K = 60, and 0.95, 0.78 and 0.91 with K = 160.
+  The geometric final regret is lower in three of these six pairs and higher in three. The time to a regret of 0.04 did not improve.
+- The slow run of `b809ae7` with K = 60 did not recur at `a1bd5da`. Its own seed, and separate machines, were not run again.
+- The slowest tenth was in fewer releases at `a1bd5da` than at `d339344`, and is in more at `c251b03`.
+- Every stall is a large study that opened nothing for 7 s: from second 2 at `a1bd5da`, and from second 23.5 at `c251b03`.
+- **`consortium` takes 24 to 28% longer than at `cf0e848`.** The median study ends at 250, 216 and 262 s, against 210, 192 and 210 s.
+  From 20 to 140 s it releases 1,682, 1,881 and 1,716 evaluations a second, against 1,908, 2,046 and 2,011. Its release latency is 5.0, 4.6 and 4.8 s
+  at p99. Its decision latency, which includes the wait for slow sites, is 126, 113 and 131 s at p99, against 6.6, 6.1 and 6.2 s. That wait puts the
+  slowest tenth into three times as many releases, and is the probable cause; no run isolated it.
+- Neither held-out scenario was run against `cf0e848` again.
+
+## The reference campaign: `a1bd5da` and `5f5e38f`
+
+Seeds 8011 to 8013, alternating on one machine, both stopped at 115 s. Only the last pair had an uncontended host.
+
+| Figure | Goal | `a1bd5da` | `5f5e38f` |
+|---|---|---|---|
+| Promise violations | 0 | **1**, 0, 0 | 0, 0, 0 |
+| Abandoned | 0 | **890**, 0, 0 | 0, 0, 0 |
+| Unconfirmed intervals that cover | 33 | 40, 40, 40 | 40, 40, 40 |
+| Exposure spent, % | 5 | 0.7, 0.4, 0.3 | 0.5, 0.4, 0.4 |
+| Studies within the target at 115 s | 36 | 39, **34**, **35** | 40, 36, **35** |
+| Time to target, s | 35 | **36.6**, **35.3**, 29.3 | 28.6, **37.5**, 31.5 |
+| Latency p99 before the faults, s | 4 | **6.6**, **5.3**, **4.6** | **4.3**, **5.0**, **4.2** |
+| Latency p99, s | 6 | **9.2**, **9.4**, **7.5** | **9.1**, **7.3**, **6.6** |
+| Releases with a latency above 6 s | | 15,177, 16,866, 8,730 | 22,923, 10,335, 5,811 |
+| From a leader fault to a release, s | 4 | 3.1, 3.1, 2.7 | 3.7, 3.2, 3.2 |
+| Releases/s from 10 to 55 s | 2,200 | **1,823**, **2,082**, 2,493 | 2,427, **2,138**, 2,510 |
+| Releases/s from 55 to 75 s | 1,800 | **1,503**, **1,600**, 1,921 | **1,560**, 1,983, 1,995 |
+| Slowest tenth, % | | 66, 68, 67 | 70, 74, 73 |
+| Stalls | | 4, 0, 0 | 0, 0, 0 |
+| Virtual cores' wait for their host, s | | 450, 260, 1 | 230, 210, 2 |
+
+The 890 were abandoned from 105 to 108 s, after the leader was killed, and violate P4. At `5f5e38f`, over 98% of the releases above 6 s
+close within 12 s of one of the three faults. Its first release after a leader fault is later in every pair.
+
+## Few slots on saturated cores: `cf0e848` and `3cd3273`
+
+Up to five of these simulations shared 12 cores with each other, with about ten workers of the deterministic simulation at the lowest priority,
+and with other simulations. The cores were 88 to 100% busy in every minute, and the 32-core machine's load average was 40 to 590.
+Time is scaled by 1/60, so such delays count 60 times. The runs of `scarce_slots` alternated. Nothing was abandoned, and no promise was violated.
+Regrets are each report's own.
+
+| Scenario | Commit | Seeds | Useful slot time, % | Evaluations/h | Duration, s | Studies within 0.05 | Median regret | Intervals that cover | Slowest tenth, % | Stalls |
+|---|---|---|---|---|---|---|---|---|---|---|
+| `scarce_slots` | `cf0e848` | 8041 to 8043 | not reported | 1,490, 1,649, 1,478 | 435, 393, 439 | 0, 0, 0 | 0.083, 0.060, 0.075 | 2, 2, 2 | | |
+| | `3cd3273` | 8041 to 8043 | 56.3, 61.0, 63.3 | 2,707, 3,762, 3,124 | 269, 197, 237 | 1, 1, 1 | 0.053, 0.051, 0.041 | 2, 2, 2 | 48, 41, 40 | 1, 0, 0 |
+| `scarce_slots_eight_studies` | `3cd3273` | 8051 to 8053 | 65.9, **56.2**, 65.1 | 4,891, 4,676, 5,165 | 512, 538, 483 | 1, 1, 3 | 0.084, 0.082, 0.057 | 7, 8, 7 | 35, 39, 34 | 0, 1, 0 |
+| `single_slots_eight_studies` | `3cd3273` | 8061 to 8063 | **58.8**, **56.9**, **59.8** | 2,054, 1,911, 2,442 | 1,241, 1,332, 1,042 | 0, 0, 0 | 0.075, 0.081, 0.092 | 8, 8, 6 | 11, 9, 13 | 0, 1, 0 |
+
+The goal of 60% is met in two of three runs with 2 slots, and **missed with 1**. Seed 8052 ran at the highest load.
+With eight studies on 71 sites, the median regret is above the 0.040 to 0.061 of `b809ae7`. Seeds and load differ, and the cause is not known.
+In `scarce_slots`, the studies that kept the target reached it after 269, 105 and 139 s. One study of `cf0e848` reached it after 268 s and lost it.
+With seeds 8041 and 8052, an assigned site with a free slot did not train 1 and 19 evaluations. With seed 8062, one deadline started late.
+These stalls were not analysed.
