@@ -2,8 +2,8 @@
 
 The built-in checker shares its authors' assumptions. This check was written separately, without reading that
 checker's code. It judges from the sites' traces and ledgers, and from what a researcher's client was told by
-each replica during the run. It ran on `322a65a`, and again on `27564e6` after the fixes. The [repetition](#repetition-on-the-final-code)
-at the end covers later commits.
+each replica during the run. It ran on `322a65a`, and again on `27564e6` after the fixes. The [latest check](#the-check-after-version-030)
+is at the end.
 
 ## Promises checked
 
@@ -319,3 +319,89 @@ counted 373 for short deadlines, 239 for roster changes and 18 for missing share
 
 Links over real TCP; site restarts and lost disks on separate machines; a real power loss. The source changed after `b6ad8fb`, and no run with
 processes had the one-way cut detection of `1db7a1e`.
+
+## The check after version 0.3.0
+
+**No run broke P0 to P3. P4 failed in 4 of the 15 files of `scenarios/faults/`, for 34 evaluations.** None of these is fixed.
+
+### The second checker
+
+A comparison with `docs/explanation-guarantees.md` found promises that `check_run.py` skipped. It now also reports:
+
+| Promise | New check |
+|---|---|
+| P1 | An effective cohort size below K/3 |
+| P2 | Less noise than the results declare |
+| P3 | A training that starts more than one lease after any site saw its trial end |
+| P4 | A deadline that starts after the first submission, and an evaluation that is open 10 s after it. A cancellation by the leader counts as an abandonment. Assigning fewer than K sites, or losing a minority of the replicas, excuses nothing |
+
+`alter_evidence.py` makes 28 alterations to a passing run's parsed evidence, one per check. All are detected.
+
+The checker was narrowed once, after a run. In `overload`, it reported changed releases and decisions in four downloads of the client. They were
+made 5 to 7 s after the time limit, and differed only in rows that the earlier final results lacked or had as waiting. Such rows of such downloads are now skipped.
+
+P4 is judged with the manual's deadline, which does not run in a queue. Counted from the offer, 3 of 25 releases would have been late in
+`one_slot`, 8 and 12 of 46 in `two_slots`, 1 of 94 in `mixed_epochs`, 91 of 137,940 in `short_deadline_failover`, and none elsewhere.
+
+### Review of the changed checker, scenarios and tests
+
+| Change | Verdict |
+|---|---|
+| `835b064` forgets a site's report after any restart | **Less strict than the promise.** With a site that repeats no report after a restart on its own disk, the old checker reported the abandonment and the new one excused it. `5ac049c` limits the excuse to a scheduled power loss, and adds that case as a test |
+| `9a3a7d3` lets a refusal last until the next offer | It could hide a stall after a refund, although both versions found an injected stall in the same 5 of 30 seeds. Since `5ac049c`, the refusal ends with the refund |
+| `99f34b4` gives seeds with degraded links the whole closing window | Less strict than before, and equal to the promise |
+| `9a3a7d3` replaces two seeds by a scripted outage | As strict: the checker reports a violation in it without the rule that it covers |
+| `3cd3273` and `efce051` replace one unit test each | The tested behaviour changed with them |
+| All other changes up to `b1c814a` | As strict or stricter, by reading |
+
+### Runs
+
+Each row is one run, judged by both checkers. Separate machines had shaped links: three replica machines with 4 cores and three
+site machines with 8, or for `two_slots` three with 1 core and two with 2. On the single machine, a 240-site run had 20 cores, and
+other work loaded the rest. `efce051` reverts a change of the admission window, and `b1c814a` includes a refactoring of the groups' arithmetic.
+
+| Scenario | Commit | Machines | Releases | Abandoned | Violate P4 | Stalls |
+|---|---|---|---|---|---|---|
+| `short_deadline_cuts` | `3cd3273` | One | 139,800 | 2,992 | **31** | 0 |
+| `degraded_links` | `3cd3273` | Separate | 140,878 | 1 | **1** | 0 |
+| `overload`, on 2 cores, cut at 300 s | `3cd3273` | One | 51,841 | 1 | **1** | 21 |
+| `near_k_with_dropouts` | `3cd3273` | One | 85,148 | 58 | **1**, by the product's checker only | 0 |
+| `exactly_k160` | `3cd3273` | One | 370,836 | 11,450 | 0 | 8 |
+| `exactly_k60` | `efce051` | One | 373,715 | 11,812 | 0 | 8 |
+| `budget_exhaustion` | `efce051` | One | 64,384 | 121, and 11,317 cancelled | 0 | 4 |
+| `replica_loss` | `b1c814a` | One | 120,290 | 0 | 0 | 0 |
+| `short_deadline_failover` | `b1c814a` | One | 137,940 | 0 | 0 | 0 |
+| `leader_faults` | `3cd3273` | Separate | 120,345 | 0 | 0 | 0 |
+| `cuts_at_peak` | `3cd3273` | Separate | 140,262 | 0 | 0 | 0 |
+| `cuts_at_peak` | `b1c814a` | One | 139,736 | 0 | 0 | 0 |
+| `rolling_restart_240` | `b1c814a` | One | 120,307 | 0 | 0 | 0 |
+| `disconnected_leader` | `efce051` | One | 222 | 0 | 0 | 0 |
+| `mixed_epochs` | `3cd3273` | One | 94 | 0 | 0 | 0 |
+| `rolling_restart_whole_groups` | `efce051` | One | 61 | 0 | 0 | 0 |
+| `rolling_restart`, which opens nothing | `3cd3273` | One | 0 | 0 | 0 | 0 |
+| `one_slot` | `3cd3273` | One | 25 | 0 | 0 | 0 |
+| `two_slots` | `3cd3273` | Separate | 46 | 0 | 0 | 0 |
+| `two_slots` | `efce051` | One | 46 | 0 | 0 | 0 |
+
+An earlier run of `short_deadline_cuts` had 27 violations among 5,046 abandonments, by the product's checker alone. It started on
+`21ca943`, and the checkout advanced during it. The highest spending was 99.65% of an epsilon, and no process exited without a fault.
+
+| File | The violation |
+|---|---|
+| `short_deadline_cuts` | The leader was cut at 20.1 s, with their round uncommitted, and resigned at 22.5 s. The retry's plan reached the sites at 25.2 s, with 11,841 other evaluations behind it, and its commit at 26.8 s. They were due at 27.0 s, about 0.4 s before the release |
+| `degraded_links` | The first attempt was aborted at 25.0 s, and the retry was planned only 1.9 s later. The deadline of 28.8 s passed after its commit |
+| `overload` | 51 of 60 sites were ready 12 s before the deadline, which passed after the commit of its only attempt |
+| `near_k_with_dropouts` | Sites returned 8.1 s before the deadline, and no plan followed. The product's checker shortens the closing window to 5.6 s without a failover; this one keeps 12 s |
+
+Other observations:
+
+- All abandonments of the exactly-K files have the outage that leaves K - 1 sites in their closing window. After it, the eight largest
+  studies opened nothing for 18 to 19 s with K = 160. With K = 60, eight studies stalled too; the three that were read, for 6 to 7 s.
+- `budget_exhaustion` released nothing from 95 s to 170 s, and small studies stalled for 61 s of that.
+- K sites had sent their shares for 829 abandoned evaluations in `short_deadline_cuts`, and for 1,078 and 932 in the exactly-K files.
+  A coordinator that received them could compute those totals, as the guarantees page says.
+
+### Not run
+
+The whole set on one commit; `overload` to its end; links over real TCP; site restarts and lost disks on separate machines; a real power loss.
+Neither checker tests the masks or a lying coordinator.

@@ -224,6 +224,10 @@ for path in sorted(Path(f"{DIRECTORY}.client").glob("*.npz")):
     columns = EvaluationColumns.decode_npz(path.read_bytes())
     has_mean, rows = np.isfinite(columns.means), find_rows(columns.evaluation_ids)
     is_decided = np.isin(columns.outcomes, (Outcome.PROMOTED, Outcome.PRUNED, Outcome.COMPLETED))
+    if float(path.name.partition("-")[0]) > CAMPAIGN["end_time"]:
+        # After a time limit, a download can be newer than the final results.
+        has_mean &= rows < len(ROWS)
+        is_decided &= (rows < len(ROWS)) & (outcomes[rows] != Outcome.WAITING)
     observation_count += has_mean.sum()
     if (has_mean & ((columns.means != means[rows]) | (columns.noise_sds != noise_sds[rows]))).any():
         violations["P1: a release that the client saw changed"].append(path.name)
