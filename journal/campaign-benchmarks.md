@@ -571,3 +571,20 @@ With eight studies on 71 sites, the median regret is above the 0.040 to 0.061 of
 In `scarce_slots`, the studies that kept the target reached it after 269, 105 and 139 s. One study of `cf0e848` reached it after 268 s and lost it.
 With seeds 8041 and 8052, an assigned site with a free slot did not train 1 and 19 evaluations. With seed 8062, one deadline started late.
 These stalls were not analysed.
+
+## Real TCP with 2% packet loss: `a1bd5da` and `c3f04c7`
+
+    unshare -rnm python -m benchmarks.real_tcp scenarios/consortium.toml output/run --time-limit-seconds 60 --loss-percent 2 --seed 8071
+
+Alternating on a fresh 32-core machine with an uncontended host. Nothing was abandoned, and no promise was violated.
+
+| Commit | Seed | Releases in each 10 s | Releases/s from 10 to 60 s | Latency p50; p99, s | Stalls | Deadlines that started late | Slowest tenth, % |
+|---|---|---|---|---|---|---|---|
+| `a1bd5da` | 8071 | 7 6921 8170 12223 9738 10441 | 950 | 5.4; 15.6 | 26 | 6,549 | 63 |
+| `c3f04c7` | 8071 | 660 3054 7471 8913 9178 9138 | 755 | 5.6; 17.7 | 41 | 7,646 | 77 |
+| `a1bd5da` | 8072 | 285 7365 9593 9628 8226 7167 | 840 | 5.6; 17.1 | 33 | 2,773 | 65 |
+| `c3f04c7` | 8072 | 116 7034 7431 11037 7741 5530 | 775 | 5.7; 15.3 | 41 | 7,572 | 77 |
+| `a1bd5da` | 8073 | 1 6729 10215 10786 10772 10892 | 988 | 5.6; 17.5 | 33 | 7,934 | 66 |
+| `c3f04c7` | 8073 | 732 6550 6269 7078 8559 9287 | 755 | 5.6; 14.4 | 41 | 7,268 | 77 |
+
+The goal of 500 releases a second is met, but **the rate fell by 8 to 24%, and there are more stalls.** No run isolated the cause.
