@@ -87,3 +87,27 @@ Fair sharing makes small studies end together, and their confirmations then queu
 
 On `scarce_slots.toml`, with two studies, the rule does not apply. Means of 16 seeds: 59.6% before and 59.4% now. A tenfold wait for slow
 sites, a margin of one site fewer, and shorter queues for complete evaluations gave 59.4, 59.3 and 58.6%.
+
+## Result
+
+The reference campaign on 32 idle cores. No run abandoned an evaluation or broke a promise. Bold figures miss their goal.
+
+| Source | Seed | Stay | Target, s | End, s | p99 before the faults, s | Overall, s | Fault to release, s | Rates |
+|---|---|---|---|---|---|---|---|---|
+| `a1bd5da` | 9401 | 37 | 27.5 | **162** | **4.1** | **7.0** | 2.4 | 2,643, 1,945 |
+| `e32582c` with later test changes; 5 or more cores busy | 9406 | 40 | 28.1 | 148 | 3.9 | **6.5** | **5.3** | 2,719, 2,096 |
+| `21ca943` | 9501 | 36 | 26.0 | **173** | 3.9 | **6.03** | 3.3 | 2,605, 2,232 |
+| | 9502 | 40 | 22.6 | **161** | 3.8 | **6.6** | 2.8 | 2,608, 2,074 |
+| | 9503 | 38 | 28.7 | 159.5 | 4.0 | **7.0** | 2.8 | 2,545, 2,119 |
+| `ae7b1fa` | 9601 | **34** | 26.2 | 155 | **4.0** | **6.2** | 3.0 | 2,659, 2,179 |
+| | 9602 | 37 | 23.6 | **164** | 3.8 | 5.9 | 3.0 | 2,665, 2,202 |
+| | 9603 | **35** | 24.2 | 158 | **4.1** | 5.7 | 3.3 | 2,601, 2,260 |
+| With K = 60 and 5 replicas | 9604 | 39 | 31.8 | 159 | **4.6** | 5.6 | 2.7 | 2,432, 2,362 |
+
+Seeds 7,000,000 to 7,049,999 of the deterministic simulation on `3cd3273`: 14 fail, none of them P0 to P3.
+
+| Failure | Seeds |
+|---|---|
+| P4. Four have repeated leader faults; the others are not diagnosed | 7001775, 7003301, 7005629, 7009278, 7010824, 7011594, 7018412, 7018619, 7028232, 7036577, 7045313 |
+| A stall | 7007323, 7047326 |
+| K = n with dropouts, still releasing at the time limit | 7005921 |
