@@ -66,7 +66,8 @@ class EvaluationRunner:
             if scores.has_diverged:
                 delay_seconds = health.sample_delay(replace(request, seconds=scores.seconds))
                 with contextlib.suppress(TimeoutError):
-                    await asyncio.wait_for(self.cancellation.wait(), delay_seconds)
+                    async with asyncio.timeout(delay_seconds):
+                        await self.cancellation.wait()
                     raise TrainingCancelledError
 
         for attempt in range(ATTEMPT_COUNT):

@@ -63,7 +63,9 @@ class TrainerProcess:
             if not reply.done():
                 writer.write(b"\n")
             timeout_seconds = trainer.stop_grace_seconds + RUNNER_TIMEOUT_SECONDS
-            exit_code = int(await asyncio.wait_for(reply, timeout_seconds))
+            # In Python 3.11, `wait_for` can lose a cancellation, and the site would not stop.
+            async with asyncio.timeout(timeout_seconds):
+                exit_code = int(await reply)
             self._is_training = False
         except (OSError, ValueError) as error:
             await self.stop_runner(timeout_seconds=0)
@@ -94,7 +96,8 @@ class TrainerProcess:
         if timeout_seconds is None:
             timeout_seconds = self._trainer.stop_grace_seconds + 1 if self._is_training else 0
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self._process.wait(), timeout_seconds)
+            async with asyncio.timeout(timeout_seconds):
+                await self._process.wait()
         # The id of a runner that ended while idle may belong to another process by now.
         if self._is_training or self._process.returncode is None:
             pids = descendants.list_session_processes(self._process.pid)
