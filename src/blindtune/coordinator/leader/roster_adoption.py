@@ -76,11 +76,17 @@ def end_restored_trials(
 ) -> bool:
     """End the trials of earlier roster versions if a site has seen an entry that the log lacks.
 
-    The lost entries can have pruned those trials (P3), or released their next rungs (P1). Return
-    whether a site has seen one.
+    The lost entries can have pruned those trials (P3), or released their next rungs (P1). They
+    cannot concern a trial that started under a later version than that of the site's ledger.
+    Return whether a site has seen one.
     """
-    if not any(_shows_lost_entry(state, hello) for hello in hellos):
+    versions = [hello.ledger_roster_version for hello in hellos if _shows_lost_entry(state, hello)]
+    if not versions:
         return False
-    prune_trials(outbox, state.waiting.evaluation_ids[state.waiting.is_renumbered], now)
-    _abandon_evaluations(state, outbox, state.evaluations.is_renumbered, now)
+    is_pruned, is_abandoned = (
+        table.is_renumbered & (table.first_roster_version <= max(versions))
+        for table in (state.waiting, state.evaluations)
+    )
+    prune_trials(outbox, state.waiting.evaluation_ids[is_pruned], now)
+    _abandon_evaluations(state, outbox, is_abandoned, now)
     return True

@@ -20,8 +20,7 @@ def start_deadlines(
     serving = (pending | (is_expected & (statuses & READY > 0))) & context.sites.is_synchronized
     is_served = serving.sum(axis=1) >= size
     unserved_times = np.minimum(progress.unserved_time[rows], now)
-    # Sites install a new roster at their own pace, so an offer from the last one waits for K sites.
-    awaits_sites = evaluations.is_renumbered[rows] & (context.sites.is_synchronized.sum() < size)
+    awaits_sites = _select_awaiting_roster(context, progress, rows)
     progress.unserved_time[rows] = np.where(is_served | awaits_sites, np.inf, unserved_times)
     is_queued = (pending & has_queue & (statuses & STARTED == 0)).any(axis=1)
     is_started = is_served & (~is_queued | (progress.ready_count[rows] >= size))
@@ -29,6 +28,19 @@ def start_deadlines(
     if len(rows := np.sort(rows[np.argsort(evaluations.opened_time[rows], kind="stable")[:limit]])):
         event = records.DeadlinesStarted(evaluations.evaluation_ids[rows])
         context.outbox.log_event(event, now)
+
+
+def _select_awaiting_roster(
+    context: SchedulerContext, progress: Progress, rows: IntArray
+) -> BoolArray:
+    """Return which offers of an earlier roster wait until their study's sites run the new one."""
+    evaluations = context.state.evaluations
+    is_awaiting, study_indices = evaluations.is_renumbered[rows], evaluations.study_indices[rows]
+    for index in np.unique(study_indices[is_awaiting]).tolist():
+        sites = context.sites.is_synchronized & (progress.get_study_declines(index) == 0)
+        if context.serving.can_serve(context.state.studies[index], sites):
+            is_awaiting &= study_indices != index
+    return is_awaiting
 
 
 def _count_spare_sites(context: SchedulerContext, rows: IntArray) -> IntArray:

@@ -12,7 +12,12 @@ from blindtune.protocol import records
 from blindtune.protocol.bitmaps import pack_rows
 from blindtune.protocol.messages import NO_IDS
 from blindtune.protocol.plan import StudyCatalog
-from blindtune.protocol.trial_table import get_rungs, get_trial_ids, group_indices_by_value
+from blindtune.protocol.trial_table import (
+    IDS_PER_ROSTER_VERSION,
+    get_rungs,
+    get_trial_ids,
+    group_indices_by_value,
+)
 from blindtune.schema.arrays import AnyArray, IntArray, UInt8Array
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
 
@@ -43,6 +48,7 @@ class EvaluationFold:
             evaluation_ids, event.study_indices, event.codes, self.catalog.setting_counts
         )
         evaluations.trial_limit = event.first_trial_id + count
+        evaluations.first_roster_version[rows] = event.first_trial_id // IDS_PER_ROSTER_VERSION
         for study_index, positions in group_indices_by_value(event.study_indices):
             study = self.studies[study_index]
             if len(event.enqueued_indices):
@@ -149,6 +155,7 @@ class EvaluationFold:
             codes,
             setting_counts,
             trial_number=source.trial_number[rows],
+            first_roster_version=source.first_roster_version[rows],
             checkpoint_sites=source.checkpoint_sites[rows],
         )
 

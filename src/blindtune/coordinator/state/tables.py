@@ -23,12 +23,14 @@ class EvaluationTable(TrialTable):
         charged: The sites that any plan charged.
         checkpoint_sites: The sites that the trial's previous rung was assigned to.
         is_renumbered: The evaluation opened under an earlier roster version.
+        first_roster_version: The version under which the trial started.
     """
 
     opened_time = Column(np.float64)
     deadline_time = Column(np.float64, stored_name="deadline")
     is_complete = Column(np.bool_)
     is_renumbered = Column(np.bool_)
+    first_roster_version = Column(np.int64)
     round_id = Column(np.int64)
     plan_index = Column(np.int64)
     plan_count = Column(np.int64)
