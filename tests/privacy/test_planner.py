@@ -106,6 +106,22 @@ def test_record_cap_sets_the_noise_in_place_of_the_smallest_site():
     assert plan.total_noise == pytest.approx(expected.total_noise, rel=1.1e-3)
 
 
+def test_record_cap_counts_validation_records_whatever_the_metric():
+    budgets = [SiteBudget(1.0, 4000, 0.2, count, 4000 - count) for count in [200] * 4 + [1000] * 4]
+    plan = plan_study(create_spec(metric="auc", record_cap=2000), budgets, GROUP_INDICES[:8], 6)
+    assert plan.site_weights == (1.0,) * 8
+
+
+@pytest.mark.parametrize("fields", [{"record_cap": 2000}, {"metric": "auc"}])
+def test_weights_do_not_distinguish_similar_record_counts(fields):
+    def plan_weights(small_count):
+        counts = [small_count] + [2000] * 7
+        budgets = [SiteBudget(0.01, count, 0.001, count // 2, count // 2) for count in counts]
+        return plan_study(create_spec(**fields), budgets, GROUP_INDICES[:8], 6).site_weights
+
+    assert plan_weights(1200) == plan_weights(1298) == (0.6,) * 4 + (1.0,) * 4
+
+
 def test_class_weights_lower_the_noise_and_no_reported_metric_costs_more_than_a_last_rung():
     rho = compute_rho_budget(3, 1e-6)
     sizes = np.geomspace(100, 5000, 12).astype(int).tolist()

@@ -10,6 +10,13 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 MIN_SITE_WEIGHT = 0.1
 # Weights keep a mean's effective number of sites at the default K or above.
 MIN_EFFECTIVE_FRACTION = 2 / 3
+_WEIGHT_STEP_COUNT = 20
+
+
+def round_weights(ratios: FloatArray) -> FloatArray:
+    """Round down to multiples of 0.05. Exact weights would reveal record counts to every site."""
+    step_counts = np.floor(np.round(ratios * _WEIGHT_STEP_COUNT, 9))
+    return np.clip(step_counts / _WEIGHT_STEP_COUNT, MIN_SITE_WEIGHT, 1)
 
 
 def plan_site_weights(
@@ -29,7 +36,7 @@ def plan_site_weights(
     group_counts = _compute_group_minima(counts, group_indices, is_serving)
     serving_counts = group_counts[is_serving]
     for cap in np.unique(np.minimum(serving_counts, max_gain * serving_counts.min()))[::-1]:
-        weights = np.clip(group_counts / cap, MIN_SITE_WEIGHT, 1)
+        weights = round_weights(group_counts / cap)
         serving = weights[is_serving]
         if serving.mean() ** 2 >= MIN_EFFECTIVE_FRACTION * (serving**2).mean():
             break

@@ -17,7 +17,7 @@ import numpy as np
 
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.metrics.catalog import count_effective_records, parse_metric
-from blindtune.metrics.weights import equalize_weights, plan_site_weights
+from blindtune.metrics.weights import equalize_weights, plan_site_weights, round_weights
 from blindtune.privacy.accounting import compute_evaluation_rho
 from blindtune.privacy.effective_size import SAFE_WEIGHT_RATIO
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
@@ -133,7 +133,8 @@ def plan_study(
         return StudyPlan(tuple(noise.tolist()), capacity, (), site_weights)
 
     if spec.record_cap is not None:
-        capped = np.where(is_serving, record_counts / spec.record_cap, 1).tolist()
+        ratios = np.where(is_serving, _count_records(None, budgets) / spec.record_cap, 1)
+        capped = round_weights(ratios).tolist()
         plan = plan_with_weights(
             tuple(equalize_weights(capped, group_indices, is_serving).tolist())
         )
