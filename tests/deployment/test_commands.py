@@ -253,7 +253,7 @@ def test_damaged_site_kits_are_repaired_and_linked_copies_are_unchanged(consorti
 def test_unknown_kit_format_is_refused(consortium):
     directory = consortium.user_kit_directories["operator"]
     manifest = json.loads((directory / "kit.json").read_bytes())
-    (directory / "kit.json").write_text(json.dumps(manifest | {"format_version": 2}))
+    (directory / "kit.json").write_text(json.dumps(manifest | {"format_version": 3}))
     with pytest.raises(InputError, match="format_version"):
         load_user_kit(directory)
 

@@ -22,7 +22,7 @@ from blindtune.cli import (
     status,
     study,
 )
-from blindtune.schema.errors import BlindtuneError
+from blindtune.schema.errors import BlindtuneError, escape_control_characters
 
 _COORDINATOR_EXTRA_MODULES = (
     "google",
@@ -91,7 +91,8 @@ def main() -> None:
     try:
         app()
     except (BlindtuneError, OSError) as error:
-        print(f"error: {error}", file=sys.stderr)
+        lines = map(escape_control_characters, f"error: {error}".split("\n"))
+        print(*lines, sep="\n", file=sys.stderr)
         sys.exit(2)
     except ModuleNotFoundError as error:
         package = (error.name or "").partition(".")[0]

@@ -15,6 +15,8 @@ REPLICA_COUNTS = (1, 3, 5)
 
 _HOST_LABEL = r"[a-z0-9_]([a-z0-9_-]{0,61}[a-z0-9_])?"
 _HOST_NAME = re.compile(rf"(?=.{{1,253}}$)(?![0-9.]+$){_HOST_LABEL}(\.{_HOST_LABEL})*")
+# `ipaddress` accepts any text as the scope of an IPv6 address.
+_IP_ADDRESS = re.compile(r"[^%]+(%[\w.-]{1,32})?", re.ASCII)
 _ADDRESS = re.compile(r"(?:\[(?P<ipv6>[^]]+)\]|(?P<host>[^:]+))(?::(?P<ports>[0-9,]{1,40}))?")
 
 
@@ -32,7 +34,7 @@ class ReplicaAddress(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
             raise InputError(
                 f"replica name is {self.name!r}; use lower-case letters, digits and hyphens"
             )
-        if self.ip_address is None and not _HOST_NAME.fullmatch(self.host):
+        if not (_HOST_NAME if self.ip_address is None else _IP_ADDRESS).fullmatch(self.host):
             raise InputError(
                 f"replica host is {self.host!r}; expected a lower-case DNS name or an IP address"
             )

@@ -66,9 +66,14 @@ class ReplicaRecord(msgspec.Struct, frozen=True):
 
 
 class Authority(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
-    """`site_certificates` is indexed by roster position, and `users` by token."""
+    """`site_certificates` is indexed by roster position, and `users` by token.
 
-    format_version: Literal[1] = 1
+    Attributes:
+        token_revisions: By token, the revision that issued it. For a token from format 1, the last
+            revision in that format.
+    """
+
+    format_version: Literal[1, 2] = 2
     revision: int = 0
     roster: Roster
     roster_signing_key: bytes
@@ -78,6 +83,12 @@ class Authority(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     revoked_serial_numbers: list[str] = msgspec.field(default_factory=list)
     site_certificates: list[str] = msgspec.field(default_factory=list)
     users: dict[str, User] = msgspec.field(default_factory=dict)
+    token_revisions: dict[str, int] = msgspec.field(default_factory=dict)
+
+    def update_token_revisions(self) -> None:
+        """Assign the current revision to the tokens that have none."""
+        known = self.token_revisions
+        self.token_revisions = {token: known.get(token, self.revision) for token in self.users}
 
     def get_signing_key(self) -> Ed25519PrivateKey:
         return Ed25519PrivateKey.from_private_bytes(self.roster_signing_key)
@@ -123,11 +134,15 @@ def create_ca_credential(purpose: str) -> Credential:
 
 
 def load_authority(directory: Path) -> Authority:
-    return kit_files.load_json_file(directory / AUTHORITY_FILE, Authority, MAX_AUTHORITY_BYTES)
+    authority = kit_files.load_json_file(directory / AUTHORITY_FILE, Authority, MAX_AUTHORITY_BYTES)
+    authority.format_version = 2
+    authority.update_token_revisions()
+    return authority
 
 
 def save_authority(directory: Path, authority: Authority) -> None:
     authority.revision += 1
+    authority.update_token_revisions()
     write_file_atomically(directory / AUTHORITY_FILE, msgspec.json.encode(authority))
 
 

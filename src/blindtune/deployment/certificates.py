@@ -36,6 +36,18 @@ def load_certificate(path: Path) -> x509.Certificate:
         raise InputError(f"{path}: not a PEM certificate") from error
 
 
+def load_revocation_list(path: Path, ca: x509.Certificate) -> x509.CertificateRevocationList:
+    """Return the first list in the file, which `ca` must have signed."""
+    content, key = read_file_bytes(path), ca.public_key()
+    try:
+        entries = x509.load_pem_x509_crl(content)
+    except (ValueError, x509.InvalidVersion) as error:
+        raise InputError(f"{path}: not a PEM revocation list") from error
+    if not isinstance(key, ec.EllipticCurvePublicKey) or not entries.is_signature_valid(key):
+        raise InputError(f"{path}: the revocation list is not signed by the consortium's CA")
+    return entries
+
+
 def encode_certificate(certificate: x509.Certificate) -> bytes:
     return certificate.public_bytes(Encoding.PEM)
 

@@ -6,6 +6,7 @@ from pathlib import Path
 
 from blindtune.deployment.addresses import ReplicaAddress, validate_replicas
 from blindtune.deployment.authority import (
+    AUTHORITY_FILE,
     Authority,
     create_ca_credential,
     load_authority,
@@ -14,19 +15,38 @@ from blindtune.deployment.authority import (
 )
 from blindtune.deployment.join_requests import JoinRequest
 from blindtune.deployment.kit_export import Consortium, export_kits, locate_kits
+from blindtune.deployment.kit_files import load_manifest
 from blindtune.deployment.names import normalize_name
 from blindtune.deployment.site_list import SiteList
 from blindtune.deployment.users import User
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_changes import change_roster
+from blindtune.protocol.roster_history import compute_effective_group_size
 from blindtune.schema.errors import InputError
+
+
+def _load_latest_authority(directory: Path) -> Authority:
+    """Refuse a state that is older than the kits beside it, which every change rewrites."""
+    authority = load_authority(directory)
+    for path in locate_kits(directory, authority).replica_kit_directories.values():
+        try:
+            revision = load_manifest(path).revision
+        except InputError:  # A missing or damaged kit is derived again.
+            continue
+        if revision > authority.revision:
+            raise InputError(
+                f"{directory / AUTHORITY_FILE} is revision {authority.revision}, older than "
+                f"revision {revision} in {path}; restore the latest one. If it is lost, move "
+                f"{path.parent} aside, and repeat every change since, revocations first"
+            )
+    return authority
 
 
 @contextmanager
 def _edit_authority(directory: Path, *, include_sites: bool = True) -> Iterator[Authority]:
     """Yield the state for modification. If the body raises, nothing is written."""
     with lock_directory(directory):
-        authority = load_authority(directory)
+        authority = _load_latest_authority(directory)
         yield authority
         save_authority(directory, authority)
         export_kits(directory, authority, include_sites=include_sites)
@@ -87,8 +107,31 @@ def change_membership(
             colluder_count=colluder_count,
             allow_isolation=allow_isolation,
         )
+        if minimum_cohort_size is None:
+            _require_accepted_cohort_size(previous, authority.roster)
+        if not allow_isolation:
+            _require_accepted_group_size(previous, authority.roster)
         authority.issue_missing_site_certificates()
     return previous, locate_kits(directory, authority)
+
+
+def _require_accepted_cohort_size(previous: Roster, changed: Roster) -> None:
+    """Raise InputError if a site that accepts the K of `previous` can refuse that of `changed`."""
+    size = changed.minimum_cohort_size
+    has_consent = previous.describe_cohort_risk() and size >= previous.minimum_cohort_size
+    if (risk := changed.describe_cohort_risk()) and not has_consent:
+        raise InputError(
+            f"sites would refuse this roster: {risk}. Raise --minimum-cohort-size, or pass {size} "
+            f"and have each site set consented_cohort_size = {size} in its policy"
+        )
+
+
+def _require_accepted_group_size(previous: Roster, changed: Roster) -> None:
+    if (size := compute_effective_group_size(changed)) < compute_effective_group_size(previous):
+        raise InputError(
+            f"sites would refuse this roster unless each sets consented_group_size = {size} in "
+            "its policy; to sign it anyway, pass --allow-isolation"
+        )
 
 
 def add_user(directory: Path, user: User) -> Path:
@@ -143,4 +186,4 @@ def replace_replica(directory: Path, name: str, address: ReplicaAddress | None =
 def rewrite_kits(directory: Path) -> None:
     """Derive the kits again, after a command was interrupted or the kits were deleted."""
     with lock_directory(directory):
-        export_kits(directory, load_authority(directory))
+        export_kits(directory, _load_latest_authority(directory))

@@ -6,6 +6,7 @@ from pathlib import Path
 from blindtune.deployment import kit_files
 from blindtune.deployment.authority import Authority
 from blindtune.deployment.kit_files import KitKind, KitManifest
+from blindtune.deployment.kit_signature import sign_manifest
 from blindtune.deployment.names import derive_directory_name
 from blindtune.deployment.users import UserTable, hash_token
 from blindtune.protocol.roster import Roster
@@ -56,13 +57,23 @@ def export_kits(directory: Path, authority: Authority, *, include_sites: bool = 
         kit_files.REVOCATION_LIST_FILE: ca.issue_revocation_list(serial_numbers, revision),
     }
     replicas = authority.get_addresses()
+    token_revisions = {
+        hash_token(token): number for token, number in authority.token_revisions.items()
+    }
     site_paths_by_content: dict[bytes, Path] = {}
 
     def write_kit(directory: Path, kind: KitKind, name: str, files: dict[str, bytes]) -> None:
         manifest = KitManifest(
-            kind=kind, name=name, revision=revision, roster_key=roster_key, replicas=replicas
+            kind=kind,
+            name=name,
+            revision=revision,
+            roster_key=roster_key,
+            replicas=replicas,
+            roster_digest=authority.roster.digest,
+            token_revisions=token_revisions if kind == "replica" else {},
         )
-        files = common_files | files | {kit_files.MANIFEST_FILE: format_json(manifest)}
+        files = common_files | files
+        files[kit_files.MANIFEST_FILE] = format_json(sign_manifest(manifest, files, signing_key))
         directory.mkdir(kit_files.DIRECTORY_MODE, parents=True, exist_ok=True)
         for file_name, content in files.items():
             if kind == "site":

@@ -1,8 +1,9 @@
 """The files of a start-up kit, and their encodings."""
 
+import codecs
 import os
 from pathlib import Path
-from typing import Literal, TypeAlias, TypeVar
+from typing import Annotated, Literal, TypeAlias, TypeVar
 
 import msgspec
 from cryptography.exceptions import UnsupportedAlgorithm
@@ -13,7 +14,7 @@ from cryptography.hazmat.primitives.asymmetric.types import PrivateKeyTypes
 from blindtune.deployment.addresses import ReplicaAddress
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_file import decode_signed_roster
-from blindtune.schema.errors import InputError
+from blindtune.schema.errors import InputError, escape_control_characters
 from blindtune.schema.files import MAX_FILE_BYTES, read_file_bytes
 
 MANIFEST_FILE = "kit.json"
@@ -39,21 +40,37 @@ class KitManifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     """`roster_key` is the pinned Ed25519 key that signs every version of the roster.
 
     `revision` counts the operator's changes of any type, so that an outdated kit is detected.
+    Format 1 lacks the attributes below.
+
+    Attributes:
+        file_digests: By file name. `roster_digest` covers the roster, and thereby a site's key.
+        token_revisions: In a replica's kit, the revision that issued each token, by token hash.
+        signature: Of all other fields, by `roster_key`.
     """
 
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 1
     kind: KitKind
     name: str
     revision: int
-    roster_key: bytes
+    roster_key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
     replicas: tuple[ReplicaAddress, ...]
+    roster_digest: bytes = b""
+    file_digests: dict[str, bytes] = {}
+    token_revisions: dict[str, int] = {}
+    signature: bytes = b""
+
+
+def read_kit_file(path: Path, max_bytes: int = MAX_FILE_BYTES) -> bytes:
+    """Return the content without the byte-order mark and the line endings of a text transfer."""
+    return read_file_bytes(path, max_bytes).removeprefix(codecs.BOM_UTF8).replace(b"\r\n", b"\n")
 
 
 def load_json_file(path: Path, struct_type: type[T], max_bytes: int = MAX_FILE_BYTES) -> T:
     try:
-        return msgspec.json.decode(read_file_bytes(path, max_bytes), type=struct_type)
+        return msgspec.json.decode(read_kit_file(path, max_bytes), type=struct_type)
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise InputError(f"{path}: invalid content or unsupported format: {error}") from error
+        cause = escape_control_characters(str(error))
+        raise InputError(f"{path}: invalid content or unsupported format: {cause}") from error
 
 
 def load_manifest(directory: Path, expected_kind: KitKind | None = None) -> KitManifest:
@@ -71,7 +88,7 @@ def load_manifest(directory: Path, expected_kind: KitKind | None = None) -> KitM
 def load_roster(directory: Path, roster_key: bytes) -> Roster:
     path = directory / ROSTER_FILE
     return decode_signed_roster(
-        read_file_bytes(path), Ed25519PublicKey.from_public_bytes(roster_key), str(path)
+        read_kit_file(path), Ed25519PublicKey.from_public_bytes(roster_key), str(path)
     )
 
 

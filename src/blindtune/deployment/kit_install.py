@@ -2,38 +2,39 @@
 
 from pathlib import Path
 
+from cryptography import x509
+
 from blindtune.deployment import kit_files
 from blindtune.deployment.authority import lock_directory
 from blindtune.deployment.certificates import load_certificate
-from blindtune.deployment.kit_files import KitKind, KitManifest
+from blindtune.deployment.kit_files import KitManifest
+from blindtune.deployment.kit_revocations import validate_revocations
+from blindtune.deployment.kit_signature import SIGNED_FORMAT_VERSION, VerifiedKit, verify_kit
 from blindtune.deployment.kits import find_site_index
 from blindtune.deployment.names import format_fingerprint, match_fingerprint
+from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_changes import validate_successor
 from blindtune.schema.errors import InputError
-from blindtune.schema.files import read_file_bytes, write_file_atomically
-
-_COMMON_FILES = (kit_files.CA_FILE, kit_files.REVOCATION_LIST_FILE)
-INSTALLED_FILES: dict[KitKind, tuple[str, ...]] = {
-    "site": (*_COMMON_FILES, kit_files.CERTIFICATE_FILE, kit_files.ROSTER_FILE),
-    "user": (*_COMMON_FILES, kit_files.TOKEN_FILE),
-    "replica": (
-        *_COMMON_FILES,
-        kit_files.CERTIFICATE_FILE,
-        kit_files.KEY_FILE,
-        kit_files.PEER_CA_FILE,
-        kit_files.PEER_CERTIFICATE_FILE,
-        kit_files.PEER_KEY_FILE,
-        kit_files.USERS_FILE,
-        kit_files.ROSTER_FILE,
-    ),
-}
+from blindtune.schema.files import write_file_atomically
 
 
 def compute_roster_fingerprint(directory: Path) -> str:
-    """Return the value that all sites must have in common. It covers the roster and its signer."""
-    roster_key = kit_files.load_manifest(directory).roster_key
-    roster = kit_files.load_roster(directory, roster_key)
-    return format_fingerprint(roster.digest + roster_key + _read_ca_signature_input(directory))
+    """Return the value that all sites must have in common. A signed kit is verified first."""
+    manifest = kit_files.load_manifest(directory)
+    if manifest.format_version >= SIGNED_FORMAT_VERSION:
+        return _compute_verified_fingerprint(verify_kit(directory))
+    roster = kit_files.load_roster(directory, manifest.roster_key)
+    ca = load_certificate(directory / kit_files.CA_FILE)
+    return _compute_fingerprint(roster.digest, manifest.roster_key, ca)
+
+
+def _compute_verified_fingerprint(kit: VerifiedKit) -> str:
+    ca = x509.load_pem_x509_certificate(kit.contents[kit_files.CA_FILE])
+    return _compute_fingerprint(kit.manifest.roster_digest, kit.manifest.roster_key, ca)
+
+
+def _compute_fingerprint(roster_digest: bytes, roster_key: bytes, ca: x509.Certificate) -> str:
+    return format_fingerprint(roster_digest + roster_key + ca.tbs_certificate_bytes)
 
 
 def install_kit(source: Path, destination: Path, fingerprint: str | None = None) -> KitManifest:
@@ -42,81 +43,82 @@ def install_kit(source: Path, destination: Path, fingerprint: str | None = None)
     A site accepts a new roster only with its `fingerprint`. Otherwise the operator could add keys
     of its own in any later version. After an interruption, install the same kit again.
     """
-    manifest = kit_files.load_manifest(source)
-    file_names = [*INSTALLED_FILES[manifest.kind], kit_files.MANIFEST_FILE]
+    kit = verify_kit(source)
+    if not destination.exists():  # A refused kit must leave no directory behind.
+        _collect_contents(kit, destination, fingerprint)
+    destination.mkdir(kit_files.DIRECTORY_MODE, parents=True, exist_ok=True)
+    with lock_directory(destination):
+        for name, content in _collect_contents(kit, destination, fingerprint).items():
+            write_file_atomically(destination / name, content)
+    return kit.manifest
+
+
+def _collect_contents(
+    kit: VerifiedKit, destination: Path, fingerprint: str | None
+) -> dict[str, bytes]:
+    """Return the files to write in order, or raise InputError if `destination` refuses `kit`."""
+    source, kind = kit.directory, kit.manifest.kind
     is_update = (destination / kit_files.MANIFEST_FILE).exists()
-    has_key = (destination / kit_files.KEY_FILE).exists()
     if is_update:
-        _validate_update(source, destination, manifest)
-    elif has_key and manifest.kind != "site" and not _has_same_key(source, destination):
-        raise InputError(f"{destination} holds a private key; {source} is a {manifest.kind} kit")
-    if manifest.kind == "site":
-        if not has_key:
-            if not (source / kit_files.KEY_FILE).exists():
-                raise InputError(
-                    f"{destination} has no {kit_files.KEY_FILE}; install into the directory "
-                    "that `blindtune kit request` created"
-                )
-            file_names.insert(0, kit_files.KEY_FILE)
-        _validate_site_identity(source, destination if has_key else source, manifest)
-    if manifest.kind != "user":
-        actual = compute_roster_fingerprint(source)
-        if fingerprint is not None and not match_fingerprint(fingerprint, actual):
-            raise InputError(f"{source} has roster fingerprint {actual}; expected {fingerprint!r}")
-        is_accepted = is_update and actual == compute_roster_fingerprint(destination)
-        if manifest.kind == "site" and fingerprint is None and not is_accepted:
+        _validate_update(kit, destination)
+    elif kind != "site" and _has_other_key(kit, destination):
+        raise InputError(f"{destination} holds a private key; {source} is a {kind} kit")
+    key_file = {}
+    if kind == "site" and kit.roster:
+        key_file = _collect_site_key(kit, kit.roster, destination)
+        roster_key = kit.manifest.roster_key
+        is_accepted = is_update and kit.roster == kit_files.load_roster(destination, roster_key)
+        if fingerprint is None and not is_accepted:
             raise InputError(
                 f"{source} has a roster that this site has not accepted; review it with `blindtune "
                 "kit show`, compare its fingerprint with the other sites, and pass --fingerprint"
             )
-
-    contents = {name: read_file_bytes(source / name) for name in file_names}
-    destination.mkdir(kit_files.DIRECTORY_MODE, parents=True, exist_ok=True)
-    with lock_directory(destination):
-        for name, content in contents.items():
-            write_file_atomically(destination / name, content)
-    return manifest
+    actual = _compute_verified_fingerprint(kit)
+    if fingerprint is not None and not match_fingerprint(fingerprint, actual):
+        raise InputError(f"{source} has roster fingerprint {actual}; expected {fingerprint!r}")
+    return key_file | kit.contents
 
 
-def _has_same_key(source: Path, destination: Path) -> bool:
+def _has_other_key(kit: VerifiedKit, destination: Path) -> bool:
     """An interrupted first installation leaves a replica's key without its manifest."""
-    source_path, destination_path = source / kit_files.KEY_FILE, destination / kit_files.KEY_FILE
-    return source_path.exists() and source_path.read_bytes() == destination_path.read_bytes()
+    path = destination / kit_files.KEY_FILE
+    return path.exists() and kit_files.read_kit_file(path) != kit.contents.get(path.name)
 
 
-def _read_ca_signature_input(directory: Path) -> bytes:
-    """Return the CA certificate's signed bytes, which do not depend on the file's line endings."""
-    return load_certificate(directory / kit_files.CA_FILE).tbs_certificate_bytes
-
-
-def _validate_update(source: Path, destination: Path, manifest: KitManifest) -> None:
-    installed = kit_files.load_manifest(destination)
+def _validate_update(kit: VerifiedKit, destination: Path) -> None:
+    source, manifest, installed = kit.directory, kit.manifest, kit_files.load_manifest(destination)
     if (manifest.kind, manifest.name) != (installed.kind, installed.name):
         raise InputError(
             f"{source} is for {manifest.kind} {manifest.name!r}, "
             f"but {destination} is for {installed.kind} {installed.name!r}"
         )
-    has_same_ca = _read_ca_signature_input(source) == _read_ca_signature_input(destination)
+    ca = x509.load_pem_x509_certificate(kit.contents[kit_files.CA_FILE])
+    pinned_ca = load_certificate(destination / kit_files.CA_FILE)
+    has_same_ca = ca.tbs_certificate_bytes == pinned_ca.tbs_certificate_bytes
     if manifest.roster_key != installed.roster_key or not has_same_ca:
         raise InputError(f"{source} has another CA or roster key than {destination} has pinned")
-    if manifest.kind != "user":
-        validate_successor(
-            kit_files.load_roster(destination, installed.roster_key),
-            kit_files.load_roster(source, installed.roster_key),
-        )
+    if kit.roster:
+        validate_successor(kit_files.load_roster(destination, installed.roster_key), kit.roster)
     if manifest.revision < installed.revision:
         raise InputError(
             f"{source} is revision {manifest.revision}, "
             f"older than revision {installed.revision} in {destination}"
         )
+    validate_revocations(kit, destination, installed)
 
 
-def _validate_site_identity(source: Path, key_directory: Path, manifest: KitManifest) -> None:
-    key = kit_files.load_identity_key(key_directory)
-    roster = kit_files.load_roster(source, manifest.roster_key)
-    site = roster.sites[find_site_index(roster, key)]
-    certificate = load_certificate(source / kit_files.CERTIFICATE_FILE)
-    if site.name != manifest.name or certificate.public_key() != key.public_key():
+def _collect_site_key(kit: VerifiedKit, roster: Roster, destination: Path) -> dict[str, bytes]:
+    """Check that the kit is that of the site's key. Return the key's file if it must be copied."""
+    source, name = kit.directory, kit.manifest.name
+    has_key = (destination / kit_files.KEY_FILE).exists()
+    if not has_key and not (source / kit_files.KEY_FILE).exists():
         raise InputError(
-            f"{source} is the kit of {manifest.name!r}, but this key belongs to {site.name!r}"
+            f"{destination} has no {kit_files.KEY_FILE}; install into the directory "
+            "that `blindtune kit request` created"
         )
+    key = kit_files.load_identity_key(destination if has_key else source)
+    site = roster.sites[find_site_index(roster, key)]
+    certificate = x509.load_pem_x509_certificate(kit.contents[kit_files.CERTIFICATE_FILE])
+    if site.name != name or certificate.public_key() != key.public_key():
+        raise InputError(f"{source} is the kit of {name!r}, but this key belongs to {site.name!r}")
+    return {} if has_key else {kit_files.KEY_FILE: kit_files.encode_private_key(key)}

@@ -1,17 +1,21 @@
 """Start-up kits: the directory that a site, replica or user needs to join the consortium."""
 
 import ssl
+import tempfile
 from dataclasses import dataclass, field
 from functools import cached_property
 from pathlib import Path
 
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
+from cryptography.hazmat.primitives.serialization import Encoding
 
 from blindtune.deployment import kit_files
 from blindtune.deployment.addresses import ReplicaAddress
+from blindtune.deployment.certificates import load_certificate, load_revocation_list
 from blindtune.deployment.users import User, UserTable, hash_token
 from blindtune.protocol.roster import Roster
+from blindtune.schema.api import UnavailableError
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import read_text_file
 
@@ -78,7 +82,7 @@ class ReplicaKit:
         context = self.create_api_ssl_context()
         context.verify_mode = ssl.CERT_REQUIRED
         context.num_tickets = 0  # Sites never resume a TLS session.
-        _load_trusted_file(context, self.directory / kit_files.CA_FILE)
+        _load_pinned_ca(context, self.directory)
         return context
 
     def create_api_ssl_context(self) -> ssl.SSLContext:
@@ -102,8 +106,16 @@ class ReplicaKit:
 
     def authenticate_token(self, token: str) -> User | None:
         """Read the user table on each call, so that a revocation needs no restart."""
-        table = kit_files.load_json_file(self.directory / kit_files.USERS_FILE, UserTable)
-        return table.users.get(hash_token(token))
+        return self.load_user_table().users.get(hash_token(token))
+
+    def load_user_table(self) -> UserTable:
+        """Raise UnavailableError if the table is damaged, so that clients try another replica."""
+        try:
+            return kit_files.load_json_file(self.directory / kit_files.USERS_FILE, UserTable)
+        except InputError as error:
+            raise UnavailableError(
+                f"{self.name} cannot read its {kit_files.USERS_FILE}; install its kit again"
+            ) from error
 
     @cached_property
     def _active_site_indices(self) -> dict[bytes, int]:
@@ -112,9 +124,10 @@ class ReplicaKit:
 
 
 def find_site_index(roster: Roster, identity_key: Ed25519PrivateKey) -> int:
+    """Return the key's last entry. A site that has returned with its key has revoked ones too."""
     public_key = identity_key.public_key().public_bytes_raw()
-    for index, site in enumerate(roster.sites):
-        if site.identity_key == public_key:
+    for index in reversed(range(roster.site_count)):
+        if roster.sites[index].identity_key == public_key:
             return index
     raise InputError(
         f"this site's {kit_files.KEY_FILE} is not in version {roster.version} "
@@ -144,6 +157,9 @@ def load_replica_kit(directory: Path) -> ReplicaKit:
     addresses = {replica.name: replica for replica in manifest.replicas}
     if manifest.name not in addresses:
         raise InputError(f"{directory}: replica {manifest.name!r} is not in {sorted(addresses)}")
+    # etcd reads this file itself, and trusts every certificate in it.
+    if (count := _count_pem_blocks(path := directory / kit_files.PEER_CA_FILE)) != 1:
+        raise InputError(f"{path} has {count} certificates; expected 1, so install the kit again")
     roster = kit_files.load_roster(directory, manifest.roster_key)
     return ReplicaKit(directory, manifest.name, roster, manifest.replicas, addresses[manifest.name])
 
@@ -166,9 +182,27 @@ def _create_client_context(directory: Path) -> ssl.SSLContext:
     context = _create_context(ssl.PROTOCOL_TLS_CLIENT)
     context.hostname_checks_common_name = False
     context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
-    _load_trusted_file(context, directory / kit_files.CA_FILE)
-    _load_trusted_file(context, directory / kit_files.REVOCATION_LIST_FILE)
+    ca, path = _load_pinned_ca(context, directory), directory / kit_files.REVOCATION_LIST_FILE
+    content = load_revocation_list(path, ca).public_bytes(Encoding.PEM)
+    if _count_pem_blocks(path) == 1:
+        _load_trusted_file(context, path)
+        return context
+    # `ssl` reads a revocation list only from a file, and trusts every certificate in that file.
+    with tempfile.TemporaryDirectory() as temporary_directory:
+        (path := Path(temporary_directory, path.name)).write_bytes(content)
+        _load_trusted_file(context, path)
     return context
+
+
+def _count_pem_blocks(path: Path) -> int:
+    return kit_files.read_kit_file(path).count(b"-----BEGIN")
+
+
+def _load_pinned_ca(context: ssl.SSLContext, directory: Path) -> x509.Certificate:
+    """Trust and return the file's first certificate. The roster fingerprint covers no other."""
+    ca = load_certificate(directory / kit_files.CA_FILE)
+    context.load_verify_locations(cadata=ca.public_bytes(Encoding.DER))
+    return ca
 
 
 def _load_trusted_file(context: ssl.SSLContext, path: Path) -> None:

@@ -11,6 +11,7 @@ from blindtune.deployment.addresses import ReplicaAddress
 from blindtune.deployment.authority import load_authority
 from blindtune.deployment.certificates import load_certificate
 from blindtune.deployment.kit_install import compute_roster_fingerprint
+from blindtune.deployment.kit_signature import SIGNED_FORMAT_VERSION, verify_kit
 from blindtune.deployment.names import format_fingerprint
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import Dataset
@@ -36,10 +37,10 @@ def describe_roster(roster: Roster) -> Iterator[str]:
     yield f"Active sites (n): {roster.active_count}"
     yield f"Minimum cohort size (K): {roster.minimum_cohort_size}"
     yield f"Tolerated colluders (c): {roster.colluder_count}"
-    if not roster.tolerates_lying_coordinator:
+    if risk := roster.describe_cohort_risk():
         yield (
-            "Warning: 2K <= n + c, so the sites must trust the coordinator not to lie. "
-            "Each site has to consent to that in its policy."
+            f"Warning: {risk}. Each site has to set "
+            f"consented_cohort_size = {roster.minimum_cohort_size} in its policy."
         )
     if not roster.named_datasets:
         yield from _describe_groups(roster, roster.datasets[0])
@@ -103,6 +104,10 @@ def describe_roster_changes(previous: Roster, current: Roster) -> Iterator[str]:
 def describe_kit(directory: Path, installed_directory: Path | None = None) -> Iterator[str]:
     """With `installed_directory`, list only the sites that differ from the roster there."""
     manifest = kit_files.load_manifest(directory)
+    if manifest.format_version >= SIGNED_FORMAT_VERSION:
+        manifest = verify_kit(directory).manifest
+    else:
+        yield "Warning: this kit has no signature, so `kit install` refuses it."
     yield f"Kit: {manifest.kind} {_escape_name(manifest.name)}, revision {manifest.revision}"
     yield from map(_describe_replica, manifest.replicas)
     if manifest.kind == "user":

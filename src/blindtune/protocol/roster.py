@@ -148,6 +148,23 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
         """Whether 2K > n + c, so that any two quorums share an honest site."""
         return 2 * self.minimum_cohort_size > self.active_count + self.colluder_count
 
+    def describe_cohort_risk(self) -> str | None:
+        """Return why a site accepts K only with `consented_cohort_size`, or None if all do."""
+        size, default_size = (
+            self.minimum_cohort_size,
+            compute_default_cohort_size(self.active_count),
+        )
+        if not self.tolerates_lying_coordinator:
+            consequence = "does not protect against a coordinator that lies (2K <= n + c)"
+        elif size < default_size:
+            consequence = f"is below the default of {default_size}"
+        else:
+            return None
+        return (
+            f"minimum_cohort_size = {size}, for {self.active_count} sites and "
+            f"colluder_count = {self.colluder_count}, {consequence}"
+        )
+
 
 def validate_format_version(format_version: int) -> None:
     if not 1 <= format_version <= ROSTER_FORMAT_VERSION:
@@ -210,19 +227,17 @@ def _validate_datasets(datasets: Sequence[Dataset], sites: Sequence[RosterSite])
 def _validate_sites(sites: Sequence[RosterSite]) -> None:
     if len(sites) > MAX_SITE_COUNT:
         raise InputError(f"the roster has {len(sites)} sites; the limit is {MAX_SITE_COUNT}")
-    names_by_key: dict[bytes, str] = {}
+    sites_by_key: dict[bytes, RosterSite] = {}
     for site in sites:
         if len(site.identity_key) != PUBLIC_KEY_SIZE:
             raise InputError(
                 f"identity_key of site {site.name!r} has {len(site.identity_key)} bytes; "
                 f"expected {PUBLIC_KEY_SIZE}"
             )
-        if site.identity_key in names_by_key:
-            raise InputError(
-                f"sites {names_by_key[site.identity_key]!r} and {site.name!r} "
-                "have the same identity_key"
-            )
-        names_by_key[site.identity_key] = site.name
+        earlier = sites_by_key.get(site.identity_key)
+        if earlier and not (earlier.revoked and earlier.name == site.name):
+            raise InputError(f"sites {earlier.name!r} and {site.name!r} have the same identity_key")
+        sites_by_key[site.identity_key] = site
     for name, count in Counter(site.name for site in sites if not site.revoked).items():
         if count > 1:
             raise InputError(f"site name {name!r} occurs {count} times; names must be unique")

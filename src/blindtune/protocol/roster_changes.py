@@ -101,7 +101,8 @@ def change_roster(
         raise InputError(
             f"with {active_count} active sites, minimum_cohort_size {minimum_cohort_size} "
             "no longer protects against a lying coordinator; set it explicitly, to at least "
-            f"{(active_count + colluder_count) // 2 + 1} to keep that protection"
+            f"{(active_count + colluder_count) // 2 + 1} to keep that protection. Below "
+            f"{compute_default_cohort_size(active_count)}, each site has to consent in its policy"
         )
     return set_format_version(changed)
 
@@ -177,7 +178,10 @@ class _Regrouping:
         standby, new_groups = members.difference(*kept_groups), []
         labels = np.full(len(self._sites), max(dataset.group_labels, default=-1) + 1)
         labels[: len(dataset.group_labels)] = dataset.group_labels
-        for founders, others in self._propose_groups(standby, reusable):
+        # A group whose member has a new key must be restored before a former one takes its members.
+        current = name_groups(self._sites, dataset.list_groups())
+        candidates = sorted(reusable, key=lambda names: (names not in current, sorted(names)))
+        for founders, others in self._propose_groups(standby, candidates):
             self._permit_splitting(others)
             new_groups.append(group := tuple(sorted([*founders, *others])))
             self._history.add(self._get_names(group))
@@ -196,11 +200,11 @@ class _Regrouping:
         )
 
     def _propose_groups(
-        self, standby: set[int], reusable: set[NamedGroup]
+        self, standby: set[int], reusable: Sequence[NamedGroup]
     ) -> Iterator[tuple[Sequence[int], Sequence[int]]]:
         """Yield each group's non-splitting founders and others. The caller updates `standby`."""
         indices_by_name = {self._sites[index].name: index for index in standby}
-        for names in sorted(reusable, key=sorted):
+        for names in reusable:
             if standby.issuperset(members := [indices_by_name.get(name, -1) for name in names]):
                 yield (), members
         yield from self._propose_mixed_groups(standby)

@@ -5,7 +5,7 @@ from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey, Ed25519PublicKey
 
 from blindtune.protocol.roster import Roster, encode_signed_fields, validate_format_version
-from blindtune.schema.errors import InputError
+from blindtune.schema.errors import InputError, escape_control_characters
 
 
 class _FormatHeader(msgspec.Struct):
@@ -46,8 +46,9 @@ def decode_signed_roster(content: bytes, verification_key: Ed25519PublicKey, sou
         signed = msgspec.json.decode(content, type=_SignedRoster)
         roster = signed.content or msgspec.json.decode(signed.roster, type=Roster)
         verification_key.verify(signed.signature, roster.digest)
-    except (msgspec.DecodeError, UnicodeDecodeError, InputError) as error:
-        raise InputError(f"{source}: invalid roster: {error}") from error
+    except (msgspec.DecodeError, UnicodeDecodeError, RecursionError, InputError) as error:
+        cause = escape_control_characters(str(error))
+        raise InputError(f"{source}: invalid roster: {cause}") from error
     except InvalidSignature as error:
         raise InputError(
             f"{source}: the roster is not signed by the consortium's pinned roster key"

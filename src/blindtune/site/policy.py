@@ -14,7 +14,7 @@ from blindtune.privacy.accounting import MAX_EPSILON, compute_rho_budget
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol.messages import DatasetProfile, Exposure, StudyTerms
-from blindtune.protocol.roster import Roster, compute_default_cohort_size
+from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.roster_groups import DEFAULT_GROUP_SIZE
 from blindtune.protocol.roster_history import (
@@ -224,17 +224,10 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
 
     def _check_cohort_size(self, roster: Roster) -> None:
         size = roster.minimum_cohort_size
-        default_size = compute_default_cohort_size(roster.active_count)
-        is_low = size < default_size or not roster.tolerates_lying_coordinator
-        if is_low and (self.consented_cohort_size is None or self.consented_cohort_size > size):
-            consequence = (
-                f"is below the default of {default_size}"
-                if roster.tolerates_lying_coordinator
-                else "does not protect against a coordinator that lies"
-            )
+        has_consent = self.consented_cohort_size is not None and self.consented_cohort_size <= size
+        if (risk := roster.describe_cohort_risk()) and not has_consent:
             raise InputError(
-                f"the roster's minimum_cohort_size = {size}, for {roster.active_count} sites and "
-                f"colluder_count = {roster.colluder_count}, {consequence}; to take part anyway, "
+                f"the roster's {risk}; to take part anyway, "
                 f"set consented_cohort_size = {size} in the policy"
             )
 

@@ -74,6 +74,7 @@ async def check_liveness(context: ApiContext) -> HealthResponse:
 
 async def check_readiness(context: ApiContext) -> HealthResponse:
     """Succeed while this replica votes, and leads or has applied the leader's last entry."""
+    context.replica.kit.load_user_table()  # Without it, every authenticated request fails.
     if problem := context.replica.describe_problem():
         raise UnavailableError(f"{context.replica.name} is not ready: {problem}")
     return HealthResponse()

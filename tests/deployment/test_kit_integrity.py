@@ -1,0 +1,199 @@
+"""A received kit is installed only as the operator signed it, and undoes no revocation."""
+
+import json
+import shutil
+import ssl
+from pathlib import Path
+
+import pytest
+
+from blindtune.deployment import changes
+from blindtune.deployment.kit_install import compute_roster_fingerprint, install_kit
+from blindtune.deployment.kits import load_replica_kit, load_site_kit, load_user_kit
+from blindtune.deployment.provisioning import provision_consortium
+from blindtune.deployment.users import User
+from blindtune.schema.errors import InputError
+from tests.deployment.test_tls import complete_handshake
+
+KITS = ("sites/a", "replicas/replica-1", "users/researcher")
+SIGNED_FIELDS = ("roster_digest", "file_digests", "token_revisions", "signature")
+
+
+def read_kit(directory):
+    return {path.name: path.read_bytes() for path in directory.glob("*")}
+
+
+def write_kit(directory, contents):
+    shutil.rmtree(directory, ignore_errors=True)
+    directory.mkdir()
+    for name, content in contents.items():
+        if content is not None:
+            (directory / name).write_bytes(content)
+    return directory
+
+
+def convert_to_format_1(path):
+    fields = json.loads(path.read_bytes())
+    fields = {name: value for name, value in fields.items() if name not in SIGNED_FIELDS}
+    path.write_text(json.dumps(fields | {"format_version": 1}))
+
+
+def list_alterations(name, content, older, foreign):
+    middle = len(content) // 2
+    yield from (None, b"", content[:middle], older, foreign, content + foreign, foreign + content)
+    yield b'{"a":' * 5000
+    for index in range(0, len(content), len(content) // 12):
+        yield content[:index] + bytes([content[index] ^ 1]) + content[index + 1 :]
+    if name == "kit.json":
+        fields = json.loads(content)
+        moved = [address | {"host": "elsewhere.invalid"} for address in fields["replicas"]]
+        changed = {"replicas": moved, "revision": 99, "format_version": 1, "roster_key": ""}
+        for key, value in [*json.loads(foreign).items(), *changed.items()]:
+            yield json.dumps(fields | {key: value}).encode()
+
+
+@pytest.fixture
+def foreign(tmp_path, replicas):
+    return provision_consortium(tmp_path / "foreign", list("abcdef"), replicas)
+
+
+@pytest.mark.parametrize("is_update", [False, True])
+@pytest.mark.parametrize("kit", KITS)
+def test_an_altered_file_is_refused_or_has_no_effect(consortium, foreign, tmp_path, kit, is_update):
+    source, installed = consortium.directory / "kits" / kit, tmp_path / "installed"
+    older, foreign_files = read_kit(source), read_kit(foreign.directory / "kits" / kit)
+    changes.revoke_user(consortium.directory, "researcher")
+    changes.add_user(consortium.directory, User("researcher"))
+    changes.replace_replica(consortium.directory, "replica-2")
+    changes.change_membership(consortium.directory)
+    expected, fingerprint = read_kit(source), compute_roster_fingerprint(source)
+    before, refusal_count = older if is_update else {}, 0
+
+    for name, content in expected.items():
+        for altered in list_alterations(name, content, older[name], foreign_files[name]):
+            received = write_kit(tmp_path / "received", expected | {name: altered})
+            try:
+                install_kit(received, write_kit(installed, before), fingerprint)
+            except InputError:
+                refusal_count += 1
+                assert read_kit(installed) == before, (name, altered)
+            else:
+                assert read_kit(installed) == expected, (name, altered)
+
+    assert refusal_count >= 15 * (len(expected) - 1)
+
+
+@pytest.mark.parametrize("kit", KITS)
+def test_a_text_transfer_does_not_change_the_installed_kit(consortium, tmp_path, kit):
+    source = consortium.directory / "kits" / kit
+    contents = {
+        name: b"\xef\xbb\xbf" + content.replace(b"\n", b"\r\n")
+        for name, content in read_kit(source).items()
+    }
+    received = write_kit(tmp_path / "received", contents)
+    install_kit(received, tmp_path / "installed", compute_roster_fingerprint(source))
+    assert read_kit(tmp_path / "installed") == read_kit(source)
+
+
+@pytest.mark.parametrize("kit", KITS)
+def test_the_fingerprint_refuses_a_kit_of_another_consortium(consortium, foreign, tmp_path, kit):
+    fingerprint = compute_roster_fingerprint(consortium.site_kit_directories[0])
+    with pytest.raises(InputError, match="expected"):
+        install_kit(foreign.directory / "kits" / kit, tmp_path / "installed", fingerprint)
+    assert not (tmp_path / "installed").exists()
+
+
+@pytest.mark.parametrize("file_name", ["ca.pem", "revoked-replicas.pem"])
+def test_an_unsigned_kit_trusts_only_its_first_ca(consortium, foreign, tmp_path, file_name):
+    source = consortium.site_kit_directories[0]
+    contents, foreign_files = read_kit(source), read_kit(foreign.site_kit_directories[0])
+    contents["revoked-replicas.pem"] += foreign_files["revoked-replicas.pem"]
+    contents[file_name] += foreign_files["ca.pem"]
+    installed = write_kit(tmp_path / "installed", contents)
+    convert_to_format_1(installed / "kit.json")
+    own_server, foreign_server = (
+        load_replica_kit(item.replica_kit_directories["replica-1"]).create_api_ssl_context()
+        for item in (consortium, foreign)
+    )
+
+    context = load_site_kit(installed).create_ssl_context()
+
+    complete_handshake(context, own_server)
+    with pytest.raises(ssl.SSLCertVerificationError):
+        complete_handshake(context, foreign_server)
+    with pytest.raises(InputError, match="rewrite-kits"):
+        install_kit(installed, tmp_path / "copy", compute_roster_fingerprint(installed))
+    install_kit(source, installed)
+    assert read_kit(installed) == read_kit(source)
+
+
+def test_a_replica_refuses_a_second_peer_ca(consortium, foreign):
+    own, other = (item.replica_kit_directories["replica-1"] for item in (consortium, foreign))
+    with (own / "peer-ca.pem").open("ab") as file:
+        file.write((other / "peer-ca.pem").read_bytes())
+    with pytest.raises(InputError, match="has 2 certificates"):
+        load_replica_kit(own)
+
+
+@pytest.mark.parametrize("is_format_1", [False, True])
+@pytest.mark.parametrize("later_change_count", [1, 3])
+def test_an_outdated_authority_reinstates_no_token(
+    consortium, tmp_path, later_change_count, is_format_1
+):
+    directory, installed = consortium.directory, tmp_path / "installed"
+    source = consortium.replica_kit_directories["replica-1"]
+    token = load_user_kit(consortium.user_kit_directories["researcher"]).token
+    backup = Path(shutil.copy(directory / "authority.json", tmp_path))
+    changes.revoke_user(directory, "researcher")
+    install_kit(source, installed)
+    if is_format_1:
+        convert_to_format_1(backup)
+        convert_to_format_1(installed / "kit.json")
+    shutil.copy(backup, directory)
+
+    for run_command in (changes.renew_certificates, changes.rewrite_kits):
+        with pytest.raises(InputError, match="is revision 1, older than revision 2"):
+            run_command(directory)
+    shutil.rmtree(source.parent)
+    for _ in range(later_change_count):
+        changes.renew_certificates(directory)
+    with pytest.raises(InputError, match=r"reinstates the tokens of the users \['researcher'\]"):
+        install_kit(source, installed)
+
+    changes.revoke_user(directory, "researcher")
+    new_token = load_user_kit(changes.add_user(directory, User("researcher"))).token
+    install_kit(source, installed)
+    replica = load_replica_kit(installed)
+    assert replica.authenticate_token(token) is None
+    assert replica.authenticate_token(new_token) == User("researcher")
+
+
+@pytest.mark.parametrize("kit", KITS)
+def test_an_outdated_authority_reinstates_no_replica(consortium, tmp_path, kit):
+    outdated = shutil.copytree(consortium.directory, tmp_path / "outdated")
+    changes.replace_replica(consortium.directory, "replica-2")
+    source, installed = consortium.directory / "kits" / kit, tmp_path / "installed"
+    install_kit(source, installed, compute_roster_fingerprint(consortium.site_kit_directories[0]))
+    changes.renew_certificates(outdated)
+    with pytest.raises(InputError, match="reinstates 1 replica certificates"):
+        install_kit(outdated / "kits" / kit, installed)
+    changes.replace_replica(outdated, "replica-2")
+    install_kit(outdated / "kits" / kit, installed)
+
+
+@pytest.mark.parametrize("file_name", ["users.json", "revoked-replicas.pem", "peer-ca.pem"])
+def test_installing_repairs_a_damaged_file(consortium, tmp_path, file_name):
+    source = consortium.replica_kit_directories["replica-1"]
+    installed = write_kit(tmp_path / "installed", read_kit(source) | {file_name: b""})
+    install_kit(source, installed)
+    assert read_kit(installed) == read_kit(source)
+
+
+@pytest.mark.parametrize("field_name", ["host", "name", "unknown"])
+def test_kit_show_prints_no_control_code(run_cli, consortium, field_name):
+    path, text = consortium.site_kit_directories[0] / "kit.json", "::1%1\nforged\x1b[8m\u202e"
+    convert_to_format_1(path)
+    manifest = json.loads(path.read_bytes())
+    manifest["replicas"][0][text if field_name == "unknown" else field_name] = text
+    path.write_text(json.dumps(manifest))
+    assert run_cli("kit", "show", path.parent, expected_exit_code=2).strip().isprintable()

@@ -1,0 +1,77 @@
+"""The operator's commands sign only what the sites accept, and keep the sites' groups."""
+
+import pytest
+
+from blindtune.deployment.changes import change_membership
+from blindtune.deployment.join_requests import create_join_request
+from blindtune.deployment.kit_install import compute_roster_fingerprint, install_kit
+from blindtune.deployment.kits import load_site_kit
+from blindtune.deployment.provisioning import provision_consortium
+from blindtune.deployment.reports import describe_roster
+from blindtune.schema.errors import InputError
+from blindtune.site.policy import SitePolicy
+from tests.protocol.test_roster import create_roster
+
+POLICY = SitePolicy(epsilon=3, validation_records=1000)
+
+
+@pytest.fixture
+def create_requests(tmp_path_factory):
+    return lambda names: [
+        create_join_request(name, tmp_path_factory.mktemp("key"))[1] for name in names
+    ]
+
+
+def list_active_names(roster):
+    return {site.name for index, site in enumerate(roster.sites) if roster.active_mask[index]}
+
+
+@pytest.mark.parametrize("size", range(3, 13))
+def test_the_report_names_the_consent_that_the_policy_demands(size):
+    roster, consent = create_roster(12, minimum_cohort_size=size), f"consented_cohort_size = {size}"
+    if consent in "\n".join(describe_roster(roster)):
+        with pytest.raises(InputError, match=consent):
+            POLICY.check_roster(roster)
+    else:
+        POLICY.check_roster(roster)
+
+
+@pytest.mark.parametrize(
+    ("names", "cohort_size", "consent", "option"),
+    [
+        ("abcdefgh", 7, "consented_cohort_size = 7", {"minimum_cohort_size": 7}),
+        ("ab", None, "consented_group_size = 2", {"allow_isolation": True}),
+    ],
+)
+def test_a_roster_that_needs_new_consent_is_signed_only_on_request(
+    tmp_path, replicas, create_requests, names, cohort_size, consent, option
+):
+    provision_consortium(tmp_path, list(names), replicas, minimum_cohort_size=cohort_size)
+    requests = create_requests("wxyz")
+    with pytest.raises(InputError, match=consent):
+        change_membership(tmp_path, requests=requests)
+    assert change_membership(tmp_path, requests=requests, **option)[1].roster.version == 2
+    assert change_membership(tmp_path)[1].roster.version == 3
+
+
+def test_a_revoked_site_returns_with_its_key_under_its_name_only(tmp_path, replicas):
+    kit = provision_consortium(tmp_path, list("abcdefgh"), replicas).site_kit_directories[0]
+    install_kit(kit, tmp_path / "installed", compute_roster_fingerprint(kit))
+    change_membership(tmp_path, revoked_names=["a"])
+    with pytest.raises(InputError, match="same identity_key"):
+        change_membership(tmp_path, requests=[create_join_request("other", kit)[1]])
+
+    _, changed = change_membership(tmp_path, requests=[create_join_request("a", kit)[1]])
+
+    kit = changed.site_kit_directories[8]
+    install_kit(kit, tmp_path / "installed", compute_roster_fingerprint(kit))
+    assert list_active_names(changed.roster) == set("abcdefgh")
+    assert load_site_kit(tmp_path / "installed").site_index == 8
+
+
+def test_a_new_key_keeps_the_current_group(tmp_path, replicas, create_requests):
+    provision_consortium(tmp_path, list("abcdefgh"), replicas)
+    change_membership(tmp_path, revoked_names=["b"], requests=create_requests("xyz"))
+    change_membership(tmp_path, requests=create_requests("b"))
+    before, after = change_membership(tmp_path, revoked_names=["a"], requests=create_requests("a"))
+    assert list_active_names(after.roster) == list_active_names(before) == set("acdefghxyz")
