@@ -1,10 +1,9 @@
 """Writes one encoded sample of every log event and ledger entry, also of those that faults cause.
 
 `create_samples` calls it. When only a type is added, run
-`python -m tests.stored_formats.create_record_samples DIRECTORY`.
+`python -m tests.stored_formats.create_record_samples DIRECTORY`, which keeps the other samples.
 """
 
-import itertools
 import json
 import sys
 from pathlib import Path
@@ -25,33 +24,37 @@ TYPE_NAMES = {
 # The seeded schedules do not produce these.
 OTHER_EVENTS = [
     records.ClockCorrected(-86400.0),
+    records.CommandAccepted(0, bytes(range(16))),
     records.StudyExtended(0, 400, 0.2, 1500.0, 3600.0, 5000, 50),
     records.TrialsEnqueued(0, np.array([0.25, 0.5])),
 ]
 
 
-def create_record_samples():
-    samples = {"log": {}, "ledger": {}}
+def create_record_samples(samples):
+    def add_events(events):
+        for event in events:
+            samples["log"][type(event).__name__] = records.encode_record(1e9, event).hex()
+
     for seed in range(SEED_LIMIT):
+        add_events(OTHER_EVENTS)
+        if all(samples[kind].keys() == names for kind, names in TYPE_NAMES.items()):
+            return samples
         cluster = VirtualCluster(generate_scenario(seed))
         cluster.run_campaign()
-        logged = (records.decode_record(payload).event for payload in cluster.log.payloads)
-        for event in itertools.chain(logged, OTHER_EVENTS):
-            samples["log"][type(event).__name__] = records.encode_record(1e9, event).hex()
+        add_events(records.decode_record(payload).event for payload in cluster.log.payloads)
         for site in cluster.sites:
             checkpoint = site.disk.restore_state().create_checkpoint()
             secrets = entries.RoundSecretsStored(1, bytes(range(64)))
             for entry in (*site.disk.read_entries(), checkpoint, secrets):
                 samples["ledger"][type(entry).__name__] = entries.encode_entry(entry).hex()
-        if all(samples[kind].keys() == names for kind, names in TYPE_NAMES.items()):
-            return samples
     missing_names = {kind: names - samples[kind].keys() for kind, names in TYPE_NAMES.items()}
     raise LookupError(f"no seed below {SEED_LIMIT} produces {missing_names}")
 
 
 def write_record_samples(directory):
-    text = json.dumps(create_record_samples(), indent=2, sort_keys=True)
-    Path(directory, "records.json").write_text(text + "\n")
+    path = Path(directory, "records.json")
+    samples = json.loads(path.read_text()) if path.exists() else {"log": {}, "ledger": {}}
+    path.write_text(json.dumps(create_record_samples(samples), indent=2, sort_keys=True) + "\n")
 
 
 if __name__ == "__main__":

@@ -10,9 +10,7 @@ import pytest
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
 from blindtune.audit.verification import audit_log
-from blindtune.coordinator.runtime.snapshot import read_snapshot
-from blindtune.coordinator.runtime.snapshot_archive import FileArchive
-from blindtune.coordinator.runtime.state_loader import ARCHIVE_DIRECTORY_NAME
+from blindtune.coordinator.runtime.state_loader import StateLoader
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.deployment.kit_files import load_roster
 from blindtune.protocol.codec import encode_struct
@@ -42,11 +40,6 @@ def roster(samples, expected):
     return load_roster(samples, bytes.fromhex(expected["roster_key"]))
 
 
-def read_sample_snapshot(samples):
-    archive = FileArchive(samples / ARCHIVE_DIRECTORY_NAME, samples / "log.sqlite")
-    return read_snapshot(samples / "snapshot.npz", archive)
-
-
 def replay_log(path, state):
     for entry in iterate_log_entries(path, state.log_index):
         state.apply_payload(entry.payload)
@@ -70,22 +63,12 @@ def test_log_restores_and_replays(samples, expected, tmp_path):
     assert replay_log(tmp_path / "restored", CampaignState()) == expected["state"]
 
 
-def test_snapshot_continues_with_the_log(samples, expected):
-    state = read_sample_snapshot(samples)
-    assert 0 < state.log_index < expected["state"]["log_index"]
-    assert replay_log(samples / "log.sqlite", state) == expected["state"]
-
-
-def test_snapshot_restores_what_the_log_gives_at_its_index(samples):
-    restored, replayed = read_sample_snapshot(samples), CampaignState()
-    for entry in iterate_log_entries(samples / "log.sqlite"):
-        if entry.index <= restored.log_index:
-            replayed.apply_payload(entry.payload)
-    assert restored.get_hash_prefixes(0) == replayed.get_hash_prefixes(0)
-    np.testing.assert_equal(restored.evaluations.trial_number, replayed.evaluations.trial_number)
-    for study, expected_study in zip(restored.studies, replayed.studies, strict=True):
-        assert study.progress == expected_study.progress
-        np.testing.assert_equal(study.trials.cohorts, expected_study.trials.cohorts)
+async def test_the_log_replaces_the_caches_of_an_earlier_release(samples, expected, caplog):
+    loader = StateLoader(samples, samples / "log.sqlite")
+    await loader.reset_state()
+    assert loader.state.log_index == 0
+    assert "format_version" in caplog.text
+    assert replay_log(samples / "log.sqlite", loader.state) == expected["state"]
 
 
 async def test_ledger_opens_from_its_checkpoint_and_from_its_entries(samples, expected, roster):
@@ -121,11 +104,11 @@ def read_record_samples(version):
 
 
 def test_every_record_type_has_a_sample():
-    samples = read_record_samples("version_3")
+    samples = read_record_samples("version_4")
     assert {kind: set(payloads) for kind, payloads in samples.items()} == TYPE_NAMES
 
 
-@pytest.mark.parametrize("version", ["version_2", "version_3"])
+@pytest.mark.parametrize("version", ["version_2", "version_3", "version_4"])
 @pytest.mark.parametrize(("kind", "decode"), [("log", decode_record), ("ledger", decode_entry)])
 def test_every_record_sample_decodes_whole(version, kind, decode):
     for payload in map(bytes.fromhex, read_record_samples(version)[kind].values()):

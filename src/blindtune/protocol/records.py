@@ -127,6 +127,13 @@ class StudyExtended(Event, frozen=True):
     repeat_request: RepeatRequest | None = None
 
 
+class CommandAccepted(Event, frozen=True):
+    """A study gets its next revision. This follows the records of the command, if it has any."""
+
+    study_index: int
+    command_digest: bytes
+
+
 class TrialsEnqueued(Event, frozen=True):
     """Configurations, as concatenated codes, that the study starts before any proposal."""
 
@@ -236,9 +243,15 @@ class RecommendationChanged(Event, frozen=True):
 
 
 class ClockCorrected(Event, frozen=True):
-    """A leader's clock was ahead. Times after this record's own move by `seconds`, below 0."""
+    """The log's time jumps by `seconds`. Below 0, times after this record's own move with it.
+
+    Attributes:
+        is_confirmed: Most machines agree with this record's time. A jump adds to the running time
+            of studies only once that holds. None before format 4.
+    """
 
     seconds: float
+    is_confirmed: bool | None = None
 
 
 LogEvent: TypeAlias = (
@@ -249,6 +262,7 @@ LogEvent: TypeAlias = (
     | StudyStateChanged
     | TrialsEnqueued
     | StudyExtended
+    | CommandAccepted
     | TrialsStarted
     | TrialsDecided
     | EvaluationsAssigned
@@ -267,14 +281,14 @@ LogEvent: TypeAlias = (
 class LogRecord(msgspec.Struct, frozen=True, eq=False):
     """An event and its Unix time. Times decrease only at a `ClockCorrected`."""
 
-    format_version: Literal[1, 2, 3]
+    format_version: Literal[1, 2, 3, 4]
     time: float
     event: LogEvent
 
 
 def encode_record(time: float, event: LogEvent) -> bytes:
     """Return the log payload of `event`."""
-    return encode_struct(LogRecord(3, time, event))
+    return encode_struct(LogRecord(4, time, event))
 
 
 decode_record = StructDecoder[LogRecord](LogRecord, LogFormatError, "log record").decode

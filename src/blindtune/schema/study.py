@@ -48,6 +48,7 @@ class StudyState(enum.StrEnum):
     CANCELLED = "cancelled"
     BUDGET_EXHAUSTED = "budget_exhausted"
     INSUFFICIENT_SITES = "insufficient_sites"
+    FAILED = "failed"
 
     @property
     def is_terminal(self) -> bool:
@@ -69,6 +70,7 @@ class EndReason(enum.StrEnum):
     TRAINER_FAILURES = "trainer_failures"
     CHECKPOINT_FAILURES = "checkpoint_failures"
     DEADLINE_TOO_SHORT = "deadline_too_short"
+    INTERNAL_ERROR = "internal_error"
 
     @property
     def state(self) -> StudyState:
@@ -84,6 +86,7 @@ _END_STATES = {
     EndReason.TRAINER_FAILURES: StudyState.INSUFFICIENT_SITES,
     EndReason.CHECKPOINT_FAILURES: StudyState.INSUFFICIENT_SITES,
     EndReason.DEADLINE_TOO_SHORT: StudyState.INSUFFICIENT_SITES,
+    EndReason.INTERNAL_ERROR: StudyState.FAILED,
 }
 
 

@@ -1,6 +1,7 @@
 """A local cache of the state at a log index, which shortens a restart. The log stays complete.
 
-A snapshot is a NumPy `.npz` archive: one array per column, and a MessagePack header.
+A snapshot is a NumPy `.npz` archive: one array per column, and a MessagePack header. One of
+another format version is never migrated, because that release may have folded the log differently.
 """
 
 import os
@@ -12,24 +13,18 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from blindtune.coordinator.runtime.snapshot_migration import (
-    complete_version_1_state,
-    derive_trial_numbers,
-)
 from blindtune.coordinator.state.archive import Archive, ArchivedStudy
 from blindtune.coordinator.state.campaign import CampaignState, LoggedRound
 from blindtune.coordinator.state.exposure import ExposureMirror
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.coordinator.state.tables import EvaluationTable
 from blindtune.protocol.codec import StructDecoder, encode_struct
-from blindtune.protocol.messages import NO_FLOATS, Session, SiteProfile
+from blindtune.protocol.messages import Session, SiteProfile
 from blindtune.protocol.records import StudyCreated
 from blindtune.protocol.roster import Roster
-from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.api import UnavailableError
 from blindtune.schema.arrays import AnyArray, FloatArray, IntArray
 from blindtune.schema.columns import GrowingTable, list_columns
-from blindtune.schema.study import StudyState
 
 
 class SnapshotError(UnavailableError):
@@ -39,11 +34,10 @@ class SnapshotError(UnavailableError):
 class _Header(msgspec.Struct, kw_only=True):
     """From `entry_hashes` on, each field is the state's attribute of that name."""
 
-    format_version: Literal[1, 2, 3]
+    format_version: Literal[4]
     study_headers: list[tuple[StudyCreated, StudyProgress]]
     trial_limit: int
     archived_studies: dict[int, ArchivedStudy] = {}
-    version_1_rho: FloatArray = msgspec.field(default=NO_FLOATS, name="spent_rho")
     entry_hashes: bytearray
     first_hash_index: int = 0
     time: float
@@ -60,9 +54,10 @@ class _Header(msgspec.Struct, kw_only=True):
     exposure: ExposureMirror = msgspec.field(default_factory=ExposureMirror)
     study_change_index: int = 0
     study_ends: list[tuple[int, int]] = []
+    is_time_confirmed: bool
 
 
-_STATE_FIELDS = _Header.__struct_fields__[5:]
+_STATE_FIELDS = _Header.__struct_fields__[4:]
 # Damaged flags make zipfile expect encryption (RuntimeError) or compression (zlib.error).
 _DAMAGE_ERRORS = (
     OSError,
@@ -81,7 +76,7 @@ _decode_header = StructDecoder[_Header](_Header, SnapshotError, "snapshot header
 def capture_snapshot(state: CampaignState) -> dict[str, AnyArray]:
     """Return arrays that later changes of `state` do not affect. Immutable rows are not copied."""
     header = _Header(
-        format_version=3,
+        format_version=4,
         study_headers=[(study.definition, study.progress) for study in state.studies],
         archived_studies={study.index: study.archived for study in state.studies if study.archived},
         trial_limit=state.evaluations.trial_limit,
@@ -151,8 +146,6 @@ def restore_snapshot(arrays: dict[str, AnyArray], archive: Archive | None = None
         setattr(state, name, value.copy() if isinstance(value, np.ndarray) else value)  # Writable.
     state.size_bitmaps()
     for index, (definition, progress) in enumerate(header.study_headers):
-        if progress.state == StudyState.PAUSED:  # Formats 1 and 2 lack the start of the pause.
-            progress.paused_time = progress.paused_time or state.time
         study = Study(index, definition, progress, state.roster)
         study.enqueued_codes = arrays.get(f"enqueued/{index}", study.enqueued_codes)
         _restore_table(study.trials, str(index), arrays)
@@ -161,13 +154,7 @@ def restore_snapshot(arrays: dict[str, AnyArray], archive: Archive | None = None
     _restore_table(state.former_charges, "former_charges", arrays)
     _restore_evaluations(state.evaluations, "open", arrays)
     state.evaluations.trial_limit = header.trial_limit
-    if header.format_version < 3:
-        derive_trial_numbers(state)
-    if header.format_version == 1:
-        state.spent_rho = {DEFAULT_DATASET: header.version_1_rho}
-        complete_version_1_state(state, arrays["header"].tobytes())
-    else:
-        _restore_evaluations(state.waiting, "waiting", arrays)
+    _restore_evaluations(state.waiting, "waiting", arrays)
     if archive:
         state.archive = archive
     elif header.archived_studies or header.first_hash_index:
@@ -177,7 +164,7 @@ def restore_snapshot(arrays: dict[str, AnyArray], archive: Archive | None = None
 
 
 def _restore_table(table: GrowingTable, prefix: str, arrays: dict[str, AnyArray]) -> None:
-    """A study without trials has no arrays, and format version 1 lacks some columns."""
+    """A study without trials has no arrays."""
     keys = {name: f"{prefix}/{name}" for name in table.get_columns()}
     table.replace_rows({name: arrays[key] for name, key in keys.items() if key in arrays})
 
@@ -187,4 +174,4 @@ def _restore_evaluations(table: EvaluationTable, prefix: str, arrays: dict[str, 
         setattr(table, name, arrays[f"{prefix}/{name}"])
     for column in list_columns(EvaluationTable):
         table.add_column(column.name, column.dtype, column.default, table[column.name].shape[1:])
-        table[column.name][:] = arrays.get(f"{prefix}/{column.name}", column.default)
+        table[column.name][:] = arrays[f"{prefix}/{column.name}"]

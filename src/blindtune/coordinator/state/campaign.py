@@ -58,6 +58,7 @@ class CampaignState:
         history: The closed evaluations of the studies that are not archived.
         former_charges: The planned evaluations that a roster change renumbered, by their old ids.
         entry_hashes: Those from the log index `first_hash_index` on.
+        is_time_confirmed: `ClockCorrected.is_confirmed` of the latest such record.
         archive: The caller sets it before it archives anything.
     """
 
@@ -67,6 +68,7 @@ class CampaignState:
         self.entry_hashes = bytearray(GENESIS_HASH)
         self.first_hash_index = 0
         self.time = 0.0
+        self.is_time_confirmed = False
         self.adopted_roster: Roster | None = None
         self.roster_indices: list[tuple[int, int]] = []
         self.sessions: list[Session | None] = []
@@ -212,7 +214,11 @@ class CampaignState:
                     restart = records.StudyStateChanged(study.index, StudyState.RUNNING)
                     self._change_study_state(restart)
             case records.ClockCorrected():
-                self._correct_times(event.seconds)
+                self._correct_clock(event)
+            case records.CommandAccepted():
+                progress = self.studies[event.study_index].progress
+                progress.revision += 1
+                progress.command_revisions[event.command_digest] = progress.revision
             case records.TrialsDecided():
                 self._create_fold().decide_trials(event)
             case records.EvaluationsAssigned():
@@ -373,6 +379,25 @@ class CampaignState:
         study_indices = self.evaluations.study_indices[self.evaluations.find_rows(evaluation_ids)]
         is_last = get_rungs(evaluation_ids) == self.catalog.rung_counts[study_indices] - 1
         return np.where(is_last, Outcome.COMPLETED, Outcome.WAITING).astype(np.uint8)
+
+    def _correct_clock(self, event: records.ClockCorrected) -> None:
+        """Only the sum of all jumps between two confirmed times is known to have elapsed."""
+        if event.is_confirmed is None:
+            return self._correct_times(event.seconds)
+        progresses = [study.progress for study in self.studies]
+        durations = [item.get_running_seconds(self.time - event.seconds) for item in progresses]
+        if event.seconds < 0:
+            self._correct_times(event.seconds)
+        for progress, running_seconds in zip(progresses, durations, strict=True):
+            if self.is_time_confirmed and progress.state == StudyState.RUNNING:
+                progress.unconfirmed_seconds = 0.0
+            if progress.unconfirmed_seconds is not None:
+                progress.unconfirmed_seconds += event.seconds
+                if event.is_confirmed:
+                    running_seconds += max(progress.unconfirmed_seconds, 0.0)
+                    progress.unconfirmed_seconds = None
+            progress.stopped_seconds += progress.get_running_seconds(self.time) - running_seconds
+        self.is_time_confirmed = event.is_confirmed
 
     def _correct_times(self, seconds: float) -> None:
         """Shift the stored times that lie after `self.time`."""

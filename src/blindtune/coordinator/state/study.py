@@ -51,6 +51,10 @@ class StudyProgress(msgspec.Struct):
         reported: By confirmation trial, each reported metric's mean and its noise.
         paused_time: The start of a pause from which the study has not resumed.
         stopped_seconds: How long the study was paused or ended, up to its latest resumption.
+        unconfirmed_seconds: The jumps of the log's time that `stopped_seconds` includes until that
+            time is confirmed. None unless the study has been running since the last confirmed time.
+        revision: The number of accepted commands that changed, or restated, its state or limits.
+        command_revisions: By the digest of such a command, the revision that it last produced.
     """
 
     created_time: float
@@ -72,6 +76,9 @@ class StudyProgress(msgspec.Struct):
     reported: dict[int, list[tuple[float, float]]] = {}
     paused_time: float | None = None
     stopped_seconds: float = 0.0
+    unconfirmed_seconds: float | None = None
+    revision: int = 0
+    command_revisions: dict[bytes, int] = {}
 
     def get_running_seconds(self, now: float) -> float:
         """Return the total time in the state `RUNNING`, which `max_seconds` limits."""
@@ -79,6 +86,7 @@ class StudyProgress(msgspec.Struct):
         return end_time - self.created_time - self.stopped_seconds
 
     def change_state(self, event: StudyStateChanged, time: float) -> None:
+        self.unconfirmed_seconds = None
         if event.state == StudyState.RUNNING:
             self.stopped_seconds += time - (self.paused_time or self.ended_time or time)
         if not event.state.is_terminal:
@@ -171,8 +179,11 @@ class Study:
         """Replace the limits of `spec`, and the budget."""
         self.progress.extension = extension
         self.precision_budget = extension.precision_budget
-        names = ("trial_count", "budget_fraction", "max_seconds", "max_epochs", "plateau_trials")
-        self.spec = replace(self.spec, **{name: getattr(extension, name) for name in names})
+        names = ("trial_count", "max_seconds", "max_epochs", "plateau_trials")
+        limits = {name: getattr(extension, name) for name in names}
+        # Rounding can put a logged `budget_fraction` above the bound of `StudySpec`.
+        fraction = min(extension.budget_fraction, 1.0)
+        self.spec = replace(self.spec, budget_fraction=fraction, **limits)
 
     @property
     def spent_precision(self) -> float:
