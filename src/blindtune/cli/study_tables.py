@@ -19,6 +19,7 @@ _STATE_STYLES = {
     StudyState.CANCELLED: "dim",
     StudyState.BUDGET_EXHAUSTED: "yellow",
     StudyState.INSUFFICIENT_SITES: "red",
+    StudyState.FAILED: "red",
 }
 _OUTCOMES = ("open", "waiting", "promoted", "pruned", "completed", "abandoned", "cancelled")
 

@@ -48,6 +48,10 @@ _END_NOTICES = {
         "The study ended because {detail}. Create it again, under a new name, with more than "
         "seconds_per_epoch = {spec.seconds_per_epoch:g}."
     ),
+    EndReason.INTERNAL_ERROR: (
+        "The study ended because of an error in the coordinator: {detail}. The leader's output has "
+        "the traceback. `blindtune study extend` runs it again."
+    ),
 }
 
 

@@ -13,6 +13,7 @@ export const STUDY_TONES = {
   cancelled: "muted",
   budget_exhausted: "warning",
   insufficient_sites: "bad",
+  failed: "bad",
 };
 
 export const buildStudyLink = (name) => `#/studies/${encodeURIComponent(name)}`;
