@@ -57,3 +57,10 @@ def test_creation_names_what_exceeds_the_policies(fields, message):
     with pytest.raises(InputError, match=f"8 decline it because .*{message}"):
         campaign.create_study(**valid_fields | fields)
     assert campaign.create_study(**valid_fields)
+
+
+def test_a_study_that_is_created_again_on_the_same_log_has_other_terms():
+    lost, restored = ScriptedCampaign(), ScriptedCampaign()
+    restored.now += 1
+    assert lost.create_study().terms.creation_id != restored.create_study().terms.creation_id
+    assert lost.state.catalog.digests != restored.state.catalog.digests

@@ -35,6 +35,7 @@ def encode_terms(terms: StudyTerms) -> bytes:
         "reported_metrics": terms.reported_metrics,
         "reported_noise": list(map(float, terms.reported_noise)),
         "site_weights": list(map(float, terms.site_weights)),
+        "creation_id": terms.creation_id,
     }
     return encode(fields | {name: value for name, value in optional_fields.items() if value})
 

@@ -70,6 +70,7 @@ class StudyCreated(Event, frozen=True):
         precision_budget: The sum of 1 / noise**2 that the study's share of the budgets pays for.
         site_weights: None in format 1, where sites applied `spec.record_cap` themselves.
         owner: The user who created the study. Format 1 has none.
+        creation_id: See `StudyTerms`.
     """
 
     spec: StudySpec
@@ -80,6 +81,7 @@ class StudyCreated(Event, frozen=True):
     site_weights: tuple[float, ...] | None = None
     dataset: str = DEFAULT_DATASET
     owner: str | None = None
+    creation_id: bytes = b""
 
     def create_terms(self, index: int) -> StudyTerms:
         """Return what the sites are told about the study, which has `index`."""
@@ -99,6 +101,7 @@ class StudyCreated(Event, frozen=True):
             reported_metrics=spec.reported_metrics,
             reported_noise=self.reported_noise,
             site_weights=self.site_weights or (),
+            creation_id=self.creation_id,
         )
 
 

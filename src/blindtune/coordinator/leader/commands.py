@@ -83,7 +83,7 @@ def find_study(state: CampaignState, name: str) -> Study:
 def convert_command(state: CampaignState, command: Command, now: float) -> records.LogEvent | None:
     """Validate `command`, and return the event to log, if it changes anything."""
     if isinstance(command, CreateStudy):
-        return create_study(state, command.spec, command.owner)
+        return create_study(state, command.spec, command.owner, now)
     study = find_study(state, command.name)
     if isinstance(command, ExtendStudy):
         return _extend_study(state, study, command, now)

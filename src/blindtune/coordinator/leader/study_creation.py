@@ -9,11 +9,12 @@ from msgspec.structs import replace
 
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
+from blindtune.crypto.keys import compute_digest
 from blindtune.metrics.catalog import parse_metric
 from blindtune.privacy.accounting import check_score_ranges
 from blindtune.privacy.planner import count_planned_values, find_noise_problems, plan_study
 from blindtune.protocol import records
-from blindtune.protocol.messages import SiteProfile
+from blindtune.protocol.messages import HASH_PREFIX_SIZE, SiteProfile
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.schema.api import StudyConflictError, UnavailableError
@@ -22,7 +23,7 @@ from blindtune.schema.study import MAX_STUDY_COUNT, RepeatRequest, StudySpec
 
 
 def create_study(
-    state: CampaignState, spec: StudySpec, owner: str | None
+    state: CampaignState, spec: StudySpec, owner: str | None, now: float
 ) -> records.StudyCreated | None:
     """Return the event that creates the study, or None if it exists."""
     if existing := state.studies_by_name.get(spec.name):
@@ -57,7 +58,11 @@ def create_study(
         spec, budgets, dataset.group_indices, cohort_size, may_serve
     ):
         raise InputError(f"{problem}, or set allow_high_noise = true")
-    return records.StudyCreated(spec, dataset=dataset.name, owner=owner, **plan._asdict())
+    digest = compute_digest(state.get_position().entry_hash, float(now).hex().encode())
+    creation_id = digest[:HASH_PREFIX_SIZE]
+    return records.StudyCreated(
+        spec, dataset=dataset.name, owner=owner, creation_id=creation_id, **plan._asdict()
+    )
 
 
 def _find_refusal(profile: SiteProfile, dataset: Dataset, spec: StudySpec) -> str | None:

@@ -9,6 +9,7 @@ from msgspec import Meta
 
 from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET
 from blindtune.protocol.messages.base import (
+    HASH_PREFIX_SIZE,
     MAX_REPORTED_METRIC_COUNT,
     NO_FLOATS,
     NO_IDS,
@@ -56,6 +57,8 @@ class StudyTerms(msgspec.Struct, frozen=True):
         reported_metrics: The further values of a confirmation, with `reported_noise` as their
             `total_noise`.
         site_weights: By roster position. A group's members all use the lowest of their weights.
+        creation_id: Distinguishes the study from one of the same name that a restore has lost.
+            Empty for a study of log formats 1 to 3.
     """
 
     index: Index
@@ -72,6 +75,7 @@ class StudyTerms(msgspec.Struct, frozen=True):
     reported_metrics: Annotated[tuple[Name, ...], Meta(max_length=MAX_REPORTED_METRIC_COUNT)] = ()
     reported_noise: tuple[TotalNoise, ...] = ()
     site_weights: tuple[Weight, ...] = ()
+    creation_id: Annotated[bytes, Meta(max_length=HASH_PREFIX_SIZE)] = b""
 
     def __post_init__(self) -> None:
         if len(self.reported_noise) != len(self.reported_metrics):
