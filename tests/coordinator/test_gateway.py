@@ -14,7 +14,7 @@ import pytest
 from blindtune import tcp
 from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.runtime.gateway.connection import SiteConnection
-from blindtune.coordinator.runtime.gateway.worker import CONNECTION_LIMIT
+from blindtune.coordinator.runtime.gateway.site_limits import CONNECTION_LIMIT
 from blindtune.deployment.kits import load_site_kit, load_user_kit
 from blindtune.deployment.provisioning import provision_consortium
 from blindtune.protocol import messages, version
@@ -59,6 +59,7 @@ async def assert_only_offender_is_disconnected(running, offender):
         [messages.encode_message(messages.Ready(np.zeros(4_000_000, np.int64)))],
         [messages.encode_message(messages.Ready(np.zeros(250_000, np.int64)))] * 1000,
         [messages.encode_message(messages.Ready(messages.NO_IDS))] * 50_000,
+        [messages.encode_message(messages.Ready(messages.NO_IDS, np.arange(250_000)))] * 100,
     ],
     ids=[
         "forged verification",
@@ -71,6 +72,7 @@ async def assert_only_offender_is_disconnected(running, offender):
         "bomb",
         "id flood",
         "flood",
+        "running id flood",
     ],
 )
 async def test_invalid_frames_close_only_that_connection(running, frames):

@@ -3,7 +3,8 @@ import pytest
 
 from blindtune.protocol.roster import build_roster
 from blindtune.schema.errors import InputError
-from blindtune.site.policy import load_policy
+from blindtune.site.policy import SitePolicy, load_policy
+from blindtune.site.trainer_policy import TrainerPolicy
 from tests.site.builders import create_terms
 
 POLICY_TEXT = """\
@@ -163,6 +164,7 @@ def test_study_within_the_policy_is_accepted(load_text, overrides):
         (create_range("depth", "int", 2, 10), "step = 2"),
         (create_range("optimizer", "int", 0, 1), "must be a choice"),
         (create_choices("optimizer", "adam", "--output=x"), "must be one of"),
+        (create_choices("width", 8.0, 64.0), "must be written as the integer 8"),
         (create_choices("rate", "../x"), "must be a number"),
     ],
 )
@@ -219,3 +221,17 @@ def test_a_name_in_another_letter_case_does_not_replace_a_required_mate(load_tex
     roster = build_roster("c", list("bcdeaBfg"), [bytes([index]) * 32 for index in range(8)])
     with pytest.raises(InputError, match="separates it"):
         msgspec.structs.replace(load_text(), required_mates=("b",)).check_roster(roster, "a")
+
+
+def test_a_float_is_no_choice_among_integers():
+    limits = {"function": "a:b", "settings": create_choices("batch", 16, 32)["search_space"]}
+    trainer = TrainerPolicy(**limits).get_limits()
+    trainer.check_terms(create_terms(**create_choices("batch", 16)))
+    with pytest.raises(InputError, match="must be written as the integer 16"):
+        trainer.check_terms(create_terms(**create_choices("batch", 16.0)))
+
+
+@pytest.mark.parametrize("patterns", [("a",) * 1001, ("a" * 40_000,), ("[a-\uffff]" * 100,)])
+def test_a_policy_that_the_coordinator_would_refuse_is_invalid(patterns):
+    with pytest.raises(InputError, match="allowed_studies; the limit is"):
+        SitePolicy(epsilon=1, validation_records=100, allowed_studies=patterns)

@@ -36,6 +36,8 @@ _POSIX_MODULES = ("fcntl", "resource", "uvloop")
 _LONG_RUNNING_COMMANDS = ("coordinator", "rehearse", "simulate", "simulation", "site")
 # Imports are most of another command's time, and collections would add 40% (journal/api.md).
 _SHORT_COMMAND_GC_THRESHOLD = 200_000
+# A log of format 3 can hold a profile that is nested almost as deep as the default limit of 1,000.
+_RECURSION_LIMIT = 1200
 _BLAS_THREADS_VARIABLE = "OPENBLAS_NUM_THREADS"
 
 app = typer.Typer(no_args_is_help=True, add_completion=False, pretty_exceptions_enable=False)
@@ -73,6 +75,7 @@ def describe_commands(
 
 
 def _configure_process(command: str) -> None:
+    sys.setrecursionlimit(_RECURSION_LIMIT)
     if command not in _LONG_RUNNING_COMMANDS:
         gc.set_threshold(_SHORT_COMMAND_GC_THRESHOLD)
     # OpenBLAS would start a spinning thread per core. Trainers keep their environment.

@@ -4,6 +4,7 @@ import reprlib
 from typing import TYPE_CHECKING, Any
 
 import msgspec
+import numpy as np
 
 from blindtune.metrics.catalog import MetricKind, parse_metric
 from blindtune.schema.errors import InputError
@@ -77,4 +78,7 @@ def _check_setting(setting: Setting, bounds: Setting) -> None:
         choices = reprlib.repr(bounds.choices.tolist())
         raise InputError(f"{setting.name} is a range but must be a choice among {choices}")
     for value in values:
-        bounds.encode_value(value)
+        code = bounds.encode_value(value)
+        (allowed,) = bounds.decode_column(np.array([code])).tolist()
+        if isinstance(value, float) and isinstance(allowed, int):  # The trainer gets `value`.
+            raise InputError(f"{setting.name} = {value} must be written as the integer {allowed}")

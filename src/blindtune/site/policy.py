@@ -13,7 +13,8 @@ from blindtune.metrics.catalog import parse_metric
 from blindtune.privacy.accounting import MAX_EPSILON, compute_rho_budget
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.privacy.planner import SiteBudget
-from blindtune.protocol.messages import DatasetProfile, Exposure, StudyTerms
+from blindtune.protocol.messages import DatasetProfile, Exposure, SiteProfile, StudyTerms
+from blindtune.protocol.profile_limits import validate_profile
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.roster_groups import DEFAULT_GROUP_SIZE
@@ -129,6 +130,9 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
             )
         force_setattr(self, "datasets", datasets)
         self._check_datasets()
+        validate_profile(
+            SiteProfile(None, self.training_slots, self.describe_datasets(), self.allowed_studies)
+        )
 
     def _check_datasets(self) -> None:
         datasets = self.get_datasets()

@@ -33,6 +33,7 @@ CATCH_UP_TIMEOUT_SECONDS = 2.0
 CATCH_UP_INTERVAL_SECONDS = 0.005
 WRITING_ROLES = ("researcher", "operator")
 
+_COMPRESSED_ENCODINGS = ("gzip", "deflate", "br", "zstd")
 _ANONYMOUS_USER = User("", "viewer")
 _HEADERS_BY_STATUS = {
     401: {"WWW-Authenticate": "Bearer"},
@@ -178,6 +179,9 @@ class Dispatcher:
 
 
 async def _read_body(request: web.Request) -> bytes:
+    encoding = request.headers.get("Content-Encoding", "").lower()
+    if encoding in _COMPRESSED_ENCODINGS:
+        raise InputError(f"Content-Encoding is {encoding!r}; the body must not be compressed")
     try:
         return await asyncio.wait_for(request.read(), BODY_TIMEOUT_SECONDS)
     except TimeoutError:

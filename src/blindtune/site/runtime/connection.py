@@ -16,7 +16,11 @@ from yarl import URL
 
 from blindtune.concurrency import run_until_first_exit
 from blindtune.deployment.kits import SiteKit
-from blindtune.protocol.handshake import DISPLACED_CLOSE_CODE, create_clock_header
+from blindtune.protocol.handshake import (
+    DISPLACED_CLOSE_CODE,
+    create_clock_header,
+    create_roster_header,
+)
 from blindtune.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES
 from blindtune.protocol.version import SUBPROTOCOL, describe_replica_version
 from blindtune.site.runtime.network_errors import (
@@ -40,12 +44,14 @@ class Endpoint:
 
     Attributes:
         server_name: The name for SNI and certificate verification, when it differs from `host`.
+        roster_digest: That of the site's roster. The handshake declares it.
     """
 
     name: str
     host: str
     port: int
     server_name: str | None = None
+    roster_digest: bytes = b""
 
     @property
     def url(self) -> URL:
@@ -53,7 +59,10 @@ class Endpoint:
 
 
 def get_endpoints(kit: SiteKit) -> list[Endpoint]:
-    return [Endpoint(replica.name, replica.host, replica.site_port) for replica in kit.replicas]
+    return [
+        Endpoint(replica.name, replica.host, replica.site_port, roster_digest=kit.roster.digest)
+        for replica in kit.replicas
+    ]
 
 
 @dataclass(frozen=True)
@@ -225,7 +234,8 @@ class ReplicaConnection:
                 compress=0,
                 autoping=False,
                 protocols=[SUBPROTOCOL],
-                headers=create_clock_header(time.time()),
+                headers=create_clock_header(time.time())
+                | create_roster_header(self.endpoint.roster_digest),
             )
             if websocket.protocol != SUBPROTOCOL:
                 raise ConnectionDroppedError(describe_replica_version(None))

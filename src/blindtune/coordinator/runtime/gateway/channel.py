@@ -42,6 +42,7 @@ class Connected(_Item, frozen=True):
     connection_id: int
     site_index: int
     site_time: float | None
+    has_other_roster: bool = False
 
 
 class LivenessChanged(_Item, frozen=True):

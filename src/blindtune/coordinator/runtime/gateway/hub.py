@@ -82,6 +82,7 @@ class SiteGateway:
         self._listener = listener
         self._connections: dict[int, _Connection] = {}
         self._is_responsive = np.zeros(kit.roster.site_count, np.bool_)
+        self._has_other_roster = np.zeros(kit.roster.site_count, np.bool_)
         self._clock_offsets: dict[int, float] = {}
         self._workers: dict[_Channel, Silence] = {}
         self._barrier_number = 0
@@ -94,8 +95,8 @@ class SiteGateway:
         return is_connected
 
     def get_responsive_mask(self) -> BoolArray:
-        """Return the connected sites that answer pings."""
-        return self._is_responsive.copy()
+        """Return the connected sites that answer pings, and run this replica's roster."""
+        return self._is_responsive & ~self._has_other_roster
 
     def get_silence(self) -> Silence:
         """Return the least silence among the workers that have connections."""
@@ -189,6 +190,7 @@ class SiteGateway:
                 connection = _Connection(worker, event.connection_id)
                 if isinstance(event, channel.Connected):
                     site_indices[event.connection_id] = event.site_index
+                    self._has_other_roster[event.site_index] = event.has_other_roster
                     self._open_connection(event.site_index, event.site_time, connection)
                     continue
                 site_index = site_indices[event.connection_id]

@@ -13,14 +13,16 @@ import uvloop
 from aiohttp import WSMsgType, hdrs, web
 
 from blindtune.concurrency import run_until_first_exit
+from blindtune.coordinator.api.http_server import create_application
 from blindtune.coordinator.runtime.gateway import channel
 from blindtune.coordinator.runtime.gateway.connection import TICK_SECONDS, SiteConnection
-from blindtune.coordinator.runtime.gateway.rate_limit import TokenBucket
+from blindtune.coordinator.runtime.gateway.rate_limit import MeteredProtocol
 from blindtune.coordinator.runtime.gateway.silence import Silence, SilenceDetector
+from blindtune.coordinator.runtime.gateway.site_limits import SiteLimits
 from blindtune.deployment.kits import ReplicaKit, load_replica_kit
 from blindtune.protocol import messages, version
 from blindtune.protocol.codec import RemoteProtocolError
-from blindtune.protocol.handshake import parse_clock_header
+from blindtune.protocol.handshake import declares_other_roster, parse_clock_header
 from blindtune.protocol.round_submissions import verify_submission
 from blindtune.tcp import WARM_UP_FRAME, configure_connection
 
@@ -28,12 +30,6 @@ logger = logging.getLogger(__name__)
 
 HEARTBEAT_SECONDS = 30.0
 LISTEN_BACKLOG = 4096
-# Per site and worker, across its connections: (rate per second, burst).
-CONNECTION_LIMIT = (1.0, 20.0)
-MESSAGE_LIMIT = (1000.0, 4000.0)
-BYTE_LIMIT = (4.0 * 2**20, 32.0 * 2**20)
-# Compressed ids cost far more to process than to receive.
-REPORTED_ID_LIMIT = (100_000.0, 8.0 * messages.MAX_OPEN_EVALUATIONS)
 _KEPT_PLAN_COUNT = 256
 
 
@@ -50,15 +46,7 @@ class _Worker:
         self._version_problems: dict[int, str] = {}
         self._plan_digests: dict[int, bytes] = {}
         self._silence_detector = SilenceDetector()
-        self._buckets = [
-            (
-                TokenBucket("connections", *CONNECTION_LIMIT),
-                TokenBucket("messages", *MESSAGE_LIMIT),
-                TokenBucket("bytes", *BYTE_LIMIT),
-                TokenBucket("reports", *REPORTED_ID_LIMIT),
-            )
-            for _ in kit.roster.sites
-        ]
+        self._limits = [SiteLimits() for _ in kit.roster.sites]
 
     async def execute_requests(self) -> None:
         """Serve the hub until it closes the channel, and then drop every connection."""
@@ -115,7 +103,7 @@ class _Worker:
                 f"{self._kit.roster.version}"
             )
         try:
-            self._buckets[site_index][0].take_tokens(1)
+            self._limits[site_index].connections.take_tokens(1)
         except RemoteProtocolError as error:
             raise web.HTTPTooManyRequests(text=str(error)) from error
         return site_index
@@ -123,13 +111,17 @@ class _Worker:
     async def serve_site(self, request: web.Request) -> web.StreamResponse:
         """Handle one connection."""
         transport = request.transport
-        if transport is None:
+        if transport is None or transport.get_extra_info("socket") is None:
             raise web.HTTPBadRequest
         site_index = self._authenticate_site(transport)
         if problem := version.find_site_version_problem(request.headers):
             return await self._refuse_version(request, site_index, problem)
         self._version_problems.pop(site_index, None)
         configure_connection(transport.get_extra_info("socket"))
+        meter = MeteredProtocol(
+            request.protocol, transport, self._limits[site_index].received_bytes
+        )
+        transport.set_protocol(meter)
         websocket = web.WebSocketResponse(
             protocols=[version.SUBPROTOCOL],
             autoping=False,
@@ -142,11 +134,15 @@ class _Worker:
         connection = self._connections[connection_id] = SiteConnection(websocket, transport)
         self._silence_detector.record_traffic()
         writer = asyncio.create_task(connection.write_frames())
+        site_time = parse_clock_header(request.headers)
+        has_other_roster = declares_other_roster(request.headers, self._kit.roster.digest)
         self._hub.send_item(
-            channel.Connected(connection_id, site_index, parse_clock_header(request.headers))
+            channel.Connected(connection_id, site_index, site_time, has_other_roster)
         )
         try:
             await self._forward_frames(site_index, connection_id, websocket)
+            if meter.error:
+                raise meter.error
         except (RemoteProtocolError, ConnectionError) as error:
             name = self._kit.roster.sites[site_index].name
             logger.warning("closed the connection of site %r: %s", name, error)
@@ -174,31 +170,31 @@ class _Worker:
     async def _forward_frames(
         self, site_index: int, connection_id: int, websocket: web.WebSocketResponse
     ) -> None:
-        _, message_bucket, byte_bucket, _ = self._buckets[site_index]
-        connection = self._connections[connection_id]
+        limits, connection = self._limits[site_index], self._connections[connection_id]
         async for frame in websocket:
             if frame.type not in (WSMsgType.BINARY, WSMsgType.PING, WSMsgType.PONG):
                 detail = frame.data if frame.type == WSMsgType.ERROR else frame.type.name
                 raise RemoteProtocolError(f"expected a binary frame, got {detail}")
             connection.record_frame()
             self._silence_detector.record_traffic(frame.type == WSMsgType.PONG)
-            message_bucket.take_tokens(1)
-            byte_bucket.take_tokens(len(frame.data))
+            limits.frames.take_tokens(1)
             if frame.data == WARM_UP_FRAME:
                 connection.enqueue_frame(WARM_UP_FRAME, time.monotonic())
             elif frame.type == WSMsgType.BINARY:
-                message = self._decode_message(site_index, frame.data)
+                message, byte_count = limits.decode_message(frame.data)
+                message = self._verify_submission(site_index, message)
                 event = channel.Received(connection_id, message, time.monotonic())
-                self._hub.send_item(event, len(frame.data))
+                self._hub.send_item(event, byte_count)
                 await self._hub.wait_for_capacity()
+                if isinstance(message, messages.Hello):  # Validating a profile is expensive.
+                    await asyncio.sleep(0)
             elif frame.type == WSMsgType.PING:
                 await websocket.pong(frame.data)
 
-    def _decode_message(self, site_index: int, frame: bytes) -> messages.SiteMessage:
-        message = messages.decode_site_message(frame)
-        if isinstance(message, messages.Ready | messages.Decline | messages.Abstain):
-            self._buckets[site_index][-1].take_tokens(len(message.evaluation_ids))
-        elif isinstance(message, messages.Submit) and message.round_id in self._plan_digests:
+    def _verify_submission(
+        self, site_index: int, message: messages.SiteMessage
+    ) -> messages.SiteMessage:
+        if isinstance(message, messages.Submit) and message.round_id in self._plan_digests:
             digest = self._plan_digests[message.round_id]
             return verify_submission(self._kit.roster, site_index, message, digest)
         return message
@@ -208,7 +204,7 @@ async def serve_worker(kit: ReplicaKit, listener: socket.socket, hub_socket: soc
     """Accept sites on `listener`, which other workers may share, until the hub closes."""
     hub = channel.Channel[channel.HubRequest, channel.WorkerEvent](hub_socket, channel.HubRequest)
     worker = _Worker(kit, hub)
-    application = web.Application()
+    application = create_application()
     application.router.add_get("/site", worker.serve_site)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=1.0)
     await runner.setup()
