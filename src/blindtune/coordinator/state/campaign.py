@@ -25,6 +25,7 @@ from blindtune.protocol.messages import (
     StudyEnd,
 )
 from blindtune.protocol.plan import PlanCohorts, StudyCatalog
+from blindtune.protocol.profile_limits import trim_logged_profile
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, get_rungs, group_indices_by_value
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array, UInt64Array
@@ -182,6 +183,9 @@ class CampaignState:
         index = self.log_index
         self.entry_hashes += compute_entry_hash(self.get_entry_hash(index), index + 1, payload)
         self.time = record.time
+        if record.format_version < 4 and isinstance(record.event, records.SitesJoined):
+            profiles = record.event.profiles
+            profiles[:] = [trim_logged_profile(profile, self.roster) for profile in profiles]
         self._apply_event(record.event)
         if (
             record.format_version < 3
