@@ -10,7 +10,8 @@ import numpy as np
 from aiohttp import web
 
 from blindtune.coordinator.api.app import create_api_application
-from blindtune.coordinator.leader.commands import NotLeaderError, convert_command
+from blindtune.coordinator.leader.command_order import convert_to_events
+from blindtune.coordinator.leader.commands import NotLeaderError
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.deployment.addresses import ReplicaAddress
@@ -71,7 +72,7 @@ class MockReplica:
         if not self.is_leader:
             raise NotLeaderError("not the leader")
         self.apply_entries()
-        if event := convert_command(self.state, command, time.time()):
+        for event in convert_to_events(self.state, command, time.time()):
             self.cluster.append_event(event)
             if self.fails_after_commit:
                 raise NotLeaderError("leadership was lost during the append")

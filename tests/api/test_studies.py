@@ -9,6 +9,7 @@ import pytest
 from blindtune.client import AsyncClient, Client, StudyState
 from blindtune.coordinator.api import study_handlers
 from blindtune.coordinator.api.finish_time import estimate_end_time
+from blindtune.protocol.records import decode_record
 from blindtune.schema.api import AuthorizationError, NotFoundError, StudyConflictError
 from blindtune.schema.errors import InputError
 from tests.api.campaign import PARAMS, TOTAL_NOISE, VALIDATION_RECORDS, build_spec
@@ -185,7 +186,8 @@ def test_extension_runs_a_finished_study_again_and_can_be_repeated(cluster, camp
         study = client.extend_study("chest", trial_count=300)
 
     assert (study.state, study.spec.trial_count, study.ended_time) == ("running", 300, None)
-    assert len(cluster.entries) == entry_count + 1
+    events = [decode_record(entry.payload).event for entry in cluster.entries[entry_count:]]
+    assert [type(event).__name__ for event in events] == ["StudyExtended", *2 * ["CommandAccepted"]]
     with pytest.raises(InputError, match="at least one of"):
         client.extend_study("chest")
 

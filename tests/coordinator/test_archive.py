@@ -48,8 +48,8 @@ def load_state(log, tmp_path, monkeypatch):
     with contextlib.closing(LogFile(tmp_path / "log", is_writable=True)) as file:
         file.insert_entries(log[0])
 
-    async def apply_log(entries_per_snapshot=5):
-        loader = state_loader.StateLoader(tmp_path, tmp_path / "log")
+    async def apply_log(entries_per_snapshot=5, loader=None):
+        loader = loader or state_loader.StateLoader(tmp_path, tmp_path / "log")
         await loader.reset_state()
         for entry in log[0][loader.state.log_index :]:
             loader.apply_entry(entry)
@@ -107,15 +107,19 @@ async def test_a_study_that_is_extended_while_its_tables_are_written_loses_nothi
 
 
 @pytest.mark.parametrize("is_deleted", [False, True])
-async def test_a_restart_rebuilds_a_damaged_archive(log, load_state, tmp_path, is_deleted):
-    state = await load_state()
+async def test_a_reload_rebuilds_a_damaged_archive(log, load_state, tmp_path, is_deleted):
+    loader = state_loader.StateLoader(tmp_path, tmp_path / "log")
+    state = await load_state(loader=loader)
     (path,) = tmp_path.glob("ended-studies/1-*.trials.npz")
     means = state.studies[1].trials.means.tobytes()
     path.write_bytes(path.read_bytes().replace(means, bytes(len(means))))
     if is_deleted:
         shutil.rmtree(path.parent)
 
-    with pytest.raises(SnapshotError, match="restart the replica"):
+    with pytest.raises(SnapshotError, match=r"cannot read .*trials\.npz"):
         describe_state(state)
 
+    assert loader.has_damaged_archive
+    np.testing.assert_equal(describe_state(await load_state(50, loader)), describe_state(log[1]))
+    assert not loader.has_damaged_archive
     np.testing.assert_equal(describe_state(await load_state(50)), describe_state(log[1]))

@@ -1,11 +1,11 @@
-"""A replica whose wall clock is 30 days ahead."""
+"""Replicas and sites whose wall clocks are wrong."""
 
 import time
 from types import SimpleNamespace
 
 import pytest
 
-from blindtune.coordinator.leader.clock import find_agreed_time
+from blindtune.coordinator.leader.clock import find_agreed_time, find_provisional_time
 from blindtune.coordinator.leader.commands import CreateStudy
 from blindtune.coordinator.runtime import leader_clock
 from blindtune.protocol.handshake import create_clock_header
@@ -23,15 +23,22 @@ DAY = 86_400.0
     [
         (DAY, [], None),
         (DAY, [0.0], None),
-        (DAY, [0.0, 1.0], 1.0),
-        (0.0, [DAY, DAY + 1], DAY),
-        (5.0, [0.0], 5.0),
-        (5.0, [0.0, DAY], 5.0),
-        (9 * DAY, [0.0, DAY, 2 * DAY], DAY),
+        (DAY, [0.0, 1.0], None),
+        (DAY, [0.0, 1.0, 2.0], 1.0),
+        (0.0, [DAY, DAY + 1, DAY + 2], DAY),
+        (5.0, [0.0], None),
+        (5.0, [0.0, DAY], None),
+        (5.0, [0.0, 1.0, DAY, DAY], 5.0),
+        (9 * DAY, [0.0, DAY, 2 * DAY], None),
     ],
 )
-def test_most_clocks_outvote_one(local_time, remote_times, expected):
-    assert find_agreed_time(local_time, remote_times, minimum_cohort_size=3) == expected
+def test_only_most_of_all_clocks_confirm_a_time(local_time, remote_times, expected):
+    assert find_agreed_time(local_time, remote_times, machine_count=5) == expected
+
+
+def test_the_first_sites_that_connect_do_not_outvote_a_replica():
+    assert find_agreed_time(0.0, [DAY] * 6, machine_count=13) is None
+    assert find_provisional_time(0.0, [DAY] * 6) == 0.0
 
 
 async def start_leader(running, monkeypatch, clock_error):
@@ -77,11 +84,54 @@ async def test_a_log_time_in_the_future_is_corrected(tmp_path, monkeypatch):
 
         replica = await start_leader(running, monkeypatch, 0)
         connection = await running.connect_site(0, headers=create_clock_header(time.time()))
-        terms = [(await running.receive_message(connection)).term for _ in range(2)]
+        terms = [(await running.receive_message(connection)).term]
+        other = await running.connect_site(1, headers=create_clock_header(time.time()))
+        terms.append((await running.receive_message(connection)).term)
         await wait_until(lambda: replica.is_leader)
         await replica.execute_command(CreateStudy(build_study_spec("later")))
 
-        assert terms[1] > terms[0]
+        assert terms[1] > terms[0] and not other.closed
         async with replica.read_state() as state:
             for study in state.studies:
                 assert study.progress.created_time == pytest.approx(time.time(), abs=120)
+
+
+async def get_running_seconds(replica):
+    await replica.execute_command(CreateStudy(build_study_spec(f"probe-{time.monotonic()}")))
+    async with replica.read_state() as state:
+        return state.studies[0].progress.get_running_seconds(state.time)
+
+
+@pytest.mark.parametrize(
+    ("first_error", "second_error"), [(0, 3000), (0, 30 * DAY), (-30 * DAY, 0), (DAY, -DAY)]
+)
+async def test_a_wrong_clock_without_sites_adds_no_running_time(
+    tmp_path, monkeypatch, first_error, second_error
+):
+    async with RunningReplicas(tmp_path) as running:
+        replica = await start_leader(running, monkeypatch, first_error)
+        await replica.execute_command(CreateStudy(build_study_spec(max_seconds=1800)))
+        await running.stop_replica()
+
+        replica = await start_leader(running, monkeypatch, second_error)
+        assert 0 <= await get_running_seconds(replica) < 600
+        headers = create_clock_header(time.time())
+        connections = [await running.connect_site(index, headers=headers) for index in (0, 1, 2)]
+        await wait_until(lambda: replica.is_leader and replica._loader.state.is_time_confirmed)
+        assert 0 <= await get_running_seconds(replica) < 600
+        assert not any(connection.closed for connection in connections)
+
+
+async def test_an_outage_counts_as_running_time_once_most_clocks_confirm_it(tmp_path, monkeypatch):
+    async with RunningReplicas(tmp_path) as running:
+        replica = await start_leader(running, monkeypatch, -DAY)
+        headers = create_clock_header(time.time() - DAY)
+        connections = [await running.connect_site(index, headers=headers) for index in (0, 1)]
+        await wait_until(lambda: replica._loader.state.is_time_confirmed)
+        await replica.execute_command(CreateStudy(build_study_spec()))
+        await running.stop_replica()
+
+        replica = await start_leader(running, monkeypatch, 0)
+        assert await get_running_seconds(replica) < 600
+        connections += await connect_sites(running)
+        assert await get_running_seconds(replica) == pytest.approx(DAY, abs=600)

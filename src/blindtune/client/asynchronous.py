@@ -2,6 +2,7 @@
 
 import asyncio
 import os
+import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -21,6 +22,7 @@ from blindtune.schema.api import (
     RecommendedTrial,
     ReplicaHealth,
     ReplicaStatus,
+    RevisionConflictError,
     SiteStatus,
     Study,
     StudyAnalysis,
@@ -40,7 +42,8 @@ DEFAULT_ATTEMPT_TIMEOUT_SECONDS = 5.0
 class AsyncClient:
     """A connection to a consortium's coordinator.
 
-    A read reflects every write that completed before it, whichever replica serves it.
+    A read reflects every write that completed before it, whichever replica serves it. A delayed
+    request never undoes a later one.
 
     Args:
         kit: A user kit, or the directory that holds it.
@@ -93,15 +96,15 @@ class AsyncClient:
 
     async def pause_study(self, name: str) -> Study:
         """Stop starting trials."""
-        return await self._request_json("POST", _build_study_path(name) + "/pause", Study)
+        return await self._change_study(name, "pause")
 
     async def resume_study(self, name: str) -> Study:
         """Start trials again after `pause_study`."""
-        return await self._request_json("POST", _build_study_path(name) + "/resume", Study)
+        return await self._change_study(name, "resume")
 
     async def cancel_study(self, name: str) -> Study:
         """End a study and its open trials permanently. Its results stay available."""
-        return await self._request_json("POST", _build_study_path(name) + "/cancel", Study)
+        return await self._change_study(name, "cancel")
 
     async def enqueue_trials(self, name: str, params: Sequence[Mapping[str, Any]]) -> Study:
         """Run `params` before further proposals. Omitted settings are sampled."""
@@ -118,12 +121,11 @@ class AsyncClient:
     ) -> Study:
         """Raise a study's limits to new totals, and run it again if it has ended."""
         request = ExtendRequest(trial_count, max_seconds, max_epochs)
-        return await self._request_json("POST", _build_study_path(name) + "/extend", Study, request)
+        return await self._change_study(name, "extend", request)
 
     async def confirm_study(self, name: str, *, repeats: int) -> Study:
         """Train an ended study's result and baseline `repeats` more times in total."""
-        path = _build_study_path(name) + "/confirm"
-        return await self._request_json("POST", path, Study, ConfirmRequest(repeats))
+        return await self._change_study(name, "confirm", ConfirmRequest(repeats))
 
     async def wait_for_study(self, name: str, poll_interval_seconds: float = 1.0) -> Study:
         """Return the study once it has reached a terminal state."""
@@ -189,11 +191,29 @@ class AsyncClient:
         status = _decode_response(data, ReplicaStatus)
         return ReplicaHealth(name=name, address=address, status=status, error=None)
 
+    async def _change_study(self, name: str, action: str, request: object = None) -> Study:
+        """Send a change that is valid only until the study's next one."""
+        path, deadline_time = _build_study_path(name), self._transport.compute_deadline_time()
+        while True:
+            study = await self._request_json("GET", path, Study, None, deadline_time)
+            action_path = f"{path}/{action}?expected_revision={study.revision}"
+            try:
+                return await self._request_json("POST", action_path, Study, request, deadline_time)
+            except RevisionConflictError:
+                # A concurrent change came first, so no copy of this request can take effect.
+                if time.monotonic() >= deadline_time:
+                    raise
+
     async def _request_json(
-        self, method: str, path: str, response_type: type[T], request: object = None
+        self,
+        method: str,
+        path: str,
+        response_type: type[T],
+        request: object = None,
+        deadline_time: float | None = None,
     ) -> T:
         body = None if request is None else msgspec.json.encode(request, enc_hook=_encode_value)
-        data = await self._transport.send_request(method, path, body)
+        data = await self._transport.send_request(method, path, body, deadline_time)
         return _decode_response(data, response_type)
 
 

@@ -9,6 +9,7 @@ import os
 import threading
 import weakref
 from collections.abc import Callable, Coroutine
+from concurrent.futures import CancelledError
 from typing import Any, Concatenate, ParamSpec, Self, TypeVar
 
 from blindtune.client.asynchronous import (
@@ -27,11 +28,15 @@ def _wrap_method(
 ) -> Callable[Concatenate["Client", P], T]:
     @functools.wraps(method)
     def call_method(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
-        if not self._finalizer.alive:
-            raise RuntimeError(f"{method.__name__} was called on a closed Client")
-        future = asyncio.run_coroutine_threadsafe(method(self._client, *args, **kwargs), self._loop)
+        with self._lock:  # A call that is submitted after the loop has stopped would never end.
+            if not self._finalizer.alive:
+                raise RuntimeError(f"{method.__name__} was called on a closed Client")
+            coroutine = method(self._client, *args, **kwargs)
+            future = asyncio.run_coroutine_threadsafe(coroutine, self._loop)
         try:
             return future.result()
+        except CancelledError:
+            raise RuntimeError(f"{method.__name__} was interrupted by a closed Client") from None
         finally:
             future.cancel()  # Stops the request after a KeyboardInterrupt.
 
@@ -40,6 +45,10 @@ def _wrap_method(
 
 def _run_loop(loop: asyncio.AbstractEventLoop, client: AsyncClient) -> None:
     loop.run_forever()
+    while tasks := asyncio.all_tasks(loop):
+        for task in tasks:
+            task.cancel()
+        loop.run_until_complete(asyncio.wait(tasks))
     loop.run_until_complete(client.close())
     loop.close()
 
@@ -73,6 +82,7 @@ class Client:
             attempt_timeout_seconds=attempt_timeout_seconds,
             allow_stale=allow_stale,
         )
+        self._lock = threading.RLock()
         self._loop = asyncio.new_event_loop()
         thread = threading.Thread(target=_run_loop, args=(self._loop, self._client), daemon=True)
         thread.start()
@@ -85,8 +95,12 @@ class Client:
         self.close()
 
     def close(self) -> None:
-        """Close the connections and stop the background thread."""
-        self._finalizer()
+        """Close the connections and stop the background thread.
+
+        Calls that other threads have in progress raise `RuntimeError`.
+        """
+        with self._lock:
+            self._finalizer()
 
     create_study = _wrap_method(AsyncClient.create_study)
     list_studies = _wrap_method(AsyncClient.list_studies)

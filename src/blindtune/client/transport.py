@@ -54,9 +54,15 @@ class FailoverTransport:
             await self._session.close()
             self._session = None
 
-    async def send_request(self, method: str, path: str, body: bytes | None = None) -> bytes:
+    def compute_deadline_time(self) -> float:
+        """Return the `time.monotonic()` at which a call that starts now stops retrying."""
+        return time.monotonic() + self._timeout_seconds
+
+    async def send_request(
+        self, method: str, path: str, body: bytes | None = None, deadline_time: float | None = None
+    ) -> bytes:
         """Return the first replica's answer, or raise `UnavailableError` after the timeout."""
-        deadline_time = time.monotonic() + self._timeout_seconds
+        deadline_time = deadline_time or self.compute_deadline_time()
         while True:
             failures = []
             for name in sorted(self.replica_urls, key=lambda name: name != self._preferred_name):

@@ -5,6 +5,7 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from blindtune.coordinator.state.archive import LocalStateError
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.messages import CoordinatorMessage
@@ -13,6 +14,10 @@ from blindtune.schema.arrays import AnyArray, BoolArray, IntArray
 from blindtune.schema.study import StudySpec
 from blindtune.search.advice import Advice, SearchLimits
 from blindtune.search.results import Population, StudyResults
+
+
+class PartialEventError(LocalStateError):
+    """The state has applied a part of an event that will not be logged."""
 
 
 @dataclass(frozen=True)
@@ -81,7 +86,13 @@ class Outbox:
     def log_event(self, event: LogEvent, now: float) -> None:
         """Apply `event` from its encoded form, as the followers will."""
         payload = encode_record(now, event)
-        self._state.apply_payload(payload)
+        log_index = self._state.log_index
+        try:
+            self._state.apply_payload(payload)
+        except Exception as error:
+            if self._state.log_index == log_index or isinstance(error, LocalStateError):
+                raise
+            raise PartialEventError(f"cannot apply {type(event).__name__}: {error!r}") from error
         self.effects.payloads.append(payload)
         self.unannounced_events.append(event)
 

@@ -12,6 +12,7 @@ from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.evaluations import Evaluation
 from blindtune.schema.study import (
     MAX_REPEAT_COUNT,
+    MAX_TOTAL_NOISE,
     MIN_REPEAT_COUNT,
     EndReason,
     Estimate,
@@ -25,6 +26,8 @@ API_PREFIX = "/api/v1"
 ALLOW_STALE_HEADER = "Blindtune-Allow-Stale"
 MAX_REQUEST_BYTES = 256 * 1024
 MAX_ENQUEUED_PER_REQUEST = 1000
+# Squares and quotients of smaller values overflow.
+MIN_POSITIVE_VALUE = 1e-12
 
 
 class AuthenticationError(BlindtuneError):
@@ -43,6 +46,14 @@ class StudyConflictError(BlindtuneError):
     """The request contradicts a study's existing definition or state."""
 
 
+class RevisionConflictError(StudyConflictError):
+    """The study's `revision` is not the request's `expected_revision`."""
+
+
+class InternalError(BlindtuneError):
+    """The request has met a defect of the coordinator. A retry would meet it again."""
+
+
 class UnavailableError(BlindtuneError):
     """No replica can serve the request now. Every request is safe to retry."""
 
@@ -53,7 +64,9 @@ ERROR_TYPES_BY_STATUS: dict[int, type[BlindtuneError]] = {
     401: AuthenticationError,
     403: AuthorizationError,
     404: NotFoundError,
+    412: RevisionConflictError,
     409: StudyConflictError,
+    500: InternalError,
     503: UnavailableError,
     413: InputError,
     429: UnavailableError,
@@ -64,6 +77,18 @@ class ErrorResponse(msgspec.Struct, frozen=True):
     """The body of every response with a status of 400 or above."""
 
     error: str
+
+
+class CreateRequest(StudySpec, frozen=True, kw_only=True):
+    """The definition of a new study. Logged definitions can exceed these bounds."""
+
+    seconds_per_epoch: Annotated[float, Meta(ge=MIN_POSITIVE_VALUE, le=1e9)] = 60.0
+    budget_fraction: Annotated[float, Meta(ge=MIN_POSITIVE_VALUE, le=1)] = 0.1
+    total_noise: Annotated[float, Meta(ge=MIN_POSITIVE_VALUE, le=MAX_TOTAL_NOISE)] | None = None
+    enqueued: Annotated[tuple[dict[str, Any], ...], Meta(max_length=MAX_ENQUEUED_PER_REQUEST)] = ()
+
+    def create_spec(self) -> StudySpec:
+        return StudySpec(**msgspec.structs.asdict(self))
 
 
 class EnqueueRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -139,6 +164,7 @@ class Study(msgspec.Struct, frozen=True, kw_only=True):
     `finished_trial_count` counts pruned and completed trials, and ends at `spec.trial_count`.
     `notice` says why the study makes no progress or ended early, and `result_summary` how well the
     recommendation is confirmed. A waiting trial has a release, and is not yet promoted or pruned.
+    `revision` counts the accepted requests to pause, resume, cancel, extend or confirm the study.
     """
 
     name: str
@@ -158,6 +184,7 @@ class Study(msgspec.Struct, frozen=True, kw_only=True):
     expected_end_time: float | None = None
     end_reason: EndReason | None = None
     progress: float = 0.0
+    revision: int = 0
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):

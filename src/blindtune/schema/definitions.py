@@ -1,5 +1,6 @@
 """Converts the forms in which users write a search space to plain JSON values."""
 
+import sys
 from collections.abc import Callable, Mapping
 from reprlib import repr as abbreviate
 from typing import Any
@@ -50,6 +51,8 @@ def flatten_names(
 
 def convert_to_builtins(value: Any, depth: int = 0) -> Any:
     """Return a copy of `value` as JSON would carry it. Unknown types are left to validation."""
+    if type(value) is int and not -(2**63) <= value < 2**64 and abs(value) <= sys.float_info.max:
+        return float(value)  # MessagePack has no such integer, and only a float setting admits it.
     if type(value) in _SCALAR_TYPES:
         return value
     if depth > MAX_NESTING_DEPTH:

@@ -68,6 +68,9 @@ class LogStore(Protocol):
         This replica then no longer leads `term`. Concurrent calls run in call order.
         """
 
+    def get_head(self) -> tuple[int, bytes]:
+        """Return the index and the hash of the last committed entry that this replica has."""
+
     def get_leader_name(self) -> str | None:
         """Return the name of the replica believed to lead. A hint, never a guarantee."""
 

@@ -65,6 +65,9 @@ class SqliteLogStore:
         # bookkeeping that follows the write must run too.
         await asyncio.shield(self._append_payloads(term, first_index, payloads))
 
+    def get_head(self) -> tuple[int, bytes]:
+        return self._log.last_index, self._log.last_hash
+
     def get_leader_name(self) -> str | None:
         return None if self._leading_term is None else self._replica_name
 

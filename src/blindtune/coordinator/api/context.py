@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from typing import Protocol
 
 from blindtune.coordinator.api.peers import PeerClient
+from blindtune.coordinator.leader.command_order import OrderedCommand
 from blindtune.coordinator.leader.commands import Command
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
@@ -50,7 +51,7 @@ class ReplicaInterface(Protocol):
     def read_state(self) -> AbstractAsyncContextManager[CampaignState]:
         """Hold the committed state, which does not change until the context exits."""
 
-    async def execute_command(self, command: Command) -> None:
+    async def execute_command(self, command: Command | OrderedCommand) -> None:
         """Return once the command is committed and applied."""
 
 

@@ -49,8 +49,8 @@ _END_NOTICES = {
         "seconds_per_epoch = {spec.seconds_per_epoch:g}."
     ),
     EndReason.INTERNAL_ERROR: (
-        "The study ended because of an error in the coordinator: {detail}. The leader's output has "
-        "the traceback. `blindtune study extend` runs it again."
+        "The study ended because {detail}. The replicas' output has the traceback. "
+        "`blindtune study extend` runs it again."
     ),
 }
 

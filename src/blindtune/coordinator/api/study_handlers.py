@@ -14,6 +14,7 @@ from blindtune.coordinator.api import views
 from blindtune.coordinator.api.analysis import build_analysis, sample_indices
 from blindtune.coordinator.api.context import ApiContext
 from blindtune.coordinator.api.results import capture_recommendations
+from blindtune.coordinator.leader.command_order import OrderedCommand, StudyChange
 from blindtune.coordinator.leader.commands import (
     ConfirmStudy,
     CreateStudy,
@@ -27,6 +28,7 @@ from blindtune.coordinator.state.study import Study as StoredStudy
 from blindtune.schema.api import (
     AuthorizationError,
     ConfirmRequest,
+    CreateRequest,
     EnqueueRequest,
     ExtendRequest,
     RecommendedTrial,
@@ -47,7 +49,11 @@ class TrialRange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     trial_count: Annotated[int, Meta(ge=1, le=MAX_TRIALS_PER_PAGE)] = MAX_TRIALS_PER_PAGE
 
 
-async def create_study(context: ApiContext, body: StudySpec) -> Study:
+class Precondition(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    expected_revision: Annotated[int, Meta(ge=0, le=10**18)] | None = None
+
+
+async def create_study(context: ApiContext, body: CreateRequest) -> Study:
     """Create a study, or return the existing one if its definition is identical."""
     if body.name in (".", ".."):
         raise InputError(f"name = {body.name!r} must not be '.' or '..', which URLs cannot contain")
@@ -56,7 +62,8 @@ async def create_study(context: ApiContext, body: StudySpec) -> Study:
             f"name = {body.name!a} must be in Unicode form NFC, as a keyboard types it: "
             f"{unicodedata.normalize('NFC', body.name)!r}"
         )
-    await context.replica.execute_command(CreateStudy(body, context.user.name))
+    spec = await asyncio.to_thread(body.create_spec)
+    await context.replica.execute_command(CreateStudy(spec, context.user.name))
     return await get_study(context, body.name)
 
 
@@ -81,35 +88,39 @@ async def get_study(context: ApiContext, name: str) -> Study:
         return views.build_study(context.replica, state, find_study(state, name))
 
 
-async def pause_study(context: ApiContext, name: str) -> Study:
+async def pause_study(context: ApiContext, name: str, query: Precondition) -> Study:
     """Start no further trial until the study is resumed."""
-    return await _change_study(context, SetStudyState(name, StudyState.PAUSED))
+    return await _change_in_order(context, SetStudyState(name, StudyState.PAUSED), query)
 
 
-async def resume_study(context: ApiContext, name: str) -> Study:
+async def resume_study(context: ApiContext, name: str, query: Precondition) -> Study:
     """Resume a paused study."""
-    return await _change_study(context, SetStudyState(name, StudyState.RUNNING))
+    return await _change_in_order(context, SetStudyState(name, StudyState.RUNNING), query)
 
 
-async def cancel_study(context: ApiContext, name: str) -> Study:
+async def cancel_study(context: ApiContext, name: str, query: Precondition) -> Study:
     """End a study and its open trials permanently."""
-    return await _change_study(context, SetStudyState(name, StudyState.CANCELLED))
+    return await _change_in_order(context, SetStudyState(name, StudyState.CANCELLED), query)
 
 
 async def enqueue_trials(context: ApiContext, name: str, body: EnqueueRequest) -> Study:
     """Run configurations before further proposals. Each runs once, unless it is abandoned."""
-    return await _change_study(context, EnqueueTrials(name, body.params))
+    return await _change_study(context, name, EnqueueTrials(name, body.params))
 
 
-async def extend_study(context: ApiContext, name: str, body: ExtendRequest) -> Study:
+async def extend_study(
+    context: ApiContext, name: str, body: ExtendRequest, query: Precondition
+) -> Study:
     """Raise a study's limits, and run it again if it has ended."""
     command = ExtendStudy(name, **msgspec.structs.asdict(body))
-    return await _change_study(context, command)
+    return await _change_in_order(context, command, query)
 
 
-async def confirm_study(context: ApiContext, name: str, body: ConfirmRequest) -> Study:
+async def confirm_study(
+    context: ApiContext, name: str, body: ConfirmRequest, query: Precondition
+) -> Study:
     """Repeat the confirmations of an ended study's result and baseline, with other seeds."""
-    return await _change_study(context, ConfirmStudy(name, body.repeats))
+    return await _change_in_order(context, ConfirmStudy(name, body.repeats), query)
 
 
 async def list_recommendations(context: ApiContext, name: str) -> list[RecommendedTrial]:
@@ -149,23 +160,28 @@ async def download_evaluations(context: ApiContext, name: str) -> bytes:
     return await asyncio.to_thread(lambda: join_evaluations().encode_npz())
 
 
+async def _change_in_order(context: ApiContext, command: StudyChange, query: Precondition) -> Study:
+    ordered = OrderedCommand(command, query.expected_revision)
+    return await _change_study(context, command.name, ordered)
+
+
 async def _change_study(
-    context: ApiContext, command: SetStudyState | EnqueueTrials | ExtendStudy | ConfirmStudy
+    context: ApiContext, name: str, command: OrderedCommand | EnqueueTrials
 ) -> Study:
     async with context.replica.read_state() as state:
-        study = state.studies_by_name.get(command.name)
+        study = state.studies_by_name.get(name)
     if study is None:
         await context.replica.confirm_leadership()  # A deposed leader can lack the study.
         async with context.replica.read_state() as state:
-            study = find_study(state, command.name)
+            study = find_study(state, name)
     user, owner = context.user, study.definition.owner
     if user.role != "operator" and owner not in (None, user.name):
         raise AuthorizationError(
-            f"user {user.name!r} cannot change study {command.name!r}; "
+            f"user {user.name!r} cannot change study {name!r}; "
             f"only its owner {owner!r} or an operator can"
         )
     await context.replica.execute_command(command)
-    return await get_study(context, command.name)
+    return await get_study(context, name)
 
 
 @contextlib.asynccontextmanager

@@ -10,6 +10,7 @@ import weakref
 from collections.abc import Callable
 
 import numpy as np
+from msgspec.structs import replace
 
 from blindtune.coordinator.api.context import ReplicaInterface
 from blindtune.coordinator.api.finish_time import estimate_end_time, estimate_progress
@@ -33,7 +34,7 @@ def build_study(replica: ReplicaInterface, state: CampaignState, study: Study) -
         return _compute_view(replica, state, study)
     if study.archived not in _archived_views:
         _archived_views[study.archived] = _compute_view(replica, state, study)
-    return _archived_views[study.archived]
+    return replace(_archived_views[study.archived], revision=study.progress.revision)
 
 
 def _compute_view(replica: ReplicaInterface, state: CampaignState, study: Study) -> api.Study:
@@ -68,6 +69,7 @@ def _compute_view(replica: ReplicaInterface, state: CampaignState, study: Study)
         recommendation=best,
         result_summary=describe_result(study, best),
         notice=notice,
+        revision=progress.revision,
     )
 
 

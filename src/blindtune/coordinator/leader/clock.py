@@ -1,7 +1,8 @@
 """The time of a term's log records, which one wrong wall clock must not move.
 
 Deadlines and time limits expire for good, so a leader checks its wall clock against those of the
-other replicas and of the sites. All values are Unix times of one instant, or seconds.
+other replicas and of the sites. Only a majority of all these machines, connected or not, confirms a
+time. All values are Unix times of one instant, or seconds.
 """
 
 import statistics
@@ -13,23 +14,28 @@ MAX_UNCONFIRMED_JUMP_SECONDS = 3600.0
 
 
 def find_agreed_time(
-    local_time: float, remote_times: Sequence[float], minimum_cohort_size: int
+    local_time: float, remote_times: Sequence[float], machine_count: int
 ) -> float | None:
-    """Return the median clock if most clocks agree with it or there are more than K, else None."""
+    """Return the time that over half of `machine_count` clocks agree with, if there is one."""
     times = [local_time, *remote_times]
-    median = statistics.median_low(times)
-    agreeing_count = sum(abs(time - median) <= CLOCK_TOLERANCE_SECONDS for time in times)
-    has_majority = agreeing_count >= 2 and 2 * agreeing_count > len(times)
-    if not has_majority and len(times) <= minimum_cohort_size:
-        return None
-    return local_time if abs(local_time - median) <= CLOCK_TOLERANCE_SECONDS else median
+    for candidate in (local_time, statistics.median_low(times)):
+        agreeing_count = sum(abs(time - candidate) <= CLOCK_TOLERANCE_SECONDS for time in times)
+        if 2 * agreeing_count > machine_count:
+            return candidate
+    return None
+
+
+def find_provisional_time(local_time: float, remote_times: Sequence[float]) -> float:
+    """Return `local_time`, unless most of `remote_times` are earlier by more than the tolerance."""
+    median = statistics.median_high(remote_times or [local_time])
+    return median if median < local_time - CLOCK_TOLERANCE_SECONDS else local_time
 
 
 class TermClock:
     """A monotonic clock plus an offset. It never decreases.
 
     Attributes:
-        is_confirmed: It has been set by an agreed time, and no longer changes its offset.
+        is_confirmed: It has been set by an agreed time.
         is_ahead: The agreed time is earlier. Only a new term can go back to it.
     """
 
@@ -61,7 +67,9 @@ class TermClock:
             self._start_time, self._monotonic_start = time, monotonic_time
 
     def confirm_time(self, agreed_time: float, monotonic_time: float) -> None:
-        """Adopt the first agreed time, unless it is earlier."""
-        self.advance_to(agreed_time, monotonic_time)
+        """Adopt the first agreed time, and any that is later by more than the tolerance."""
+        is_behind = self.get_time(monotonic_time) < agreed_time - CLOCK_TOLERANCE_SECONDS
+        if is_behind or not self.is_confirmed:
+            self.advance_to(agreed_time, monotonic_time)
         self.is_confirmed = True
         self.is_ahead = self.get_time(monotonic_time) > agreed_time + CLOCK_TOLERANCE_SECONDS

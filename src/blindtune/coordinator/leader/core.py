@@ -5,7 +5,8 @@ from msgspec.structs import replace
 
 from blindtune.coordinator.effects import LeaderEffects, Outbox, ProposalResult
 from blindtune.coordinator.leader.announcements import SyncBuilder, build_update
-from blindtune.coordinator.leader.commands import Command, convert_command
+from blindtune.coordinator.leader.command_order import convert_to_events
+from blindtune.coordinator.leader.commands import Command
 from blindtune.coordinator.leader.roster_adoption import RosterAdoption, end_restored_trials
 from blindtune.coordinator.rounds.context import SECURE_COLLECTORS, RoundCollectors
 from blindtune.coordinator.rounds.engine import RoundEngine
@@ -25,11 +26,11 @@ _URGENT_EVENTS = (records.EvaluationsAssigned, records.EvaluationsClosed, record
 
 
 class LeaderCore:
-    """Only `execute_command` and `run_step` log events, and they change `state` before the append.
+    """`execute_command`, `log_events` and `run_step` change `state` before the append.
 
-    If the append fails, the caller discards this core and rebuilds `state` from the log. The other
-    methods may be called while an append is in flight. `now` is a Unix time that never decreases,
-    and starts at `state.time` or later.
+    If the append fails, or if one of the latter two raises, the caller discards this core and
+    rebuilds `state` from the log. The other methods log nothing, and may be called while an append
+    is in flight. `now` is a Unix time that never decreases, and starts at `state.time` or later.
     """
 
     def __init__(
@@ -136,8 +137,13 @@ class LeaderCore:
 
     def execute_command(self, command: Command, now: float) -> None:
         """Log a command, or raise its error. It is durable with the effects of the next step."""
-        if event := convert_command(self.state, command, now):
+        self.log_events(convert_to_events(self.state, command, now), now)
+
+    def log_events(self, events: list[records.LogEvent], now: float) -> None:
+        """Log the events of a command or of the clock."""
+        for event in events:
             self._outbox.log_event(event, now)
+        if events:
             self.scheduler.cancel_evaluations(now)
 
     def run_step(self, now: float) -> LeaderEffects:

@@ -4,28 +4,45 @@ import logging
 import time
 from collections.abc import Callable
 
-from blindtune.coordinator.leader.clock import TermClock, find_agreed_time
+from blindtune.coordinator.leader.clock import (
+    CLOCK_TOLERANCE_SECONDS,
+    TermClock,
+    find_agreed_time,
+    find_provisional_time,
+)
+from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.protocol.records import ClockCorrected
 
 logger = logging.getLogger(__name__)
+
+_CHECK_INTERVAL_SECONDS = 1.0
 
 
 class LeaderClock:
     """The source of `now` for the leader core. `start_term` precedes all other calls."""
 
-    def __init__(
-        self, list_remote_times: Callable[[], list[float]], minimum_cohort_size: int
-    ) -> None:
+    def __init__(self, list_remote_times: Callable[[], list[float]], machine_count: int) -> None:
         self._list_remote_times = list_remote_times
-        self._minimum_cohort_size = minimum_cohort_size
+        self._machine_count = machine_count
+        self._next_check_time = 0.0
+        self._is_local_clock_ignored = False
 
     @property
     def is_ahead(self) -> bool:
         """Whether the term must end, so that the next one can start at an earlier time."""
         return self._clock.is_ahead
 
-    def start_term(self, log_time: float) -> None:
-        """Start at `log_time` or later, unless most clocks show that time to be in the future."""
-        self._clock = TermClock(log_time, time.time(), self._find_agreed_time(), time.monotonic())
+    def start_term(self, state: CampaignState) -> tuple[float, ClockCorrected | None]:
+        """Return the term's first time, and the event that must be logged at that time, if any."""
+        local_time, monotonic_time = time.time(), time.monotonic()
+        agreed_time = self._find_agreed_time(local_time, self._list_remote_times())
+        self._clock = clock = TermClock(state.time, local_time, agreed_time, monotonic_time)
+        now = clock.get_time(monotonic_time)
+        seconds = now - state.time
+        has_elapsed = clock.is_confirmed and state.is_time_confirmed
+        if seconds > 0 and (has_elapsed or seconds <= CLOCK_TOLERANCE_SECONDS):
+            seconds = 0.0
+        return now, self._create_event(state, seconds) if state.log_index else None
 
     def get_time(self) -> float:
         """Return a Unix time that never decreases within a term."""
@@ -35,22 +52,36 @@ class LeaderClock:
         """Return the term's time at an earlier `time.monotonic()` of any local process."""
         return self._clock.get_time(monotonic_time)
 
-    def adjust_time(self, has_commands: bool) -> None:
-        """Step an unconfirmed clock to the agreed time, or for a command to the local time."""
-        if self._clock.is_confirmed:
-            return
-        if (agreed_time := self._find_agreed_time()) is not None:
-            self._clock.confirm_time(agreed_time, time.monotonic())
-        elif has_commands:
-            # A new study's time limit must not count from a time in the past.
-            self._clock.advance_to(time.time(), time.monotonic())
+    def adjust_time(self, state: CampaignState, has_commands: bool) -> ClockCorrected | None:
+        """Compare the clocks again. Return the event that must be logged first, if any."""
+        clock, local_time, monotonic_time = self._clock, time.time(), time.monotonic()
+        if clock.is_confirmed and monotonic_time < self._next_check_time:
+            return self._create_event(state, 0.0)
+        self._next_check_time = monotonic_time + _CHECK_INTERVAL_SECONDS
+        previous_time, remote_times = clock.get_time(monotonic_time), self._list_remote_times()
+        if (agreed_time := self._find_agreed_time(local_time, remote_times)) is not None:
+            clock.confirm_time(agreed_time, monotonic_time)
+        elif not clock.is_confirmed and (remote_times or has_commands):
+            provisional_time = find_provisional_time(local_time, remote_times)
+            if provisional_time > previous_time + CLOCK_TOLERANCE_SECONDS:
+                clock.advance_to(provisional_time, monotonic_time)
+        return self._create_event(state, clock.get_time(monotonic_time) - previous_time)
 
-    def _find_agreed_time(self) -> float | None:
-        local_time, remote_times = time.time(), self._list_remote_times()
-        agreed_time = find_agreed_time(local_time, remote_times, self._minimum_cohort_size)
-        if agreed_time is not None and agreed_time != local_time:
+    def _create_event(self, state: CampaignState, seconds: float) -> ClockCorrected | None:
+        is_confirmed = self._clock.is_confirmed and not self._clock.is_ahead
+        if not seconds and is_confirmed == state.is_time_confirmed:
+            return None
+        if seconds < 0:
+            logger.warning("moving the log's time back by %.0f s", -seconds)
+        return ClockCorrected(seconds, is_confirmed)
+
+    def _find_agreed_time(self, local_time: float, remote_times: list[float]) -> float | None:
+        agreed_time = find_agreed_time(local_time, remote_times, self._machine_count)
+        error_seconds = 0.0 if agreed_time is None else local_time - agreed_time
+        if error_seconds and not self._is_local_clock_ignored:
             logger.warning(
                 "ignoring this machine's clock: it is %+.0f s from most replicas and sites",
-                local_time - agreed_time,
+                error_seconds,
             )
+        self._is_local_clock_ignored = bool(error_seconds)
         return agreed_time

@@ -10,7 +10,8 @@ from collections.abc import AsyncIterator, Coroutine
 import numpy as np
 
 from blindtune.concurrency import run_until_first_exit
-from blindtune.coordinator.effects import ProposalRequest
+from blindtune.coordinator.effects import PartialEventError, ProposalRequest
+from blindtune.coordinator.leader.command_order import OrderedCommand, convert_to_events
 from blindtune.coordinator.leader.commands import Command, NotLeaderError
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.leader.resignation import ResignationPolicy
@@ -25,22 +26,26 @@ from blindtune.coordinator.runtime.search_service import serve_request
 from blindtune.coordinator.runtime.state_loader import StateLoader
 from blindtune.coordinator.runtime.unmasking_pool import UnmaskingPool
 from blindtune.coordinator.scheduling.serving import Serving
+from blindtune.coordinator.state.archive import LocalStateError
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.deployment.kits import ReplicaKit
 from blindtune.protocol import records
+from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.messages import SiteMessage
 from blindtune.protocol.roster_changes import validate_successor
-from blindtune.schema.api import UnavailableError
+from blindtune.schema.api import ERROR_TYPES_BY_STATUS, InternalError, UnavailableError
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import BlindtuneError
 from blindtune.store.config import StoreConfig
-from blindtune.store.interface import LeadershipLostError, LogStore
+from blindtune.store.interface import LeadershipLostError, LogStore, StorageError
 
 logger = logging.getLogger(__name__)
 
 _PRIORITY_INTERVAL_SECONDS = 0.1
+# After an error in its term, a replica leaves the next election to the others.
+_ERROR_BACKOFF_SECONDS = 1.0
 
 
 class Replica:
@@ -59,6 +64,8 @@ class Replica:
         self._loader = StateLoader(config.data_directory, config.log_path)
         self._state_lock = asyncio.Lock()
         self._is_reloading = False
+        self._readable_index = 0
+        self._message_error: Exception | None = None
         self._get_serving = functools.lru_cache(1)(lambda _log_index: Serving(self._loader.state))
         self._core: LeaderCore | None = None
         self._writer: LogWriter | None = None
@@ -66,10 +73,12 @@ class Replica:
         self._resignation = ResignationPolicy(kit.roster)
         self._clock = LeaderClock(
             lambda: store.list_peer_times() + self.gateway.list_site_times(),
-            kit.roster.minimum_cohort_size,
+            len(kit.replicas) + kit.roster.active_count,
         )
         self._has_events = asyncio.Event()
-        self._commands: list[tuple[Command, asyncio.Future[BlindtuneError | None]]] = []
+        self._commands: list[
+            tuple[Command | OrderedCommand, asyncio.Future[BlindtuneError | None]]
+        ] = []
 
     @property
     def is_leader(self) -> bool:
@@ -115,7 +124,7 @@ class Replica:
         writer = None
         try:
             async with self._state_lock:
-                if self._is_reloading:
+                if self._is_reloading or self._loader.state.log_index < self._readable_index:
                     raise UnavailableError(f"replica {self.name!r} is reloading its state")
                 writer = self._writer
                 yield self._loader.state
@@ -123,7 +132,7 @@ class Replica:
             if writer and not await writer.wait_for_commit():
                 raise UnavailableError(f"replica {self.name!r} stopped leading")
 
-    async def execute_command(self, command: Command) -> None:
+    async def execute_command(self, command: Command | OrderedCommand) -> None:
         """Return when `command` is durable, or raise its error."""
         if (writer := self._writer) is None:
             raise NotLeaderError(f"replica {self.name!r} is not the leader")
@@ -146,15 +155,24 @@ class Replica:
             self._core.handle_disconnect(site_index)
 
     def handle_message(self, site_index: int, message: SiteMessage, arrival_time: float) -> None:
-        if self._core is not None:
+        if self._core is None:
+            return
+        self._has_events.set()
+        try:
             self._core.handle_message(site_index, message, self._clock.convert_time(arrival_time))
-            self._has_events.set()
+        except RemoteProtocolError:
+            raise
+        except Exception as error:
+            self._message_error = error  # It ends the term before the next step.
+            raise RemoteProtocolError(f"its {type(message).__name__} raised {error!r}") from error
 
     async def run(self) -> None:
         """Follow and lead in turn, until cancelled or until the store fails."""
         try:
             await run_until_first_exit(self._follow_and_lead(), self._publish_priority())
         finally:
+            with contextlib.suppress(StorageError):
+                await self.store.resign_leadership()
             self._unmasking.close()
             await self._loader.wait_for_snapshot()
 
@@ -163,11 +181,38 @@ class Replica:
             await self._loader.reset_state()
             self._get_serving.cache_clear()
             self._is_reloading = False
+            await run_until_first_exit(self._serve_next_term(), self._wait_for_damage())
+            self._is_reloading = True
+            # No later read may miss an entry that an earlier one has seen.
+            committed_index = min(self._loader.state.log_index, self.store.get_head()[0])
+            self._readable_index = max(self._readable_index, committed_index)
+            await self.store.resign_leadership()
+
+    async def _wait_for_damage(self) -> None:
+        """Any thread can meet a damaged cache, so this polls."""
+        while not self._loader.has_damaged_archive:
+            await asyncio.sleep(_PRIORITY_INTERVAL_SECONDS)
+
+    async def _serve_next_term(self) -> None:
+        """Follow and then lead. Return when the state must be reloaded."""
+        try:
             term = await self._follow_until_elected()
-            logger.info("leading term %d from log index %d", term, self._loader.state.log_index)
+        except LocalStateError as error:
+            logger.warning("cannot follow the log: %s", error)
+            return
+        state = self._loader.state
+        validate_successor(state.adopted_roster or self.kit.roster, self.kit.roster)
+        logger.info("leading term %d from log index %d", term, state.log_index)
+        try:
             with contextlib.suppress(LeadershipLostError):
                 await self._lead_term(term)
             logger.warning("lost the leadership of term %d", term)
+        except StorageError:
+            raise
+        except Exception:
+            logger.exception("ending term %d after an error, and reloading the state", term)
+            await self.store.resign_leadership()
+            await asyncio.sleep(_ERROR_BACKOFF_SECONDS)
 
     async def _publish_priority(self) -> None:
         while True:
@@ -180,7 +225,11 @@ class Replica:
     async def _apply_next_entries(self) -> None:
         for entry in await self.store.read_entries(self._loader.state.log_index):
             async with self._state_lock:
-                self._loader.apply_entry(entry)
+                try:
+                    self._loader.apply_entry(entry)
+                except Exception:
+                    self._is_reloading = True
+                    raise
             await asyncio.sleep(0)
 
     async def _follow_log(self) -> None:
@@ -231,7 +280,7 @@ class Replica:
 
     async def _run_steps(self, term: int, writer: LogWriter) -> None:
         async with self._state_lock:
-            self._writer = writer
+            self._writer, self._message_error = writer, None
             self._start_clock(writer)
             core = LeaderCore(self._loader.state, self.kit.roster, term, self._clock.get_time())
             self._core = core
@@ -252,6 +301,8 @@ class Replica:
                 self._tasks.remove(task)
                 task.result()
             async with self._state_lock:
+                if self._message_error:
+                    raise self._message_error
                 self._run_step(core, writer)
         logger.warning("resigning term %d: %s", term, reason)
         await writer.wait_for_commit()
@@ -270,10 +321,9 @@ class Replica:
 
     def _start_clock(self, writer: LogWriter) -> None:
         state = self._loader.state
-        self._clock.start_term(state.time)
-        if (now := self._clock.get_time()) < state.time:
-            logger.warning("moving the log's time back by %.0f s", state.time - now)
-            payload = records.encode_record(now, records.ClockCorrected(now - state.time))
+        now, correction = self._clock.start_term(state)
+        if correction:
+            payload = records.encode_record(now, correction)
             state.apply_payload(payload)
             writer.add_payloads([payload])
 
@@ -287,9 +337,9 @@ class Replica:
 
     def _run_step(self, core: LeaderCore, writer: LogWriter) -> None:
         """Run the core. Its messages and requests leave when all records so far are durable."""
-        self._clock.adjust_time(has_commands=bool(self._commands))
+        self._adjust_clock(core)
         now = self._clock.get_time()
-        errors = [self._try_command(core, command, now) for command, _ in self._commands]
+        errors = [self._try_command(core, *pending, now) for pending in self._commands]
         effects = core.run_step(now)
         # A command that logs nothing may have been judged on a deposed leader's state.
         if effects.payloads or errors:
@@ -309,10 +359,35 @@ class Replica:
         for removal in effects.mask_removals:
             self._start_task(self._remove_masks(core, removal))
 
-    @staticmethod
-    def _try_command(core: LeaderCore, command: Command, now: float) -> BlindtuneError | None:
+    def _adjust_clock(self, core: LeaderCore) -> None:
+        if correction := self._clock.adjust_time(core.state, has_commands=bool(self._commands)):
+            core.log_events([correction], self._clock.get_time())
+
+    def _try_command(
+        self,
+        core: LeaderCore,
+        command: Command | OrderedCommand,
+        future: asyncio.Future[BlindtuneError | None],
+        now: float,
+    ) -> BlindtuneError | None:
+        """Return an error that precedes any change of the state. A later one ends the term."""
         try:
-            core.execute_command(command, now)
-        except BlindtuneError as error:
+            events = convert_to_events(core.state, command, now)
+        except LocalStateError as error:
+            return UnavailableError(f"replica {self.name!r} must reload its state: {error}")
+        except tuple(ERROR_TYPES_BY_STATUS.values()) as error:
             return error
+        except Exception as error:
+            logger.exception("cannot convert a command")
+            return _describe_failed_command(error)
+        try:
+            core.log_events(events, now)
+        except PartialEventError as error:
+            if not future.done():  # A retry would end the next leader's term too.
+                future.set_exception(_describe_failed_command(error))
+            raise
         return None
+
+
+def _describe_failed_command(error: Exception) -> InternalError:
+    return InternalError(f"the request failed in the leader, and has changed nothing: {error!r}")

@@ -13,7 +13,7 @@ from typing import Literal
 import msgspec
 import numpy as np
 
-from blindtune.coordinator.state.archive import Archive, ArchivedStudy
+from blindtune.coordinator.state.archive import Archive, ArchivedStudy, LocalStateError
 from blindtune.coordinator.state.campaign import CampaignState, LoggedRound
 from blindtune.coordinator.state.exposure import ExposureMirror
 from blindtune.coordinator.state.study import Study, StudyProgress
@@ -22,12 +22,11 @@ from blindtune.protocol.codec import StructDecoder, encode_struct
 from blindtune.protocol.messages import Session, SiteProfile
 from blindtune.protocol.records import StudyCreated
 from blindtune.protocol.roster import Roster
-from blindtune.schema.api import UnavailableError
 from blindtune.schema.arrays import AnyArray, FloatArray, IntArray
 from blindtune.schema.columns import GrowingTable, list_columns
 
 
-class SnapshotError(UnavailableError):
+class SnapshotError(LocalStateError):
     """The snapshot is damaged or has another format version. The log can replace it."""
 
 

@@ -10,6 +10,7 @@ from blindtune.coordinator.state.archive import ArchivedStudy
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.schema.arrays import AnyArray, FloatArray
+from blindtune.schema.errors import BlindtuneError
 from blindtune.schema.files import sync_path
 from blindtune.schema.study import Recommendation
 from blindtune.store.archive import find_entry_hash
@@ -54,27 +55,36 @@ def capture_ended_studies(state: CampaignState) -> list[EndedStudy]:
 
 
 class FileArchive:
-    """Implements `Archive`. Its methods block on the disk, and raise `SnapshotError` at damage."""
+    """Implements `Archive`. Its methods block on the disk, and raise `SnapshotError` at damage.
+
+    Attributes:
+        damaged_keys: The studies of which a table could not be read.
+        lacks_entry_hash: A hash could not be read from the log file.
+    """
 
     def __init__(self, directory: Path, log_path: Path) -> None:
         self._directory = directory
         self._log_path = log_path
+        self.damaged_keys: set[str] = set()
+        self.lacks_entry_hash = False
 
     def _get_path(self, key: str, name: str) -> Path:
         return self._directory / f"{key}.{name}.npz"
 
     def read_table(self, key: str, name: str) -> dict[str, AnyArray]:
-        path = self._get_path(key, name)
         try:
-            return read_arrays(path)
-        except SnapshotError as error:
-            if not isinstance(error.__cause__, OSError):
-                path.unlink(missing_ok=True)
-            raise SnapshotError(f"{error}; restart the replica, which rebuilds it") from error
+            return read_arrays(self._get_path(key, name))
+        except SnapshotError:
+            self.damaged_keys.add(key)
+            raise
 
     def read_entry_hash(self, index: int) -> bytes:
-        if (entry_hash := find_entry_hash(self._log_path, index)) is None:
-            raise SnapshotError(f"{self._log_path} does not have entry {index}")
+        try:
+            if (entry_hash := find_entry_hash(self._log_path, index)) is None:
+                raise SnapshotError(f"{self._log_path} does not have it")
+        except (BlindtuneError, OSError) as error:
+            self.lacks_entry_hash = True
+            raise SnapshotError(f"cannot read the hash of log entry {index}: {error}") from error
         return entry_hash
 
     def require_studies(self, keys: set[str]) -> None:
@@ -89,6 +99,7 @@ class FileArchive:
         for name, columns in zip(_TABLE_NAMES, (ended.trials, history), strict=True):
             write_snapshot(self._get_path(ended.key, name), columns)
         sync_path(self._directory)
+        self.damaged_keys.discard(ended.key)
         return ArchivedStudy(
             ended.key,
             len(rows),

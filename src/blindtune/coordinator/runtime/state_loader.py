@@ -1,6 +1,7 @@
 """Keeps a replica's state level with its log, and maintains the snapshot file."""
 
 import asyncio
+import contextlib
 import logging
 from dataclasses import dataclass
 from pathlib import Path
@@ -19,6 +20,7 @@ from blindtune.coordinator.runtime.snapshot_archive import (
 from blindtune.coordinator.state.archive import ArchivedStudy
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.schema.arrays import AnyArray
+from blindtune.schema.errors import BlindtuneError
 from blindtune.store.archive import find_entry_hash
 from blindtune.store.interface import LogEntry, StorageError
 
@@ -61,10 +63,25 @@ class StateLoader:
         self._snapshot_bytes = self._log_bytes = self._end_count = self._ended_release_count = 0
         self._writer: asyncio.Task[None] | None = None
 
+    @property
+    def has_damaged_archive(self) -> bool:
+        """Whether a part of `state` that has left memory cannot be read."""
+        keys = self._archive.damaged_keys
+        if keys and not keys & _list_archived_keys(self.state):
+            keys.clear()  # A reader of an earlier state has met a file that was deleted since.
+        return bool(keys) or self._archive.lacks_entry_hash
+
     async def reset_state(self) -> None:
-        """Go back to the snapshot, or to the empty state if the log does not confirm that."""
+        """Go back to the snapshot, or to the empty state if the snapshot is not usable."""
         await self.wait_for_snapshot()
-        self.state = await asyncio.to_thread(self._read_verified_snapshot)
+        if self.has_damaged_archive:
+            logger.warning("replaying the whole log, because a cache of the state is damaged")
+            with contextlib.suppress(OSError):
+                await asyncio.to_thread(self._snapshot_path.unlink)
+            self.state = CampaignState()
+        else:
+            self.state = await asyncio.to_thread(self._read_verified_snapshot)
+        self._archive.lacks_entry_hash = False
         self._log_bytes = self._ended_release_count = 0
         self._end_count = len(self.state.study_ends)
 
@@ -74,10 +91,9 @@ class StateLoader:
         try:
             state = read_snapshot(self._snapshot_path, self._archive)
             self._archive.require_studies(_list_archived_keys(state))
-            if find_entry_hash(self._log_path, state.log_index) != state.get_entry_hash(
-                state.log_index
-            ):
-                raise SnapshotError(f"the log does not have its entry {state.log_index}")
+            index = state.log_index
+            if self._archive.read_entry_hash(index) != state.get_entry_hash(index):
+                raise SnapshotError(f"the log does not have its entry {index}")
         except SnapshotError as error:
             logger.warning("replaying the whole log instead of the snapshot: %s", error)
             return CampaignState()
@@ -116,7 +132,7 @@ class StateLoader:
     async def _write_snapshot(self, snapshot: CapturedSnapshot) -> None:
         try:
             archived, first_hash_index = await asyncio.to_thread(self._write_files, snapshot)
-        except (OSError, StorageError) as error:
+        except (OSError, BlindtuneError) as error:
             logger.warning("cannot write the snapshot %s: %s", self._snapshot_path, error)
             return
         state = self.state

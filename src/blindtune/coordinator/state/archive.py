@@ -5,6 +5,11 @@ from typing import Literal, Protocol
 import msgspec
 
 from blindtune.schema.arrays import AnyArray, FloatArray
+from blindtune.schema.errors import BlindtuneError
+
+
+class LocalStateError(BlindtuneError):
+    """This replica's copy of the state is unusable, and must be reloaded from the log."""
 
 
 class ArchivedStudy(msgspec.Struct, frozen=True, eq=False, weakref=True):
@@ -25,7 +30,7 @@ class ArchivedStudy(msgspec.Struct, frozen=True, eq=False, weakref=True):
 
 
 class Archive(Protocol):
-    """Immutable data. Any thread may read it."""
+    """Immutable data. Any thread may read it. A failed read raises `LocalStateError`."""
 
     def read_table(self, key: str, name: Literal["trials", "history"]) -> dict[str, AnyArray]:
         """Return the columns of a study's `StudyTrials`, or of its rows of `History`."""

@@ -83,6 +83,10 @@ class ThreadedEtcdStore:
         task.add_done_callback(lambda done: done.cancelled() or done.exception())
         await asyncio.shield(task)
 
+    def get_head(self) -> tuple[int, bytes]:
+        head = self.store.log.head
+        return head.index, head.entry_hash
+
     def get_leader_name(self) -> str | None:
         return None if self._liveness_task is None else self.store.election.get_leader_name()
 

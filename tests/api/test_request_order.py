@@ -1,0 +1,79 @@
+"""A delayed copy of a request never undoes a later request."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from blindtune.client import AsyncClient
+from blindtune.schema.api import RevisionConflictError, UnavailableError
+from tests.api.campaign import build_spec
+
+REQUESTS = {
+    "pause": lambda client: client.pause_study("chest"),
+    "resume": lambda client: client.resume_study("chest"),
+    "cancel": lambda client: client.cancel_study("chest"),
+    "600": lambda client: client.extend_study("chest", trial_count=600),
+    "900": lambda client: client.extend_study("chest", trial_count=900),
+}
+
+
+@pytest.fixture
+async def client(cluster):
+    async with AsyncClient(cluster.kits["researcher"]) as client:
+        await client.create_study(build_spec(trial_count=500))
+        yield client
+
+
+async def capture_request(client, name, is_delivered):
+    """Return a function that sends a copy of the request."""
+    transport, captured = client._transport, []
+    send_request = transport.send_request
+
+    async def intercept_request(method, path, body, *arguments):
+        if method == "POST":
+            captured[:] = method, path, body
+            if not is_delivered:
+                raise UnavailableError("the request is delayed")
+        return await send_request(method, path, body, *arguments)
+
+    with pytest.MonkeyPatch.context() as patch, contextlib.suppress(UnavailableError):
+        patch.setattr(transport, "send_request", intercept_request)
+        await REQUESTS[name](client)
+    return lambda: send_request(*captured)
+
+
+@pytest.mark.parametrize(
+    ("first", "second"), [("pause", "resume"), ("resume", "pause"), ("600", "900")]
+)
+async def test_a_late_copy_succeeds_and_changes_nothing(client, first, second):
+    send_copy = await capture_request(client, first, is_delivered=True)
+    expected = await REQUESTS[second](client)
+    await send_copy()
+    assert await client.get_study("chest") == expected
+
+
+@pytest.mark.parametrize(
+    ("first", "second"), [("pause", "resume"), ("cancel", "resume"), ("600", "900")]
+)
+async def test_a_request_that_timed_out_is_refused_after_a_later_one(client, first, second):
+    send_copy = await capture_request(client, first, is_delivered=False)
+    expected = await REQUESTS[second](client)
+    with pytest.raises(RevisionConflictError, match=r"expected_revision = 0.*revision = 1"):
+        await send_copy()
+    assert await client.get_study("chest") == expected
+
+
+async def test_concurrent_changes_all_take_effect(client):
+    limits = {"trial_count": 600, "max_seconds": 1e6, "max_epochs": 10**6}
+    calls = (client.extend_study("chest", **{name: value}) for name, value in limits.items())
+    await asyncio.gather(client.pause_study("chest"), *calls)
+    study = await client.get_study("chest")
+    assert {name: getattr(study.spec, name) for name in limits} == limits
+    assert (study.state, study.revision) == ("paused", 4)
+
+
+async def test_a_request_without_a_precondition_is_executed(client):
+    await client.pause_study("chest")
+    await client._transport.send_request("POST", "/studies/chest/resume")
+    assert (await client.get_study("chest")).state == "running"
