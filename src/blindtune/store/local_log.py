@@ -1,33 +1,29 @@
 """Asynchronous, exclusive access to a replica's own log file."""
 
 import asyncio
-import fcntl
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from pathlib import Path
-from typing import BinaryIO, TypeVar
+from typing import TypeVar
 
 from blindtune.crypto.hash_chain import GENESIS_HASH
+from blindtune.locking import acquire_directory_lock
 from blindtune.store.interface import LogEntry, StorageError
 from blindtune.store.log_file import LogFile
 
 T = TypeVar("T")
 
 
-def lock_log_file(path: Path) -> BinaryIO:
+def lock_log_file(path: Path) -> ExitStack:
     """Take the exclusive writer lock of the log at `path`. Closing the result releases it."""
     try:
         path.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
-        lock_file = path.with_suffix(".lock").open("ab")
+        return acquire_directory_lock(path.with_suffix(".lock"))
+    except BlockingIOError:
+        raise StorageError(f"Another process is using the data directory {path.parent}") from None
     except OSError as error:
         raise StorageError(f"Cannot use the data directory {path.parent}: {error}") from error
-    try:
-        fcntl.flock(lock_file, fcntl.LOCK_EX | fcntl.LOCK_NB)
-    except BlockingIOError:
-        lock_file.close()
-        raise StorageError(f"Another process is using the data directory {path.parent}") from None
-    return lock_file
 
 
 class LocalLog:
