@@ -10,4 +10,14 @@ export BLINDTUNE_SCORE_FILE="$BLINDTUNE_JOB_DIRECTORY/score"
 rm -rf "$BLINDTUNE_JOB_DIRECTORY/succeeded" "$BLINDTUNE_CHECKPOINT_DIRECTORY" "$BLINDTUNE_SCORE_FILE"*
 cp -a "$BLINDTUNE_JOB_DIRECTORY/initial-checkpoint" "$BLINDTUNE_CHECKPOINT_DIRECTORY"
 "$@"
+
+# The checkpoint leaves the job's directory, so absolute links into it must become relative.
+find "$BLINDTUNE_CHECKPOINT_DIRECTORY" -type l -exec sh -ec 'for link; do
+    case $(readlink "$link")/ in
+    "$BLINDTUNE_CHECKPOINT_DIRECTORY"/*)
+        chmod u+w "${link%/*}"
+        ln -sfrT "$(readlink "$link")" "$link"
+        ;;
+    esac
+done' sh {} +
 touch "$BLINDTUNE_JOB_DIRECTORY/succeeded"

@@ -1,6 +1,7 @@
 """The example policies, and the Slurm wrapper against stand-ins for Slurm's commands."""
 
 import os
+import subprocess
 import sys
 from pathlib import Path
 
@@ -64,3 +65,15 @@ async def test_pruning_cancels_the_slurm_job(slurm_driver, tmp_path):
     assert await slurm_driver.train_trial(trial_id=1) == 0.01
     assert (tmp_path / "cancelled").read_text() == f"--name={job_directory.name}\n"
     assert not job_directory.exists()
+
+
+def test_links_in_a_slurm_checkpoint_resolve_outside_the_job_directory(tmp_path):
+    job_directory = tmp_path / "job [1]"
+    (job_directory / "initial-checkpoint/weights").mkdir(parents=True)
+    script = """cd "$BLINDTUNE_CHECKPOINT_DIRECTORY"; echo 3 >"weights/epoch 3"
+        ln -s "$PWD/weights/epoch 3" latest; ln -s "$PWD/weights" all; ln -s /bin/sh shell"""
+    environment = os.environ | {"BLINDTUNE_JOB_DIRECTORY": str(job_directory)}
+    subprocess.run([EXAMPLES / "slurm/job.sh", "sh", "-c", script], env=environment, check=True)
+    checkpoint = (job_directory / "checkpoint").rename(tmp_path / "checkpoint")
+    assert (checkpoint / "latest").read_text() == (checkpoint / "all/epoch 3").read_text() == "3\n"
+    assert (checkpoint / "shell").readlink() == Path("/bin/sh")
