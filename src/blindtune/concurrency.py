@@ -1,8 +1,11 @@
 """Structured concurrency without exception groups."""
 
 import asyncio
-from collections.abc import Coroutine
-from typing import Any
+import contextlib
+from collections.abc import Callable, Coroutine
+from typing import Any, TypeVar
+
+T = TypeVar("T")
 
 
 async def run_until_first_exit(*coroutines: Coroutine[Any, Any, Any]) -> None:
@@ -16,3 +19,14 @@ async def run_until_first_exit(*coroutines: Coroutine[Any, Any, Any]) -> None:
         await asyncio.gather(*tasks, return_exceptions=True)
     for task in done:
         task.result()
+
+
+async def run_thread_to_completion(function: Callable[..., T], *arguments: Any) -> T:
+    """Call `function` in a thread. A cancellation cannot stop it, and so waits for its end."""
+    future = asyncio.get_running_loop().run_in_executor(None, function, *arguments)
+    try:
+        return await asyncio.shield(future)
+    finally:
+        while not future.done():
+            with contextlib.suppress(asyncio.CancelledError):  # The first one is raised afterwards.
+                await asyncio.wait([future])

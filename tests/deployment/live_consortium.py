@@ -88,11 +88,11 @@ class LiveConsortium:
         fingerprint = self.run_cli("kit", "fingerprint", source).strip()
         self.run_cli("kit", "install", source, f"{name}/kit", "--fingerprint", fingerprint)
 
-    def start_member(self, name):
+    def start_member(self, name, policy_path="policy.toml"):
         if name.startswith("replica"):
             arguments = ["coordinator", f"{name}/kit", "--proposal-workers=1"]
         else:
-            arguments = ["site", "run", f"{name}/kit", "--policy=policy.toml"]
+            arguments = ["site", "run", f"{name}/kit", f"--policy={policy_path}"]
         with Path(f"{name}.log").open("ab") as log_file:
             self.processes[name] = subprocess.Popen(
                 [sys.executable, "-m", "blindtune", *arguments, f"--data-directory={name}/data"],

@@ -4,6 +4,7 @@ import json
 from contextlib import closing
 from pathlib import Path
 
+from blindtune.site.training.study_store import StudyStore
 from tests.deployment import live_consortium
 
 TRAINER = """
@@ -50,7 +51,13 @@ def test_checkpoints_survive_a_roster_change_and_the_model_a_cancellation(run_cl
         assert [live.read_site_status(name).alarms for name in "ab"] == [[], []]
 
         recommendation = live.client.cancel_study("study").recommendation
-        live.wait_until(lambda: any(Path("a/data/studies").glob("*/*/")))
+        live.wait_until(lambda: StudyStore(Path("a/data")).summarize_studies()[0].model_path)
         live.stop_members("a")
         run_cli("site", "export-model", "study", "model", "--data-directory=a/data")
-        assert json.loads(Path("model/model.json").read_text())["params"] == recommendation.params
+        model = json.loads(Path("model/model.json").read_text())
+        assert model["params"] == recommendation.params
+        lines = [
+            line for path in Path().glob("*.trainings") for line in path.read_text().splitlines()
+        ]
+        rows = [tuple(map(int, line.split())) for line in lines]
+        assert {row[3] for row in rows if row[0] == recommendation.trial} == {model["seed"]}

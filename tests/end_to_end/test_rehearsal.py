@@ -56,6 +56,18 @@ def test_study_completes_although_some_settings_fail_at_every_site(tmp_path):
     assert recommendation["estimate"] == pytest.approx(0.9, abs=0.02)
 
 
+def test_rehearsal_without_a_confirmation_leaves_a_model(tmp_path, run_cli):
+    study_text = 'name = "study"\ntrainer = "model"\nrung_epochs = [1, 3, 9]\nmax_epochs = 10\n'
+    study_text += f"[search_space]{SETTINGS_TEXT}"
+    result = run_rehearsal(tmp_path, study_text, "def train(params, **_): return params['x']")
+    recommendation = json.loads(result.stdout)["recommendation"]
+    assert recommendation["confirmation_count"] == 0
+    (data_directory,) = (tmp_path / "rehearsals").iterdir()
+    run_cli("site", "export-model", "study", "model", "--data-directory", data_directory)
+    model = json.loads((tmp_path / "model/model.json").read_text())
+    assert model["params"] == recommendation["params"]
+
+
 @pytest.mark.parametrize(
     ("files", "expected"),
     [

@@ -5,6 +5,7 @@ import numpy as np
 from blindtune.schema.space import SearchSpace
 from blindtune.site.core.effects import TrainingBatch
 from blindtune.site.training.subprocess_backend import SubprocessBackend
+from blindtune.site.training.training import create_training
 from tests.site.builders import create_terms
 from tests.support.waiting import wait_until
 
@@ -43,6 +44,11 @@ class BackendDriver:
         self.results.pop(trial_id * 8 + rung, None)
         self.backend.start_trainings(batch)
         return trial_id * 8 + rung
+
+    def end_study(self, behavior="succeed", trial_id=0, trial_number=0):
+        params, epochs = {"behavior": behavior}, self.terms.rung_epochs[-1]
+        winner = create_training(self.terms, params, epochs, trial_number, True, trial_id)
+        self.backend.end_study(winner.study_id, winner)
 
     async def wait_for_checks(self):
         await wait_until(lambda: not self.health._record.failures)

@@ -11,7 +11,6 @@ from blindtune.site.policy import DeclaredCounts
 from blindtune.site.training.score_file import read_scores
 from blindtune.site.training.study_store import StudyStore
 from blindtune.site.training.trainer_process import TrainingError
-from blindtune.site.training.training import create_training
 from tests.site.builders import read_trainer_events
 from tests.support.waiting import wait_until
 
@@ -19,11 +18,6 @@ from tests.support.waiting import wait_until
 @pytest.fixture
 def store(tmp_path):
     return StudyStore(tmp_path / "data")
-
-
-def end_study(driver, behavior):
-    winner = create_training(driver.terms, {"behavior": behavior}, 9, 7, is_confirmation=True)
-    driver.backend.end_study("study", winner)
 
 
 async def test_trainer_gets_the_context_that_it_asks_for(open_backend, tmp_path):
@@ -84,7 +78,7 @@ async def test_only_the_confirmed_winner_is_kept_and_exported(open_backend, stor
         store.export_model("study", tmp_path / "model")
     await driver.backend.close()
     driver = await open_backend()
-    end_study(driver, "succeed")
+    driver.end_study(trial_number=7)
     await driver.backend.close()
 
     store.export_model("study", tmp_path / "model")
@@ -103,7 +97,7 @@ async def test_missed_winner_is_trained_in_idle_time_also_after_a_restart(
 ):
     driver = await open_backend()
     await driver.train_trial()
-    end_study(driver, "wait for file")
+    driver.end_study("wait for file", trial_number=7)
     await wait_until(lambda: len(read_trainer_events(tmp_path)) == 2)
     assert await driver.train_trial(trial_id=1) == 0.01
     await driver.backend.close()

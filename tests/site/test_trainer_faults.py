@@ -1,12 +1,14 @@
 """What real trainers do to their process, their checkpoint and their output."""
 
 import os
+import shutil
 import signal
 from pathlib import Path
 
 import numpy as np
 import pytest
 
+from blindtune.site.training import training_slot
 from tests.site.backend_driver import FAILURE
 from tests.site.builders import is_process_running, read_trainer_events
 from tests.support.waiting import wait_until
@@ -119,7 +121,7 @@ async def test_every_new_directory_above_a_checkpoint_or_model_is_synced(
     driver = await open_backend()
     await driver.train_trial()
     await driver.train_trial(trial_id=1, rung=2, is_confirmation=True)
-    checkpoint, model = sorted((tmp_path / "data").rglob("epochs"))
+    checkpoint, _, model = sorted((tmp_path / "data").rglob("epochs"))
     assert {*checkpoint.parents[1:5], *model.parents[1:5]} <= synced_paths
 
 
@@ -169,3 +171,98 @@ async def test_only_the_tail_of_the_output_reaches_the_disk(open_backend, tmp_pa
     (path,) = (tmp_path / "data/failed-trainings").iterdir()
     assert path.stat().st_size <= 2**16
     assert path.read_text().endswith("ValueError: last line\n")
+
+
+@pytest.mark.parametrize(
+    ("setup", "expression", "is_preloaded"),
+    [
+        ("file = open('records', 'rb'); file.read(1)", "len(file.read()) == 99_999", True),
+        ("file = open('log', 'a')", "file.write('x')", True),
+        ("file = open('cache', 'w+')", "not file.read() and file.write('x')", False),
+        (
+            "reader, writer = os.pipe(); os.write(writer, b'1' + b'0' * 9)",
+            "os.read(reader, 1)",
+            False,
+        ),
+        ("directory = tempfile.TemporaryDirectory()", "os.path.exists(directory.name)", False),
+    ],
+)
+async def test_preloaded_trainings_share_no_file_state(
+    open_backend, tmp_path, setup, expression, is_preloaded
+):
+    (tmp_path / "records").write_bytes(bytes(100_000))
+    source = f"""
+        import os, tempfile
+        {setup}
+        IMPORT_PID = os.getpid()
+        def train(study_name, **_):
+            assert not study_name or (IMPORT_PID != os.getpid()) == {is_preloaded}
+            return {expression}
+    """
+    driver = await open_backend(source, preload=True)
+    assert [await driver.train_trial(rung=rung) for rung in range(3)] == [1, 1, 1]
+
+
+async def test_score_file_of_three_bytes_is_a_failed_training(open_backend):
+    script = """[ -n "$BLINDTUNE_STUDY_NAME" ] && mkdir failed && score='PK\\003'
+        printf "${score:-0.5}" >"$BLINDTUNE_SCORE_FILE" """
+    driver = await open_backend(command=("sh", "-c", script))
+    assert (await driver.train_trial(), len(driver.charged_failures)) == (0.5, 1)
+
+
+async def test_unexpected_error_is_a_failed_training_and_is_not_quoted(
+    open_backend, monkeypatch, caplog
+):
+    def raise_error(*_):
+        raise MemoryError("0.731592")
+
+    driver = await open_backend()
+    monkeypatch.setattr(training_slot, "read_scores", raise_error)
+    assert await driver.train_trial() == FAILURE
+    assert "MemoryError" in caplog.text and "0.731592" not in caplog.text
+
+
+async def test_stopped_worker_raises_an_alarm(open_backend):
+    driver = await open_backend()
+    driver.health.record_scores = None
+    driver.start_trial()
+    await wait_until(lambda: driver.alarms)
+    assert "a training worker has stopped" in driver.alarms[0]
+
+
+@pytest.mark.parametrize("name", ["scratch", "checkpoints"])
+async def test_deleted_working_directory_fails_no_training(open_backend, tmp_path, name):
+    driver = await open_backend()
+    await driver.train_trial()
+    shutil.rmtree((tmp_path / "data" / name).rename(tmp_path / name), ignore_errors=True)
+    assert (await driver.train_trial(rung=1), driver.charged_failures) == (0.03, [])
+
+
+async def test_read_only_directory_is_deleted_and_does_not_fail_the_retry(
+    open_backend, tmp_path, monkeypatch
+):
+    unlink = os.unlink
+
+    def unlink_without_privileges(path, *, dir_fd=None):
+        if not os.stat(Path(path).parent if dir_fd is None else dir_fd).st_mode & 0o200:  # noqa: PTH116
+            raise PermissionError
+        unlink(path, dir_fd=dir_fd)
+
+    monkeypatch.setattr(os, "unlink", unlink_without_privileges)
+    driver = await open_backend("""
+        import os
+        def train(completed_epochs, checkpoint_directory, study_name, **_):
+            if not completed_epochs:
+                (directory := checkpoint_directory / "backbone").mkdir()
+                (directory / "weights").touch()
+                (directory / "latest").symlink_to(directory / "weights")
+                directory.chmod(0o555)
+            if study_name and not os.path.exists("failed"):
+                os.mkdir("failed")
+                raise ConnectionError
+            return 0.5
+    """)
+    assert await driver.train_trial(rung=1) == 0.5
+    driver.backend.end_trials(np.array([0]))
+    directories = [tmp_path / "data/checkpoints", tmp_path / "data/scratch"]
+    await wait_until(lambda: not any(list(directory.iterdir()) for directory in directories))

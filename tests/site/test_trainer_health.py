@@ -118,7 +118,7 @@ async def test_failure_is_retried_once(open_backend, tmp_path):
     for fault_count, expected in ((1, 0.5), (2, FAILURE)):
         for index in range(fault_count):
             (tmp_path / f"fault-{index}").touch()
-        assert await driver.train_trial() == expected
+        assert await driver.train_trial(trial_id=fault_count) == expected
 
 
 async def test_first_failure_is_charged_and_diagnosed_if_its_retry_is_cancelled(
@@ -241,6 +241,45 @@ async def test_trainer_of_an_earlier_release_is_checked_again_and_keeps_its_regi
     (tmp_path / "events.jsonl").unlink()
     assert get_problems(await open_backend()) == "not served with behavior = 'raise'"
     assert len(read_trainer_events(tmp_path, "check")) == 2
+
+
+async def test_changed_entry_is_checked_again_and_keeps_its_regions(open_backend, tmp_path):
+    driver = await open_backend()
+    await driver.train_trial("raise")
+    await driver.wait_for_checks()
+    await driver.backend.close()
+    (tmp_path / "events.jsonl").unlink()
+    driver = await open_backend(timeout_seconds=60)
+    assert get_problems(driver) == "not served with behavior = 'raise'"
+    assert len(read_trainer_events(tmp_path, "check")) == 2
+    trainer_health.clear_blocked_regions(tmp_path / "data")
+    assert get_problems(driver) == ""
+
+
+@pytest.mark.parametrize(
+    ("row", "is_offered"),
+    [
+        ("[-x, x]", True),
+        ("[0.2 - x, 0.3 + x]", True),
+        ("[0.6 - x, x]", True),
+        ("[x / 2] * 2", False),
+    ],
+)
+async def test_two_columns_within_the_unit_range_need_logits_at_some_setting(
+    tmp_path, exit_stack, row, is_offered
+):
+    (tmp_path / "trainer.py").write_text(
+        "def train(params, **_):\n"
+        "    x = params['x']\n"
+        f"    return dict(predictions=[{row}] * 100, labels=[0, 1] * 50)"
+    )
+    trainer = TrainerPolicy(function="trainer:train", settings={"x": UNIT_RANGE}, metrics=("auc",))
+    policy = replace(create_policy(tmp_path), positive_records=50, trainers={"model": trainer})
+    driver = BackendDriver(policy, tmp_path)
+    await driver.backend.open(driver)
+    exit_stack.push_async_callback(driver.backend.close)
+    assert driver.health.is_offered == is_offered
+    assert ("do not sum to 1" in get_problems(driver)) != is_offered
 
 
 async def test_later_score_outside_the_range_is_served_and_shown_locally(open_backend):

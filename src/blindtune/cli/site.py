@@ -1,13 +1,16 @@
 """`blindtune site`: the commands of a hospital's administrator."""
 
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from blindtune.cli.connection import JsonOption, print_json
 from blindtune.cli.logs import configure_logging
 from blindtune.cli.site_tables import format_status, format_studies
+
+if TYPE_CHECKING:
+    from blindtune.site.training.study_store import StudyStore
 
 app = typer.Typer(no_args_is_help=True, help="Run and inspect a site's agent.")
 
@@ -75,10 +78,7 @@ def print_status(data_directory: DataOption, as_json: JsonOption = False) -> Non
 @app.command("studies")
 def list_studies(data_directory: DataOption, as_json: JsonOption = False) -> None:
     """List the training time that each study cost this site, and its winning model."""
-    from blindtune.site.runtime.status import get_ledger_path
-    from blindtune.site.training.study_store import StudyStore
-
-    summaries = StudyStore(get_ledger_path(data_directory).parent).summarize_studies()
+    summaries = _open_study_store(data_directory).summarize_studies()
     if as_json:
         print_json(summaries)
     else:
@@ -92,10 +92,18 @@ def export_model(
     data_directory: DataOption,
 ) -> None:
     """Copy this site's checkpoint of a study's winner, with its settings."""
+    _open_study_store(data_directory).export_model(study_name, output_directory)
+
+
+def _open_study_store(data_directory: Path) -> "StudyStore":
+    from blindtune.site.ledger.file import LedgerFile
+    from blindtune.site.ledger.store import restore_ledger_state
     from blindtune.site.runtime.status import get_ledger_path
     from blindtune.site.training.study_store import StudyStore
 
-    StudyStore(get_ledger_path(data_directory).parent).export_model(study_name, output_directory)
+    with LedgerFile(get_ledger_path(data_directory)) as file:
+        studies = restore_ledger_state(file)[0].catalog.terms
+    return StudyStore(data_directory, {terms.name: terms.creation_id for terms in studies})
 
 
 @app.command("clear-alarms")

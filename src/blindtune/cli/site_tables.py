@@ -44,8 +44,10 @@ def format_studies(summaries: Sequence["StudySummary"]) -> str:
     for study in summaries:
         model = "none"
         if study.winner:
-            state = "kept" if study.model_path else "to be trained"
+            state = "kept" if study.model_path else "missing" if study.problem else "to be trained"
             model = f"trial {study.winner['trial_number']}, {state}"
+        if study.problem:
+            model += f" ({study.problem})"
         duration = str(timedelta(seconds=round(study.training_seconds)))
         rows.append((repr(study.name), str(study.training_count), duration, model))
     width = max(len(row[0]) for row in rows)

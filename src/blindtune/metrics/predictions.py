@@ -23,10 +23,14 @@ class Predictions:
     Only shapes and types raise errors or select an interpretation. An invalid value counts as the
     worst prediction for its own record, because any other effect would let one record decide the
     whole result. The `find_*_problem` methods describe such values for the site's administrator.
+
+    Attributes:
+        are_logits: The same trainer has returned logits in another training. It changes no score.
     """
 
     values: AnyArray
     labels: AnyArray
+    are_logits: bool = False
 
     def __post_init__(self) -> None:
         for name, array in (("predictions", self.values), ("labels", self.labels)):
@@ -106,8 +110,16 @@ class Predictions:
 
     def find_sort_key_problem(self) -> str | None:
         """Check the input of `compute_sort_keys`. Two independent sigmoids define no order."""
-        is_bounded = select_probabilities(self.values).all()
-        return self.find_probability_problem() if is_bounded else self._find_label_problem()
+        if self.are_logits or not self._select_sigmoid_values().all():
+            return self._find_label_problem()
+        return self.find_probability_problem()
+
+    def has_logits(self) -> bool:
+        """Return whether some finite value cannot be the output of a sigmoid or a softmax."""
+        return bool((np.isfinite(self.values) & ~self._select_sigmoid_values()).any())
+
+    def _select_sigmoid_values(self) -> BoolArray:
+        return select_probabilities(self.values) & (self.values >= 0)
 
     def _find_label_problem(self) -> str | None:
         is_label = self.get_one_hot_labels()

@@ -27,6 +27,7 @@ from blindtune.simulation.sites.mirror import MirroredBackend, ResultMirror
 from blindtune.site.policy import SitePolicy
 from blindtune.site.runtime.agent import SiteAgent
 from blindtune.site.runtime.service import create_agent_with_backend
+from blindtune.site.training.study_store import StudyStore
 from blindtune.site.training.trainer_health import TrainerHealth
 
 SITE_NAMES = ("trainer", "mirror-1", "mirror-2")
@@ -81,6 +82,12 @@ async def _follow_study(
         on_progress(study := await client.get_study(spec.name))
         if agent.notices:
             raise InputError(f"the site {agent.notices[0]}")
+    # Without a confirmation, the site trains the winner only now.
+    store = StudyStore(agent.data_directory)
+    while study.recommendation and not any(
+        summary.model_path or summary.problem for summary in store.summarize_studies()
+    ):
+        await asyncio.sleep(POLL_INTERVAL_SECONDS)
 
 
 def _create_rehearsal_policy(policy: SitePolicy, spec: StudySpec) -> SitePolicy:

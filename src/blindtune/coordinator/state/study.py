@@ -22,6 +22,7 @@ from blindtune.protocol.records import (
     StudyStateChanged,
 )
 from blindtune.protocol.roster import Roster
+from blindtune.protocol.trial_table import convert_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import (
@@ -51,6 +52,7 @@ class StudyProgress(msgspec.Struct):
         reported: By confirmation trial, each reported metric's mean and its noise.
         paused_time: The start of a pause from which the study has not resumed.
         stopped_seconds: How long the study was paused or ended, up to its latest resumption.
+        winner_trial_id: The stable id of the recommended trial.
         unconfirmed_seconds: The jumps of the log's time that `stopped_seconds` includes until that
             time is confirmed. None unless the study has been running since the last confirmed time.
         revision: The number of accepted commands that changed, or restated, its state or limits.
@@ -76,6 +78,7 @@ class StudyProgress(msgspec.Struct):
     reported: dict[int, list[tuple[float, float]]] = {}
     paused_time: float | None = None
     stopped_seconds: float = 0.0
+    winner_trial_id: int = 0
     unconfirmed_seconds: float | None = None
     revision: int = 0
     command_revisions: dict[bytes, int] = {}
@@ -225,7 +228,7 @@ class Study:
         """Return the message that names the recommendation, which an end makes final."""
         if winner := self.recommendation:
             codes = self.archived.winner_codes if self.archived else self.trials.codes[winner.trial]
-            return StudyEnd(self.index, winner.trial, codes)
+            return StudyEnd(self.index, winner.trial, codes, self.progress.winner_trial_id)
         return StudyEnd(self.index)
 
     def count_epochs(self, rungs: IntArray, is_confirmation: BoolArray) -> IntArray:
@@ -309,6 +312,8 @@ class Study:
 
     def set_recommendation(self, time: float, recommendation: Recommendation) -> None:
         """Append a new recommended trial, or update the estimate of the current one."""
+        trial_id = int(self.trials.trial_id[recommendation.trial])
+        self.progress.winner_trial_id = convert_trial_ids(trial_id, 1)
         history = self.progress.recommendations
         if history and history[-1][1].trial == recommendation.trial:
             history[-1] = history[-1][0], recommendation

@@ -101,11 +101,16 @@ class Assignment(msgspec.Struct, frozen=True, array_like=True, eq=False):
 
 
 class StudyEnd(msgspec.Struct, frozen=True, eq=False):
-    """A study has ended. `winner_number` is the trial whose checkpoint the sites keep."""
+    """A study has ended. `winner_number` is the trial whose checkpoint the sites keep.
+
+    Attributes:
+        winner_trial_id: Its stable id, which gives a site that trains it later the trial's seed.
+    """
 
     study_index: Index
     winner_number: Index | None = None
     winner_codes: FloatArray = NO_FLOATS
+    winner_trial_id: Index = 0
 
 
 class ExposureStatement(msgspec.Struct, frozen=True, eq=False):

@@ -29,7 +29,12 @@ from blindtune.site.runtime.connection import ConnectionSettings, Endpoint, get_
 from blindtune.site.runtime.network_errors import describe_network_error, format_address
 from blindtune.site.training.checkpoints import CheckpointStore
 from blindtune.site.training.failure_regions import Observation
-from blindtune.site.training.health_check import check_new_trainer, list_corners, run_local_training
+from blindtune.site.training.health_check import (
+    check_new_trainer,
+    confirm_problem,
+    list_corners,
+    run_local_training,
+)
 from blindtune.site.training.training import TrainerId
 from blindtune.site.training.training_slot import TrainingSlot
 
@@ -199,4 +204,5 @@ async def _probe_corner(
         _, scores = await run_local_training(slot, trainer_id, Observation(params, 0, 1))
     except BlindtuneError as error:
         return f"{error}; narrow the bounds, or return NaN there"
-    return scores.problem and f"with {params}: {scores.problem}"
+    problem = await confirm_problem(slot, trainer_id, scores)
+    return problem and f"with {params}: {problem}"

@@ -26,7 +26,13 @@ from blindtune.site.policy import SitePolicy
 from blindtune.site.runtime.agent import SiteAgent
 from blindtune.site.runtime.connection import ConnectionSettings
 from blindtune.site.training.subprocess_backend import SubprocessBackend
-from blindtune.site.training.training import Evaluation, TrainerId, Training, create_training
+from blindtune.site.training.training import (
+    Evaluation,
+    StudyId,
+    TrainerId,
+    Training,
+    create_training,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -47,6 +53,16 @@ def create_agent_with_backend(
             evaluation.study_index, evaluation.evaluation_id, evaluation.is_confirmation
         )
         agent.request_effects()
+
+    def handle_study_end(terms: StudyTerms, end: StudyEnd) -> None:
+        """The policy has no say in which models are kept, only in whether one is trained."""
+        study_id = StudyId(terms.name, terms.creation_id)
+        is_member = any(
+            dataset.name == terms.dataset and dataset.active_mask[kit.site_index]
+            for dataset in kit.roster.datasets
+        )
+        if backend.has_trained_for(study_id) or (is_member and not policy.find_violation(terms)):
+            backend.end_study(study_id, _find_winner(terms, end))
 
     def create_core(
         roster: Roster, site_index: int, key: IdentityKey, rules: SiteRules, ledger: LedgerState
@@ -80,9 +96,7 @@ def create_agent_with_backend(
         backend,
         create_core=create_core,
         on_synchronized=handle_synchronization,
-        on_study_end=lambda terms, end: backend.end_study(
-            terms.name, _find_winner(policy, terms, end)
-        ),
+        on_study_end=handle_study_end,
         settings=ConnectionSettings(proxy_url=policy.proxy),
     )
     return agent, backend
@@ -100,9 +114,9 @@ def _omit_unchecked_trainers(rules: SiteRules, backend: SubprocessBackend) -> Si
     return dataclasses.replace(rules, named_datasets=datasets)
 
 
-def _find_winner(policy: SitePolicy, terms: StudyTerms, end: StudyEnd) -> Training | None:
-    """Return the winner's training, if the study has one and the policy allows it."""
-    if end.winner_number is None or policy.find_violation(terms):
+def _find_winner(terms: StudyTerms, end: StudyEnd) -> Training | None:
+    """Return the winner's training, if the study has a valid one."""
+    if end.winner_number is None:
         return None
     try:
         space, codes = SearchSpace(terms.search_space), end.winner_codes[None]
@@ -111,7 +125,9 @@ def _find_winner(policy: SitePolicy, terms: StudyTerms, end: StudyEnd) -> Traini
     if not space.validate_codes(codes)[0]:
         return None
     params, epochs = space.decode_params(codes)[0], terms.rung_epochs[-1]
-    return create_training(terms, params, epochs, end.winner_number, is_confirmation=True)
+    return create_training(
+        terms, params, epochs, end.winner_number, is_confirmation=True, trial_id=end.winner_trial_id
+    )
 
 
 async def run_until_signal(*coroutines: Coroutine[Any, Any, None]) -> None:

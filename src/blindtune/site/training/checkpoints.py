@@ -2,107 +2,179 @@
 
 import asyncio
 import contextlib
-import fcntl
-import hashlib
-import os
-import shutil
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Any
+from typing import Literal
 
 import msgspec
 
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, convert_trial_ids
-from blindtune.schema.files import create_private_directory, sync_path
+from blindtune.schema.files import create_private_directory, sync_path, write_file_atomically
+from blindtune.site.policy import SitePolicy
+from blindtune.site.training.directories import (
+    DETACHED_PREFIX,
+    compute_listing_digest,
+    compute_path_key,
+    copy_directory,
+    delete_tree,
+    detach_tree,
+    make_links_relative,
+    sync_tree,
+)
+from blindtune.site.training.training import Scores, Training
 
-_FICLONE = 0x40049409
+MANIFEST_FILE_NAME = "manifest.msgpack"
 
 
-def compute_path_key(*values: Any) -> str:
-    """Return a file name for `values`, so that no path contains text from a study."""
-    return hashlib.sha256(msgspec.json.encode(values)).hexdigest()[:16]
+class CheckpointContent(msgspec.Struct, frozen=True):
+    """A directory that holds `epochs` of training. It never changes, and its name is unique."""
+
+    directory_name: str
+    epochs: int
+    listing_digest: str
 
 
-def copy_directory(source: Path, destination: Path) -> None:
-    """Copy a tree. Where the file system has reflinks, as XFS and Btrfs do, no data is copied."""
-    shutil.copytree(source, destination, symlinks=True, copy_function=_clone_file)
+class CheckpointManifest(msgspec.Struct, frozen=True):
+    """A trial's latest finished training. Writing it commits that training.
+
+    Attributes:
+        key: Covers the trial, and what the policy runs as its trainer.
+        content: None, or of fewer epochs than `training`, if the trainer diverged without saving.
+        scoring_key: Covers the policy's values on which `scores` and their charge depend.
+    """
+
+    format_version: Literal[4]
+    key: str
+    training: Training
+    content: CheckpointContent | None
+    scores: Scores
+    scoring_key: str
 
 
-def _clone_file(source: str, destination: str) -> None:
-    if not Path(source).is_file():  # A socket or a named pipe.
-        return
+def read_whole_manifest(trial_directory: Path) -> CheckpointManifest | None:
+    """Return the manifest, unless the directory of its content has changed since the commit."""
+    manifest = read_manifest(trial_directory)
+    content = manifest.content if manifest else None
+    if content and not _has_content(trial_directory / content.directory_name, content):
+        return None
+    return manifest
+
+
+def read_manifest(trial_directory: Path) -> CheckpointManifest | None:
+    """Return None if the manifest is missing or damaged, as the trial can be trained again."""
     try:
-        with Path(source).open("rb") as reader, Path(destination).open("wb") as writer:
-            fcntl.ioctl(writer, _FICLONE, reader.fileno())
-    except OSError:
-        shutil.copyfile(source, destination)
-    shutil.copystat(source, destination)
+        encoded = (trial_directory / MANIFEST_FILE_NAME).read_bytes()
+        return msgspec.msgpack.decode(encoded, type=CheckpointManifest)
+    except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+        return None
 
 
 class TrialCheckpoint:
-    """One configuration's checkpoint in a trial's directory. Its methods block on the disk.
+    """The checkpoint that `training` resumes and replaces. Its methods block on the disk.
 
     The trainer always works in `working_path`, so absolute paths in a checkpoint stay valid. That
-    directory starts as a copy of the last complete checkpoint, `<key>-<epochs>`, and replaces it
-    only on success, so neither a crash nor a cancellation damages one.
+    directory starts as a copy of the content that the manifest names. No other directory is ever
+    resumed, so an interrupted commit, copy or deletion leaves the earlier or the later checkpoint.
     """
 
-    def __init__(self, trial_directory: Path, configuration_key: str) -> None:
+    def __init__(self, trial_directory: Path, training: Training, policy: SitePolicy) -> None:
+        trainer = policy.get_trainer(*training.trainer_id)
+        counts = policy.get_datasets()[training.trainer_id.dataset].get_record_counts()
         self._directory = trial_directory
-        self._key = configuration_key
+        self._training = training
+        self._key = compute_path_key(
+            training.trial_key,
+            training.is_confirmation,
+            trainer.function,
+            trainer.command,
+            sorted(trainer.environment.items()),
+        )
+        self._scoring_key = compute_path_key(counts, training.metrics)
         self.working_path = trial_directory / "checkpoint"
         self.lock_path = trial_directory / "lock"
 
-    def get_path(self, epochs: int) -> Path:
-        return self._directory / f"{self._key}-{epochs}"
+    def find_manifest(self) -> CheckpointManifest | None:
+        """Return the manifest if its content is whole, and the training can resume or reuse it."""
+        manifest = read_whole_manifest(self._directory)
+        if manifest is None or manifest.key != self._key:
+            return None
+        missing_epochs = self._training.epochs - manifest.training.epochs
+        reuses_scores = not missing_epochs or manifest.scores.has_lost_model
+        if missing_epochs < 0 or (reuses_scores and manifest.scoring_key != self._scoring_key):
+            return None
+        return manifest
 
-    def find_completed_epochs(self, max_epochs: int) -> int:
-        """Return the epochs of the latest checkpoint that has at most `max_epochs`, or 0."""
-        paths = self._directory.glob(f"{self._key}-*")
-        saved_epochs = [int(path.name.removeprefix(f"{self._key}-")) for path in paths]
-        return max((epochs for epochs in saved_epochs if epochs <= max_epochs), default=0)
-
-    def restore_working_copy(self, completed_epochs: int) -> None:
-        create_private_directory(self._directory)
-        with self.lock_path.open("ab") as lock:  # A killed agent's training may still be stopping.
-            fcntl.flock(lock, fcntl.LOCK_EX)
+    def restore_working_copy(self) -> CheckpointManifest | None:
+        """Create `working_path`. Return the manifest that it continues, if any."""
         self.discard_working_copy()
-        if completed_epochs:
-            copy_directory(self.get_path(completed_epochs), self.working_path)
-        else:
-            self.working_path.mkdir()
+        manifest = self.find_manifest()
+        if manifest and manifest.training.epochs == self._training.epochs:
+            manifest = None
+        if manifest and manifest.content:
+            copy_directory(self._directory / manifest.content.directory_name, self.working_path)
+            if _has_content(self.working_path, manifest.content):
+                return manifest
+            self.discard_working_copy()
+            manifest = None
+        self.working_path.mkdir()
+        return manifest
 
     def discard_working_copy(self) -> None:
-        shutil.rmtree(self.working_path, ignore_errors=True)
+        delete_tree(detach_tree(self.working_path))
 
-    def commit_working_copy(self, epochs: int) -> None:
-        """Flush before the rename, so that a power loss leaves no truncated checkpoint."""
+    def commit_working_copy(self, scores: Scores) -> None:
+        """Flush before the manifest is written, so that a power loss truncates no checkpoint."""
         self.working_path.mkdir(exist_ok=True)
-        for path in [*self.working_path.rglob("*"), self.working_path]:
-            if path.is_symlink():
-                if (target := path.readlink()).is_relative_to(self.working_path):
-                    path.unlink()  # A relative link also resolves in an exported model.
-                    path.symlink_to(os.path.relpath(target, path.parent))
-            elif path.is_file() or path.is_dir():
-                sync_path(path)
-        if not (destination := self.get_path(epochs)).exists():
-            self.working_path.rename(destination)
-            sync_path(self._directory)
-        for path in set(self._directory.iterdir()) - {destination, self.lock_path}:
-            shutil.rmtree(path, ignore_errors=True)
+        make_links_relative(self.working_path)
+        sync_tree(self.working_path)
+        path = self.working_path.rename(self._directory / uuid.uuid4().hex)
+        sync_path(self._directory)
+        content = CheckpointContent(path.name, self._training.epochs, compute_listing_digest(path))
+        self.commit_scores(scores, content)
+
+    def commit_scores(self, scores: Scores, content: CheckpointContent | None) -> None:
+        """Write the manifest, and then delete every directory but that of `content`."""
+        path = self._directory / MANIFEST_FILE_NAME
+        manifest = CheckpointManifest(
+            4, self._key, self._training, content, scores, self._scoring_key
+        )
+        write_file_atomically(path, msgspec.msgpack.encode(manifest))
+        kept_names = {path.name, self.lock_path.name, content.directory_name if content else None}
+        for entry in list(self._directory.iterdir()):
+            if entry.name not in kept_names:
+                delete_tree(entry)
+
+
+def _has_content(directory: Path, content: CheckpointContent) -> bool:
+    try:
+        return compute_listing_digest(directory) == content.listing_digest
+    except OSError:
+        return False
 
 
 class CheckpointStore:
-    """Gives each trial the directory `checkpoints/<stable trial id>/`."""
+    """Gives each trial the directory `checkpoints/<stable trial id>/`.
+
+    Attributes:
+        directory_id: Identifies the data directory among those of this machine.
+    """
 
     def __init__(self, data_directory: Path) -> None:
-        self._root = data_directory.resolve() / "checkpoints"
-        self._scratch_root = data_directory.resolve() / "scratch"
-        for path in (self._scratch_root, *self._root.glob("*/checkpoint")):
-            shutil.rmtree(path, ignore_errors=True)
+        data_directory = data_directory.resolve()
+        self._root = data_directory / "checkpoints"
+        self._scratch_root = data_directory / "scratch"
         for directory in (self._root, self._scratch_root):
             create_private_directory(directory)
+        status = data_directory.stat()
+        self.directory_id = compute_path_key(bytes(data_directory), status.st_dev, status.st_ino)
+        for path in (
+            *self._scratch_root.glob("[0-9a-f]" * 32),
+            *self._scratch_root.glob(f"{DETACHED_PREFIX}*"),
+            *self._root.glob(f"{DETACHED_PREFIX}*"),
+            *self._root.glob("*/checkpoint"),
+        ):
+            delete_tree(path)
         for path in list(self._root.iterdir()):  # Up to 0.2.0, a name had the roster version.
             if path.name.isdecimal() and int(path.name) >= 2 * IDS_PER_ROSTER_VERSION:
                 with contextlib.suppress(OSError):  # An ended trial can still have the new name.
@@ -130,6 +202,4 @@ class CheckpointStore:
 
     def delete_directory(self, path: Path) -> None:
         """Unlink `path` at once, and delete its content in a thread."""
-        with contextlib.suppress(OSError):  # If the disk has no space to rename, delete in place.
-            path = path.rename(self._scratch_root / uuid.uuid4().hex)
-        asyncio.get_running_loop().run_in_executor(None, shutil.rmtree, path, True)
+        asyncio.get_running_loop().run_in_executor(None, delete_tree, detach_tree(path))

@@ -41,11 +41,11 @@ class EvaluationRunner:
         training, rung_epochs = self.evaluation.training, self.evaluation.rung_epochs
         if self.health.is_blocked(training.params, training.epochs):
             return None
-        checkpoint = TrialCheckpoint(self.trial_directory, training.configuration_key)
-        completed_epochs = checkpoint.find_completed_epochs(training.epochs)
-        if completed_epochs not in (0, *rung_epochs[:-1]):
-            self.slot.checkpoints.delete_directory(checkpoint.get_path(completed_epochs))
-            completed_epochs = 0
+        checkpoint = TrialCheckpoint(self.trial_directory, training, self.slot.policy)
+        completed_epochs, scores = 0, None
+        # After a roster change or a crash, the manifest can have this very rung.
+        if manifest := await asyncio.to_thread(checkpoint.find_manifest):
+            completed_epochs, scores = manifest.training.epochs, manifest.scores
         for epochs in rung_epochs:
             if epochs > completed_epochs:
                 scores = await self._run_rung(

@@ -28,7 +28,10 @@ Executor: TypeAlias = TrainingSlot | LocalQueue
 async def run_local_training(
     executor: Executor, trainer_id: TrainerId, request: Observation
 ) -> tuple[Observation, Scores]:
-    """Train up to `request.completed_epochs`, and resume. Raises TrainingError."""
+    """Train up to `request.completed_epochs`, and resume. Raises TrainingError.
+
+    The observation of a diverged training has 0 seconds, because its time is not a plausible one.
+    """
     metrics = executor.policy.get_trainer(*trainer_id).metrics
     training = Training(
         trainer_id=trainer_id, params=request.params, epochs=request.epochs, metrics=metrics
@@ -44,6 +47,8 @@ async def run_local_training(
             scores = await executor.run_training(training, directory)
     except TrainingError as error:
         raise TrainingError(f"{step}: {error}") from error
+    if scores.has_diverged:
+        scores = scores._replace(seconds=0.0)
     return replace(request, seconds=scores.seconds), scores
 
 
@@ -59,20 +64,16 @@ async def probe_training(
 async def check_new_trainer(executor: Executor, trainer_id: TrainerId) -> Observation:
     """Return a training that resumes and has a plausible score, or raise the first error."""
     trainer = executor.policy.get_trainer(*trainer_id)
-    space, epochs = SearchSpace(trainer.settings), min(2, trainer.max_epochs)
-    points = np.random.default_rng(0).random((CANDIDATE_COUNT, len(space.names)))
-    points[0] = np.where(space.choice_counts, 0, 0.5)
-    errors, diverged = [], []
-    for params in _decode_distinct_points(space, points):
+    epochs, errors, diverged = min(2, trainer.max_epochs), [], []
+    for params in _list_candidates(trainer):
         try:
             request = Observation(params, epochs - 1, epochs)
             observation, scores = await run_local_training(executor, trainer_id, request)
         except TrainingError as error:
             errors.append(str(error))
             continue
-        _check_predictions(trainer, params, scores)
-        if scores.problem:
-            errors.append(f"with {params}: {scores.problem}")
+        if problem := await _check_predictions(executor, trainer_id, params, scores):
+            errors.append(f"with {params}: {problem}")
         elif scores.has_diverged:
             diverged.append(observation)
         else:
@@ -82,10 +83,35 @@ async def check_new_trainer(executor: Executor, trainer_id: TrainerId) -> Observ
     return diverged[0]
 
 
-def _check_predictions(trainer: TrainerPolicy, params: Params, scores: Scores) -> None:
-    """Valid values at other settings prove nothing, as small logits look like probabilities."""
-    if trainer.metrics and scores.problem:
-        raise TrainingError(f"with {params}: {scores.problem}")
+def _list_candidates(trainer: TrainerPolicy) -> list[dict[str, Any]]:
+    space = SearchSpace(trainer.settings)
+    points = np.random.default_rng(0).random((CANDIDATE_COUNT, len(space.names)))
+    points[0] = np.where(space.choice_counts, 0, 0.5)
+    return _decode_distinct_points(space, points)
+
+
+async def _check_predictions(
+    executor: Executor, trainer_id: TrainerId, params: Params, scores: Scores
+) -> str | None:
+    """Raise TrainingError for invalid predictions. Return the problem of a trainer's own score.
+
+    Valid values at other settings prove nothing, as small logits look like probabilities.
+    """
+    problem = await confirm_problem(executor, trainer_id, scores)
+    if problem and executor.policy.get_trainer(*trainer_id).metrics:
+        raise TrainingError(f"with {params}: {problem}")
+    return problem
+
+
+async def confirm_problem(executor: Executor, trainer_id: TrainerId, scores: Scores) -> str | None:
+    """Return `scores.problem`, unless other settings show that the values are accepted logits."""
+    trainer = executor.policy.get_trainer(*trainer_id)
+    if trainer.metrics and scores.problem != scores.problem_if_logits:
+        for params in (*_list_candidates(trainer), *list_corners(trainer)):
+            request = Observation(params, 0, min(2, trainer.max_epochs))
+            if (other := await probe_training(executor, trainer_id, request)) and other.has_logits:
+                return scores.problem_if_logits
+    return scores.problem
 
 
 async def probe_bounds(
@@ -105,7 +131,7 @@ async def probe_bounds(
         points = np.where(is_moved, bound, center)
         for index, params in enumerate(space.decode_params(space.convert_from_unit(points))):
             if scores := await probe_training(executor, trainer_id, Observation(params, 0, 1)):
-                _check_predictions(trainer, params, scores)
+                await _check_predictions(executor, trainer_id, params, scores)
                 successes.append(Observation(params, 0, 1, scores.seconds))
                 if not index:
                     break

@@ -1,5 +1,6 @@
 """Reads what a trainer returned: one number, or per-record predictions and labels."""
 
+import dataclasses
 import json
 import math
 import zipfile
@@ -33,7 +34,8 @@ def read_scores(
     except InputError as error:
         raise TrainingError(str(error)) from None
     if not math.isfinite(result):
-        return Scores((math.nan,) * max(len(metric_names), 1), has_diverged=True)
+        values = (math.nan,) * max(len(metric_names), 1)
+        return Scores(values, has_diverged=True, has_lost_model=True)
     if metric_names:
         raise TrainingError("the trainer has metrics in the policy, so it must return predictions")
     if score_range[0] <= result <= score_range[1]:
@@ -52,7 +54,7 @@ def _parse_score_file(path: Path) -> float | Predictions:
         raise InputError(f"the trainer wrote both {paths[0].name} and {paths[1].name}")
     try:
         with paths[0].open("rb") as file:
-            if not file.peek().startswith(b"PK"):
+            if not file.peek().startswith((b"PK\x03\x04", b"PK\x05\x06")):
                 return _parse_text(file.read().decode("utf-8-sig").strip())
             with np.load(file) as arrays:
                 return _read_predictions(arrays)
@@ -109,10 +111,19 @@ def _compute_metrics(
             f"validation_records = {counts.validation_records}; return exactly one row per record, "
             "from a sampler that neither repeats nor drops records"
         )
-    values = tuple(metric.compute_score(predictions, counts) for metric in metrics)
+    values = tuple(float(metric.compute_score(predictions, counts)) for metric in metrics)
     # The coordinator sees the delay of a diverged run, so a few records must not cause it.
-    has_diverged = bool(np.isfinite(predictions.values).mean() < 0.5)
-    return Scores(values, has_diverged, _find_problem(predictions, metrics, counts))
+    finite_fraction = float(np.isfinite(predictions.values).mean())
+    problem = _find_problem(predictions, metrics, counts)
+    as_logits = dataclasses.replace(predictions, are_logits=True)
+    return Scores(
+        values,
+        has_diverged=finite_fraction < 0.5,
+        problem=problem,
+        has_lost_model=not finite_fraction,
+        has_logits=predictions.values.ndim == 2 and predictions.has_logits(),
+        problem_if_logits=problem and _find_problem(as_logits, metrics, counts),
+    )
 
 
 def _find_problem(

@@ -1,10 +1,13 @@
 """What a site keeps of each study: the training time that it cost, and the winner's model."""
 
-import shutil
+import contextlib
+import threading
+import time
+import uuid
+from collections.abc import Iterator, Mapping
 from pathlib import Path
 
 import msgspec
-from msgspec.structs import replace
 
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import (
@@ -13,128 +16,184 @@ from blindtune.schema.files import (
     sync_path,
     write_file_atomically,
 )
-from blindtune.site.training.checkpoints import compute_path_key, copy_directory
-from blindtune.site.training.training import Training
+from blindtune.site.training.checkpoints import CheckpointManifest
+from blindtune.site.training.directories import (
+    compute_listing_digest,
+    compute_path_key,
+    copy_directory,
+    delete_tree,
+    link_directory,
+    sync_tree,
+)
+from blindtune.site.training.study_record import KeptModel, StudyRecord, read_record
+from blindtune.site.training.training import StudyId, Training
 
-MAX_CANDIDATE_COUNT = 16
-
-
-class StudyRecord(msgspec.Struct, frozen=True):
-    """One study at this site.
-
-    Attributes:
-        models: The trainings whose checkpoints are kept: the confirmed candidates until the study
-            ends, and then only the winner.
-    """
-
-    name: str
-    training_count: int = 0
-    training_seconds: float = 0.0
-    models: tuple[Training, ...] = ()
-    winner: Training | None = None
-
-    def find_winning_model(self) -> Training | None:
-        key = self.winner and self.winner.configuration_key
-        return next((model for model in self.models if model.configuration_key == key), None)
+RECORD_FILE_NAME = "study.json"
 
 
 class StudySummary(msgspec.Struct, frozen=True):
-    """`model_path` is None until the site has the winner's checkpoint."""
+    """`model_path` is None until the site has the winner's checkpoint. `problem` can say why."""
 
     name: str
     training_count: int
     training_seconds: float
     winner: dict[str, object] | None
     model_path: str | None
+    problem: str | None
 
 
 class StudyStore:
-    """Keeps `studies/<key>/study.json` beside one directory per model. Use it from one thread."""
+    """Keeps `studies/<key>/study.json` beside one directory per model. Any thread may use it.
 
-    def __init__(self, data_directory: Path) -> None:
+    A study that a log restore has lost keeps its directory, also if a new study takes its name.
+    `creation_ids` has, by name, the studies of the log that the site follows.
+    """
+
+    def __init__(
+        self, data_directory: Path, creation_ids: Mapping[str, bytes] | None = None
+    ) -> None:
         self._root = data_directory.resolve() / "studies"
+        self._creation_ids = creation_ids or {}
+        self._record_lock = threading.Lock()
 
-    def list_records(self) -> list[StudyRecord]:
-        records = map(_read_record, self._root.glob("*/study.json"))
-        return sorted(filter(None, records), key=lambda record: record.name)
+    def list_records(self, study_name: str | None = None) -> list[StudyRecord]:
+        prefix = "" if study_name is None else compute_path_key(study_name)
+        records = map(read_record, self._root.glob(f"{prefix}*/{RECORD_FILE_NAME}"))
+        return sorted(filter(None, records), key=lambda record: (record.name, record.created_time))
+
+    def has_record(self, study_id: StudyId) -> bool:
+        return (self._get_directory(study_id) / RECORD_FILE_NAME).exists()
+
+    def find_record(self, study_id: StudyId) -> StudyRecord | None:
+        return read_record(self._get_directory(study_id) / RECORD_FILE_NAME)
 
     def summarize_studies(self) -> list[StudySummary]:
         summaries = []
         for record in self.list_records():
             model = record.find_winning_model()
-            winner = model or record.winner
+            winner = model.training if model else record.winner
+            path = self._get_model_path(model) if model else None
             summaries.append(
                 StudySummary(
                     record.name,
                     record.training_count,
                     record.training_seconds,
                     describe_model(winner) if winner else None,
-                    str(self.get_model_path(model)) if model else None,
+                    str(path) if path else None,
+                    "a later study has this name"
+                    if self._is_superseded(record)
+                    else record.find_problem(),
                 )
             )
         return summaries
 
-    def get_model_path(self, model: Training) -> Path:
-        return self._get_record_path(model.study_name).with_name(model.configuration_key)
+    def add_training_time(self, study_id: StudyId, seconds: float) -> None:
+        with self._update_record(study_id) as record:
+            record.training_count += 1
+            record.training_seconds += seconds
 
-    def add_training_time(self, study_name: str, seconds: float) -> None:
-        record = self._find_record(study_name) or StudyRecord(study_name)
-        count, seconds = record.training_count + 1, record.training_seconds + seconds
-        self._write_record(replace(record, training_count=count, training_seconds=seconds))
+    def keep_model(self, manifest: CheckpointManifest, trial_directory: Path) -> None:
+        """Durably copy a trial's checkpoint into the store. A repeated call changes nothing.
 
-    def keep_model(self, model: Training, checkpoint_path: Path) -> None:
-        """Move a checkpoint into the store, unless it has one of the same configuration."""
-        record = self._find_record(model.study_name) or StudyRecord(model.study_name)
-        path = self.get_model_path(model)
-        if path in map(self.get_model_path, record.models):
-            return
-        create_private_directory(path.parent)
-        shutil.rmtree(path, ignore_errors=True)
-        checkpoint_path.rename(path)
-        sync_path(path.parent)
-        models = (model,) if model == record.winner else (*record.models, model)
-        self._write_record(replace(record, models=models[-MAX_CANDIDATE_COUNT:]))
-        self.delete_unlisted_models(record.name)
+        A confirmation replaces an earlier model of its trial, since the site reports its score.
+        Any other training is kept only if it is the winner, and the site still lacks that model.
+        """
+        training, content = manifest.training, manifest.content
+        model = KeptModel(training)
+        if content and content.epochs == training.epochs:
+            model = KeptModel(training, content.directory_name, content.listing_digest)
+            known = self.find_record(training.study_id)
+            if known and content.directory_name in known.list_directory_names():
+                return
+            path = self._get_directory(training.study_id) / content.directory_name
+            create_private_directory(path.parent)
+            delete_tree(path)
+            try:
+                link_directory(trial_directory / content.directory_name, path)
+                sync_tree(path)
+                sync_path(path.parent)
+            except OSError:
+                delete_tree(path)
+                raise
+        with self._update_record(training.study_id) as record:
+            if training.is_confirmation:
+                record.discard_models([item for item in record.models if item.is_of(training)])
+            is_missing = (winner := record.find_missing_winner()) and model.is_of(winner)
+            record.models.append(model)
+            if not (training.is_confirmation or is_missing):
+                record.discard_models([model])
+        self.delete_discarded_models(training.study_id)
 
-    def end_study(self, study_name: str, winner: Training | None) -> bool:
-        """Unlist the losing models. Return whether the site has yet to train `winner`."""
-        if (record := self._find_record(study_name)) is None:
-            return False
-        record = replace(record, winner=winner or record.winner)
-        model = record.find_winning_model()
-        self._write_record(replace(record, models=(model,) if model else ()))
-        return winner is not None and model is None
+    def end_study(self, study_id: StudyId, winner: Training | None) -> Training | None:
+        """Discard all models but that of `winner`, if any. Return it if its model is missing."""
+        with self._update_record(study_id) as record:
+            record.winner, record.winner_problem = winner, None
+            if winner:
+                model = record.find_winning_model()
+                record.discard_models([item for item in record.models if item is not model])
+        return record.find_missing_winner()
 
-    def delete_unlisted_models(self, study_name: str) -> None:
-        if record := self._find_record(study_name):
-            directories = filter(Path.is_dir, self._get_record_path(study_name).parent.iterdir())
-            for path in set(directories) - set(map(self.get_model_path, record.models)):
-                shutil.rmtree(path, ignore_errors=True)
+    def set_winner_problem(self, winner: Training, problem: str | None) -> None:
+        """Record why the site has not trained `winner`, unless the study has another by now."""
+        with self._update_record(winner.study_id) as record:
+            if record.winner and record.winner.trial_key == winner.trial_key:
+                record.winner_problem = problem
+
+    def delete_discarded_models(self, study_id: StudyId) -> None:
+        record = self.find_record(study_id)
+        for name in record.discarded_names if record else ():
+            delete_tree(self._get_directory(study_id) / name)
 
     def export_model(self, study_name: str, output_directory: Path) -> None:
         """Write the winner's `checkpoint/`, and its settings to `model.json`."""
-        record = self._find_record(study_name)
-        if record is None:
+        records = [item for item in self.list_records(study_name) if not self._is_superseded(item)]
+        if not records:
             raise InputError(f"this site has not trained for a study named {study_name!r}")
-        if (model := record.find_winning_model()) is None:
+        record = records[-1]
+        model = record.find_winning_model()
+        if model is None or (path := self._get_model_path(model)) is None:
             reason = "the agent has yet to train it" if record.winner else "it has no winner"
-            raise InputError(f"there is no model of study {study_name!r}: {reason}")
+            raise InputError(
+                f"there is no model of study {study_name!r}: {record.find_problem() or reason}"
+            )
+        destination = output_directory / "checkpoint"
+        partial_path = output_directory / f".checkpoint-{uuid.uuid4().hex}"
         try:
-            copy_directory(self.get_model_path(model), output_directory / "checkpoint")
-            (output_directory / "model.json").write_bytes(format_json(describe_model(model)))
+            if destination.exists():
+                raise InputError(f"cannot export to {output_directory}: {destination} exists")
+            copy_directory(path, partial_path)
+            if model.listing_digest not in (None, compute_listing_digest(partial_path)):
+                raise InputError(
+                    f"the model of study {study_name!r} is damaged: the names or sizes of the "
+                    f"files in {path} have changed since its training"
+                )
+            partial_path.rename(destination)
+            description = format_json(describe_model(model.training))
+            (output_directory / "model.json").write_bytes(description)
         except OSError as error:
             raise InputError(f"cannot export to {output_directory}: {error}") from error
+        finally:
+            delete_tree(partial_path)
 
-    def _get_record_path(self, study_name: str) -> Path:
-        return self._root / compute_path_key(study_name) / "study.json"
+    def _is_superseded(self, record: StudyRecord) -> bool:
+        return self._creation_ids.get(record.name, record.creation_id) != record.creation_id
 
-    def _find_record(self, study_name: str) -> StudyRecord | None:
-        return _read_record(self._get_record_path(study_name))
+    def _get_directory(self, study_id: StudyId) -> Path:
+        """A study of 0.3.0 or earlier has no `creation_id`, and keeps the key of its name."""
+        suffix = f"-{compute_path_key(study_id.creation_id)}" if study_id.creation_id else ""
+        return self._root / (compute_path_key(study_id.name) + suffix)
 
-    def _write_record(self, record: StudyRecord) -> None:
-        path = self._get_record_path(record.name)
-        create_private_directory(path.parent)
-        write_file_atomically(path, msgspec.json.encode(record))
+    def _get_model_path(self, model: KeptModel) -> Path | None:
+        name = model.directory_name
+        return self._get_directory(model.training.study_id) / name if name else None
+
+    @contextlib.contextmanager
+    def _update_record(self, study_id: StudyId) -> Iterator[StudyRecord]:
+        with self._record_lock:
+            record = self.find_record(study_id) or StudyRecord(*study_id, created_time=time.time())
+            yield record
+            create_private_directory(directory := self._get_directory(study_id))
+            write_file_atomically(directory / RECORD_FILE_NAME, msgspec.json.encode(record))
 
 
 def describe_model(model: Training) -> dict[str, object]:
@@ -147,12 +206,3 @@ def describe_model(model: Training) -> dict[str, object]:
         "epochs": model.epochs,
         "params": model.params,
     }
-
-
-def _read_record(path: Path) -> StudyRecord | None:
-    try:
-        return msgspec.json.decode(path.read_bytes(), type=StudyRecord)
-    except FileNotFoundError:
-        return None
-    except msgspec.DecodeError as error:
-        raise InputError(f"{path} is damaged: {error}") from error

@@ -16,13 +16,21 @@ from blindtune.schema.space import SearchSpace
 from blindtune.site.core.effects import TrainingBatch
 from blindtune.site.policy import SitePolicy
 from blindtune.site.training.backend import ResultSink
-from blindtune.site.training.checkpoints import CheckpointStore, TrialCheckpoint
+from blindtune.site.training.checkpoints import CheckpointStore
 from blindtune.site.training.evaluation_runner import EvaluationRunner
 from blindtune.site.training.local_queue import LocalQueue
+from blindtune.site.training.model_keeper import ModelKeeper
+from blindtune.site.training.process_cleanup import stop_runner_processes
 from blindtune.site.training.study_store import StudyStore
 from blindtune.site.training.trainer_health import TrainerHealth
-from blindtune.site.training.trainer_process import TrainingCancelledError, TrainingError
-from blindtune.site.training.training import Evaluation, TrainerId, Training, list_evaluations
+from blindtune.site.training.trainer_process import TrainingCancelledError
+from blindtune.site.training.training import (
+    Evaluation,
+    StudyId,
+    TrainerId,
+    Training,
+    list_evaluations,
+)
 from blindtune.site.training.training_slot import TrainingSlot
 
 logger = logging.getLogger(__name__)
@@ -42,6 +50,7 @@ class SubprocessBackend:
 
     _checkpoints: CheckpointStore
     _local_queue: LocalQueue
+    _models: ModelKeeper
     _sink: ResultSink
 
     def __init__(
@@ -57,6 +66,7 @@ class SubprocessBackend:
         self._policy = policy
         self._working_directory = working_directory
         self._data_directory = data_directory
+        self._raise_alarm = raise_alarm
         self._on_change = on_change
         self._has_leader = has_leader
         self._on_first_failure = on_first_failure
@@ -70,8 +80,7 @@ class SubprocessBackend:
         self._has_work = asyncio.Event()
         self._running: dict[asyncio.Event, Evaluation] = {}
         self._ended_trial_ids: set[int] = set()
-        self._missing_winners: dict[str, Training] = {}
-        self._has_missing_winner = asyncio.Event()
+        self._has_stopped_orphans = asyncio.Event()
         self._slots: list[TrainingSlot] = []
         self._workers: list[asyncio.Task[None]] = []
         self._counts = {"completed": 0, "failed": 0, "cancelled": 0}
@@ -80,14 +89,13 @@ class SubprocessBackend:
         """Return once every new trainer has been checked."""
         self._sink = sink
         self._checkpoints = checkpoints = CheckpointStore(self._data_directory)
-        for record in self._studies.list_records():
-            if (winner := record.winner) and not record.find_winning_model():
-                self._missing_winners[record.name] = winner
         arguments = (self._policy, self._working_directory, checkpoints, self._data_directory)
         self._slots = [
             TrainingSlot(index, *arguments) for index in range(self._policy.training_slots)
         ]
         self._local_queue = LocalQueue(self._policy, checkpoints, self._has_work.set)
+        self._models = ModelKeeper(self._studies, self._local_queue, self.health, self._raise_alarm)
+        self._start_worker(self._stop_orphans())
         for slot in self._slots:
             self._start_worker(self._serve_slot(slot))
         try:
@@ -101,11 +109,26 @@ class SubprocessBackend:
         for health in self.health.values():
             if health.is_offered:  # Otherwise the next check is at the agent's next start.
                 self._start_worker(self._repeat_checks(health))
-        self._start_worker(self._train_missing_winners())
+        self._start_worker(self._models.retry_confirmations(self._delete_ended_trials))
+        self._start_worker(self._models.train_missing_winners())
 
     def _start_worker(self, coroutine: Coroutine[Any, Any, None]) -> None:
         self._workers.append(asyncio.create_task(coroutine))
-        self._workers[-1].add_done_callback(_log_worker_error)
+        self._workers[-1].add_done_callback(self._report_worker_error)
+
+    def _report_worker_error(self, worker: asyncio.Task[None]) -> None:
+        if not worker.cancelled() and (error := worker.exception()):
+            logger.error("a training worker has stopped", exc_info=error)
+            self._raise_alarm(
+                f"a training worker has stopped with {type(error).__name__}; restart the agent"
+            )
+
+    async def _stop_orphans(self) -> None:
+        """Stop what an earlier agent of this data directory has left running."""
+        trainers = [self._policy.get_trainer(*trainer_id) for trainer_id in self.health]
+        grace_seconds = max((trainer.stop_grace_seconds for trainer in trainers), default=0)
+        await stop_runner_processes(self._checkpoints.directory_id, grace_seconds)
+        self._has_stopped_orphans.set()
 
     async def close(self) -> None:
         for worker in self._workers:
@@ -117,6 +140,7 @@ class SubprocessBackend:
             health.save_record()
 
     def start_trainings(self, batch: TrainingBatch) -> None:
+        self._ended_trial_ids -= set(batch.trial_ids.tolist())  # A restored log can reuse an id.
         self._queue += list_evaluations(batch)
         self.wake_slots()
 
@@ -135,17 +159,13 @@ class SubprocessBackend:
         self._cancel_where(lambda evaluation: evaluation.trial_id in self._ended_trial_ids)
         self._delete_ended_trials()
 
-    def end_study(self, study_name: str, winner: Training | None) -> None:
+    def end_study(self, study_id: StudyId, winner: Training | None) -> None:
         """Durably keep only the winner's model, and train it if the site lacks it."""
-        is_missing = self._study_executor.submit(
-            self._studies.end_study, study_name, winner
-        ).result()
-        self._study_executor.submit(self._studies.delete_unlisted_models, study_name)
-        if winner:
-            self._missing_winners.pop(study_name, None)
-            if is_missing:
-                self._missing_winners[study_name] = winner
-                self._has_missing_winner.set()
+        self._models.end_study(study_id, winner)
+
+    def has_trained_for(self, study_id: StudyId) -> bool:
+        unkept_ids = [item.study_id for item in self._models.unkept_confirmations.values()]
+        return study_id in unkept_ids or self._studies.has_record(study_id)
 
     def select_blocked(self, terms: StudyTerms, codes: FloatArray) -> BoolArray:
         """Return whether each configuration is blocked at every rung of the study."""
@@ -187,6 +207,7 @@ class SubprocessBackend:
     def _delete_ended_trials(self) -> None:
         """A training that is still stopping may write to its directory, so that one waits."""
         stopped_ids = self._ended_trial_ids - self._list_running_trials()
+        stopped_ids.difference_update(self._models.unkept_confirmations)
         self._checkpoints.delete_trials(stopped_ids)
         self._ended_trial_ids -= stopped_ids
 
@@ -203,6 +224,7 @@ class SubprocessBackend:
         ]
 
     async def _serve_slot(self, slot: TrainingSlot) -> None:
+        await self._has_stopped_orphans.wait()
         idle_start_time = 0.0
         while True:
             is_checking = any(health.is_checking for health in self.health.values())
@@ -250,7 +272,7 @@ class SubprocessBackend:
                 self._sink.report_failures(ids)
             else:
                 if evaluation.is_confirmation:
-                    await self._keep_model(training, directory)
+                    await self._models.keep_confirmation(training)
                 values = np.array(scores.values)
                 reported_scores = {evaluation.evaluation_id: values[1:]} if len(values) > 1 else {}
                 self._sink.report_results(ids, values[:1], reported_scores)
@@ -260,42 +282,4 @@ class SubprocessBackend:
             self.wake_slots()
             self._on_change()
             seconds = time.monotonic() - start_time
-            self._study_executor.submit(
-                self._studies.add_training_time, training.study_name, seconds
-            )
-
-    async def _train_missing_winners(self) -> None:
-        while True:
-            self._has_missing_winner.clear()
-            while self._missing_winners:
-                await self._train_winner(next(iter(self._missing_winners.values())))
-            await self._has_missing_winner.wait()
-
-    async def _train_winner(self, winner: Training) -> None:
-        try:
-            if winner.trainer_id not in self.health:
-                raise TrainingError(f"trainer {winner.trainer_id} is not in the policy")
-            with self._checkpoints.open_scratch_directory() as directory:
-                seconds = (await self._local_queue.run_training(winner, directory)).seconds
-                await self._keep_model(winner, directory)
-            self._study_executor.submit(self._studies.add_training_time, winner.study_name, seconds)
-        except TrainingError as error:
-            logger.warning("cannot train the winner of study %r: %s", winner.study_name, error)
-        if self._missing_winners.get(winner.study_name) is winner:
-            del self._missing_winners[winner.study_name]
-
-    async def _keep_model(self, training: Training, trial_directory: Path) -> None:
-        checkpoint = TrialCheckpoint(trial_directory, training.configuration_key)
-        path = checkpoint.get_path(training.epochs)
-        future = self._study_executor.submit(self._studies.keep_model, training, path)
-        try:
-            await asyncio.wrap_future(future)
-        except OSError as error:
-            logger.error("cannot keep a model of study %r: %s", training.study_name, error)
-
-
-def _log_worker_error(worker: asyncio.Task[None]) -> None:
-    if not worker.cancelled():
-        logger.error(
-            "a training worker has stopped; restart the agent", exc_info=worker.exception()
-        )
+            self._study_executor.submit(self._studies.add_training_time, training.study_id, seconds)

@@ -19,7 +19,7 @@ from msgspec.structs import replace
 
 from blindtune.schema.files import create_private_directory, write_file_atomically
 from blindtune.site.policy import SitePolicy
-from blindtune.site.training.checkpoints import compute_path_key
+from blindtune.site.training.directories import compute_path_key
 from blindtune.site.training.durations import sample_delay_seconds
 from blindtune.site.training.failure_regions import (
     Observation,
@@ -37,7 +37,7 @@ from blindtune.site.training.health_check import (
 )
 from blindtune.site.training.local_queue import LocalQueue
 from blindtune.site.training.trainer_process import TrainingError
-from blindtune.site.training.training import Scores, TrainerId
+from blindtune.site.training.training import Scores, TrainerId, Training, find_policy_violation
 
 logger = logging.getLogger(__name__)
 
@@ -58,6 +58,9 @@ class HealthRecord(msgspec.Struct):
         failures: Those that wait for a health check.
         initial_region_count: The regions from the first check. No limit applies to these.
         check_version: The first check is repeated if it was that of an earlier release.
+        policy_key: Covers the trainer's entry and the record counts. Another one repeats the first
+            check, and keeps the regions.
+        returns_logits: A training has shown that predictions within [0, 1] can be small logits.
     """
 
     reference: Observation | None = None
@@ -66,6 +69,8 @@ class HealthRecord(msgspec.Struct):
     regions: list[Region] = []
     initial_region_count: int = 0
     check_version: int = 2
+    policy_key: str | None = None
+    returns_logits: bool = False
 
 
 class TrainerHealth:
@@ -85,10 +90,17 @@ class TrainerHealth:
     ) -> None:
         self.trainer_id = trainer_id
         counts = policy.get_datasets()[trainer_id.dataset].get_record_counts()
-        key = compute_path_key(trainer_id, policy.get_trainer(*trainer_id), counts)
-        self._path = data_directory / HEALTH_DIRECTORY_NAME / f"{key}.json"
+        policy_key = compute_path_key(trainer_id, policy.get_trainer(*trainer_id), counts)
+        self._path = data_directory / HEALTH_DIRECTORY_NAME / f"{compute_path_key(trainer_id)}.json"
+        # Up to 0.3.0, the file had the name of `policy_key`.
+        self._format_3_path = self._path.with_stem(policy_key)
         self._raise_alarm = raise_alarm
-        self._record = _read_record(self._path)
+        self._record = _read_record(self._path if self._path.exists() else self._format_3_path)
+        if not self._path.exists() and self._format_3_path.with_suffix(".cleared").exists():
+            self._record.regions, self._record.initial_region_count = [], 0
+        if self._record.policy_key not in (None, policy_key):
+            self._record = _reset_checks(self._record, trainer_id, policy)
+        self._record.policy_key = policy_key
         if self._record.check_version < CHECK_VERSION:
             self._record.reference, self._record.check_version = None, CHECK_VERSION
         self._probe_values = list_probe_values(policy.get_trainer(*trainer_id))
@@ -143,9 +155,12 @@ class TrainerHealth:
         """Record a training that gave scores, and withdraw the failure of its first attempt."""
         record = self._record
         record.failures = [failure for failure in record.failures if failure != request]
-        if scores.problem and scores.problem != self.warning:
-            logger.warning("trainer %s: %s", self.trainer_id, scores.problem)
-            self.warning = scores.problem
+        if scores.has_logits and not record.returns_logits:
+            record.returns_logits, self.warning = True, None
+        problem = scores.problem_if_logits if record.returns_logits else scores.problem
+        if problem and problem != self.warning:
+            logger.warning("trainer %s: %s", self.trainer_id, problem)
+            self.warning = problem
         if not scores.has_diverged:
             success = replace(request, seconds=scores.seconds)
             record.successes = [*record.successes, success][-KEPT_SUCCESS_COUNT:]
@@ -159,7 +174,9 @@ class TrainerHealth:
 
     def sample_delay(self, diverged: Observation) -> float:
         """Return the seconds by which to delay the end of a diverged training."""
-        return sample_delay_seconds(diverged, self._list_successes(), np.random.default_rng())
+        if not (timed := [item for item in self._list_successes() if item.seconds]):
+            return 0.0
+        return sample_delay_seconds(diverged, timed, np.random.default_rng())
 
     async def wait_until_check_is_due(self) -> None:
         if not self._record.failures:
@@ -203,6 +220,7 @@ class TrainerHealth:
         with contextlib.suppress(OSError):  # The ledger reports a full disk.
             create_private_directory(self._path.parent)
             write_file_atomically(self._path, msgspec.json.encode(self._record))
+            self._format_3_path.unlink(missing_ok=True)
 
     def _list_successes(self) -> list[Observation]:
         """Return the latest first."""
@@ -258,6 +276,20 @@ def clear_blocked_regions(data_directory: Path) -> None:
     """Make the agent, running or not, serve every region again."""
     for path in (data_directory / HEALTH_DIRECTORY_NAME).glob("*.json"):
         path.with_suffix(".cleared").touch()
+
+
+def _reset_checks(record: HealthRecord, trainer_id: TrainerId, policy: SitePolicy) -> HealthRecord:
+    """Keep the blocked regions, and the failures that `policy` still allows a diagnosis of."""
+
+    def is_allowed(failure: Observation) -> bool:
+        training = Training(trainer_id=trainer_id, params=failure.params, epochs=failure.epochs)
+        return not find_policy_violation(policy, training)
+
+    return HealthRecord(
+        failures=list(filter(is_allowed, record.failures)),
+        regions=record.regions,
+        initial_region_count=record.initial_region_count,
+    )
 
 
 def _read_record(path: Path) -> HealthRecord:

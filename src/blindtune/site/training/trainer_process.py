@@ -7,13 +7,15 @@ import os
 import signal
 import socket
 import sys
+import uuid
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any
 
 from blindtune.schema.errors import BlindtuneError
 from blindtune.site.trainer_policy import TrainerPolicy
-from blindtune.site.training.runner import descendants, main
+from blindtune.site.training.process_cleanup import RUNNER_ID_VARIABLE, stop_runner_processes
+from blindtune.site.training.runner import main
 
 # The time for a runner to answer, beyond the trainer's `stop_grace_seconds`.
 RUNNER_TIMEOUT_SECONDS = 30.0
@@ -30,10 +32,13 @@ class TrainingCancelledError(Exception):
 class TrainerProcess:
     """Runs one training at a time. It starts a runner on first use, and after one has ended."""
 
-    def __init__(self, trainer: TrainerPolicy, working_directory: Path, slot_index: int) -> None:
+    def __init__(
+        self, trainer: TrainerPolicy, working_directory: Path, slot_index: int, directory_id: str
+    ) -> None:
         self._trainer = trainer
         self._working_directory = working_directory
         self._slot_index = slot_index
+        self._runner_id = directory_id + uuid.uuid4().hex
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
         self._process: asyncio.subprocess.Process | None = None
         self._is_training = False
@@ -87,12 +92,16 @@ class TrainerProcess:
             )
 
     async def stop_runner(self, timeout_seconds: float | None = None) -> None:
-        """Let the runner stop its training and exit, and then kill whatever remains."""
+        """Let the runner stop its training and exit, and then kill whatever remains.
+
+        With `timeout_seconds` = 0, the agent sends the training's SIGTERM in place of the runner.
+        """
         if self._streams is not None:
             self._streams[1].close()
             self._streams = None
         if self._process is None:
             return
+        has_runner_failed = timeout_seconds == 0
         if timeout_seconds is None:
             timeout_seconds = self._trainer.stop_grace_seconds + 1 if self._is_training else 0
         with contextlib.suppress(TimeoutError):
@@ -100,8 +109,8 @@ class TrainerProcess:
                 await self._process.wait()
         # The id of a runner that ended while idle may belong to another process by now.
         if self._is_training or self._process.returncode is None:
-            pids = descendants.list_session_processes(self._process.pid)
-            descendants.signal_processes(pids, signal.SIGKILL)
+            grace_seconds = self._trainer.stop_grace_seconds if has_runner_failed else 0
+            await stop_runner_processes(self._runner_id, grace_seconds, [self._process.pid])
         await self._process.wait()
         self._process, self._is_training = None, False
 
@@ -119,7 +128,12 @@ class TrainerProcess:
                 stdout=output,
                 stderr=output,
                 cwd=self._working_directory,
-                env={**os.environ, **trainer.environment, "BLINDTUNE_SLOT": str(self._slot_index)},
+                env={
+                    **os.environ,
+                    **trainer.environment,
+                    "BLINDTUNE_SLOT": str(self._slot_index),
+                    RUNNER_ID_VARIABLE: self._runner_id,
+                },
                 pass_fds=[runner_socket.fileno()],
                 start_new_session=True,
             )

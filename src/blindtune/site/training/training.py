@@ -1,14 +1,17 @@
 """What one training is asked to do, and what it yields."""
 
+from fnmatch import fnmatchcase
 from typing import Any, NamedTuple
 
 import msgspec
 
 from blindtune.protocol.messages import StudyTerms
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
+from blindtune.schema.errors import InputError
 from blindtune.schema.space import SearchSpace
 from blindtune.site.core.effects import TrainingBatch
-from blindtune.site.training.checkpoints import compute_path_key
+from blindtune.site.policy import SitePolicy
+from blindtune.site.training.directories import compute_path_key
 
 SEED_LIMIT = 2**31
 
@@ -19,6 +22,13 @@ class TrainerId(NamedTuple):
 
     def __str__(self) -> str:
         return self.name if self.dataset == DEFAULT_DATASET else f"{self.dataset}/{self.name}"
+
+
+class StudyId(NamedTuple):
+    """`creation_id` differs for a study that is created again after a log restore."""
+
+    name: str
+    creation_id: bytes
 
 
 class Training(msgspec.Struct, frozen=True, kw_only=True):
@@ -35,11 +45,22 @@ class Training(msgspec.Struct, frozen=True, kw_only=True):
     study_name: str = ""
     trial_number: int = 0
     trial_id: int = 0
+    study_creation_id: bytes = b""
+    is_confirmation: bool = False
+
+    @property
+    def study_id(self) -> StudyId:
+        return StudyId(self.study_name, self.study_creation_id)
 
     @property
     def configuration_key(self) -> str:
-        """Ties a checkpoint to what was trained, whatever trial id it had."""
         return compute_path_key(self.trainer_id.name, self.params)
+
+    @property
+    def trial_key(self) -> str:
+        """Covers the study, the dataset and every argument of the trainer but the epochs."""
+        trial = self.trial_number, self.trial_id, sorted(self.params.items())
+        return compute_path_key(self.study_id, self.trainer_id, trial)
 
     @property
     def seed(self) -> int:
@@ -55,12 +76,19 @@ class Scores(NamedTuple):
         problem: A likely mistake in the trainer or the policy. It depends on the site's records, so
             it may only reach the site's administrator.
         seconds: The time from the training's start until it had these scores.
+        has_lost_model: No value of the result is finite. The trainer may have stopped at any point,
+            so its checkpoint is invalid, and the trial has these scores at every later rung.
+        has_logits: Some of the predictions are no probabilities.
+        problem_if_logits: What remains of `problem` if the predictions are small logits.
     """
 
     values: tuple[float, ...]
     has_diverged: bool
     problem: str | None = None
     seconds: float = 0.0
+    has_lost_model: bool = False
+    has_logits: bool = False
+    problem_if_logits: str | None = None
 
 
 class Evaluation(NamedTuple):
@@ -75,7 +103,12 @@ class Evaluation(NamedTuple):
 
 
 def create_training(
-    terms: StudyTerms, params: dict[str, Any], epochs: int, trial_number: int, is_confirmation: bool
+    terms: StudyTerms,
+    params: dict[str, Any],
+    epochs: int,
+    trial_number: int,
+    is_confirmation: bool,
+    trial_id: int = 0,
 ) -> Training:
     reported_metrics = terms.reported_metrics if is_confirmation else ()
     return Training(
@@ -85,7 +118,31 @@ def create_training(
         metrics=(terms.metric, *reported_metrics) if terms.metric else (),
         study_name=terms.name,
         trial_number=trial_number,
+        trial_id=trial_id,
+        study_creation_id=terms.creation_id,
+        is_confirmation=is_confirmation,
     )
+
+
+def find_policy_violation(policy: SitePolicy, training: Training) -> str | None:
+    """Return why `policy` forbids a training that was requested under an earlier policy."""
+    name, trainer_id = training.study_name, training.trainer_id
+    if name and not any(fnmatchcase(name, pattern) for pattern in policy.allowed_studies):
+        return f"study {name!r} does not match allowed_studies"
+    if trainer_id not in policy.list_trainers():
+        return f"trainer {trainer_id} is not in the policy"
+    trainer = policy.get_trainer(*trainer_id)
+    if training.epochs > trainer.max_epochs:
+        return f"epochs = {training.epochs} is above max_epochs = {trainer.max_epochs}"
+    settings = {setting.name: setting for setting in SearchSpace(trainer.settings).settings}
+    for setting_name, value in training.params.items():
+        if setting_name not in settings:
+            return f"setting {setting_name!r} is not among the settings of trainer {trainer_id}"
+        try:
+            settings[setting_name].encode_value(value)
+        except InputError as error:
+            return str(error)
+    return None
 
 
 def list_evaluations(batch: TrainingBatch) -> list[Evaluation]:
@@ -93,9 +150,8 @@ def list_evaluations(batch: TrainingBatch) -> list[Evaluation]:
     for row, params in enumerate(SearchSpace(terms.search_space).decode_params(batch.codes)):
         epochs, number = int(batch.epochs[row]), int(batch.trial_numbers[row])
         is_confirmation = bool(batch.is_confirmation[row])
-        training = create_training(terms, params, epochs, number, is_confirmation)
         evaluation_id, trial_id = int(batch.evaluation_ids[row]), int(batch.trial_ids[row])
-        training = msgspec.structs.replace(training, trial_id=trial_id)
+        training = create_training(terms, params, epochs, number, is_confirmation, trial_id)
         is_one_call = is_confirmation and epochs == terms.rung_epochs[-1]
         earlier = [] if is_one_call else [end for end in terms.rung_epochs if end < epochs]
         evaluations.append(

@@ -2,14 +2,23 @@
 
 import asyncio
 import contextlib
+import shutil
 import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 
+from blindtune.concurrency import run_thread_to_completion
+from blindtune.schema.files import create_private_directory
 from blindtune.site.policy import SitePolicy
 from blindtune.site.training.checkpoints import CheckpointStore, TrialCheckpoint
+from blindtune.site.training.directories import list_modification_times
+from blindtune.site.training.process_cleanup import KILL_TIMEOUT_SECONDS, wait_until_unlocked
 from blindtune.site.training.score_file import read_scores
-from blindtune.site.training.trainer_process import TrainerProcess, TrainingError
+from blindtune.site.training.trainer_process import (
+    TrainerProcess,
+    TrainingCancelledError,
+    TrainingError,
+)
 from blindtune.site.training.training import Scores, TrainerId, Training
 
 KEPT_OUTPUT_COUNT = 20
@@ -41,41 +50,79 @@ class TrainingSlot:
         before_commit: Callable[[Scores], Awaitable[None]] | None = None,
     ) -> Scores:
         """Raises TrainingError, or TrainingCancelledError once `cancellation` is set."""
-        checkpoint = TrialCheckpoint(trial_directory, training.configuration_key)
+        checkpoint = TrialCheckpoint(trial_directory, training, self.policy)
         with self.checkpoints.open_scratch_directory() as directory:
             try:
+                for path in (directory.parent, trial_directory):
+                    await asyncio.to_thread(create_private_directory, path)
                 directory.mkdir(mode=0o700)
-                scores = await self._compute_scores(
-                    directory, training, checkpoint, cancellation or asyncio.Event()
+                return await self._advance_checkpoint(
+                    directory, training, checkpoint, cancellation or asyncio.Event(), before_commit
                 )
-                if before_commit:
-                    await before_commit(scores)
-                await asyncio.to_thread(checkpoint.commit_working_copy, training.epochs)
-                return scores
-            except (TrainingError, OSError) as error:
-                path = self._keep_output(directory / "output", training)
-                raise TrainingError(f"{error}; its output is in {path}") from error
+            except TrainingCancelledError:
+                raise
             except asyncio.CancelledError:
                 await self.stop_processes()
                 raise
+            except Exception as error:
+                # The text of an unexpected error can quote the score file.
+                is_expected = isinstance(error, TrainingError | OSError)
+                cause = error if is_expected else f"the agent raised {type(error).__name__}"
+                path = self._keep_output(directory / "output", training)
+                raise TrainingError(f"{cause}; its output is in {path}") from error
             finally:
-                await asyncio.to_thread(checkpoint.discard_working_copy)
+                await run_thread_to_completion(checkpoint.discard_working_copy)
 
     async def stop_processes(self) -> None:
         await asyncio.gather(*(process.stop_runner() for process in self.processes.values()))
         self.processes.clear()
 
-    async def _compute_scores(
+    async def _advance_checkpoint(
         self,
         directory: Path,
         training: Training,
         checkpoint: TrialCheckpoint,
         cancellation: asyncio.Event,
+        before_commit: Callable[[Scores], Awaitable[None]] | None,
     ) -> Scores:
-        trainer_id, start_time = training.trainer_id, time.monotonic()
+        grace_seconds = self.policy.get_trainer(*training.trainer_id).stop_grace_seconds
+        lock_path = checkpoint.lock_path
+        if not await wait_until_unlocked(lock_path, grace_seconds + KILL_TIMEOUT_SECONDS):
+            raise TrainingError(f"a process of an earlier training still holds {lock_path}")
+        start_time = time.monotonic()
+        manifest = await run_thread_to_completion(checkpoint.restore_working_copy)
+        content = manifest.content if manifest else None
+        initial_times = await asyncio.to_thread(list_modification_times, checkpoint.working_path)
+        if manifest and manifest.scores.has_lost_model:
+            scores = manifest.scores
+        else:
+            scores = await self._compute_scores(
+                directory, training, content.epochs if content else 0, checkpoint, cancellation
+            )
+        scores = scores._replace(seconds=time.monotonic() - start_time)
+        if before_commit:
+            await before_commit(scores)
+        if scores.has_lost_model:
+            await run_thread_to_completion(checkpoint.commit_scores, scores, None)
+        # One record can decide `has_diverged`, so it must not discard what a trainer has saved.
+        elif scores.has_diverged and initial_times == await asyncio.to_thread(
+            list_modification_times, checkpoint.working_path
+        ):
+            await run_thread_to_completion(checkpoint.commit_scores, scores, content)
+        else:
+            await run_thread_to_completion(checkpoint.commit_working_copy, scores)
+        return scores._replace(seconds=time.monotonic() - start_time)
+
+    async def _compute_scores(
+        self,
+        directory: Path,
+        training: Training,
+        completed_epochs: int,
+        checkpoint: TrialCheckpoint,
+        cancellation: asyncio.Event,
+    ) -> Scores:
+        trainer_id = training.trainer_id
         trainer = self.policy.get_trainer(*trainer_id)
-        completed_epochs = checkpoint.find_completed_epochs(training.epochs)
-        await asyncio.to_thread(checkpoint.restore_working_copy, completed_epochs)
         request = {
             "params": training.params,
             "epochs": training.epochs,
@@ -91,14 +138,16 @@ class TrainingSlot:
             "module_list_file": directory / "modules",
         }
         process = self.processes.setdefault(
-            trainer_id, TrainerProcess(trainer, self._working_directory, self._index)
+            trainer_id,
+            TrainerProcess(
+                trainer, self._working_directory, self._index, self.checkpoints.directory_id
+            ),
         )
         await process.run_request(request, cancellation)
         counts = self.policy.get_datasets()[trainer_id.dataset].get_record_counts()
-        scores = await asyncio.to_thread(
+        return await asyncio.to_thread(
             read_scores, directory / "score", training.metrics, counts, trainer.score_range
         )
-        return scores._replace(seconds=time.monotonic() - start_time)
 
     def _keep_output(self, output_file: Path, training: Training) -> Path:
         """Keep the output of the last few failures. It can contain scores, so it is not logged."""
@@ -108,5 +157,5 @@ class TrainingSlot:
             paths = sorted(self._failure_directory.iterdir(), key=lambda p: -p.stat().st_mtime)
             for old_path in paths[KEPT_OUTPUT_COUNT - 1 :]:
                 old_path.unlink()
-            output_file.replace(path)
+            shutil.move(output_file, path)
         return path

@@ -8,9 +8,11 @@ journal/trainer-processes.md.
 from __future__ import annotations
 
 import contextlib
+import fcntl
 import gc
 import importlib.machinery
 import os
+import stat
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -38,8 +40,9 @@ def import_trainer(module_name: str, request: dict[str, Any]) -> Iterator[Module
         new_names = sorted(set(sys.modules) - earlier_names)
         return [name for name in new_names if name.partition(".")[0] in FORK_SAFE_LIBRARIES]
 
+    may_preload = request["preload"] and _import_and_check_sharing(module_name)
     module = importlib.import_module(module_name)
-    names = [module_name] if request["preload"] else list_new_modules()
+    names = [module_name] if may_preload else list_new_modules()
     try:
         yield module
     finally:
@@ -50,6 +53,52 @@ def import_trainer(module_name: str, request: dict[str, Any]) -> Iterator[Module
             if name == "torch._dynamo" or not name.startswith("torch.")
         ]
         Path(request["module_list_file"]).write_text("\n".join(names))
+
+
+def _import_and_check_sharing(module_name: str) -> bool:
+    """Import a module, and return whether forked trainings can share what that leaves open.
+
+    One training would consume a pipe or a socket, overwrite a writable file, and delete a temporary
+    file or directory at its exit.
+    """
+    if module_name in sys.modules:
+        return True
+    earlier_descriptors, temporary_paths = _list_descriptors(), []
+
+    def record_temporary_path(event: str, arguments: tuple[Any, ...]) -> None:
+        if event in ("tempfile.mkdtemp", "tempfile.mkstemp"):
+            temporary_paths.append(arguments[0])
+
+    sys.addaudithook(record_temporary_path)
+    importlib.import_module(module_name)
+    is_shareable = all(map(_is_shareable, _list_descriptors() - earlier_descriptors))
+    return is_shareable and not any(map(os.path.lexists, temporary_paths))
+
+
+def _list_descriptors() -> set[int]:
+    paths = list(Path("/proc/self/fd").iterdir())  # The listing's own descriptor is closed now.
+    return {int(path.name) for path in paths if path.is_symlink()}
+
+
+def _is_shareable(descriptor: int) -> bool:
+    mode, flags = os.fstat(descriptor).st_mode, fcntl.fcntl(descriptor, fcntl.F_GETFL)
+    is_file = stat.S_ISREG(mode) or stat.S_ISDIR(mode) or stat.S_ISCHR(mode)
+    return is_file and (flags & os.O_ACCMODE == os.O_RDONLY or bool(flags & os.O_APPEND))
+
+
+def read_file_offsets() -> dict[int, int]:
+    """Return the offset of each seekable descriptor, which a forked child would share."""
+    offsets = {}
+    for descriptor in _list_descriptors():
+        with contextlib.suppress(OSError):
+            offsets[descriptor] = os.lseek(descriptor, 0, os.SEEK_CUR)
+    return offsets
+
+
+def restore_file_offsets(offsets: dict[int, int]) -> None:
+    for descriptor, offset in offsets.items():
+        with contextlib.suppress(OSError):  # A collection can have closed the file.
+            os.lseek(descriptor, offset, os.SEEK_SET)
 
 
 def _get_import_configuration() -> tuple[dict[str, str], list[str | None]]:

@@ -60,21 +60,27 @@ def serve_requests(descriptor: int) -> None:
 
 
 def _supervise_training(request: dict[str, Any], channel: socket.socket) -> int:
-    # A restarted agent waits for this lock before it reuses the checkpoint directory.
+    # The agent waits for this lock before it reuses the checkpoint directory. The trainer inherits
+    # the lock, because it can outlive the runner.
     lock = os.open(request["lock_file"], os.O_RDONLY)
     fcntl.flock(lock, fcntl.LOCK_SH)
     output, earlier_pids = OutputTail(), descendants.list_descendants()
+    file_offsets = preloading.read_file_offsets()
     if (pid := os.fork()) == 0:
         os.setpgid(0, 0)
         _redirect_output(output.writer)
-        for descriptor in (channel.detach(), output.reader, lock):
+        for descriptor in (channel.detach(), output.reader):
             os.close(descriptor)
+        os.set_inheritable(lock, True)
+        descendants.request_parent_death_signal()
         child.run_training(request)
         sys.exit()  # The interpreter now joins threads, runs exit handlers and flushes files.
     with _receive_signals() as signal_reader:
         exit_code = _wait_for_exit(pid, channel, signal_reader, output)
         _stop_descendants(earlier_pids, request["stop_grace_seconds"], output)
     output.save_and_close(Path(request["output_file"]))
+    preloading.restore_file_offsets(file_offsets)
+    fcntl.flock(lock, fcntl.LOCK_UN)
     os.close(lock)
     return exit_code
 

@@ -1,0 +1,120 @@
+"""Operations on the directory trees that trainers write. They block on the disk."""
+
+import contextlib
+import fcntl
+import hashlib
+import os
+import shutil
+import stat
+import uuid
+from collections.abc import Iterator
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from blindtune.schema.files import sync_path
+
+DETACHED_PREFIX = "deleted-"
+_FICLONE = 0x40049409
+
+
+def compute_path_key(*values: Any) -> str:
+    """Return a file name for `values`, so that no path contains text from a study."""
+    return hashlib.sha256(msgspec.json.encode(values)).hexdigest()[:16]
+
+
+def iterate_tree(path: Path) -> Iterator[Path]:
+    """Yield `path` and all entries below it. It reads a directory only after yielding it."""
+    yield path
+    if _is_directory(path):
+        for child in sorted(path.iterdir()):
+            yield from iterate_tree(child)
+
+
+def _is_directory(path: Path) -> bool:
+    return not path.is_symlink() and path.is_dir()
+
+
+def compute_listing_digest(directory: Path) -> str:
+    """Hash the relative path of each file and link, and each file's size. Raises OSError."""
+    digest, directory = hashlib.sha256(), directory.resolve()
+    for path in iterate_tree(directory):
+        status, name = path.lstat(), os.fsencode(path.relative_to(directory))
+        if stat.S_ISREG(status.st_mode):
+            digest.update(b"%s\0%d\0" % (name, status.st_size))
+        elif stat.S_ISLNK(status.st_mode):
+            digest.update(b"%s\0link\0" % name)
+    return digest.hexdigest()
+
+
+def list_modification_times(directory: Path) -> dict[Path, int]:
+    """Return the time of each entry below `directory`, in nanoseconds."""
+    return {path: path.lstat().st_mtime_ns for path in iterate_tree(directory) if path != directory}
+
+
+def copy_directory(source: Path, destination: Path) -> None:
+    """Copy a tree. Where the file system has reflinks, as XFS and Btrfs do, no data is copied."""
+    shutil.copytree(source, destination, symlinks=True, copy_function=_clone_file)
+
+
+def link_directory(source: Path, destination: Path) -> None:
+    """Copy a tree whose files never change, with hard links where the file systems allow them."""
+    shutil.copytree(source, destination, symlinks=True, copy_function=_link_file)
+
+
+def _link_file(source: str, destination: str) -> None:
+    try:
+        os.link(source, destination)
+    except OSError:
+        _clone_file(source, destination)
+
+
+def _clone_file(source: str, destination: str) -> None:
+    if not Path(source).is_file():  # A socket or a named pipe.
+        return
+    try:
+        with Path(source).open("rb") as reader, Path(destination).open("wb") as writer:
+            fcntl.ioctl(writer, _FICLONE, reader.fileno())
+    except OSError:
+        shutil.copyfile(source, destination)
+    shutil.copystat(source, destination)
+
+
+def make_links_relative(directory: Path) -> None:
+    """Rewrite absolute links into `directory`, so that they also resolve in a copy of it."""
+    for path in iterate_tree(directory):
+        if path.is_symlink() and (target := path.readlink()).is_relative_to(directory):
+            _grant_owner_access(path.parent)
+            path.unlink()
+            path.symlink_to(os.path.relpath(target, path.parent))
+
+
+def sync_tree(directory: Path) -> None:
+    for path in iterate_tree(directory):
+        if not path.is_symlink() and (path.is_file() or path.is_dir()):
+            sync_path(path)
+
+
+def detach_tree(path: Path) -> Path:
+    """Free the name `path` at once, and return the path that `delete_tree` has to delete."""
+    with contextlib.suppress(OSError):  # If the disk has no space to rename, delete in place.
+        return path.rename(path.with_name(DETACHED_PREFIX + uuid.uuid4().hex))
+    return path
+
+
+def delete_tree(path: Path) -> None:
+    """Delete as much of a file, link or directory as possible, read-only directories included."""
+    with contextlib.suppress(OSError):
+        if not _is_directory(path):
+            path.unlink()
+            return
+        _grant_owner_access(path)
+        for child in list(path.iterdir()):
+            delete_tree(child)
+        path.rmdir()
+
+
+def _grant_owner_access(directory: Path) -> None:
+    if (mode := directory.stat().st_mode) & stat.S_IRWXU != stat.S_IRWXU:
+        directory.chmod(mode | stat.S_IRWXU)

@@ -1,0 +1,185 @@
+"""Moves confirmed models into the study store, and trains the winners that the site lacks."""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections.abc import Callable, Mapping
+from dataclasses import dataclass
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from blindtune.concurrency import run_thread_to_completion
+from blindtune.schema.errors import BlindtuneError
+from blindtune.site.training.checkpoints import read_manifest, read_whole_manifest
+from blindtune.site.training.local_queue import LocalQueue
+from blindtune.site.training.study_store import StudyStore
+from blindtune.site.training.trainer_health import TrainerHealth
+from blindtune.site.training.training import StudyId, TrainerId, Training, find_policy_violation
+
+logger = logging.getLogger(__name__)
+
+MIN_RETRY_SECONDS = 5.0
+MAX_RETRY_SECONDS = 3600.0
+
+
+@dataclass
+class _Backoff:
+    interval_seconds: float = 0.0
+    due_time: float = 0.0
+
+    def record_failure(self) -> None:
+        seconds = max(2 * self.interval_seconds, MIN_RETRY_SECONDS)
+        self.interval_seconds = min(seconds, MAX_RETRY_SECONDS)
+        self.due_time = time.monotonic() + self.interval_seconds
+
+
+class ModelKeeper:
+    """Retries every failure with a growing interval, and raises an alarm if it could persist.
+
+    Attributes:
+        unkept_confirmations: By trial id, the confirmations whose only copy is still the trial's
+            checkpoint, which must therefore outlast the trial.
+    """
+
+    def __init__(
+        self,
+        studies: StudyStore,
+        queue: LocalQueue,
+        health: Mapping[TrainerId, TrainerHealth],
+        raise_alarm: Callable[[str], None],
+    ) -> None:
+        self._studies = studies
+        self._queue = queue
+        self._health = health
+        self._raise_alarm = raise_alarm
+        self._copy_lock = asyncio.Lock()
+        self._has_unkept_confirmation = asyncio.Event()
+        self._has_new_winner = asyncio.Event()
+        self._missing_winners: dict[StudyId, tuple[Training, _Backoff]] = {}
+        self.unkept_confirmations: dict[int, Training] = {}
+        for record in studies.list_records():
+            studies.delete_discarded_models(record.study_id)
+            if winner := record.find_missing_winner():
+                self._missing_winners[record.study_id] = winner, _Backoff()
+        for trial_id in list(queue.checkpoints.trial_ids):
+            manifest = read_manifest(queue.checkpoints.register_trial(trial_id))
+            if manifest and manifest.training.is_confirmation:
+                self.unkept_confirmations[trial_id] = manifest.training
+
+    async def keep_confirmation(self, training: Training) -> None:
+        """Store the model of a finished confirmation, or leave that to `retry_confirmations`."""
+        self.unkept_confirmations[training.trial_id] = training
+        if not await self._store_confirmation(training.trial_id):
+            self._has_unkept_confirmation.set()
+
+    async def retry_confirmations(self, on_kept: Callable[[], None]) -> None:
+        backoff = _Backoff()
+        while True:
+            self._has_unkept_confirmation.clear()
+            trial_ids = list(self.unkept_confirmations)
+            results = [await self._store_confirmation(trial_id) for trial_id in trial_ids]
+            on_kept()
+            if all(results):
+                backoff = _Backoff()
+                await self._has_unkept_confirmation.wait()
+            backoff.record_failure()
+            await asyncio.sleep(backoff.interval_seconds)
+
+    def end_study(self, study_id: StudyId, winner: Training | None) -> None:
+        """Durably keep only the winner's model, and train it if the site lacks it."""
+        try:
+            missing_winner = self._studies.end_study(study_id, winner)
+        except OSError as error:  # The agent exits, and receives the end again at its next start.
+            message = f"cannot record the end of study {study_id.name!r}: {error}"
+            raise BlindtuneError(message) from error
+        loop = asyncio.get_running_loop()
+        loop.run_in_executor(None, self._studies.delete_discarded_models, study_id)
+        self._missing_winners.pop(study_id, None)
+        if missing_winner:
+            self._missing_winners[study_id] = missing_winner, _Backoff()
+            self._has_new_winner.set()
+
+    async def train_missing_winners(self) -> None:
+        while True:
+            self._has_new_winner.clear()
+            if not self._missing_winners:
+                await self._has_new_winner.wait()
+                continue
+            entry = min(self._missing_winners.values(), key=lambda item: item[1].due_time)
+            winner, backoff = entry
+            if (seconds := backoff.due_time - time.monotonic()) > 0:
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(seconds):
+                        await self._has_new_winner.wait()
+            elif not await self._obtain_winner(winner, is_retry=backoff.interval_seconds > 0):
+                backoff.record_failure()
+            elif self._missing_winners.get(winner.study_id) is entry:
+                del self._missing_winners[winner.study_id]
+
+    async def _store_confirmation(self, trial_id: int) -> bool:
+        async with self._copy_lock:
+            if training := self.unkept_confirmations.get(trial_id):
+                try:
+                    await self._store_model(self._queue.checkpoints.register_trial(trial_id))
+                except (OSError, BlindtuneError) as error:
+                    self._raise_alarm(
+                        f"cannot keep the model of study {training.study_name!r}, trial "
+                        f"{training.trial_number}, in studies/; it stays in checkpoints/ until a "
+                        "retry succeeds, and the agent's log has the cause"
+                    )
+                    logger.error("cannot keep a model of study %r: %s", training.study_name, error)
+                    return False
+                if self.unkept_confirmations[trial_id] is training:
+                    del self.unkept_confirmations[trial_id]
+            return True
+
+    async def _store_model(self, trial_directory: Path) -> None:
+        if manifest := read_whole_manifest(trial_directory):
+            await run_thread_to_completion(self._studies.keep_model, manifest, trial_directory)
+
+    async def _obtain_winner(self, winner: Training, is_retry: bool) -> bool:
+        """Return whether the site has the winner's model afterwards."""
+        if any(item.trial_key == winner.trial_key for item in self.unkept_confirmations.values()):
+            return False
+        try:
+            if not self._is_missing(winner):
+                return True
+            if not (problem := self._find_refusal(winner)):
+                await self._train_winner(winner, is_retry)
+                return not self._is_missing(winner)
+        except (OSError, BlindtuneError) as error:
+            problem = f"its training failed, and will be retried: {error}"
+            logger.warning("cannot train the winner of study %r: %s", winner.study_name, error)
+            if is_retry:
+                self._raise_alarm(
+                    f"cannot train the winner of study {winner.study_name!r}; "
+                    "`blindtune site studies` has the cause"
+                )
+        with contextlib.suppress(OSError, BlindtuneError):  # The cause can be the store itself.
+            await run_thread_to_completion(self._studies.set_winner_problem, winner, problem)
+        return False
+
+    def _is_missing(self, winner: Training) -> bool:
+        record = self._studies.find_record(winner.study_id)
+        return bool(record and record.find_missing_winner())
+
+    def _find_refusal(self, winner: Training) -> str | None:
+        if violation := find_policy_violation(self._queue.policy, winner):
+            return f"the policy does not allow its training: {violation}"
+        health = self._health[winner.trainer_id]
+        if health.is_blocked(winner.params, winner.epochs):
+            return f"trainer {winner.trainer_id} does not serve its settings; see `site status`"
+        return None
+
+    async def _train_winner(self, winner: Training, is_retry: bool) -> None:
+        if not is_retry:
+            await run_thread_to_completion(self._studies.set_winner_problem, winner, None)
+        # The scores are not used, so only the policy's current metrics have to fit the trainer.
+        metrics = self._queue.policy.get_trainer(*winner.trainer_id).metrics
+        training = replace(winner, metrics=metrics, is_confirmation=False)
+        with self._queue.checkpoints.open_scratch_directory() as directory:
+            seconds = (await self._queue.run_training(training, directory)).seconds
+            await self._store_model(directory)
+        await run_thread_to_completion(self._studies.add_training_time, winner.study_id, seconds)

@@ -1,0 +1,122 @@
+"""The content of `study.json`: one study's training time, winner and kept models at this site."""
+
+from pathlib import Path
+
+import msgspec
+
+from blindtune.schema.errors import InputError
+from blindtune.site.training.training import StudyId, Training
+
+FORMAT_VERSION = 4
+
+
+class KeptModel(msgspec.Struct, frozen=True, eq=False):
+    """The result of one training.
+
+    Attributes:
+        directory_name: None if the training diverged and left no model.
+        listing_digest: Format 3 has none.
+        migrated_number: Only from format 3, whose trial ids are unreliable: the number of the
+            trial that the model stands for.
+    """
+
+    training: Training
+    directory_name: str | None = None
+    listing_digest: str | None = None
+    migrated_number: int | None = None
+
+    def is_of(self, training: Training) -> bool:
+        """Return whether this is a model of the same trial, seed and epochs as `training`."""
+        own = self.training
+        if self.migrated_number is not None:
+            own = msgspec.structs.replace(
+                own, trial_number=self.migrated_number, trial_id=training.trial_id
+            )
+        return (own.trial_key, own.epochs) == (training.trial_key, training.epochs)
+
+
+class StudyRecord(msgspec.Struct):
+    """One study at this site.
+
+    Attributes:
+        models: The winner at the study's latest end, and every confirmation since.
+        discarded_names: The directories of former `models`. No others are ever deleted.
+        winner_problem: Why the site has not trained a missing winner.
+    """
+
+    name: str
+    creation_id: bytes = b""
+    created_time: float = 0.0
+    training_count: int = 0
+    training_seconds: float = 0.0
+    models: list[KeptModel] = []
+    discarded_names: list[str] = []
+    winner: Training | None = None
+    winner_problem: str | None = None
+    format_version: int = FORMAT_VERSION
+
+    @property
+    def study_id(self) -> StudyId:
+        return StudyId(self.name, self.creation_id)
+
+    def find_winning_model(self) -> KeptModel | None:
+        return next((item for item in self.models if self.winner and item.is_of(self.winner)), None)
+
+    def find_missing_winner(self) -> Training | None:
+        return None if self.find_winning_model() else self.winner
+
+    def find_problem(self) -> str | None:
+        """Return why the winner has no model, unless the site only waits for an idle slot."""
+        if (model := self.find_winning_model()) is None:
+            return self.winner_problem
+        return None if model.directory_name else "its training diverged at this site"
+
+    def list_directory_names(self) -> list[str | None]:
+        return [*self.discarded_names, *(model.directory_name for model in self.models)]
+
+    def discard_models(self, models: list[KeptModel]) -> None:
+        self.models = [model for model in self.models if model not in models]
+        self.discarded_names += [model.directory_name for model in models if model.directory_name]
+
+
+class _RecordHeader(msgspec.Struct):
+    format_version: int = 3
+
+
+class _Format3Record(msgspec.Struct):
+    """0.2.0 and 0.3.0 kept one model per configuration."""
+
+    name: str
+    training_count: int
+    training_seconds: float
+    models: list[Training]
+    winner: Training | None
+
+
+def read_record(path: Path) -> StudyRecord | None:
+    try:
+        encoded = path.read_bytes()
+        version = msgspec.json.decode(encoded, type=_RecordHeader).format_version
+        if version < FORMAT_VERSION:
+            return _migrate_record(msgspec.json.decode(encoded, type=_Format3Record))
+        if version == FORMAT_VERSION:
+            return msgspec.json.decode(encoded, type=StudyRecord)
+    except FileNotFoundError:
+        return None
+    except (msgspec.DecodeError, UnicodeDecodeError) as error:
+        raise InputError(f"{path} is damaged: {error}") from error
+    raise InputError(f"{path} has format_version = {version}, above {FORMAT_VERSION}; upgrade")
+
+
+def _migrate_record(record: _Format3Record) -> StudyRecord:
+    models, winner = [], record.winner
+    for model in record.models:
+        trial = winner if winner and winner.configuration_key == model.configuration_key else model
+        models.append(KeptModel(model, model.configuration_key, migrated_number=trial.trial_number))
+    return StudyRecord(
+        record.name,
+        training_count=record.training_count,
+        training_seconds=record.training_seconds,
+        models=models,
+        winner=winner,
+    )

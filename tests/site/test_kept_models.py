@@ -1,0 +1,282 @@
+"""A site exports the model whose confirmation was released, and loses it to no fault or edit."""
+
+import json
+import os
+import shutil
+import tempfile
+from pathlib import Path
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from blindtune.protocol.messages import StudyEnd
+from blindtune.schema.errors import InputError
+from blindtune.site.runtime.service import create_agent_with_backend
+from blindtune.site.training import model_keeper
+from blindtune.site.training.study_store import StudyStore
+from tests.site.builders import BEHAVIOR_SPACE, create_policy, create_terms
+from tests.support.waiting import wait_until
+
+# Each training writes a model of its own, as a training on a GPU does.
+SOURCE = """
+    import json, time, uuid
+    from pathlib import Path
+    def train(params, epochs, checkpoint_directory, study_name, trial_number, seed, **_):
+        model = json.dumps([trial_number, seed, epochs, uuid.uuid4().hex])
+        if study_name:
+            print(model, file=open("calls", "a"), flush=True)
+            while Path(f"hold-{trial_number}").exists():
+                time.sleep(0.01)
+            assert not Path("outage").exists()
+            if params["behavior"] == "overflow":
+                raise OverflowError
+        (checkpoint_directory / "model").write_text(model)
+        return 0.5
+"""
+
+
+@pytest.fixture(autouse=True)
+def shorten_retries(monkeypatch, tmp_path):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr(model_keeper, "MIN_RETRY_SECONDS", 0.02)
+    monkeypatch.setattr(model_keeper, "MAX_RETRY_SECONDS", 0.1)
+
+
+def list_calls():
+    return Path("calls").read_text().splitlines() if Path("calls").exists() else []
+
+
+async def confirm_trial(driver, number, behavior="succeed"):
+    """Train a confirmation and end its trial. Return its model."""
+    await driver.train_trial(behavior, number, 2, is_confirmation=True, trial_numbers=number)
+    driver.backend.end_trials(np.array([number]))
+    return list_calls()[-1]
+
+
+def end_study(driver, number, behavior="succeed"):
+    driver.end_study(behavior, trial_id=number, trial_number=number)
+
+
+def export_model(study_name="study", **creation_ids):
+    output_directory = Path(tempfile.mkdtemp(dir="."))
+    StudyStore(Path("data"), creation_ids).export_model(study_name, output_directory)
+    model = (output_directory / "checkpoint/model").read_text()
+    description = json.loads((output_directory / "model.json").read_text())
+    assert [description[key] for key in ("trial_number", "seed", "epochs")] == json.loads(model)[:3]
+    return model
+
+
+def get_summary():
+    return StudyStore(Path("data")).summarize_studies()[-1]
+
+
+async def wait_for_model():
+    await wait_until(lambda: get_summary().model_path)
+    return export_model()
+
+
+@pytest.mark.parametrize("winner_number", [0, 1, 19])
+async def test_the_named_trial_is_exported_among_confirmations_of_one_configuration(
+    open_backend, winner_number
+):
+    driver = await open_backend(SOURCE)
+    models = [await confirm_trial(driver, number) for number in range(20)]
+    end_study(driver, winner_number)
+    assert export_model() == models[winner_number]
+    await wait_until(lambda: len(list(Path("data/studies").glob("*/*/"))) == 1)
+
+
+async def test_a_missed_winner_is_trained_with_the_seed_of_its_confirmation(open_backend):
+    driver = await open_backend(SOURCE)
+    missed_model = await confirm_trial(driver, 3)
+    await driver.backend.close()
+    shutil.rmtree("data/studies")
+    driver = await open_backend(SOURCE)
+    await confirm_trial(driver, 2)
+    end_study(driver, 3)
+    assert json.loads(await wait_for_model())[:3] == json.loads(missed_model)[:3]
+
+
+async def test_a_late_former_winner_deletes_no_confirmation_of_an_extension(open_backend):
+    driver = await open_backend(SOURCE, training_slots=2)
+    Path("hold-2").touch()
+    end_study(driver, 2)
+    await wait_until(list_calls)
+    model = await confirm_trial(driver, 5, "hang")
+    Path("hold-2").unlink()
+    await wait_for_model()
+    end_study(driver, 5, "hang")
+    assert export_model() == model
+
+
+async def test_an_end_without_a_winner_deletes_and_exports_nothing(open_backend):
+    driver = await open_backend(SOURCE)
+    model = await confirm_trial(driver, 1)
+    end_study(driver, 1)
+    driver.backend.end_study(StudyStore(Path("data")).list_records()[0].study_id, None)
+    with pytest.raises(InputError, match="it has no winner"):
+        export_model()
+    end_study(driver, 1)
+    assert export_model() == model
+
+
+async def test_a_study_that_takes_a_lost_name_has_its_own_models(open_backend):
+    driver = await open_backend(SOURCE)
+    lost_model = await confirm_trial(driver, 1)
+    end_study(driver, 1)
+    with pytest.raises(InputError, match="has not trained for"):
+        export_model(study=b"new")
+    driver.terms = replace(driver.terms, creation_id=b"new")
+    model = await confirm_trial(driver, 1)
+    end_study(driver, 1)
+    assert export_model(study=b"new") == export_model() == model != lost_model
+    assert export_model(study=b"") == lost_model
+
+
+async def test_a_diverged_confirmation_has_no_model(open_backend):
+    driver = await open_backend(SOURCE)
+    await confirm_trial(driver, 1, "overflow")
+    end_study(driver, 1, "overflow")
+    with pytest.raises(InputError, match="diverged at this site"):
+        export_model()
+
+
+async def test_a_damaged_model_is_not_exported(open_backend):
+    driver = await open_backend(SOURCE)
+    await confirm_trial(driver, 1)
+    end_study(driver, 1)
+    Path(get_summary().model_path, "model").write_text("")
+    with pytest.raises(InputError, match="is damaged"):
+        StudyStore(Path("data")).export_model("study", Path("output"))
+    assert list(Path("output").iterdir()) == []
+
+
+async def test_a_model_is_kept_across_file_systems(open_backend, monkeypatch):
+    def restrict_operation(operation):
+        def run_operation(source, destination, **keywords):
+            if ("studies" in Path(source).parts) != ("studies" in Path(destination).parts):
+                raise OSError(18, "Invalid cross-device link")
+            return operation(source, destination, **keywords)
+
+        return run_operation
+
+    for name in ("rename", "link"):
+        monkeypatch.setattr(os, name, restrict_operation(getattr(os, name)))
+    driver = await open_backend(SOURCE)
+    model = await confirm_trial(driver, 1)
+    end_study(driver, 1)
+    assert (export_model(), driver.alarms) == (model, [])
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_a_model_that_cannot_be_kept_raises_an_alarm_and_outlasts_its_trial(
+    open_backend, is_restarted
+):
+    driver = await open_backend(SOURCE)
+    Path("data/studies").touch()
+    model = await confirm_trial(driver, 1)
+    assert "cannot keep the model" in driver.alarms[0]
+    if is_restarted:
+        await driver.backend.close()
+        driver = await open_backend(SOURCE)
+        driver.backend.end_trials(np.array([1]))
+    Path("data/studies").unlink()
+    end_study(driver, 1)
+    assert [await wait_for_model()] == list_calls() == [model]
+    await wait_until(lambda: not list(Path("data/checkpoints").iterdir()))
+
+
+async def test_a_failed_training_of_the_winner_is_shown_and_retried(open_backend):
+    driver = await open_backend(SOURCE)
+    Path("outage").touch()
+    end_study(driver, 1)
+    await wait_until(lambda: driver.alarms)
+    assert "cannot train the winner" in driver.alarms[0]
+    with pytest.raises(InputError, match="will be retried: the trainer exited with code 1"):
+        export_model()
+    Path("outage").unlink()
+    assert await wait_for_model() == list_calls()[-1]
+
+
+NARROWER_POLICIES = {
+    "allowed_studies": lambda policy: replace(policy, allowed_studies=("other",)),
+    "not in the policy": lambda policy: replace(policy, trainers={}),
+    "max_epochs": lambda policy: edit_trainer(policy, max_epochs=3),
+    "behavior": lambda policy: edit_trainer(
+        policy, settings={"behavior": {"type": "categorical", "choices": ["hang"]}}
+    ),
+}
+
+
+def edit_trainer(policy, **changes):
+    return replace(policy, trainers={"model": replace(policy.trainers["model"], **changes)})
+
+
+@pytest.fixture
+def deliver_end(site_kit, tmp_path, exit_stack):
+    """Deliver the study's end, with trial 1 as its winner, to an agent with an edited policy."""
+
+    async def deliver(edit_policy):
+        policy = edit_policy(create_policy(tmp_path, function="trainer:train"))
+        agent, backend = create_agent_with_backend(site_kit, policy, tmp_path, tmp_path / "data")
+        await backend.open(None)
+        exit_stack.push_async_callback(backend.close)
+        end = StudyEnd(0, winner_number=1, winner_codes=np.zeros(1), winner_trial_id=1)
+        agent._on_study_end(create_terms(search_space=BEHAVIOR_SPACE), end)
+        return backend
+
+    return deliver
+
+
+@pytest.mark.parametrize("edit_policy", NARROWER_POLICIES.values(), ids=NARROWER_POLICIES)
+async def test_a_narrower_policy_keeps_the_confirmed_model(open_backend, deliver_end, edit_policy):
+    driver = await open_backend(SOURCE)
+    model = await confirm_trial(driver, 1)
+    await driver.backend.close()
+    await deliver_end(edit_policy)
+    assert export_model() == model
+
+
+@pytest.mark.parametrize(("expected", "edit_policy"), NARROWER_POLICIES.items())
+async def test_a_new_winner_outside_the_policy_replaces_the_former_and_waits_for_a_wider_policy(
+    open_backend, deliver_end, expected, edit_policy
+):
+    driver = await open_backend(SOURCE)
+    former_model = await confirm_trial(driver, 0, "hang")
+    end_study(driver, 0, "hang")
+    await driver.backend.close()
+    backend = await deliver_end(edit_policy)
+    await wait_until(lambda: get_summary().problem)
+    with pytest.raises(InputError, match=f"the policy does not allow its training: .*{expected}"):
+        export_model()
+    await backend.close()
+    assert list_calls() == [former_model]
+    await open_backend(SOURCE)
+    assert json.loads(await wait_for_model())[0] == 1
+
+
+async def test_a_site_that_missed_the_whole_study_trains_the_winner(open_backend, deliver_end):
+    await (await open_backend(SOURCE)).backend.close()
+    await deliver_end(lambda policy: policy)
+    assert [await wait_for_model()] == list_calls()
+
+
+async def test_models_and_blocked_settings_of_format_3_survive_the_upgrade(open_backend):
+    shutil.copytree(Path(__file__).parents[1] / "stored_formats/version_3/site", "data")
+    expected = json.loads(Path("data/models.json").read_text())
+    assert [export_model(name) for name in ("ended", "late")] == [
+        expected["ended"],
+        expected["late"],
+    ]
+
+    driver = await open_backend(SOURCE)
+
+    assert driver.health.list_problems() == ["not served with behavior = 'raise'"]
+    for name in ("ended", "late", "running"):  # A lost ledger repeats every end.
+        driver.terms = replace(driver.terms, name=name)
+        end_study(driver, 1)
+        assert export_model(name) == expected[name]
+    store = StudyStore(Path("data"))
+    await wait_until(lambda: all(summary.model_path for summary in store.summarize_studies()))
+    assert [export_model("pending")] == list_calls()
