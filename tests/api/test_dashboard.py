@@ -3,9 +3,11 @@ import json
 import re
 import shutil
 
+import numpy as np
 import pytest
 from playwright.sync_api import Error, expect, sync_playwright
 
+from blindtune.deployment.names import join_names
 from blindtune.protocol import records
 from blindtune.schema.study import EndReason, Recommendation
 from tests.api.campaign import PARAMS, build_spec
@@ -153,7 +155,7 @@ def test_narrow_range_keeps_its_digits_and_copies_exactly(cluster, campaign, cli
     page.locator("td a", has_text="narrow").click()
 
     settings = page.get_by_role("region", name="Recommended settings")
-    expect(settings.locator("dd")).to_have_text(f"{params['beta']:.5g}")
+    expect(settings.locator("dd")).to_have_text(repr(params["beta"]))
     settings.get_by_role("button", name="Copy as JSON").click()
     assert json.loads(page.evaluate("navigator.clipboard.readText()")) == params
 
@@ -348,3 +350,139 @@ def test_sorting_keeps_the_scroll_offsets(cluster, campaign, page):
 
     expect(page.locator("[aria-sort]")).to_have_text("Exposure spent")
     assert table.evaluate("table => [table.scrollLeft, scrollY]") == offsets and all(offsets)
+
+
+@pytest.mark.parametrize("value", [0.9999, 1.2345e-05])
+def test_a_float_setting_is_shown_as_the_cli_prints_it(cluster, campaign, page, monkeypatch, value):
+    target = "blindtune.schema.space.SearchSpace.sample_codes"
+    monkeypatch.setattr(target, lambda self, rng, count: np.full((count, 1), value))
+    space = {"beta": {"type": "float", "low": 0.0, "high": 0.99999}}
+    campaign.add_study(build_spec("exact", search_space=space), 1, 9)
+    open_study(page, cluster, "exact")
+
+    expect(page.get_by_role("region", name="Recommended").locator("dd")).to_have_text(str(value))
+    expect(page.locator(".selectable td:last-child").first).to_have_text(str(value))
+
+
+def test_signing_out_ends_the_session_at_every_replica(cluster, campaign, page):
+    for url in cluster.urls:
+        page.goto(f"{url}/#token={cluster.kits['viewer'].token}")
+        expect(page.locator("#study-links a")).to_have_count(2)
+
+    with page.expect_popup() as popup:
+        page.get_by_role("button", name="Sign out").click()
+    if not popup.value.is_closed():
+        popup.value.wait_for_event("close")
+
+    for url in reversed(cluster.urls[:-1]):
+        page.go_back()
+        expect(page.get_by_label("Access token")).to_be_visible()
+        assert page.url.startswith(url) and page.evaluate("localStorage.length") == 0
+
+
+def test_signing_out_names_a_replica_that_it_cannot_reach(cluster, campaign, page):
+    sign_in(page, cluster)
+    expect(page.locator("#study-links a")).to_have_count(2)
+    cluster.stop_replica("replica-0")
+    page.get_by_role("link", name="Open replica-1").click()
+    expect(page.get_by_role("status")).to_contain_text("replica-0 does not answer")
+
+    page.get_by_role("button", name="Sign out").click()
+
+    expect(page.get_by_role("alert")).to_contain_text("replica-0")
+    assert not any(origin["localStorage"] for origin in page.context.storage_state()["origins"])
+
+
+@pytest.mark.parametrize("baseline", [{"model.features": 1}, {"model": {"features": 1}}])
+def test_confirmations_have_one_winner_and_one_baseline(
+    cluster, campaign, page, monkeypatch, baseline
+):
+    target = "blindtune.schema.space.SearchSpace.sample_codes"
+    monkeypatch.setattr(target, lambda self, rng, count: np.ones((count, 1)))
+    space = {"model.features": {"type": "categorical", "choices": [1, 1.0]}}
+    campaign.add_study(build_spec("roles", search_space=space, baseline=baseline), 1, 9, 1)
+    campaign.confirm_study("roles", [0.9], [0.8], missing_site=9)
+    open_study(page, cluster, "roles")
+
+    badges = page.get_by_role("region", name="Confirmation").locator(".badge")
+    expect(badges).to_have_text(["winner", "baseline"])
+
+
+def test_every_confirmation_is_listed_and_a_winning_baseline_is_pinned(cluster, campaign, page):
+    campaign.add_study(build_spec("repeated", baseline=PARAMS), 1, 9, open_count=1)
+    for _ in range(7):
+        campaign.confirm_study("repeated", [0.7], [0.8], missing_site=9)
+    result = Recommendation(11, 0.8, 0.7, 0.9, 7, is_baseline=True)
+    cluster.append_event(records.RecommendationChanged(2, result))
+    open_study(page, cluster, "repeated")
+
+    expect(page.locator(".selectable td").first).to_have_text("11 recommended")
+    expect(page.get_by_role("region", name="Confirmation").locator("tbody tr")).to_have_count(14)
+
+
+@pytest.mark.parametrize("axis_index", [0, 1], ids=["setting", "score"])
+def test_a_filter_finds_the_best_of_all_trials(cluster, campaign, client, page, axis_index):
+    space = {"depth": {"type": "int", "low": 0, "high": 2}}
+    campaign.add_study(build_spec("large", search_space=space, rung_epochs=(1,)), 1, 900)
+    open_study(page, cluster, "large")
+    area = page.locator(".brush-area").nth(axis_index)
+    expect(area).to_be_visible()
+    page.evaluate("scrollTo(0, document.body.scrollHeight)")
+    axis = page.evaluate(
+        "index => document.querySelectorAll('.brush-area')[index].getBoundingClientRect().toJSON()",
+        axis_index,
+    )
+
+    # The lowest third of both axes has exactly the trials with a depth of 0.
+    page.mouse.move(axis["x"] + 12, axis["y"] + 150)
+    page.mouse.down()
+    page.mouse.move(axis["x"] + 12, axis["y"] + 230)
+    page.mouse.up()
+
+    rows = [row for row in client.export_study("large").evaluations if row.params["depth"] == 0]
+    expected = [str(row.trial) for row in sorted(rows, key=lambda row: -row.mean)[:9]]
+    expect(page.locator(".selectable tr:not(:first-child) button")).to_have_text(expected)
+
+
+def test_old_figures_are_stale_while_the_replica_hangs(cluster, campaign, page):
+    sign_in(page, cluster)
+    expect(page.locator("#connection")).to_have_text("Live")
+
+    page.evaluate("() => { window.fetch = () => new Promise(() => {}); }")
+    page.clock.set_system_time(page.evaluate("Date.now()") / 1000 + 600)
+    page.evaluate("document.dispatchEvent(new Event('visibilitychange'))")
+
+    expect(page.locator("#connection")).to_have_text("Stale")
+    expect(page.get_by_role("status")).to_contain_text(re.compile(r"last confirmed 1\dm"))
+
+
+def test_a_selected_trial_can_be_copied(cluster, campaign, client, page):
+    page.context.grant_permissions(["clipboard-read", "clipboard-write"])
+    open_study(page, cluster, "chest")
+    page.locator(".selectable tbody tr").nth(3).click()
+    trial = int(page.locator("[aria-pressed=true]").inner_text())
+    page.get_by_role("button", name="Copy its settings").click()
+    copied = json.loads(page.evaluate("navigator.clipboard.readText()"))
+    assert copied == campaign.params["chest"][trial]
+
+
+def test_large_scores_fit_their_axes(cluster, campaign, page):
+    campaign.add_study(build_spec("costs", score_range=(-9e6, -1e6)), 1, 30)
+    open_study(page, cluster, "costs")
+    for name in ("Best score over time", "Learning curves"):
+        labels = page.get_by_role("img", name=name).locator("text[text-anchor=end]")
+        expect(labels.first).to_contain_text("00000")
+        assert min(labels.evaluate_all("labels => labels.map(label => label.getBBox().x)")) >= 0
+
+
+def test_sites_are_described_as_in_the_cli(cluster, campaign, page, monkeypatch):
+    monkeypatch.setattr("blindtune.coordinator.api.site_views.map_group_ids", lambda dataset: {})
+    campaign.join_sites(range(len(SITE_NAMES)), trainers={})
+    campaign.join_sites([0], trainers={"classifier": ()})
+    sign_in(page, cluster)
+    page.get_by_role("link", name="Consortium").click()
+
+    expect(page.get_by_role("region", name="Sites")).to_contain_text("default (no group)")
+    cell = page.get_by_role("region", name="Trainers").locator("td").nth(3)
+    expect(cell).to_have_text(join_names(SITE_NAMES[1:]))
+    assert cell.locator("*").evaluate_all("all => all.every(e => e.scrollWidth <= e.clientWidth)")

@@ -307,7 +307,8 @@ class StudyAnalysis(msgspec.Struct, frozen=True, kw_only=True):
     `trials` holds the best trials and a sample of the others, best first. `recommendations` and
     `final_releases`, the (time, mean) pairs of the last rung, are samples too. `final_noise_sd` is
     the median standard deviation of those means' privacy noise. `explained_variance` is null while
-    there are too few releases to estimate the settings' effects.
+    there are too few releases to estimate the settings' effects. `baseline_params` has the baseline
+    in the form of a trial's `params`.
     """
 
     study: Study
@@ -319,3 +320,4 @@ class StudyAnalysis(msgspec.Struct, frozen=True, kw_only=True):
     recommendations: list[RecommendedTrial]
     final_releases: list[tuple[float, float]]
     confirmations: list[Evaluation]
+    baseline_params: dict[str, Any] | None = None

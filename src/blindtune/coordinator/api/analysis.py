@@ -1,25 +1,54 @@
 """The data of a study's charts, reduced to a bounded size."""
 
-from typing import Any
+import math
+from collections.abc import Sequence
+from typing import Annotated, Any
 
+import msgspec
 import numpy as np
 
 from blindtune.coordinator.api.importance import compute_importances
 from blindtune.schema.api import RecommendedTrial, SettingAnalysis, Study, StudyAnalysis, TrialCurve
-from blindtune.schema.arrays import IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.errors import InputError
 from blindtune.schema.evaluations import EvaluationColumns, replace_nan
-from blindtune.schema.space import SearchSpace
+from blindtune.schema.space import MAX_SETTING_COUNT, SearchSpace
 
 BEST_TRIAL_COUNT = 60
 SAMPLED_TRIAL_COUNT = 320
 SAMPLED_RELEASE_COUNT = 600
 IMPORTANCE_TRIAL_COUNT = 10_000
 MAX_TICK_COUNT = 6
-MAX_CONFIRMATION_COUNT = 12
+BEST_MATCH_COUNT = 10
+
+
+class TrialFilter(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """A range of a setting's unit coordinate or, without `setting_index`, of the last mean."""
+
+    setting_index: Annotated[int, msgspec.Meta(ge=0)] | None = None
+    low: float = -math.inf
+    high: float = math.inf
+    includes_inactive: bool = False
+
+
+def parse_filters(text: str) -> list[TrialFilter]:
+    """Parse a JSON list with at most one filter per axis."""
+    try:
+        return _filter_decoder.decode(text.encode(errors="replace"))
+    except msgspec.DecodeError as error:
+        raise InputError(f"filters = {text[:200]!r}: {error}") from error
+
+
+_filter_decoder: msgspec.json.Decoder[list[TrialFilter]] = msgspec.json.Decoder(
+    Annotated[list[TrialFilter], msgspec.Meta(max_length=MAX_SETTING_COUNT + 1)]
+)
 
 
 def build_analysis(
-    study: Study, columns: EvaluationColumns, recommendations: list[RecommendedTrial]
+    study: Study,
+    columns: EvaluationColumns,
+    recommendations: list[RecommendedTrial],
+    filters: Sequence[TrialFilter] = (),
 ) -> StudyAnalysis:
     """Return the analysis of `study`. `recommendations` is already sampled."""
     space = SearchSpace(study.spec.search_space)
@@ -35,7 +64,10 @@ def build_analysis(
         columns.means[fitted_rows],
     )
     final_times, final_means = columns.closed_times[final_rows], columns.means[final_rows]
-    confirmation_rows = np.flatnonzero(columns.is_confirmation)[-MAX_CONFIRMATION_COUNT:]
+    confirmation_rows = np.flatnonzero(columns.is_confirmation)
+    baseline_params = study.spec.baseline
+    if baseline_params is not None:
+        (baseline_params,) = space.decode_params(space.encode_params([baseline_params]))
     return StudyAnalysis(
         study=study,
         released_trial_count=len(first_rows),
@@ -47,7 +79,8 @@ def build_analysis(
                 zip(space.names, importances.tolist(), strict=True)
             )
         ],
-        trials=_build_curves(study, space, columns),
+        trials=_build_curves(study, space, columns, filters),
+        baseline_params=baseline_params,
         recommendations=recommendations,
         confirmations=columns.select_rows(confirmation_rows).build_records(study.spec),
         final_releases=list(zip(final_times.tolist(), final_means.tolist(), strict=True)),
@@ -63,7 +96,22 @@ def sample_indices(length: int, max_count: int) -> IntArray:
     return np.union1d(np.arange(0, length, stride), np.arange(length)[-1:])
 
 
-def _build_curves(study: Study, space: SearchSpace, columns: EvaluationColumns) -> list[TrialCurve]:
+def _select_matches(
+    filters: Sequence[TrialFilter], coordinates: FloatArray, last_means: FloatArray
+) -> BoolArray:
+    is_match, setting_count = np.ones(len(last_means), np.bool_), coordinates.shape[1]
+    for item in filters:
+        if (index := item.setting_index) is not None and index >= setting_count:
+            raise InputError(f"setting_index = {index} must be below {setting_count}")
+        values = last_means if index is None else coordinates[:, index]
+        is_inside = (item.low <= values) & (values <= item.high)
+        is_match &= np.where(np.isnan(values), item.includes_inactive, is_inside)
+    return is_match
+
+
+def _build_curves(
+    study: Study, space: SearchSpace, columns: EvaluationColumns, filters: Sequence[TrialFilter]
+) -> list[TrialCurve]:
     means = np.full((len(columns.codes), len(study.rungs)), np.nan)
     means[columns.trials, columns.rungs] = np.where(columns.is_confirmation, np.nan, columns.means)
     release_counts = np.count_nonzero(~np.isnan(means), axis=1)
@@ -75,6 +123,10 @@ def _build_curves(study: Study, space: SearchSpace, columns: EvaluationColumns) 
     is_selected = trials == recommended_trial
     is_selected[order[:BEST_TRIAL_COUNT]] = True
     is_selected[sample_indices(len(trials), SAMPLED_TRIAL_COUNT)] = True
+    if filters:
+        points = space.convert_to_unit(columns.codes[trials]).round(4)
+        is_match = _select_matches(filters, points, last_means)
+        is_selected[order[is_match[order]][:BEST_MATCH_COUNT]] = True
     selected = trials[order[is_selected[order]]]
     codes = columns.codes[selected]
     return [

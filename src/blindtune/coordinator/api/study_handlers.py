@@ -11,7 +11,7 @@ import msgspec
 from msgspec import Meta
 
 from blindtune.coordinator.api import views
-from blindtune.coordinator.api.analysis import build_analysis, sample_indices
+from blindtune.coordinator.api.analysis import build_analysis, parse_filters, sample_indices
 from blindtune.coordinator.api.context import ApiContext
 from blindtune.coordinator.api.results import capture_recommendations
 from blindtune.coordinator.leader.command_order import OrderedCommand, StudyChange
@@ -42,6 +42,12 @@ from blindtune.schema.study import StudySpec, StudyState
 MAX_STATE_HOLD_SECONDS = 0.01
 MAX_TRIALS_PER_PAGE = 500
 SAMPLED_RECOMMENDATION_COUNT = 200
+
+
+class AnalysisQuery(msgspec.Struct, frozen=True):
+    """`filters` is a JSON list of `TrialFilter`. The sample has the best trials that match all."""
+
+    filters: str = "[]"
 
 
 class TrialRange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -130,8 +136,9 @@ async def list_recommendations(context: ApiContext, name: str) -> list[Recommend
     return await asyncio.to_thread(convert)
 
 
-async def get_analysis(context: ApiContext, name: str) -> StudyAnalysis:
+async def get_analysis(context: ApiContext, name: str, query: AnalysisQuery) -> StudyAnalysis:
     """Return the importance of settings and a sample of learning curves."""
+    filters = parse_filters(query.filters)
     async with _read_study(context, name) as (state, study):
         summary = views.build_study(context.replica, state, study)
         history = study.progress.recommendations
@@ -139,7 +146,7 @@ async def get_analysis(context: ApiContext, name: str) -> StudyAnalysis:
         build_recommendations = capture_recommendations(study, state.roster, sample)
         join_evaluations = views.capture_evaluations(state, study)
     return await asyncio.to_thread(
-        lambda: build_analysis(summary, join_evaluations(), build_recommendations())
+        lambda: build_analysis(summary, join_evaluations(), build_recommendations(), filters)
     )
 
 

@@ -4,6 +4,7 @@ import { createSvg } from "./dom.js";
 
 const TIME_STEPS = [1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 900, 1800, 3600, 7200, 21600, 43200, 86400];
 const MARGIN = { left: 46, right: 16, top: 8, bottom: 22 };
+const [LABEL_GAP, MAX_DIGIT_WIDTH] = [8, 7.5];
 
 export function createScale([low, high], [start, end]) {
   return (value) => start + ((value - low) / (high - low || 1)) * (end - start);
@@ -46,26 +47,28 @@ export function computeTimeTicks(seconds, maxCount) {
 
 /** Return the chart, its plot area, which clips its content, and the scales within that area. */
 export function createFrame({ label, width, height, xDomain, xTicks, yDomain }) {
-  const plotWidth = width - MARGIN.left - MARGIN.right;
+  const yTicks = computeTicks(yDomain, 6);
+  const left = Math.max(MARGIN.left, ...yTicks.map(([, text]) => LABEL_GAP + MAX_DIGIT_WIDTH * text.length));
+  const plotWidth = width - left - MARGIN.right;
   const plotHeight = height - MARGIN.top - MARGIN.bottom;
   const scaleX = createScale(xDomain, [0, plotWidth]);
   const scaleY = createScale(yDomain, [plotHeight, 0]);
-  const plot = createSvg("svg", { x: MARGIN.left, y: MARGIN.top, width: plotWidth, height: plotHeight, role: "none" });
+  const plot = createSvg("svg", { x: left, y: MARGIN.top, width: plotWidth, height: plotHeight, role: "none" });
   const chart = createSvg(
     "svg",
     { width, height, role: "img", "aria-label": label },
-    computeTicks(yDomain, 6).map(([value, text]) => {
+    yTicks.map(([value, text]) => {
       const y = Math.round(MARGIN.top + scaleY(value)) + 0.5;
       return [
-        createSvg("line", { class: "grid-line", x1: MARGIN.left, x2: width - MARGIN.right, y1: y, y2: y }),
-        createSvg("text", { x: MARGIN.left - 8, y: y + 4, "text-anchor": "end" }, text),
+        createSvg("line", { class: "grid-line", x1: left, x2: width - MARGIN.right, y1: y, y2: y }),
+        createSvg("text", { x: left - LABEL_GAP, y: y + 4, "text-anchor": "end" }, text),
       ];
     }),
     xTicks.map(([value, text]) =>
-      createSvg("text", { x: MARGIN.left + scaleX(value), y: height - 4, "text-anchor": "middle" }, text),
+      createSvg("text", { x: left + scaleX(value), y: height - 4, "text-anchor": "middle" }, text),
     ),
     plot,
   );
-  const getPointerX = (event) => event.clientX - chart.getBoundingClientRect().left - MARGIN.left;
+  const getPointerX = (event) => event.clientX - chart.getBoundingClientRect().left - left;
   return { chart, plot, scaleX, scaleY, getPointerX };
 }

@@ -1,6 +1,6 @@
 // Says how current the page's figures are.
 
-import { getToken } from "./api.js";
+import { clearToken, getToken } from "./api.js";
 import { createBadge } from "./components.js";
 import { createHtml, getElement } from "./dom.js";
 import { formatDuration } from "./format.js";
@@ -12,18 +12,21 @@ const HOLD_WARNING_SECONDS = 10;
 function createReplicaLink({ name, address: url, status }) {
   const openReplica = (event) => {
     event.preventDefault();
-    location.assign(`${url}/#${new URLSearchParams({ token: getToken(), page: location.hash })}`);
+    const fragment = new URLSearchParams({ token: getToken(), page: location.hash });
+    clearToken(); // A later sign-out cannot reach this origin while its replica is down.
+    location.assign(`${url}/#${fragment}`);
   };
   return [" ", createHtml("a", { href: `${url}/${location.hash}`, onclick: openReplica }, `Open ${name}${status.is_leader ? " (leader)" : ""}`)];
 }
 
 /** Return the badge's text and tone, and then the content of the banner. */
-function describeConnection({ error, isStale }, { status, replicas = [], localName }, ageSeconds, isOnHold) {
+function describeConnection({ error, isStale, isOverdue }, { status, replicas = [], localName }, ageSeconds, isOnHold) {
   const age = ageSeconds === null ? "" : ` The figures were last confirmed ${formatDuration(ageSeconds)} ago.`;
   if (error) {
     const others = replicas.filter((replica) => replica.status && replica.name !== localName);
     return ["Offline", "bad", `This replica does not answer (${error.message}).${age}`, others.map(createReplicaLink)];
   }
+  if (isOverdue) return ["Stale", "warning", `Waiting for this replica to answer.${age}`];
   if (isStale) {
     const source = `This is the log of ${status.replica_name}, which can be behind.`;
     return ["No leader", "warning", `The leader is unreachable. ${source}${age}`];
@@ -43,5 +46,5 @@ export function renderBanner(result, snapshot, ageSeconds, isOnHold) {
   preserveViewState(banner, () => banner.replaceChildren(...content.flat(Infinity)));
   banner.hidden = !content.length;
   getElement("connection").replaceChildren(createBadge(text, tone));
-  getElement("page").classList.toggle("outdated", Boolean(result.error));
+  getElement("page").classList.toggle("outdated", Boolean(result.error || result.isOverdue));
 }

@@ -16,6 +16,7 @@ import { createHtml } from "./dom.js";
 import { formatCount, formatPercent, formatQuantity } from "./format.js";
 
 const BUDGET_WARNING_FRACTION = 0.9;
+const MAX_LISTED_NAME_COUNT = 8;
 
 function describeSite(site) {
   if (!site.is_active) return ["inactive", "muted"];
@@ -73,7 +74,7 @@ function listBudgetColumns(title, key) {
 }
 
 function listColumns(getParticipation) {
-  const formatDatasets = (site) => site.datasets.map(({ name, group }) => `${name} (${group ?? "standby"})`).join(", ");
+  const formatDatasets = (site) => site.datasets.map(({ name, group }) => `${name} (${group ?? "no group"})`).join(", ");
   return [
     { title: "Site", getKey: (site) => site.name, render: (site) => createName(site.name) },
     { title: "State", getKey: (site) => describeSite(site)[0], render: (site) => createBadge(...describeSite(site)) },
@@ -85,11 +86,16 @@ function listColumns(getParticipation) {
   ];
 }
 
+function joinNames(names) {
+  const omittedCount = names.length - MAX_LISTED_NAME_COUNT;
+  return names.slice(0, MAX_LISTED_NAME_COUNT).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
+}
+
 const OFFER_COLUMNS = [
   { title: "Dataset", render: (offer) => offer.dataset },
   { title: "Trainer", render: (offer) => createName(offer.trainer) },
   { title: "Metrics", isOptional: true, render: (offer) => offer.metrics.join(", ") || "–" },
-  { title: "Not offered by", render: (offer) => createName(offer.missing_sites.join(", ") || "–") },
+  { title: "Not offered by", render: (offer) => createHtml("p", { class: "wrapped" }, joinNames(offer.missing_sites) || "–") },
   { title: "Sites", isNumeric: true, render: (offer) => formatCount(offer.sites.length) },
 ];
 

@@ -22,24 +22,17 @@ export function truncateText(text, length) {
 export const formatTime = (seconds) =>
   new Date(1000 * seconds).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
 
-/**
- * Format the setting `holder[key]`. Only a float is rounded, to the digits that its range and step
- * need. A string has quotes if it resembles another type.
- */
-export function formatValue(holder, key, { type, low, high, step }) {
+/** Format the setting `holder[key]` exactly. A string has quotes if it resembles another type. */
+export function formatValue(holder, key) {
   const value = holder[key];
   if (typeof value === "string" && Number.isNaN(Number(value)) && !/^(true|false|null|[[{"].*)$/.test(value)) return value;
-  if (type !== "float" || [low, high].includes(value)) return formatJson(holder, key);
-  const resolution = step ? step / 100 : (high - low) / 50;
-  const digitCount = Math.ceil(Math.log10(Math.abs(value))) - Math.floor(Math.log10(resolution));
-  const rounded = Number(value.toPrecision(Math.min(Math.max(digitCount, 3), 17)));
-  if (Number.isInteger(rounded)) return rounded.toFixed(1);
-  return Math.abs(rounded) < 1e-3 ? rounded.toExponential() : String(rounded);
+  // This is Python's notation, which `study show` prints.
+  if (typeof value === "number" && value && Math.abs(value) < 1e-4) return value.toExponential().replace(/e-(\d)$/, "e-0$1");
+  return formatJson(holder, key);
 }
 
 /** Return [name, text] pairs. */
-export const formatParams = (params, spec) =>
-  Object.keys(params).map((name) => [name, formatValue(params, name, spec.search_space[name])]);
+export const formatParams = (params) => Object.keys(params).map((name) => [name, formatValue(params, name)]);
 
 /** Format `score` with a resolution of 1e-4 of the study's score range. */
 export function formatScore(score, spec) {

@@ -8,9 +8,11 @@ import { createHtml, getElement } from "./dom.js";
 import { formatPercent } from "./format.js";
 import { isUserInteracting, preserveViewState } from "./interaction.js";
 import { createOverviewPage } from "./overview-page.js";
+import { confirmSignOut, SIGN_OUT_HASH, signOutOfReplicas } from "./sign-out.js";
 import { createStudyPage } from "./study-page.js";
 
 const POLL_INTERVAL_MILLISECONDS = 2000;
+const STALE_AGE_MILLISECONDS = 6000;
 
 let page = null;
 // The data of the current page, and that of the sidebar, which outlasts a navigation.
@@ -18,6 +20,9 @@ let snapshot = null;
 let sidebarSnapshot = null;
 let confirmedTime = null;
 let pollTimer = null;
+// When the figures become stale without another answer. It is null while an error is shown.
+let staleTime = null;
+let staleTimer = null;
 let refreshCount = 0;
 
 function createPage(hash) {
@@ -32,7 +37,7 @@ async function fetchSnapshot(paths, isStale) {
     const requests = ["/status", "/studies", "/replicas", ...paths].map((path) => fetchJson(path, isStale));
     // A follower forwards `/status` to the leader, unless a stale answer is allowed.
     const [localStatus, status, studies, replicas, ...data] = await Promise.all([fetchJson("/status", true), ...requests]);
-    return { localName: localStatus.replica_name, status, studies, replicas, data, isStale };
+    return { localName: localStatus.replica_name, status, studies, replicas, paths, data, isStale };
   } catch (error) {
     if (error.status === 404 && paths.length) return { ...(await fetchSnapshot([], isStale)), pageError: error.message };
     if (error.status === 503 && !isStale) return fetchSnapshot(paths, true);
@@ -43,8 +48,9 @@ async function fetchSnapshot(paths, isStale) {
 /** Stop polling, and remove everything that a token has read. */
 function clearSession() {
   clearTimeout(pollTimer);
+  clearTimeout(staleTimer);
   refreshCount += 1;
-  page = snapshot = sidebarSnapshot = confirmedTime = null;
+  page = snapshot = sidebarSnapshot = confirmedTime = staleTime = null;
   for (const id of ["page", "banner", "tooltip", "study-links", "study-count", "site-count"]) getElement(id).replaceChildren();
   getElement("study-filter").value = "";
   getElement("application").hidden = true;
@@ -118,26 +124,36 @@ function showSnapshot(result) {
   if (isNewPage) scrollTo(0, 0);
 }
 
+const getAgeSeconds = () => (confirmedTime === null ? null : (Date.now() - confirmedTime) / 1000);
+
 async function refreshPage() {
   clearTimeout(pollTimer);
   if (!page) return;
   const refreshId = ++refreshCount;
+  clearTimeout(staleTimer);
+  const markStale = () => renderBanner({ isOverdue: true }, sidebarSnapshot, getAgeSeconds(), false);
+  if (staleTime !== null) staleTimer = setTimeout(markStale, Math.max(staleTime - Date.now(), 0));
   const result = await fetchSnapshot(page.paths, false).catch((error) => ({ error }));
   if (refreshId !== refreshCount) return;
+  clearTimeout(staleTimer);
+  staleTime = result.error ? null : Date.now() + STALE_AGE_MILLISECONDS;
   if (result.error?.status === 401) return signOut("The token is no longer valid. It may have been revoked.");
   if (!document.hidden) pollTimer = setTimeout(refreshPage, POLL_INTERVAL_MILLISECONDS);
   getElement("login").hidden = true;
   getElement("application").hidden = false;
   const isOnHold = !result.error && shouldHoldUpdate(result);
   if (!result.error && !isOnHold) showSnapshot(result);
-  const ageSeconds = confirmedTime === null ? null : (Date.now() - confirmedTime) / 1000;
-  renderBanner(result, sidebarSnapshot, ageSeconds, isOnHold);
+  renderBanner(result, sidebarSnapshot, getAgeSeconds(), isOnHold);
 }
 
 // A fragment is never sent to the server, so a link can carry the token there.
 const parseFragment = (link) => new URLSearchParams(link.split("#")[1]);
 
 function openLocation() {
+  if (location.hash === SIGN_OUT_HASH) {
+    history.replaceState(null, "", "#/");
+    confirmSignOut();
+  }
   const fragment = parseFragment(location.hash);
   if (fragment.get("token")) {
     history.replaceState(null, "", `#${fragment.get("page")?.slice(1) || "/"}`);
@@ -152,22 +168,30 @@ function openLocation() {
   refreshPage();
 }
 
+function restartSession() {
+  clearSession();
+  openLocation();
+}
+
 getElement("login").addEventListener("submit", (event) => {
   event.preventDefault();
   const [text] = getElement("token").value.trim().split(/\s|(?=https:)/);
   event.target.reset();
   signIn(parseFragment(text).get("token") ?? text);
 });
-getElement("logout").addEventListener("click", () => {
+getElement("logout").addEventListener("click", async () => {
+  const others = (sidebarSnapshot?.replicas ?? []).filter(({ address }) => new URL(address).origin !== location.origin);
   history.replaceState(null, "", "#/");
   signOut("");
+  const signOutId = refreshCount;
+  const names = await signOutOfReplicas(others);
+  if (names.length && signOutId === refreshCount) showLogin(`If you signed in at ${names.join(" or ")}, sign out there too.`);
 });
 getElement("study-filter").addEventListener("input", () => sidebarSnapshot && renderSidebar());
 document.addEventListener("visibilitychange", () => document.hidden || refreshPage());
 addEventListener("resize", () => snapshot && renderPage());
-addEventListener("storage", () => {
-  clearSession();
-  openLocation();
-});
+addEventListener("storage", restartSession);
+// A page in the back/forward cache gets no storage events.
+addEventListener("pageshow", ({ persisted }) => persisted && restartSession());
 addEventListener("hashchange", openLocation);
 openLocation();

@@ -15,7 +15,7 @@ import { createHtml } from "./dom.js";
 import { formatCount, formatPercent, formatQuantity, formatScore, formatValue } from "./format.js";
 import { preserveViewState } from "./interaction.js";
 import { createScoreChart } from "./score-chart.js";
-import { createConfirmationCard, createSettingsCard, createSummary } from "./study-result.js";
+import { createConfirmationCard, createCopyButton, createSettingsCard, createSummary } from "./study-result.js";
 import { createEmptyPlaceholder, createLearningCurves, createParallelCoordinates, createRungLegend } from "./trial-charts.js";
 import { TrialSelection } from "./trial-selection.js";
 
@@ -78,7 +78,8 @@ function findRecommendedRow({ study: { recommendation }, trials, confirmations }
   return confirmation ? { ...confirmation, means: [confirmation.mean], is_recommended: true } : trials.find((trial) => trial.is_recommended);
 }
 
-function createBestTrials(study, analysis, selection, curveCard) {
+/** `hasAllMatches()` tells whether the replica selected `analysis.trials` with the current filters. */
+function createBestTrials(study, analysis, selection, curveCard, hasAllMatches) {
   if (!analysis.trials.length) return createEmptyPlaceholder(study);
   const { spec } = study;
   const createButton = ({ trial }) =>
@@ -90,7 +91,7 @@ function createBestTrials(study, analysis, selection, curveCard) {
     ...analysis.settings.map(({ name }) => ({
       title: name,
       isNumeric: true,
-      render: ({ params }) => (Object.hasOwn(params, name) ? formatValue(params, name, spec.search_space[name]) : "–"),
+      render: ({ params }) => (Object.hasOwn(params, name) ? formatValue(params, name) : "–"),
     })),
   ];
   function selectRow({ target }) {
@@ -104,18 +105,21 @@ function createBestTrials(study, analysis, selection, curveCard) {
     const matches = analysis.trials.filter((trial) => !selection.isExcluded(trial));
     const rows = [findRecommendedRow(analysis), ...matches.filter((trial) => !trial.is_recommended)].filter(Boolean);
     const table = createTable(columns, rows.slice(0, BEST_TRIAL_COUNT));
-    const placeholder = matches.length ? "" : createPlaceholder("No trial matches the filter. Click an axis to reset it.");
+    const isPending = !hasAllMatches() && analysis.trials.length < analysis.released_trial_count;
+    const note = isPending ? "Filtering the other trials…" : "No trial matches the filter. Click an axis to reset it.";
+    const placeholder = isPending || !matches.length ? createPlaceholder(note) : "";
     preserveViewState(container, () => container.replaceChildren(table, placeholder));
   });
   return container;
 }
 
-function createCurveCaption({ study: { spec }, trials }, selection) {
+function createCurveCaption(analysis, selection) {
   const caption = createHtml("p", { class: "footnote" });
   selection.addListener(() => {
-    const selected = trials.find((trial) => trial.trial === selection.trial);
-    const scores = selected?.means.map((mean) => formatScore(mean, spec)).join(" → ");
-    caption.textContent = selected ? `Trial ${selected.trial}: ${scores}` : "Select a trial to see its curve.";
+    const selected = [...analysis.trials, findRecommendedRow(analysis)].find((trial) => trial?.trial === selection.trial);
+    if (!selected) return caption.replaceChildren("Select a trial to see its curve.");
+    const scores = selected.means.map((mean) => formatScore(mean, analysis.study.spec)).join(" → ");
+    caption.replaceChildren(`Trial ${selected.trial}: ${scores} · `, createCopyButton(selected, "Copy its settings"));
   });
   return caption;
 }
@@ -135,10 +139,17 @@ function describeStudy({ spec, dataset, owner }) {
 
 export function createStudyPage(name) {
   const selection = new TrialSelection();
+  const buildPath = () => {
+    const filters = selection.listFilters();
+    const query = filters.length ? `?${new URLSearchParams({ filters: JSON.stringify(filters) })}` : "";
+    return `/studies/${encodeURIComponent(name)}/analysis${query}`;
+  };
   return {
     title: name,
-    paths: [`/studies/${encodeURIComponent(name)}/analysis`],
-    render(container, { status, data: [analysis] }) {
+    get paths() {
+      return [buildPath()];
+    },
+    render(container, { status, paths: [path], data: [analysis] }) {
       const { study } = analysis;
       const { spec } = study;
       selection.removeListeners();
@@ -164,7 +175,7 @@ export function createStudyPage(name) {
           "Best observed trials",
           "noise inflates the best observed scores",
           8,
-          createBestTrials(study, analysis, selection, curveCard),
+          createBestTrials(study, analysis, selection, curveCard, () => path === buildPath()),
         ),
       );
       const [scoreWidth, curveWidth, parallelWidth] = [scoreCard, curveCard, parallelCard].map(

@@ -49,31 +49,31 @@ export function createSummary({ study, final_noise_sd: noiseSd }, currentTime) {
   ]);
 }
 
-function createCopyButton(recommendation) {
+export function createCopyButton(trial, label = "Copy as JSON") {
   async function copyParams({ target }) {
     try {
-      await navigator.clipboard.writeText(formatJson(recommendation, "params"));
+      await navigator.clipboard.writeText(formatJson(trial, "params"));
       target.textContent = "Copied";
     } catch {
       target.textContent = "The browser refused to copy";
     }
   }
-  return createHtml("button", { class: "link", "aria-label": "Copy as JSON", onclick: copyParams }, "Copy as JSON");
+  return createHtml("button", { class: "link", "aria-label": label, onclick: copyParams }, label);
 }
 
-export function createSettingsCard({ recommendation, spec, result_summary: summary }) {
+export function createSettingsCard({ recommendation, result_summary: summary }) {
   const title = "Recommended settings";
   if (!recommendation) return createCard(title, "", 4, createPlaceholder(summary));
   const note = [`trial ${recommendation.original_trial} · `, createCopyButton(recommendation)];
-  return createCard(title, note, 4, createProperties(formatParams(recommendation.params, spec)));
+  return createCard(title, note, 4, createProperties(formatParams(recommendation.params)));
 }
 
-function createConfirmationTable({ study: { spec, recommendation }, confirmations }) {
-  const matchParams = (params, other) =>
-    other && Object.keys(params).every((name) => JSON.stringify(params[name]) === JSON.stringify(other[name]));
+function createConfirmationTable({ study: { spec, recommendation }, confirmations, baseline_params: baselineParams }) {
+  // The replica decodes all three from codes, so equal settings have equal text.
+  const matchParams = (params, other) => formatJson([params], 0) === formatJson([other], 0);
   const describeRole = ({ params }) => {
     if (matchParams(params, recommendation?.params)) return createBadge("winner", "good");
-    return matchParams(params, spec.baseline) ? createBadge("baseline", "muted") : createBadge("candidate", "accent");
+    return matchParams(params, baselineParams) ? createBadge("baseline", "muted") : createBadge("candidate", "accent");
   };
   const columns = [
     { title: "Trial", render: (row) => String(row.trial) },

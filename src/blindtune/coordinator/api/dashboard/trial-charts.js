@@ -37,7 +37,7 @@ export const createEmptyPlaceholder = (study) =>
 
 function showTrialTooltip(position, trial, spec) {
   const describeMean = (mean, rung) => [`Score at ${formatQuantity(spec.rung_epochs[rung], "epoch")}`, formatScore(mean, spec)];
-  showTooltip(position, `Trial ${trial.trial}`, [...trial.means.map(describeMean), ...formatParams(trial.params, spec)]);
+  showTooltip(position, `Trial ${trial.trial}`, [...trial.means.map(describeMean), ...formatParams(trial.params)]);
 }
 
 /** Return the lines, which follow `selection`, and let the keyboard step through them in `chart`. */
@@ -92,9 +92,9 @@ export function createLearningCurves(study, analysis, width, selection) {
 }
 
 /** Return the axes of the `maxCount` most important settings, in the order of the search space. */
-function listSettingAxes({ study: { spec }, settings, trials }, maxCount) {
+function listSettingAxes({ settings, trials }, maxCount) {
   const axes = settings.map(({ name, importance, ticks }, index) => {
-    const labels = ticks.map((tick) => [tick[0], formatValue(tick, 1, spec.search_space[name])]);
+    const labels = ticks.map((tick) => [tick[0], formatValue(tick, 1)]);
     const isEverInactive = trials.some((trial) => trial.coordinates[index] === null);
     return {
       key: index,
@@ -102,6 +102,12 @@ function listSettingAxes({ study: { spec }, settings, trials }, maxCount) {
       importance,
       ticks: isEverInactive ? [...labels, [INACTIVE_COORDINATE, "inactive"]] : labels,
       getCoordinate: (trial) => trial.coordinates[index] ?? INACTIVE_COORDINATE,
+      createFilter: (low, high) => ({
+        setting_index: index,
+        low,
+        high,
+        includes_inactive: low <= INACTIVE_COORDINATE && INACTIVE_COORDINATE <= high,
+      }),
     };
   });
   axes.sort((left, right) => right.importance - left.importance);
@@ -114,9 +120,12 @@ export function createParallelCoordinates(study, analysis, width, selection) {
   const scaleScore = createScale(scoreDomain, [0, 1]);
   const scoreTicks = computeTicks(scoreDomain, 6).map(([value, label]) => [scaleScore(value), label]);
   const getScoreCoordinate = (trial) => Math.min(Math.max(scaleScore(trial.means.at(-1)), 0), 1);
+  const getScore = createScale([0, 1], scoreDomain);
+  // Outliers are drawn at the ends of the axis.
+  const createScoreFilter = (low, high) => ({ low: low > 0 ? getScore(low) : undefined, high: high < 1 ? getScore(high) : undefined });
   const axes = [
     ...listSettingAxes(analysis, Math.floor(width / MIN_AXIS_SPACING) - 1),
-    { key: "score", name: "score", ticks: scoreTicks, getCoordinate: getScoreCoordinate },
+    { key: "score", name: "score", ticks: scoreTicks, getCoordinate: getScoreCoordinate, createFilter: createScoreFilter },
   ];
   const [height, top, bottom, margin] = [270, 44, 246, 44];
   const scaleX = createScale([0, axes.length - 1], [margin, width - margin]);
@@ -144,7 +153,7 @@ export function createParallelCoordinates(study, analysis, width, selection) {
     area.setPointerCapture(startEvent.pointerId);
     area.onpointermove = (event) => {
       const [low, high] = [startEvent, event].map(getCoordinate).sort((left, right) => left - right);
-      selection.setBrush(axis.key, { low, high, getCoordinate: axis.getCoordinate });
+      selection.setBrush(axis.key, { low, high, filter: axis.createFilter(low, high) });
     };
     area.onlostpointercapture = () => (area.onpointermove = null);
     selection.setBrush(axis.key, null);

@@ -3,13 +3,19 @@
 export class TrialSelection {
   /** The number of the selected trial. */
   trial = null;
-  /** Maps an axis key to {low, high, getCoordinate(trial)}. */
+  /** Maps an axis key to {low, high, filter}, where `filter` is the API's `TrialFilter`. */
   brushes = new Map();
   #listeners = [];
 
   isExcluded(trial) {
-    const isOutside = ({ low, high, getCoordinate }) => getCoordinate(trial) < low || getCoordinate(trial) > high;
-    return [...this.brushes.values()].some(isOutside);
+    return this.listFilters().some(({ setting_index: index, low, high, includes_inactive: includesInactive }) => {
+      const value = index === undefined ? trial.means.at(-1) : trial.coordinates[index];
+      return value === null ? !includesInactive : value < low || value > high;
+    });
+  }
+
+  listFilters() {
+    return [...this.brushes.values()].map(({ filter }) => filter);
   }
 
   selectTrial(trial) {

@@ -1,0 +1,34 @@
+// Each replica is an origin that stores its own copy of the token. Only a page of that origin can delete it.
+
+import { clearToken } from "./api.js";
+
+export const SIGN_OUT_HASH = "#sign-out";
+const TIMEOUT_MILLISECONDS = 8000;
+
+/** Run in the window that `signOutOfReplicas` opened. */
+export function confirmSignOut() {
+  clearToken();
+  opener?.postMessage(SIGN_OUT_HASH, "*");
+}
+
+/** Return whether the replica's page confirmed in time. */
+function signOutOfReplica(popup, address) {
+  const signal = AbortSignal.timeout(TIMEOUT_MILLISECONDS);
+  return new Promise((resolve) => {
+    const isConfirmation = ({ source, origin }) => source === popup && origin === new URL(address).origin;
+    addEventListener("message", (event) => isConfirmation(event) && resolve(true), { signal });
+    signal.onabort = () => resolve(false);
+    popup.location.replace(`${address}/${SIGN_OUT_HASH}`);
+  });
+}
+
+/** Return the names of the `replicas` that did not confirm. A frame would get partitioned storage. */
+export async function signOutOfReplicas(replicas) {
+  const popup = replicas.length ? open("", "_blank", "popup,width=420,height=360") : null;
+  const failedNames = [];
+  for (const { name, address } of replicas.toSorted((left, right) => !left.status - !right.status)) {
+    if (!popup || popup.closed || !(await signOutOfReplica(popup, address))) failedNames.push(name);
+  }
+  popup?.close();
+  return failedNames;
+}
