@@ -76,4 +76,4 @@ them, it needs a lower K, or `--allow-isolation` and each site's consent.
 - No digest covers `trial_number`, or the rungs from which a site resumes. The threat model says so.
 - Restored rho uses the policy's current record counts, and the log lacked the charges of failed trainings, which it
   now has (`trainer-failures.md`).
-- A site that trains the winner only after the study lacks its trial id, and so uses another seed.
+- A site that trained the winner only after the study lacked its trial id, and so used another seed ([since fixed](bug-late-winner-seed.md)).
