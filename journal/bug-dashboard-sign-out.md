@@ -1,0 +1,17 @@
+# Signing out left the other replicas signed in
+
+**Found by** an independent tester of the dashboard (a model), in Chromium.
+
+**Symptom.** After signing out, the browser's back button led to another replica's live dashboard.
+
+**Cause.** Each replica is an origin with its own copy of the token.
+
+**Fix.** Signing out opens a small window that visits each other replica, and deletes its copy. The form names any replica that
+did not confirm. The failover link moves the token instead of copying it, since its origin is down. A page from the back/forward
+cache checks its token again.
+
+**Rejected.** Hidden frames get partitioned storage. A chain of redirects ends at the first unreachable replica.
+
+**Cost.** A brief window. A link that was opened at a replica that is down at sign-out needs a sign-out of its own.
+
+**Test.** `test_signing_out_ends_the_session_at_every_replica` in `tests/api/test_dashboard.py`.
