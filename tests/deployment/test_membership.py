@@ -1,13 +1,16 @@
 """The operator's commands sign only what the sites accept, and keep the sites' groups."""
 
+from unittest import mock
+
 import pytest
 
-from blindtune.deployment.changes import change_membership
+from blindtune.deployment.changes import change_membership, rewrite_kits
 from blindtune.deployment.join_requests import create_join_request
 from blindtune.deployment.kit_install import compute_roster_fingerprint, install_kit
 from blindtune.deployment.kits import load_site_kit
 from blindtune.deployment.provisioning import provision_consortium
 from blindtune.deployment.reports import describe_roster
+from blindtune.deployment.site_list import load_site_list
 from blindtune.schema.errors import InputError
 from blindtune.site.policy import SitePolicy
 from tests.protocol.test_roster import create_roster
@@ -52,6 +55,23 @@ def test_a_roster_that_needs_new_consent_is_signed_only_on_request(
         change_membership(tmp_path, requests=requests)
     assert change_membership(tmp_path, requests=requests, **option)[1].roster.version == 2
     assert change_membership(tmp_path)[1].roster.version == 3
+
+
+def test_an_added_key_must_have_the_listed_fingerprint(consortium, tmp_path, create_requests):
+    path = tmp_path / "sites.csv"
+    path.write_text("name,fingerprint\n" + "".join(f"{name},{'ab' * 20}\n" for name in "abcdefg"))
+    with pytest.raises(InputError, match=r"the list gives .* for 'g'"):
+        change_membership(
+            consortium.directory, requests=create_requests("g"), site_list=load_site_list(path)
+        )
+
+
+def test_an_interrupted_creation_keeps_the_generated_keys(tmp_path, replicas):
+    target = "blindtune.deployment.provisioning.export_kits"
+    with mock.patch(target, side_effect=OSError), pytest.raises(OSError):
+        provision_consortium(tmp_path, list("abcd"), replicas)
+    rewrite_kits(tmp_path)
+    assert load_site_kit(tmp_path / "kits/sites/d").site_index == 3
 
 
 def test_a_revoked_site_returns_with_its_key_under_its_name_only(tmp_path, replicas):

@@ -13,7 +13,7 @@ from blindtune.deployment.authority import (
     lock_directory,
     save_authority,
 )
-from blindtune.deployment.join_requests import JoinRequest
+from blindtune.deployment.join_requests import JoinRequest, require_listed_key
 from blindtune.deployment.kit_export import Consortium, export_kits, locate_kits
 from blindtune.deployment.kit_files import load_manifest
 from blindtune.deployment.names import normalize_name
@@ -92,6 +92,9 @@ def change_membership(
         if site_list is not None:
             names = [*(spellings[name] for name in member_indices), *added_keys]
             site_list = site_list.select_sites(names)
+            for name, site in zip(names, site_list.sites, strict=True):
+                if name in added_keys:
+                    require_listed_key(site, added_keys[name], "the request")
             regions = dict(zip(names, site_list.get_regions() or (), strict=False))
             dataset_members = {
                 dataset: [names[index] for index in indices]

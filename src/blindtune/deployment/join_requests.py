@@ -99,10 +99,15 @@ def match_join_requests(sites: Sequence[ListedSite], requests_directory: Path) -
         )
     for site in sites:
         path, key = keys[site.name.casefold()]
-        actual = format_fingerprint(key)
-        if site.fingerprint is not None and not match_fingerprint(site.fingerprint, actual):
-            raise InputError(
-                f"{path} has fingerprint {actual}; the list gives {site.fingerprint!r} "
-                f"for {site.name!r}"
-            )
+        require_listed_key(site, key, str(path))
     return [keys[site.name.casefold()][1] for site in sites]
+
+
+def require_listed_key(site: ListedSite, key: bytes, source: str) -> None:
+    """Raise InputError if the list gives `site` another fingerprint than that of `key`."""
+    actual = format_fingerprint(key)
+    if site.fingerprint is not None and not match_fingerprint(site.fingerprint, actual):
+        raise InputError(
+            f"{source} has fingerprint {actual}; the list gives {site.fingerprint!r} "
+            f"for {site.name!r}"
+        )

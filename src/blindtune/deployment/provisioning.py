@@ -15,7 +15,7 @@ from blindtune.deployment.authority import (
     lock_directory,
     save_authority,
 )
-from blindtune.deployment.kit_export import KITS_DIRECTORY, Consortium, export_kits
+from blindtune.deployment.kit_export import KITS_DIRECTORY, Consortium, export_kits, locate_kits
 from blindtune.deployment.names import normalize_name
 from blindtune.deployment.site_list import RosterOptions
 from blindtune.deployment.users import User
@@ -67,8 +67,10 @@ def provision_consortium(
         for path in (output_directory / AUTHORITY_FILE, output_directory / KITS_DIRECTORY):
             if path.exists():
                 raise InputError(f"{path} already exists, and keys are never overwritten")
-        save_authority(output_directory, authority)
-        result = export_kits(output_directory, authority)
-        for directory, key in zip(result.site_kit_directories, private_keys, strict=False):
+        # These keys come first, because `rewrite_kits` cannot derive them after an interruption.
+        directories = locate_kits(output_directory, authority).site_kit_directories
+        for directory, key in zip(directories, private_keys, strict=False):
+            directory.mkdir(kit_files.DIRECTORY_MODE, parents=True)
             kit_files.create_file(directory / kit_files.KEY_FILE, kit_files.encode_private_key(key))
-    return result
+        save_authority(output_directory, authority)
+        return export_kits(output_directory, authority)
