@@ -62,7 +62,7 @@ def install_mock_etcd(tmp_path, monkeypatch):
     [
         "fatal: invalid downgrade; server version is lower than determined cluster version",
         "fatal: open member/wal/0.wal: permission denied",
-        "panic: an unknown failure",
+        "fatal: open member/snap/db: too many open files",
     ],
 )
 async def test_a_failure_other_than_corruption_keeps_the_member_and_its_data(
@@ -81,6 +81,26 @@ async def test_a_failure_other_than_corruption_keeps_the_member_and_its_data(
     (tmp_path / "etcd").unlink()
     await cluster.start(2)
     assert await cluster.wait_for_voter(2) == member_id
+
+
+async def test_an_unknown_failure_that_a_rejoin_does_not_repair_stops_the_replica(
+    cluster, tmp_path, install_mock_etcd, monkeypatch
+):
+    await cluster.start()
+    term, _ = await cluster.acquire_leadership(0)
+    await wait_until_ready(cluster)
+    await cluster.stop(2)
+    monkeypatch.setattr(supervisor, "_GENERATION_INTERVAL_SECONDS", 0.1)
+    install_mock_etcd("{}.{}.0".format(*supervisor.find_etcd_program().version), "panic: unknown")
+    await cluster.start(2)
+    with pytest.raises(StorageError, match="panic: unknown"):
+        await cluster.stores[2].read_entries(0)
+    await cluster.stop(2)
+    (tmp_path / "etcd").unlink()
+    await cluster.start(2)
+    await wait_until_ready(cluster)
+    await cluster.stop(0)
+    assert (await cluster.acquire_leadership(2)).term > term
 
 
 @pytest.mark.parametrize(

@@ -3,12 +3,17 @@
 import asyncio
 import json
 import shutil
+import sqlite3
+from contextlib import closing
 from dataclasses import replace
 
 import pytest
 
+from blindtune.store.archive import iterate_log_entries
 from blindtune.store.etcd import store as etcd_store
 from blindtune.store.etcd.threaded_store import run_in_store_loop
+from blindtune.store.factory import repair_log_file
+from blindtune.store.interface import DamagedLogError
 from tests.store.cluster import TIMEOUT_SECONDS, Cluster, read_payloads, wait_until
 
 PAYLOADS = [b"entry %d" % index for index in range(1, 51)]
@@ -155,3 +160,57 @@ async def test_two_of_five_replicas_are_replaced_at_new_addresses(tmp_path):
         await cluster.stop(3, 4)
         await append_payloads(cluster, 0)
         assert await read_payloads(cluster.stores[1], 2 * len(PAYLOADS)) == 2 * PAYLOADS
+
+
+@pytest.mark.parametrize("is_deleted", [False, True])
+async def test_member_with_an_empty_or_missing_write_ahead_log_rejoins(cluster, is_deleted):
+    await append_payloads(cluster, 0)
+    member_id = await cluster.wait_for_voter(2)
+    await cluster.stop(2)
+    for path in cluster.configs[2].data_directory.glob("etcd/data/member/wal/*.wal"):
+        path.unlink() if is_deleted else path.write_bytes(b"")
+    await cluster.start(2)
+    assert await cluster.wait_for_voter(2) != member_id
+
+
+def damage_entry(config, index):
+    with closing(sqlite3.connect(config.log_path)) as connection, connection:
+        connection.execute("UPDATE entries SET payload = x'00' WHERE entry_index = ?", [index])
+
+
+async def archive_and_trim_payloads(cluster):
+    await append_payloads(cluster, 1)
+    archives = [store.store.log.archive for store in cluster.stores.values()]
+    await wait_until(lambda: all(archive.last_index == len(PAYLOADS) for archive in archives))
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        while await read_tail_entries(cluster, 1, len(PAYLOADS) - 1):
+            await asyncio.sleep(0.1)
+
+
+async def test_a_damaged_archive_stops_only_its_own_store_and_is_repaired(cluster):
+    await archive_and_trim_payloads(cluster)
+    await cluster.stop(2)
+    cluster.configs[2].log_path.unlink()
+    damage_entry(cluster.configs[0], 7)
+    await cluster.start(2)
+    assert await read_payloads(cluster.stores[2], len(PAYLOADS)) == PAYLOADS
+
+    with pytest.raises(DamagedLogError, match="hash chain"):
+        await read_payloads(cluster.stores[0], len(PAYLOADS))
+    await cluster.stop(0)
+    await repair_log_file(cluster.configs[0])
+    assert [entry.payload for entry in iterate_log_entries(cluster.configs[0].log_path)] == PAYLOADS
+
+
+async def test_a_repair_keeps_the_file_until_another_replica_has_the_entry(cluster, caplog):
+    await archive_and_trim_payloads(cluster)
+    await cluster.stop(0, 1, 2)
+    damage_entry(cluster.configs[0], 7)
+    cluster.wipe_disk(1)
+    await cluster.start(1)
+    repair = asyncio.create_task(repair_log_file(cluster.configs[0]))
+    await wait_until(lambda: "Waiting for another replica's log" in caplog.text)
+    assert len(list(iterate_log_entries(cluster.configs[0].log_path))) == len(PAYLOADS)
+    await cluster.start(2)
+    await repair
+    assert [entry.payload for entry in iterate_log_entries(cluster.configs[0].log_path)] == PAYLOADS

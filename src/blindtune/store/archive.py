@@ -45,6 +45,18 @@ def find_entry_hash(path: Path, index: int) -> bytes | None:
         return log_file.find_entry_hash(index)
 
 
+def read_last_index(path: Path) -> int:
+    """Return the index of the last entry, or raise `DamagedLogError`."""
+    with _open_log_file(path) as log_file:
+        return log_file.read_verified_head()[0]
+
+
+def read_verified_page(path: Path, after_index: int) -> list[LogEntry]:
+    """Return a page of the entries above `after_index`, or raise `DamagedLogError`."""
+    with _open_log_file(path) as log_file:
+        return log_file.read_verified_page(after_index)
+
+
 def back_up_log(path: Path, backup_path: Path) -> int:
     """Copy a log file or data directory's log, and return the copy's last index.
 

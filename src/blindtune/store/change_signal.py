@@ -24,7 +24,7 @@ class ChangeSignal:
 
     def raise_if_failed(self) -> None:
         if self._error is not None:
-            raise StorageError(str(self._error)) from self._error
+            raise type(self._error)(str(self._error)) from self._error
 
     async def wait_until(
         self, predicate: Callable[[], object], timeout: float | None = None

@@ -31,6 +31,10 @@ class StorageError(BlindtuneError):
     """A fatal failure of the store, such as a full disk. The replica must exit."""
 
 
+class DamagedLogError(StorageError):
+    """The content of the local log file is damaged. Another replica's copy can repair it."""
+
+
 class LogStore(Protocol):
     """A hash-chained log with one fenced writer. Every method may raise StorageError."""
 
@@ -74,6 +78,9 @@ class LogStore(Protocol):
     def get_leader_name(self) -> str | None:
         """Return the name of the replica believed to lead. A hint, never a guarantee."""
 
+    def set_applied_index(self, index: int) -> None:
+        """Report the caller's state, or -1 during its reload. One that lags wins no election."""
+
     def set_priority(self, priority: int, is_stale: bool) -> None:
         """Set this replica's priority, initially 0. Elections prefer a higher one."""
 
@@ -96,4 +103,4 @@ class LogStore(Protocol):
         """Return its answer. Raises ConnectionError if it fails, or stops being responsive."""
 
     def describe_problem(self) -> str | None:
-        """Return why this replica does not count towards the majority that commits entries."""
+        """Return why this replica cannot lead, or does not count towards the majority."""

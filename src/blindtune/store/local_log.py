@@ -1,6 +1,8 @@
 """Asynchronous, exclusive access to a replica's own log file."""
 
 import asyncio
+import math
+import time
 from collections.abc import Callable, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
@@ -9,10 +11,12 @@ from typing import TypeVar
 
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.locking import acquire_directory_lock
-from blindtune.store.interface import LogEntry, StorageError
-from blindtune.store.log_file import LogFile
+from blindtune.store.interface import DamagedLogError, LogEntry, StorageError
+from blindtune.store.log_file import PAGE_ENTRY_LIMIT, LogFile
 
 T = TypeVar("T")
+
+DISK_TIMEOUT_SECONDS = 5.0
 
 
 def lock_log_file(path: Path) -> ExitStack:
@@ -40,6 +44,7 @@ class LocalLog:
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="log-file")
         self._resources = ExitStack()
         self._is_closed = False
+        self._call_start_time = math.inf
 
     async def open(self) -> None:
         def open_file() -> tuple[int, bytes]:
@@ -47,7 +52,8 @@ class LocalLog:
                 resources.enter_context(lock_log_file(self.path))
                 self._file = LogFile(self.path, is_writable=True)
                 resources.callback(self._file.close)
-                head = self._file.read_head()
+                head = self._file.read_verified_head()
+                self._inodes = self._list_inodes()
                 self._resources = resources.pop_all()
             return head
 
@@ -59,12 +65,38 @@ class LocalLog:
             self._is_closed = True
             self._executor.shutdown(wait=False)
 
-    async def read_page(self, after_index: int) -> list[LogEntry]:
-        return await self._run_in_thread(lambda: self._file.read_page(after_index))
+    async def read_page(
+        self, after_index: int, entry_limit: int = PAGE_ENTRY_LIMIT
+    ) -> list[LogEntry]:
+        """Return verified entries. Raises `DamagedLogError`."""
+        has_entries = after_index < self.last_index
+        page = await self._run_in_thread(
+            lambda: self._file.read_verified_page(after_index, entry_limit)
+        )
+        if has_entries and not page:
+            raise DamagedLogError(f"{self.path} has lost the entries above index {after_index}")
+        return page
+
+    async def read_entry_hash(self, index: int) -> bytes:
+        """Return the verified hash of an entry up to `last_index`."""
+        return (await self.read_page(index - 1, 1))[0].entry_hash if index else GENESIS_HASH
+
+    def describe_stall(self) -> str | None:
+        """Return a problem while an operation exceeds its timeout. Any thread may call this."""
+        if time.monotonic() - self._call_start_time > DISK_TIMEOUT_SECONDS:
+            return f"the disk of {self.path} has not responded for {DISK_TIMEOUT_SECONDS:g} s"
+        return None
 
     async def insert_entries(self, entries: Sequence[LogEntry]) -> None:
         """Durably add `entries`, which must follow `last_index`."""
-        await self._run_in_thread(lambda: self._file.insert_entries(entries))
+
+        def write_entries() -> None:
+            # SQLite would keep writing to a file that no longer has a name.
+            if self._list_inodes() != self._inodes:
+                raise DamagedLogError(f"{self.path} or its write-ahead log was deleted or replaced")
+            self._file.insert_entries(entries)
+
+        await self._run_in_thread(write_entries)
         self.last_index, self.last_hash = entries[-1].index, entries[-1].entry_hash
 
     async def read_counter(self, name: str) -> int:
@@ -73,7 +105,20 @@ class LocalLog:
     async def write_counter(self, name: str, value: int) -> None:
         await self._run_in_thread(lambda: self._file.write_counter(name, value))
 
+    def _list_inodes(self) -> list[int | None]:
+        paths = (Path(f"{self.path.resolve()}{suffix}") for suffix in ("", "-wal", "-shm"))
+        return [path.stat().st_ino if path.exists() else None for path in paths]
+
+    def _call_timed(self, function: Callable[[], T]) -> T:
+        self._call_start_time = time.monotonic()
+        try:
+            return function()
+        finally:
+            self._call_start_time = math.inf
+
     async def _run_in_thread(self, function: Callable[[], T]) -> T:
         if self._is_closed:
             raise StorageError(f"The log {self.path} is closed")
-        return await asyncio.get_running_loop().run_in_executor(self._executor, function)
+        return await asyncio.get_running_loop().run_in_executor(
+            self._executor, self._call_timed, function
+        )

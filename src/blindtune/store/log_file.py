@@ -6,13 +6,20 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 
 from blindtune.crypto.hash_chain import GENESIS_HASH, compute_entry_hash
-from blindtune.store.interface import LogEntry, StorageError
+from blindtune.store.interface import DamagedLogError, LogEntry, StorageError
 
 APPLICATION_ID = int.from_bytes(b"BTLG")
 FORMAT_VERSION = 1
 TERM_COUNTER = "term"
 PAGE_ENTRY_LIMIT = 512
 PAGE_BYTE_LIMIT = 4 * 2**20
+# The statements are constant, so SQLITE_ERROR means that the schema or the header is damaged.
+_DAMAGE_CODES = (
+    sqlite3.SQLITE_CORRUPT,
+    sqlite3.SQLITE_NOTADB,
+    sqlite3.SQLITE_ERROR,
+    sqlite3.SQLITE_CONSTRAINT,
+)
 
 _SCHEMA = f"""
 BEGIN IMMEDIATE;
@@ -44,6 +51,14 @@ def find_chain_break(previous_hash: bytes, entries: Sequence[LogEntry]) -> int |
             return entry.index
         previous_hash = entry.entry_hash
     return None
+
+
+def continues_chain(last_index: int, last_hash: bytes, entries: Sequence[LogEntry]) -> bool:
+    """Return whether `entries` follow the entry with `last_index` and `last_hash`."""
+    return (
+        all(entry.index == index for index, entry in enumerate(entries, last_index + 1))
+        and find_chain_break(last_hash, entries) is None
+    )
 
 
 def take_page(entries: Iterable[LogEntry]) -> list[LogEntry]:
@@ -84,21 +99,46 @@ class LogFile:
             row = self._connection.execute(query).fetchone()
         return (0, GENESIS_HASH) if row is None else (row[0], row[1])
 
+    def read_verified_head(self) -> tuple[int, bytes]:
+        """Return `read_head`, or raise `DamagedLogError`."""
+        index, entry_hash = self.read_head()
+        if self.find_entry_hash(index) != entry_hash:
+            raise DamagedLogError(f"The last entry of {self.path}, at index {index}, is damaged")
+        return index, entry_hash
+
     def find_entry_hash(self, index: int) -> bytes | None:
+        """Return the verified hash of an entry, or None past the end of the log."""
+        if index == 0:
+            return GENESIS_HASH
+        page = self.read_verified_page(index - 1, entry_limit=1)
+        return page[0].entry_hash if page else None
+
+    def read_verified_page(
+        self, after_index: int, entry_limit: int = PAGE_ENTRY_LIMIT
+    ) -> list[LogEntry]:
+        """Return `read_page`, or raise `DamagedLogError` unless it follows the preceding hash."""
+        if not (page := self.read_page(after_index, entry_limit)):
+            return page
         with self._translate_errors():
             query = "SELECT entry_hash FROM entries WHERE entry_index = ?"
-            row = self._connection.execute(query, (index,)).fetchone()
-        return None if row is None else bytes(row[0])
+            row = self._connection.execute(query, (after_index,)).fetchone()
+        previous_hash = row[0] if row and isinstance(row[0], bytes) else GENESIS_HASH
+        if not continues_chain(after_index, previous_hash, page):
+            raise DamagedLogError(
+                f"The hash chain of {self.path} breaks between the indices {after_index} and "
+                f"{after_index + len(page)}"
+            )
+        return page
 
-    def read_page(self, after_index: int) -> list[LogEntry]:
+    def read_page(self, after_index: int, entry_limit: int = PAGE_ENTRY_LIMIT) -> list[LogEntry]:
         """Return a bounded page of the entries above `after_index`."""
         query = (
-            "SELECT entry_index, payload, entry_hash FROM entries "
-            "WHERE entry_index > ? ORDER BY entry_index"
+            "SELECT entry_index, CAST(ifnull(payload, '') AS BLOB), entry_hash FROM entries "
+            "WHERE entry_index > ? ORDER BY entry_index LIMIT ?"
         )
         with (
             self._translate_errors(),
-            closing(self._connection.execute(query, (after_index,))) as rows,
+            closing(self._connection.execute(query, (after_index, entry_limit))) as rows,
         ):
             return take_page(map(LogEntry._make, rows))
 
@@ -130,7 +170,7 @@ class LogFile:
             execute("PRAGMA page_size = 16384")
             self._connection.executescript(_SCHEMA)
         if execute("PRAGMA application_id").fetchone()[0] != APPLICATION_ID:
-            raise StorageError(f"{self.path} is not a blindtune log")
+            raise DamagedLogError(f"{self.path} is not a blindtune log")
         version = execute("PRAGMA user_version").fetchone()[0]
         if version != FORMAT_VERSION:
             raise StorageError(
@@ -147,5 +187,8 @@ class LogFile:
     def _translate_errors(self) -> Iterator[None]:
         try:
             yield
-        except sqlite3.Error as error:
-            raise StorageError(f"Cannot use the log file {self.path}: {error}") from error
+        except (sqlite3.Error, UnicodeDecodeError) as error:
+            # Without a code, Python has failed to decode a stored text.
+            code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
+            error_type = DamagedLogError if code in _DAMAGE_CODES else StorageError
+            raise error_type(f"Cannot use the log file {self.path}: {error}") from error

@@ -71,6 +71,9 @@ class SqliteLogStore:
     def get_leader_name(self) -> str | None:
         return None if self._leading_term is None else self._replica_name
 
+    def set_applied_index(self, index: int) -> None:
+        pass
+
     def set_priority(self, priority: int, is_stale: bool) -> None:
         pass
 
@@ -90,7 +93,7 @@ class SqliteLogStore:
         raise ConnectionError(f"a single replica has no peer {name!r}")
 
     def describe_problem(self) -> str | None:
-        return None
+        return self._log.describe_stall()
 
     async def _append_payloads(
         self, term: int, first_index: int, payloads: Sequence[bytes]

@@ -22,7 +22,8 @@ from blindtune.coordinator.runtime.replica import Replica
 from blindtune.deployment.kits import ReplicaKit
 from blindtune.schema.errors import BlindtuneError
 from blindtune.store.config import StoreConfig
-from blindtune.store.factory import create_log_store
+from blindtune.store.factory import create_log_store, repair_log_file
+from blindtune.store.interface import DamagedLogError, StorageError
 
 logger = logging.getLogger(__name__)
 
@@ -66,6 +67,23 @@ async def serve_replica(
     stop = asyncio.Event()
     for number in (signal.SIGTERM, signal.SIGINT):
         asyncio.get_running_loop().add_signal_handler(number, stop.set)
+    while not stop.is_set():
+        try:
+            await _serve_until_stopped(kit, config, proposal_worker_count, configure_logging, stop)
+        except DamagedLogError as error:
+            if not config.peer_replicas:
+                raise StorageError(f"{error}. Restore it with `blindtune log restore`.") from error
+            logger.warning("repairing the log from the other replicas: %s", error)
+            await run_until_first_exit(repair_log_file(config), stop.wait())
+
+
+async def _serve_until_stopped(
+    kit: ReplicaKit,
+    config: StoreConfig,
+    proposal_worker_count: int,
+    configure_logging: Callable[[], None],
+    stop: asyncio.Event,
+) -> None:
     async with contextlib.AsyncExitStack() as stack:
         proposals = ProposalPool(proposal_worker_count)
         stack.callback(proposals.close)

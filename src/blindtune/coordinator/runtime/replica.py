@@ -46,6 +46,7 @@ logger = logging.getLogger(__name__)
 _PRIORITY_INTERVAL_SECONDS = 0.1
 # After an error in its term, a replica leaves the next election to the others.
 _ERROR_BACKOFF_SECONDS = 1.0
+_STEP_TIMEOUT_SECONDS = 5.0
 
 
 class Replica:
@@ -60,11 +61,12 @@ class Replica:
         self.gateway = SiteGateway(kit, self)
         self._proposals = proposals
         store.set_request_handler(lambda request: serve_request(proposals, request))
+        store.set_applied_index(-1)
         self._unmasking = UnmaskingPool(kit.roster.active_count)
         self._loader = StateLoader(config.data_directory, config.log_path)
         self._state_lock = asyncio.Lock()
         self._is_reloading = False
-        self._readable_index = 0
+        self._readable_index = self._ticks_since_step = 0
         self._message_error: Exception | None = None
         self._get_serving = functools.lru_cache(1)(lambda _log_index: Serving(self._loader.state))
         self._core: LeaderCore | None = None
@@ -109,7 +111,7 @@ class Replica:
 
     def describe_problem(self) -> str | None:
         """Return why this replica is not ready to stand in for another one, or None."""
-        return self.store.describe_problem()
+        return self.store.describe_problem() or self.gateway.describe_problem()
 
     async def confirm_leadership(self) -> None:
         """Raise `NotLeaderError` unless no other replica has started a term before this call."""
@@ -183,6 +185,7 @@ class Replica:
             self._is_reloading = False
             await run_until_first_exit(self._serve_next_term(), self._wait_for_damage())
             self._is_reloading = True
+            self.store.set_applied_index(-1)
             # No later read may miss an entry that an earlier one has seen.
             committed_index = min(self._loader.state.log_index, self.store.get_head()[0])
             self._readable_index = max(self._readable_index, committed_index)
@@ -223,6 +226,7 @@ class Replica:
             await asyncio.sleep(_PRIORITY_INTERVAL_SECONDS)
 
     async def _apply_next_entries(self) -> None:
+        self.store.set_applied_index(self._loader.state.log_index)
         for entry in await self.store.read_entries(self._loader.state.log_index):
             async with self._state_lock:
                 try:
@@ -266,6 +270,7 @@ class Replica:
             await run_until_first_exit(
                 self._run_steps(term, writer),
                 writer.write_batches(),
+                self._wait_for_stall(term),
                 self.store.wait_leadership_lost(term),
             )
         finally:
@@ -300,6 +305,7 @@ class Replica:
             for task in [task for task in self._tasks if task.done()]:
                 self._tasks.remove(task)
                 task.result()
+            self._ticks_since_step = 0
             async with self._state_lock:
                 if self._message_error:
                     raise self._message_error
@@ -307,6 +313,14 @@ class Replica:
         logger.warning("resigning term %d: %s", term, reason)
         await writer.wait_for_commit()
         await self.store.resign_leadership()
+
+    async def _wait_for_stall(self, term: int) -> None:
+        """Return if the event loop runs, but no step does. The store detects a blocked loop."""
+        self._ticks_since_step = 0
+        while self._ticks_since_step * _PRIORITY_INTERVAL_SECONDS < _STEP_TIMEOUT_SECONDS:
+            await asyncio.sleep(_PRIORITY_INTERVAL_SECONDS)
+            self._ticks_since_step += 1
+        logger.warning("ending term %d: no step has run for %g s", term, _STEP_TIMEOUT_SECONDS)
 
     def _start_task(self, coroutine: Coroutine[None, None, None]) -> None:
         """Run `coroutine` within the term, and a step after it."""

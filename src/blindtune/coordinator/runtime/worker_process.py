@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 import multiprocessing
 import multiprocessing.connection
 import os
@@ -13,10 +14,16 @@ from concurrent.futures import ProcessPoolExecutor
 from concurrent.futures.process import BrokenProcessPool
 from typing import TypeVar
 
+import psutil
+
 Argument = TypeVar("Argument")
 Result = TypeVar("Result")
 
 logger = logging.getLogger(__name__)
+
+_POLL_INTERVAL_SECONDS = 0.5
+# A process with pending calls is killed if it uses no CPU time, or finishes no call, for this long.
+_IDLE_TIMEOUT_SECONDS, _CALL_TIMEOUT_SECONDS = 5.0, 600.0
 
 
 def _exit_with_parent() -> None:
@@ -34,6 +41,7 @@ def _initialize_process(initialize: Callable[[], None]) -> None:
 class WorkerProcess:
     """Starts on demand, runs `initialize` and then one call at a time, and restarts if it dies.
 
+    A process that hangs is killed, which fails its calls.
     After a call, it repeats `run_idle_step` until that returns False or another call waits.
     """
 
@@ -42,7 +50,8 @@ class WorkerProcess:
     ) -> None:
         self._initialize = initialize
         self._run_idle_step = run_idle_step
-        self._pending_count = 0
+        self._pending_count = self._finished_count = 0
+        self._watchdog: asyncio.Task[None] | None = None
         self._has_started = False
         self._executor = self._create_executor()
 
@@ -64,6 +73,8 @@ class WorkerProcess:
         executor = self._executor
         try:
             self._pending_count += 1
+            if self._watchdog is None or self._watchdog.done():
+                self._watchdog = asyncio.create_task(self._kill_hung_process())
             return await asyncio.wrap_future(executor.submit(function, argument))
         except Exception as error:
             logger.exception("a worker process failed in %s", description)
@@ -73,8 +84,40 @@ class WorkerProcess:
         finally:
             self._finish_call(has_idle_work=True)
 
+    async def _kill_hung_process(self) -> None:
+        """Count polls instead of time, so that a suspension of the whole machine kills nothing."""
+        idle_seconds = call_seconds = 0.0
+        while self._pending_count:
+            cpu_seconds, finished_count = self._measure_cpu_seconds(), self._finished_count
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+            is_same_call = finished_count == self._finished_count
+            is_idle = is_same_call and cpu_seconds == self._measure_cpu_seconds()
+            idle_seconds = (idle_seconds + _POLL_INTERVAL_SECONDS) * is_idle
+            call_seconds = (call_seconds + _POLL_INTERVAL_SECONDS) * is_same_call
+            if idle_seconds >= _IDLE_TIMEOUT_SECONDS or call_seconds >= _CALL_TIMEOUT_SECONDS:
+                logger.warning("killing a worker process after %g s in one call", call_seconds)
+                self._kill_process()
+                idle_seconds = call_seconds = 0.0
+
+    def _list_processes(self) -> list[multiprocessing.Process]:
+        # Before Python 3.14, an executor has no public way to kill its processes.
+        return list((self._executor._processes or {}).values())
+
+    def _measure_cpu_seconds(self) -> float:
+        """Return NaN, which equals no other value, for a process that only waits for a core."""
+        with contextlib.suppress(psutil.NoSuchProcess):
+            for process in (psutil.Process(child.pid) for child in self._list_processes()):
+                if process.status() != psutil.STATUS_RUNNING:
+                    return sum(process.cpu_times()[:2])
+        return math.nan
+
+    def _kill_process(self) -> None:
+        for process in self._list_processes():
+            process.kill()
+
     def _finish_call(self, has_idle_work: bool) -> None:
         self._pending_count -= 1
+        self._finished_count += 1
         if has_idle_work and self._run_idle_step and not self._pending_count:
             with contextlib.suppress(RuntimeError):  # The executor is closed or broken.
                 future = asyncio.wrap_future(self._executor.submit(self._run_idle_step))
@@ -87,5 +130,8 @@ class WorkerProcess:
         self._finish_call(not future.cancelled() and not future.exception() and future.result())
 
     def close(self) -> None:
-        """Stop the process."""
+        """Stop the process, without waiting for its call."""
+        if self._watchdog:
+            self._watchdog.cancel()
+        self._kill_process()
         self._executor.shutdown(cancel_futures=True)

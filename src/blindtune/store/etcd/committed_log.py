@@ -1,10 +1,11 @@
 """A replica's copy of the committed log: its archive file, and the entries queued for it."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
+from contextlib import contextmanager
 
 from blindtune.store.change_signal import ChangeSignal
 from blindtune.store.etcd.tail import Head
-from blindtune.store.interface import LogEntry
+from blindtune.store.interface import DamagedLogError, LogEntry, StorageError
 from blindtune.store.local_log import LocalLog
 from blindtune.store.log_file import TERM_COUNTER, take_page
 
@@ -17,6 +18,7 @@ class CommittedLog:
     Attributes:
         head: The last committed entry that this replica has.
         term: The highest term seen. It is archived so that a restored cluster continues above it.
+        damage: The error of the first read that found the archive damaged.
     """
 
     def __init__(self, archive: LocalLog, archived_term: int, signal: ChangeSignal) -> None:
@@ -26,12 +28,7 @@ class CommittedLog:
         self._archived_term = archived_term
         self._signal = signal
         self._queue: list[LogEntry] = []
-        self._reader_index: int | None = None
-
-    @property
-    def unread_entry_count(self) -> int:
-        """How far the most advanced `read_entries` call is behind `head`; 0 without a call."""
-        return 0 if self._reader_index is None else self.head.index - self._reader_index
+        self.damage: DamagedLogError | None = None
 
     def add_entries(self, entries: Sequence[LogEntry]) -> None:
         """Add consecutive committed entries. Those up to `head` are skipped."""
@@ -46,18 +43,44 @@ class CommittedLog:
             self.term = term
             self._signal.notify_waiters()
 
-    async def wait_for_capacity(self) -> None:
-        await self._signal.wait_until(
-            lambda: sum(len(entry.payload) for entry in self._queue) < _QUEUE_BYTE_LIMIT
-        )
+    def has_capacity(self) -> bool:
+        return sum(len(entry.payload) for entry in self._queue) < _QUEUE_BYTE_LIMIT
 
     async def read_entries(self, after_index: int) -> list[LogEntry]:
-        self._reader_index = max(after_index, self._reader_index or 0)
         await self._signal.wait_until(lambda: self.head.index > after_index)
         offset = after_index - (self.head.index - len(self._queue))
         if offset >= 0:
             return take_page(self._queue[offset:])
-        return await self.archive.read_page(after_index)
+        return await self.read_archived_page(after_index)
+
+    async def read_archived_page(self, after_index: int) -> list[LogEntry]:
+        with self._record_damage():
+            return await self.archive.read_page(after_index)
+
+    async def find_entry_hash(self, index: int) -> bytes | None:
+        """Return the hash of an entry, or None above `head`."""
+        if index >= self.head.index:
+            return self.head.entry_hash if index == self.head.index else None
+        if self._queue and index >= self._queue[0].index:
+            return self._queue[index - self._queue[0].index].entry_hash
+        with self._record_damage():
+            return await self.archive.read_entry_hash(index)
+
+    @contextmanager
+    def _record_damage(self) -> Iterator[None]:
+        try:
+            yield
+        except DamagedLogError as error:
+            self.damage = self.damage or error
+            self._signal.notify_waiters()
+            raise
+
+    def create_divergence_error(self, source: str) -> StorageError:
+        return StorageError(
+            f"The log in {source} does not continue {self.archive.path}, which ends at index "
+            f"{self.head.index}. One of them is corrupt, has lost entries or belongs to another "
+            "cluster. Keep both, and see docs/explanation-replication.md."
+        )
 
     async def archive_entries(self) -> None:
         """Write queued entries to the archive. Runs until it is cancelled."""

@@ -8,12 +8,15 @@ import logging
 import math
 import secrets
 import time
+from collections.abc import Awaitable, Callable
 from contextlib import suppress
 
 from blindtune.store.change_signal import ChangeSignal
 from blindtune.store.etcd.client import EtcdRequestError
 from blindtune.store.etcd.committed_log import CommittedLog
+from blindtune.store.etcd.comparison import LogComparison
 from blindtune.store.etcd.peers import Peer
+from blindtune.store.etcd.replay import ReplayProgress
 from blindtune.store.etcd.tail import EtcdTail, LeaderRecord, TailState
 from blindtune.store.interface import Leadership
 
@@ -42,13 +45,23 @@ class Election:
     """
 
     def __init__(
-        self, name: str, tail: EtcdTail, log: CommittedLog, peers: list[Peer], signal: ChangeSignal
+        self,
+        name: str,
+        tail: EtcdTail,
+        log: CommittedLog,
+        peers: list[Peer],
+        signal: ChangeSignal,
+        comparison: LogComparison,
+        confirm_claim: Callable[[LeaderRecord], Awaitable[bool]],
     ) -> None:
         self._name = name
         self._tail = tail
         self._log = log
         self._peers = {peer.name: peer for peer in peers}
         self._signal = signal
+        self._comparison = comparison
+        self._confirm_claim = confirm_claim
+        self.replay = ReplayProgress()
         self._session = secrets.token_bytes(16)
         self._state: TailState | None = None
         self._observation_count = 0
@@ -96,10 +109,22 @@ class Election:
         state = self._state
         return max(state.head.index - self._log.head.index, 0) if state else 0
 
-    def can_lead(self) -> bool:
-        """Return whether this replica's caller runs, and has applied almost the whole log."""
-        backlog = self.count_missing_entries() + self._log.unread_entry_count
-        return not self._is_caller_stalled() and backlog <= REPLAY_ENTRY_COUNT
+    def describe_problem(self) -> str | None:
+        """Return why this replica is no candidate. May be called from any thread."""
+        if problem := self._describe_fault():
+            return problem
+        if (missing_count := self.count_missing_entries()) > REPLAY_ENTRY_COUNT:
+            return f"its log lacks the last {missing_count} entries"
+        if self.replay.is_replaying and not self.own_record:
+            applied_count = max(self.replay.applied_index or 0, 0)
+            return f"it has replayed {applied_count} of {self._log.head.index} log entries"
+        return None
+
+    def _describe_fault(self) -> str | None:
+        """Return why this replica must not continue a term."""
+        if time.monotonic() - self.caller_time > STALL_TIMEOUT_SECONDS:
+            return "the event loop is blocked"
+        return self._log.archive.describe_stall() or self._comparison.describe_problem()
 
     def observe_state(self, state: TailState) -> None:
         if self._state is not None and state.version < self._state.version:
@@ -116,6 +141,7 @@ class Election:
             self._confirmation_time = peer.status_time
         self._state = state
         self._observation_count += 1
+        self.replay.observe_head(state.head.index, time.monotonic())
         self._log.record_term(state.leader.term)
         self._signal.notify_waiters()
 
@@ -124,8 +150,12 @@ class Election:
         vacant_since = math.inf
         while True:
             state = await self._wait_for_observation()
-            # Only a replica that has the whole log is a candidate, so it can lead at once.
-            if state.head != self._log.head or not self._is_vacant(state):
+            # Only a replica that has applied the whole log is a candidate, so it can lead at once.
+            if (
+                state.head != self._log.head
+                or self.describe_problem()
+                or not self._is_vacant(state)
+            ):
                 vacant_since = math.inf
                 continue
             vacant_since = min(vacant_since, time.monotonic())
@@ -133,7 +163,7 @@ class Election:
                 continue
             record = LeaderRecord(state.leader.term + 1, self._name, self._session)
             with suppress(EtcdRequestError):
-                if await self._tail.claim_term(state, record):
+                if await self._tail.claim_term(state, record) and await self._confirm_claim(record):
                     logger.info("Replica %s leads term %d", self._name, record.term)
                     self.own_record = record
                     self.record_write()
@@ -150,10 +180,10 @@ class Election:
             self.own_record = None
             self._signal.notify_waiters()
 
-    async def resign_term(self, timeout: float) -> None:
+    async def resign_term(self, timeout: float, reason: str = "it resigned") -> None:
         """Stop leading, and let the others take over without their failure timeout."""
         if record := self.own_record:
-            self.end_term("it resigned")
+            self.end_term(reason)
             with suppress(EtcdRequestError):
                 await self._tail.replace_leader(record, LeaderRecord(record.term), timeout)
 
@@ -163,8 +193,8 @@ class Election:
             await asyncio.sleep(HEARTBEAT_INTERVAL_SECONDS)
             if (record := self.own_record) is None:
                 continue
-            if self._is_caller_stalled():
-                self.end_term("the event loop is blocked")
+            if fault := self._describe_fault():
+                await self.resign_term(_HEARTBEAT_TIMEOUT_SECONDS, fault)
             elif time.monotonic() - self._write_time > STALL_TIMEOUT_SECONDS:
                 self.end_term("etcd has no quorum or is unreachable")
             else:
@@ -180,19 +210,11 @@ class Election:
         assert self._state is not None
         return self._state
 
-    def _is_caller_stalled(self) -> bool:
-        return time.monotonic() - self.caller_time > STALL_TIMEOUT_SECONDS
-
     def _is_vacant(self, state: TailState) -> bool:
-        if self._is_caller_stalled():
-            return False
         if state.leader.name is None or state.leader.session == self._session:
             return True
         now = time.monotonic()
-        # A replica that is still replaying the log would be slow to serve, so it yields to others.
-        is_replaying = self._log.unread_entry_count > REPLAY_ENTRY_COUNT
-        failure_timeout = FAILURE_TIMEOUT_SECONDS * (2 if is_replaying else 1)
         return (
-            now - max(self._heartbeat_time, self._confirmation_time) > failure_timeout
+            now - max(self._heartbeat_time, self._confirmation_time) > FAILURE_TIMEOUT_SECONDS
             or now - self._heartbeat_time > STALL_TIMEOUT_SECONDS
         )

@@ -7,10 +7,10 @@ from blindtune.store.change_signal import ChangeSignal
 from blindtune.store.etcd.client import RETRY_INTERVAL_SECONDS, EtcdRequestError
 from blindtune.store.etcd.committed_log import CommittedLog
 from blindtune.store.etcd.election import Election
-from blindtune.store.etcd.peers import Peer
-from blindtune.store.etcd.tail import EtcdTail, Head
-from blindtune.store.interface import LogEntry, StorageError
-from blindtune.store.log_file import find_chain_break
+from blindtune.store.etcd.peers import Peer, fetch_next_page
+from blindtune.store.etcd.tail import EtcdTail
+from blindtune.store.interface import StorageError
+from blindtune.store.log_file import continues_chain
 
 # Polling needs no watch, which can stall silently, and doubles as the heartbeat detector.
 _POLL_INTERVAL_SECONDS, _URGENT_POLL_INTERVAL_SECONDS = 0.1, 0.03
@@ -27,6 +27,7 @@ class Follower:
         peers: list[Peer],
         signal: ChangeSignal,
         initialize_tail: Callable[[], Awaitable[None]],
+        replace_diverged_member: Callable[[], Awaitable[bool]],
     ) -> None:
         self._tail = tail
         self._log = log
@@ -34,12 +35,13 @@ class Follower:
         self._peers = peers
         self._signal = signal
         self._initialize_tail = initialize_tail
+        self._replace_diverged_member = replace_diverged_member
 
     async def follow_log(self) -> None:
         """Runs until it is cancelled. Raises StorageError if the archive contradicts etcd."""
         while True:
             await self._signal.wait_until(lambda: self._election.own_record is None)
-            await self._log.wait_for_capacity()
+            await self._signal.wait_until(self._log.has_capacity)
             try:
                 if not await self._copy_page():
                     is_late = self._election.is_heartbeat_late()
@@ -48,6 +50,9 @@ class Follower:
                     )
             except EtcdRequestError:
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
+            except StorageError:
+                if not await self._replace_diverged_member():
+                    raise
 
     async def _copy_page(self) -> bool:
         """Copy the next entries. Return True if more can be copied at once."""
@@ -60,31 +65,14 @@ class Follower:
             await self._initialize_tail()
             return False
         if state.head.index <= local_head.index and state.head != local_head:
-            raise self._create_divergence_error(local_head, f"etcd, at index {state.head.index}")
-        source = "etcd"
+            raise self._log.create_divergence_error(f"etcd, at index {state.head.index}")
+        if not continues_chain(local_head.index, local_head.entry_hash, entries):
+            raise self._log.create_divergence_error("etcd")
         if not entries and state.head.index > local_head.index:
-            source, entries = await self._fetch_archived_entries(local_head.index)
-        if entries and (
-            entries[0].index != local_head.index + 1
-            or find_chain_break(local_head.entry_hash, entries) is not None
-        ):
-            raise self._create_divergence_error(local_head, source)
+            # The leader is asked last, to keep the load off it.
+            leader_name = self._election.get_leader_name()
+            peers = sorted(self._peers, key=lambda peer: peer.name == leader_name)
+            entries = await fetch_next_page(peers, local_head)
         self._log.add_entries(entries)
         self._election.observe_state(state)
         return bool(entries) and self._log.head.index < state.head.index
-
-    async def _fetch_archived_entries(self, after_index: int) -> tuple[str, list[LogEntry]]:
-        # The leader is asked last, to keep the load off it.
-        leader_name = self._election.get_leader_name()
-        for peer in sorted(self._peers, key=lambda peer: peer.name == leader_name):
-            has_entries = peer.status and peer.status.archive_head.index > after_index
-            if has_entries and (entries := await peer.fetch_entries(after_index)):
-                return f"replica {peer.name}", entries
-        return "", []
-
-    def _create_divergence_error(self, local_head: Head, source: str) -> StorageError:
-        return StorageError(
-            f"The log in {source} does not continue {self._log.archive.path}, which ends at index "
-            f"{local_head.index}. One of them is corrupt, has lost entries or belongs to another "
-            "cluster. Keep both, and see docs/explanation-replication.md."
-        )

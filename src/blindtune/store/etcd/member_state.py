@@ -48,7 +48,7 @@ class MemberStateFile:
         try:
             directory.mkdir(mode=0o700, exist_ok=True)
             document = msgspec.json.decode(self._path.read_bytes(), type=_StateDocument)
-        except (FileNotFoundError, msgspec.DecodeError):
+        except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
             document = _StateDocument(FORMAT_VERSION)
         except OSError as error:
             raise StorageError(f"Cannot read {self._path}: {error}") from error

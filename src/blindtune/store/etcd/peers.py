@@ -4,6 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Awaitable, Callable
+from contextlib import suppress
 from typing import Any, TypeVar
 
 import grpc
@@ -11,16 +12,19 @@ import msgspec
 
 from blindtune.store.config import StoreConfig, format_address
 from blindtune.store.etcd.channels import MESSAGE_SIZE_OPTIONS, TlsIdentity
+from blindtune.store.etcd.committed_log import CommittedLog
 from blindtune.store.etcd.member_state import MemberState
 from blindtune.store.etcd.tail import Head
-from blindtune.store.interface import LogEntry, StorageError
-from blindtune.store.local_log import LocalLog
+from blindtune.store.interface import DamagedLogError, LogEntry, StorageError
+from blindtune.store.log_file import continues_chain
 
 _SERVICE_NAME = "blindtune.store.v1.Replica"
 _STATUS_INTERVAL_SECONDS, _RELAXED_INTERVAL_COUNT = 0.08, 3
 _STATUS_TIMEOUT_SECONDS = 1.0
 _ARCHIVE_TIMEOUT_SECONDS = 20.0
 _MAX_STALL_SECONDS = 2.0
+# The handler's own timeouts end a call earlier, unless that replica is defective.
+_HANDLER_TIMEOUT_SECONDS = 900.0
 
 T = TypeVar("T")
 
@@ -38,6 +42,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
         is_priority_stale: All its sites have been silent for a moment.
         wall_time: The Unix time on its clock.
         stall_seconds: The time since the event loop of its store's caller last ran.
+        has_archive_problem: Its archive is damaged, or its disk does not respond.
     """
 
     archive_head: Head
@@ -49,12 +54,13 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     is_priority_stale: bool = False
     wall_time: float | None = None
     stall_seconds: float = math.inf
+    has_archive_problem: bool = False
 
 
 async def start_peer_server(
     config: StoreConfig,
     identity: TlsIdentity,
-    archive: LocalLog,
+    log: CommittedLog,
     get_status: Callable[[], ReplicaStatus],
     answer_request: Callable[[bytes], Awaitable[bytes]],
 ) -> grpc.aio.Server:
@@ -64,7 +70,14 @@ async def start_peer_server(
         return get_status()
 
     async def send_entries(after_index: int, context: object) -> list[LogEntry]:
-        return await archive.read_page(after_index)
+        with suppress(DamagedLogError):  # `log.damage` has it.
+            return await log.read_archived_page(after_index)
+        return []
+
+    async def send_entry_hash(index: int, context: object) -> bytes:
+        with suppress(DamagedLogError):
+            return await log.find_entry_hash(index) or b""
+        return b""
 
     async def send_answer(request: bytes, context: object) -> bytes:
         return await answer_request(request)
@@ -75,6 +88,9 @@ async def start_peer_server(
             send_status, msgspec.msgpack.Decoder(None).decode, encode
         ),
         "CallHandler": grpc.unary_unary_rpc_method_handler(send_answer),
+        "ReadHash": grpc.unary_unary_rpc_method_handler(
+            send_entry_hash, msgspec.msgpack.Decoder(int).decode, encode
+        ),
         "ReadArchive": grpc.unary_unary_rpc_method_handler(
             send_entries, msgspec.msgpack.Decoder(int).decode, encode
         ),
@@ -118,10 +134,10 @@ class Peer:
         return is_running and age < _STATUS_TIMEOUT_SECONDS
 
     async def call_handler(self, request: bytes) -> bytes:
-        """See `LogStore.call_peer`. The handler may take any time while the peer is responsive."""
+        """See `LogStore.call_peer`."""
         method: grpc.aio.UnaryUnaryMultiCallable[bytes, bytes]
         method = self.channel.unary_unary(f"/{_SERVICE_NAME}/CallHandler")
-        response = asyncio.ensure_future(method(request))
+        response = asyncio.ensure_future(method(request, timeout=_HANDLER_TIMEOUT_SECONDS))
         try:
             while self.is_responsive:
                 if (await asyncio.wait([response], timeout=_STATUS_INTERVAL_SECONDS))[0]:
@@ -153,6 +169,10 @@ class Peer:
             "ReadArchive", after_index, list[LogEntry], _ARCHIVE_TIMEOUT_SECONDS
         )
         return page or []
+
+    async def fetch_entry_hash(self, index: int) -> bytes | None:
+        """Return the hash of an entry of its log, or None on failure."""
+        return await self._call_method("ReadHash", index, bytes, _STATUS_TIMEOUT_SECONDS) or None
 
     async def poll_status(self, is_urgent: Callable[[], bool]) -> None:
         """Keep `status` current. Runs until it is cancelled."""
@@ -191,3 +211,13 @@ async def fetch_statuses(peers: list[Peer]) -> list[ReplicaStatus]:
     """Return a new status from each peer that responds."""
     statuses = await asyncio.gather(*(peer.fetch_status() for peer in peers))
     return [status for status in statuses if status is not None]
+
+
+async def fetch_next_page(peers: list[Peer], head: Head) -> list[LogEntry]:
+    """Return the first page that continues `head`. Archives with a problem are asked last."""
+    for peer in sorted(peers, key=lambda peer: not peer.status or peer.status.has_archive_problem):
+        if peer.status and peer.status.archive_head.index > head.index:
+            page = await peer.fetch_entries(head.index)
+            if page and continues_chain(head.index, head.entry_hash, page):
+                return page
+    return []

@@ -18,7 +18,8 @@ from blindtune.store.etcd.client import (
     create_endpoints,
 )
 from blindtune.store.etcd.committed_log import CommittedLog
-from blindtune.store.etcd.election import REPLAY_ENTRY_COUNT, Election
+from blindtune.store.etcd.comparison import LogComparison, MemberComparison
+from blindtune.store.etcd.election import FAILURE_TIMEOUT_SECONDS, Election
 from blindtune.store.etcd.follower import Follower
 from blindtune.store.etcd.membership import count_voters
 from blindtune.store.etcd.peers import (
@@ -71,13 +72,23 @@ class EtcdStore:
                 resources.push_async_callback(peer.channel.close, None)
             self.tail = EtcdTail(self.client, config.etcd_key_prefix)
             self._reclaimer = SpaceReclaimer(self.client)
+            self._logs = LogComparison(self.log, self.peers, config.quorum_size)
+            self._members = MemberComparison(
+                self.tail, [*self.client.endpoints], config.quorum_size
+            )
             self.election = Election(
-                config.replica_name, self.tail, self.log, self.peers, self.signal
+                config.replica_name,
+                self.tail,
+                self.log,
+                self.peers,
+                self.signal,
+                self._logs,
+                self._confirm_claim,
             )
             if not config.etcd_endpoints:
                 self.supervisor = MemberSupervisor(config, self.client, self.peers)
             server = await start_peer_server(
-                config, identity, archive, self._get_status, self._answer_request
+                config, identity, self.log, self._get_status, self._answer_request
             )
             resources.push_async_callback(server.stop, None)
             self._resources = resources.pop_all()
@@ -99,7 +110,9 @@ class EtcdStore:
 
     async def append(self, term: int, first_index: int, payloads: Sequence[bytes]) -> None:
         async with self._append_lock:
-            await self.log.wait_for_capacity()
+            await self.signal.wait_until(
+                lambda: self.log.has_capacity() or self.election.leading_term != term
+            )
             record, head = self._get_own_record(term), self.log.head
             if first_index != head.index + 1:
                 reason = f"first_index is {first_index}, expected {head.index + 1}"
@@ -145,9 +158,35 @@ class EtcdStore:
             return f"etcd is unavailable: {self.client.describe_endpoints()}"
         if time.monotonic() < self.client.no_space_time + TRIM_INTERVAL_SECONDS:
             return "etcd has exceeded its space quota, and has raised a NOSPACE alarm"
-        if (missing_count := self.election.count_missing_entries()) > REPLAY_ENTRY_COUNT:
-            return f"its log lacks the last {missing_count} entries"
-        return None
+        return str(self.log.damage) if self.log.damage else self.election.describe_problem()
+
+    async def _confirm_claim(self, record: LeaderRecord) -> bool:
+        """A member whose keys have diverged accepts a claim that the others reject."""
+        if self.supervisor is None or await self._members.confirm_term(record):
+            return True
+        logger.warning("The other etcd members do not confirm term %d", record.term)
+        await self._replace_diverged_member()
+        await asyncio.sleep(2 * FAILURE_TIMEOUT_SECONDS)  # Another replica may be able to lead.
+        return False
+
+    async def _replace_diverged_member(self) -> bool:
+        if self.supervisor is None or not await self._members.is_local_member_diverged():
+            return False
+        logger.warning("The keys of the local etcd member differ from those of a majority")
+        await self.supervisor.discard_member()
+        return True
+
+    async def _request_repair(self) -> None:
+        """Raise the archive's damage once another replica has all entries that it can affect."""
+        await self.signal.wait_until(lambda: self.log.damage)
+        last_index = self.log.archive.last_index
+        while not any(
+            status.archive_head.index >= last_index and not status.has_archive_problem
+            for status in await fetch_statuses(self.peers)
+        ):
+            await asyncio.sleep(FAILURE_TIMEOUT_SECONDS)
+        assert self.log.damage is not None
+        raise self.log.damage
 
     def _get_status(self) -> ReplicaStatus:
         member, known_generations = None, {}
@@ -156,7 +195,7 @@ class EtcdStore:
             member = self.supervisor.state_file.get_member_with_data()
             known_generations = self.supervisor.state_file.known_generations
         archive_head = Head(self.log.archive.last_index, self.log.archive.last_hash)
-        can_lead = self.client.is_available and self.election.can_lead()
+        can_lead = self.client.is_available and not self.election.describe_problem()
         return ReplicaStatus(
             archive_head,
             self.log.term,
@@ -167,6 +206,7 @@ class EtcdStore:
             is_priority_stale=self.election.is_priority_stale,
             wall_time=time.time(),
             stall_seconds=time.monotonic() - self.election.caller_time,
+            has_archive_problem=bool(self.log.damage or self.log.archive.describe_stall()),
         )
 
     async def _answer_request(self, request: bytes) -> bytes:
@@ -216,12 +256,20 @@ class EtcdStore:
 
     def _start_tasks(self) -> None:
         follower = Follower(
-            self.tail, self.log, self.election, self.peers, self.signal, self._initialize_tail
+            self.tail,
+            self.log,
+            self.election,
+            self.peers,
+            self.signal,
+            self._initialize_tail,
+            self._replace_diverged_member,
         )
         coroutines: list[Coroutine[Any, Any, None]] = [
             *(self.client.probe_endpoint(endpoint) for endpoint in self.client.endpoints),
             *(peer.poll_status(self.election.is_heartbeat_late) for peer in self.peers),
+            *map(self._logs.compare_logs, self.peers),
             self.log.archive_entries(),
+            self._request_repair(),
             self.election.send_heartbeats(),
             follower.follow_log(),
             self._trim_tail(),

@@ -34,6 +34,7 @@ _POLL_INTERVAL_SECONDS = 0.1
 _GENERATION_INTERVAL_SECONDS = 0.5
 _STABLE_RUN_SECONDS = 30.0
 _CONSECUTIVE_FAILURE_LIMIT = 6
+# Failures of the environment. Any other repeated failure is attributed to the member's data.
 _FATAL_MESSAGES = (
     "no space left on device",
     "disk quota exceeded",
@@ -46,18 +47,6 @@ _FATAL_MESSAGES = (
     "too many open files",
     "cannot allocate memory",
     "is lower than determined cluster version",
-)
-# The errors of etcd's write-ahead log, snapshots and database. No other failure discards data.
-_CORRUPTION_MESSAGES = (
-    "wal: ",
-    "walpb: ",
-    "snap: ",
-    "proto: ",
-    "unexpected EOF",
-    "bbolt",
-    "invalid database",
-    "checksum error",
-    "failed to recover v3 backend",
 )
 _STALE_DATA_MESSAGES = ("Was the raft log corrupted, truncated, or lost", "permanently removed")
 
@@ -82,7 +71,7 @@ class MemberSupervisor:
         self._peer_url = format_url(config.local_replica.host, config.local_replica.etcd_peer_port)
         self._membership = Membership(client, format_member_name(self._name), self._peer_url)
         self._failure_count = 0
-        self._is_data_corrupt = False
+        self._is_data_corrupt = self._is_discarded = False
         self._voter_id: int | None = None
         self.state_file = MemberStateFile(config.data_directory / ETCD_DIRECTORY_NAME)
         self.process: EtcdProcess | None = None
@@ -98,14 +87,24 @@ class MemberSupervisor:
             start_time = time.monotonic()
             self.process = EtcdProcess(command)
             try:
-                while self.process.is_running:
+                while self.process.is_running and not self._is_discarded:
                     await self._advance_generation()
                     await asyncio.sleep(_GENERATION_INTERVAL_SECONDS)
             finally:
                 exit_status, lines = await self.process.stop()
+            if self._is_discarded:
+                await self.state_file.mark_stale()
+                self._is_discarded = False
+                continue
             if time.monotonic() - start_time > _STABLE_RUN_SECONDS:
                 self._failure_count = 0
             await self._handle_exit(exit_status, lines)
+
+    async def discard_member(self) -> None:
+        """Return once the member has stopped. It then rejoins without its data."""
+        self._is_discarded = True
+        while self.process and self.process.is_running and self._is_discarded:
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
     async def promote_learner(self) -> None:
         """Promote the member whenever it is a learner that has caught up. Runs until cancelled."""
@@ -220,8 +219,7 @@ class MemberSupervisor:
         stale_line = _find_line(lines, _STALE_DATA_MESSAGES)
         last_error = _find_line(lines, ("panic", "fatal"))
         error_lines = lines[lines.index(last_error) :] if last_error else lines[-1:]
-        if self._failure_count > 1 and _find_line(error_lines, _CORRUPTION_MESSAGES):
-            self._is_data_corrupt = True
+        self._is_data_corrupt = self._failure_count > 1
         cause = stale_line or "".join(error_lines[:1])
         message = f"The etcd member of {self._name} exited with status {exit_status}: {cause}"
         if stale_line:

@@ -90,6 +90,9 @@ class ThreadedEtcdStore:
     def get_leader_name(self) -> str | None:
         return None if self._liveness_task is None else self.store.election.get_leader_name()
 
+    def set_applied_index(self, index: int) -> None:
+        get_store_loop().call_soon_threadsafe(self.store.election.replay.set_applied_index, index)
+
     def set_priority(self, priority: int, is_stale: bool) -> None:
         self.store.election.priority = priority
         self.store.election.is_priority_stale = is_stale

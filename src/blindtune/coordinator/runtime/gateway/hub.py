@@ -34,6 +34,9 @@ logger = logging.getLogger(__name__)
 _SITES_PER_WORKER = 100
 _MAX_WORKER_COUNT = 4
 _BARRIER_TIMEOUT_SECONDS = 1.0
+_PROBE_INTERVAL_SECONDS = 0.25
+# A silent worker's sites first count as unresponsive, and then its process is replaced.
+_STALL_SECONDS, _WORKER_TIMEOUT_SECONDS, _WORKER_START_TIMEOUT_SECONDS = 2.0, 5.0, 60.0
 
 _Channel: TypeAlias = channel.Channel[channel.WorkerEvent, channel.HubRequest]
 
@@ -85,6 +88,7 @@ class SiteGateway:
         self._has_other_roster = np.zeros(kit.roster.site_count, np.bool_)
         self._clock_offsets: dict[int, float] = {}
         self._workers: dict[_Channel, Silence] = {}
+        self._silent_seconds: dict[_Channel, float] = {}
         self._barrier_number = 0
         self._barrier_returns = asyncio.Semaphore(0)
 
@@ -96,7 +100,21 @@ class SiteGateway:
 
     def get_responsive_mask(self) -> BoolArray:
         """Return the connected sites that answer pings, and run this replica's roster."""
-        return self._is_responsive & ~self._has_other_roster
+        is_responsive = self._is_responsive & ~self._has_other_roster
+        if stalled := self._list_stalled_workers():
+            for site_index, connection in self._connections.items():
+                is_responsive[site_index] &= connection.worker not in stalled
+        return is_responsive
+
+    def describe_problem(self) -> str | None:
+        """Return why this replica cannot serve some of its sites, or None."""
+        if self._list_stalled_workers():
+            return f"a worker of its site gateway has not responded for {_STALL_SECONDS:g} s"
+        return None
+
+    def _list_stalled_workers(self) -> list[_Channel]:
+        items = self._silent_seconds.items()
+        return [worker for worker, seconds in items if seconds >= _STALL_SECONDS]
 
     def get_silence(self) -> Silence:
         """Return the least silence among the workers that have connections."""
@@ -136,7 +154,8 @@ class SiteGateway:
     async def deliver_arrived_messages(self) -> None:
         """Return when the listener has every message that reached a worker before this call."""
         self._barrier_number += 1
-        self._barrier_returns, workers = asyncio.Semaphore(0), self._workers.copy()
+        self._barrier_returns = asyncio.Semaphore(0)
+        workers = self._silent_seconds.keys() - self._list_stalled_workers()
         for worker in workers:
             worker.send_item(channel.Barrier(self._barrier_number))
         with contextlib.suppress(TimeoutError):  # A stopped worker must not stop the other sites.
@@ -151,34 +170,67 @@ class SiteGateway:
         if not process_count:
             hub_socket, worker_socket = socket.socketpair()
             await run_until_first_exit(
-                self._serve_channel(hub_socket), serve_worker(self._kit, listener, worker_socket)
+                self._serve_channel(hub_socket, has_timeout=False),
+                serve_worker(self._kit, listener, worker_socket),
             )
             return
-        with contextlib.ExitStack() as stack:
-            hub_sockets = []
-            for _ in range(process_count):
-                hub_socket, worker_socket = socket.socketpair()
-                hub_sockets.append(hub_socket)
-                with worker_socket:
-                    process = multiprocessing.get_context("spawn").Process(
-                        target=run_worker_process,
-                        args=(self._kit.directory, listener, worker_socket, configure_logging),
-                    )
-                    process.start()
-                stack.callback(process.join)
-                stack.callback(process.kill)
-            await run_until_first_exit(*map(self._serve_channel, hub_sockets))
+        await run_until_first_exit(
+            *(self._supervise_process(listener, configure_logging) for _ in range(process_count))
+        )
 
-    async def _serve_channel(self, hub_socket: socket.socket) -> None:
+    async def _supervise_process(
+        self, listener: socket.socket, configure_logging: Callable[[], None]
+    ) -> None:
+        while True:
+            hub_socket, worker_socket = socket.socketpair()
+            with worker_socket:
+                process = multiprocessing.get_context("spawn").Process(
+                    target=run_worker_process,
+                    args=(self._kit.directory, listener, worker_socket, configure_logging),
+                )
+                process.start()
+            try:
+                await self._serve_channel(hub_socket, has_timeout=True)
+            finally:
+                process.kill()
+                process.join(_BARRIER_TIMEOUT_SECONDS)
+            logger.warning("replacing a worker of the site gateway, which does not respond")
+
+    async def _serve_channel(self, hub_socket: socket.socket, has_timeout: bool) -> None:
+        """Return, without the worker's connections, once it has exceeded its timeout."""
         with hub_socket:
             worker = _Channel(hub_socket, channel.WorkerEvent)
             self._workers[worker] = Silence.NONE
-            await run_until_first_exit(self._read_events(worker), worker.write_batches())
+            await run_until_first_exit(
+                self._exchange_items(worker), self._probe_worker(worker, has_timeout)
+            )
+        for site_index, connection in list(self._connections.items()):
+            if connection.worker is worker:
+                self._remove_connection(site_index)
+        del self._workers[worker]
+        self._silent_seconds.pop(worker, None)
+
+    async def _exchange_items(self, worker: _Channel) -> None:
+        await run_until_first_exit(self._read_events(worker), worker.write_batches())
         raise BlindtuneError("a worker of the site gateway has ended")
+
+    async def _probe_worker(self, worker: _Channel, has_timeout: bool) -> None:
+        """Count probes instead of time, so that a blocked event loop is not blamed on a worker."""
+        start_seconds, is_overdue = 0.0, False
+        while not (is_overdue and has_timeout):
+            worker.send_item(channel.Barrier(-1))
+            await asyncio.sleep(_PROBE_INTERVAL_SECONDS)
+            if worker in self._silent_seconds:
+                self._silent_seconds[worker] += _PROBE_INTERVAL_SECONDS
+                is_overdue = self._silent_seconds[worker] >= _WORKER_TIMEOUT_SECONDS
+            else:
+                start_seconds += _PROBE_INTERVAL_SECONDS
+                is_overdue = start_seconds >= _WORKER_START_TIMEOUT_SECONDS
 
     async def _read_events(self, worker: _Channel) -> None:
         site_indices: dict[int, int] = {}
         while batch := await worker.receive_items():
+            self._silent_seconds[worker] = 0.0
             for event in batch:
                 if isinstance(event, channel.Barrier):
                     if event.sequence_number == self._barrier_number:

@@ -1,0 +1,82 @@
+"""Rebuilds a stopped store's damaged log file from its intact pages and the other archives."""
+
+import asyncio
+import logging
+import shutil
+from contextlib import AsyncExitStack, suppress
+from pathlib import Path
+
+from blindtune.schema.errors import BlindtuneError
+from blindtune.schema.files import sync_path
+from blindtune.store.archive import read_last_index, read_verified_page
+from blindtune.store.config import LOG_FILE_NAME, StoreConfig
+from blindtune.store.etcd.channels import TlsIdentity
+from blindtune.store.etcd.peers import Peer, create_peers, fetch_next_page, fetch_statuses
+from blindtune.store.etcd.tail import Head
+from blindtune.store.interface import LogEntry, StorageError
+from blindtune.store.local_log import LocalLog, lock_log_file
+from blindtune.store.log_file import TERM_COUNTER, continues_chain
+
+logger = logging.getLogger(__name__)
+
+DAMAGED_DIRECTORY_NAME = "damaged-log"
+_REPAIR_DIRECTORY_NAME = "repaired-log"
+_RETRY_INTERVAL_SECONDS = 2.0
+
+
+async def repair_log(config: StoreConfig) -> None:
+    """Wait until other replicas have supplied each damaged entry. The old file is kept."""
+    directory = config.data_directory / _REPAIR_DIRECTORY_NAME
+    identity = TlsIdentity.load_files(config.ca_path, config.certificate_path, config.key_path)
+    with lock_log_file(config.log_path):
+        shutil.rmtree(directory, ignore_errors=True)
+        async with AsyncExitStack() as resources:
+            peers, target = create_peers(config, identity), LocalLog(directory / LOG_FILE_NAME)
+            for peer in peers:
+                resources.push_async_callback(peer.channel.close, None)
+            resources.push_async_callback(target.close)
+            await target.open()
+            await _copy_entries(config.log_path, peers, target)
+        try:
+            await asyncio.to_thread(_replace_log_file, config.log_path, target.path)
+        except OSError as error:
+            raise StorageError(f"Cannot replace {config.log_path}: {error}") from error
+
+
+async def _copy_entries(path: Path, peers: list[Peer], target: LocalLog) -> None:
+    # An empty result could start a new log in a restored cluster.
+    required_index = 1
+    with suppress(BlindtuneError):
+        required_index = max(await asyncio.to_thread(read_last_index, path), 1)
+    while True:
+        statuses = await fetch_statuses(peers)
+        while page := await _find_page(path, peers, Head(target.last_index, target.last_hash)):
+            await target.insert_entries(page)
+        has_other_copy = any(status.archive_head.index for status in statuses)
+        if has_other_copy and target.last_index >= required_index:
+            return await target.write_counter(TERM_COUNTER, max(status.term for status in statuses))
+        logger.warning(
+            "Waiting for another replica's log to repair %s after index %d", path, target.last_index
+        )
+        await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+
+
+async def _find_page(path: Path, peers: list[Peer], head: Head) -> list[LogEntry]:
+    with suppress(BlindtuneError):
+        page = await asyncio.to_thread(read_verified_page, path, head.index)
+        if page and continues_chain(head.index, head.entry_hash, page):
+            return page
+    return await fetch_next_page(peers, head)
+
+
+def _replace_log_file(path: Path, repaired_path: Path) -> None:
+    directory = path.with_name(DAMAGED_DIRECTORY_NAME)
+    shutil.rmtree(directory, ignore_errors=True)
+    directory.mkdir(mode=0o700)
+    for name in (f"{path.name}-shm", f"{path.name}-wal", path.name):
+        with suppress(FileNotFoundError):
+            path.with_name(name).rename(directory / name)
+    sync_path(path.parent)  # The new file must never meet the old write-ahead log.
+    repaired_path.rename(path)
+    sync_path(path.parent)
+    shutil.rmtree(repaired_path.parent)

@@ -1,0 +1,75 @@
+"""Workers and steps that hang while the replica's event loop runs."""
+
+import asyncio
+import contextlib
+import gc
+import multiprocessing
+import os
+import signal
+from concurrent.futures.process import BrokenProcessPool
+
+import pytest
+
+from blindtune.coordinator.runtime import worker_process
+from tests.coordinator.replicas import RunningReplicas, wait_until_closed
+from tests.support.waiting import wait_until
+
+
+@pytest.mark.parametrize(
+    ("timeout_name", "function", "argument"),
+    [
+        ("_IDLE_TIMEOUT_SECONDS", signal.raise_signal, signal.SIGSTOP),
+        ("_CALL_TIMEOUT_SECONDS", sum, range(10**15)),
+    ],
+)
+async def test_a_hung_worker_process_is_replaced(monkeypatch, timeout_name, function, argument):
+    with contextlib.closing(worker_process.WorkerProcess(gc.freeze)) as worker:
+        async with asyncio.timeout(60):
+            assert await worker.call_function(abs, -1, "a test") == 1
+            with monkeypatch.context() as patch:
+                patch.setattr(worker_process, timeout_name, 1.0)
+                errors = await asyncio.gather(
+                    worker.call_function(function, argument, "a test"),
+                    worker.call_function(len, bytes(2**22), "a call that fills the pipe"),
+                    return_exceptions=True,
+                )
+            assert list(map(type, errors)) == [BrokenProcessPool] * 2
+            assert await worker.call_function(abs, -2, "a test") == 2
+
+
+async def test_a_frozen_gateway_worker_is_reported_and_replaced(tmp_path):
+    async with RunningReplicas(tmp_path) as running:
+        other_children = set(multiprocessing.active_children())
+        replica = await running.start_replica(gateway_process_count=1)
+        replica._start_workers = lambda: None
+        connection = await running.join(0)
+        (process,) = set(multiprocessing.active_children()) - other_children
+        os.kill(process.pid, signal.SIGSTOP)
+
+        await wait_until(lambda: "site gateway" in (replica.describe_problem() or ""))
+        assert not replica.gateway.get_responsive_mask().any()
+        await wait_until_closed(connection)
+        assert not replica.gateway.get_connected_mask().any()
+        await running.join(0)
+        assert replica.describe_problem() is None
+
+
+async def test_a_term_without_steps_ends(tmp_path, monkeypatch):
+    monkeypatch.setattr("blindtune.coordinator.runtime.replica._STEP_TIMEOUT_SECONDS", 2.0)
+    async with RunningReplicas(tmp_path) as running:
+        replica = await running.start_replica()
+        await running.wait_for_leader()
+        async with replica._state_lock:
+            await wait_until(lambda: not replica.is_leader)
+        await running.wait_for_leader()
+
+
+async def test_a_leader_resigns_before_it_waits_for_its_snapshot(tmp_path):
+    async with RunningReplicas(tmp_path) as running:
+        replica, is_written = await running.start_replica(), asyncio.Event()
+        running.callback(is_written.set)
+        await running.wait_for_leader()
+        replica._loader._writer = asyncio.create_task(is_written.wait())
+        running.tasks[0].cancel()
+        await wait_until(lambda: replica.get_leader_name() is None)
+        assert not running.tasks[0].done()

@@ -1,0 +1,130 @@
+"""Replicas that must not lead: with another log, another member state, a hung disk or a backlog."""
+
+import asyncio
+import threading
+
+import pytest
+
+from blindtune.crypto.hash_chain import GENESIS_HASH
+from blindtune.store import local_log
+from blindtune.store.etcd.replay import MAX_LAG_SECONDS, ReplayProgress
+from blindtune.store.etcd.threaded_store import get_store_loop
+from blindtune.store.interface import StorageError
+from blindtune.store.log_file import chain_payloads
+from tests.store.cluster import TIMEOUT_SECONDS, Cluster, read_payloads, wait_until
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    async with Cluster(tmp_path, 3) as cluster:
+        await cluster.start()
+        await wait_until(lambda: not any(s.describe_problem() for s in cluster.stores.values()))
+        yield cluster
+
+
+def has_problem(store, text):
+    return text in (store.describe_problem() or "")
+
+
+async def fork_logs(cluster, monkeypatch, payloads_by_index):
+    """Give the replicas entries that their etcd members never contradict, as after a rollback."""
+    stopped_followers = []
+
+    async def stop_following(*arguments, **options):
+        stopped_followers.append(arguments)
+        await asyncio.Event().wait()
+
+    for index in payloads_by_index:
+        monkeypatch.setattr(cluster.stores[index].store.tail, "read_tail", stop_following)
+    follower_count = sum(not cluster.stores[i].store.election.own_record for i in payloads_by_index)
+    await wait_until(lambda: len(stopped_followers) >= follower_count)
+    for index, payloads in payloads_by_index.items():
+        entries = chain_payloads(GENESIS_HASH, 1, payloads)
+        get_store_loop().call_soon_threadsafe(cluster.stores[index].store.log.add_entries, entries)
+
+
+@pytest.mark.parametrize("entry_count", [1, 3], ids=["shorter", "longer"])
+async def test_a_leader_whose_log_a_majority_contradicts_exits(cluster, monkeypatch, entry_count):
+    await cluster.acquire_leadership(2)
+    majority_payloads = [b"a", b"b"]
+    logs = {0: majority_payloads, 1: majority_payloads, 2: [b"lost"] * entry_count}
+    await fork_logs(cluster, monkeypatch, logs)
+    with pytest.raises(StorageError, match="The log in replicas r0, r1 does not continue"):
+        await read_payloads(cluster.stores[2], entry_count + 1)
+    assert await read_payloads(cluster.stores[0], 2) == majority_payloads
+    await wait_until(lambda: not cluster.stores[0].describe_problem())
+
+
+async def test_neither_of_two_contradicting_replicas_leads(cluster, monkeypatch):
+    await cluster.acquire_leadership(2)
+    await cluster.stop(2)
+    term, _ = await cluster.acquire_leadership(0)
+    await fork_logs(cluster, monkeypatch, {0: [b"a"], 1: [b"b"]})
+    await wait_until(lambda: all(has_problem(s, "contradicts") for s in cluster.stores.values()))
+    await asyncio.wait_for(cluster.stores[0].wait_leadership_lost(term), TIMEOUT_SECONDS)
+
+
+async def test_a_claim_that_only_the_local_member_accepts_replaces_that_member(
+    cluster, monkeypatch
+):
+    store, member_id = cluster.stores[2].store, await cluster.wait_for_voter(2)
+    read_values, process = store.tail._read_values, store.supervisor.process
+
+    async def read_diverged_values(key, endpoint):
+        is_diverged = endpoint in store.client.endpoints[1:] and process.is_running
+        return [b"other"] if is_diverged else await read_values(key, endpoint)
+
+    monkeypatch.setattr(store.tail, "_read_values", read_diverged_values)
+    await cluster.acquire_leadership(2)
+    assert not process.is_running
+    await wait_until(lambda: store.supervisor._voter_id != member_id)
+
+
+async def test_a_leader_whose_disk_hangs_is_replaced(cluster, monkeypatch):
+    store, has_recovered = cluster.stores[0], threading.Event()
+    term, _ = await cluster.acquire_leadership(0)
+    file = store.store.log.archive._file
+    insert_entries = file.insert_entries
+    monkeypatch.setattr(local_log, "DISK_TIMEOUT_SECONDS", 1.0)
+    monkeypatch.setattr(
+        file, "insert_entries", lambda entries: has_recovered.wait() and insert_entries(entries)
+    )
+    try:
+        await store.append(term, 1, [b"a"])
+        assert await cluster.acquire_leadership(1) == (term + 1, 1)
+        assert has_problem(store, "has not responded")
+    finally:
+        has_recovered.set()
+    await wait_until(lambda: not store.describe_problem())
+
+
+async def test_a_replica_that_replays_the_log_is_neither_ready_nor_elected(cluster):
+    term, _ = await cluster.acquire_leadership(0)
+    await cluster.stores[0].append(term, 1, [b"a", b"b"])
+    store, election = cluster.stores[1], cluster.stores[1].store.election
+    await read_payloads(store, 2)
+    store.set_applied_index(1)
+    await wait_until(lambda: has_problem(store, "replayed 1 of 2"))
+    acquisition = asyncio.create_task(cluster.acquire_leadership(1))
+    await cluster.stores[0].resign_leadership()
+    count = election._observation_count
+    await wait_until(lambda: acquisition.done() or election._observation_count > count + 10)
+    assert not acquisition.done()
+    store.set_applied_index(2)
+    assert (await acquisition).last_index == 2
+
+
+def test_a_follower_replays_once_an_entry_has_waited_too_long():
+    progress, results = ReplayProgress(), []
+    for applied_index, committed_index, now in [
+        (0, 9, 0),
+        (9, 500, 1),
+        (10, 900, 1 + MAX_LAG_SECONDS),
+        (499, 900, 2 + MAX_LAG_SECONDS),
+        (899, 900, 3 + MAX_LAG_SECONDS),
+        (900, 901, 4 + MAX_LAG_SECONDS),
+    ]:
+        progress.set_applied_index(applied_index)
+        progress.observe_head(committed_index, now)
+        results.append(progress.is_replaying)
+    assert results == [True, False, False, True, True, False]
