@@ -6,6 +6,7 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 
 from blindtune.crypto.hash_chain import GENESIS_HASH, compute_entry_hash
+from blindtune.schema.sqlite_files import connect_database, connect_read_only
 from blindtune.store.interface import DamagedLogError, LogEntry, StorageError
 
 APPLICATION_ID = int.from_bytes(b"BTLG")
@@ -78,10 +79,9 @@ class LogFile:
 
     def __init__(self, path: Path, *, is_writable: bool) -> None:
         self.path = path
-        mode = "rwc" if is_writable else "ro"
         with self._translate_errors():
-            self._connection = sqlite3.connect(
-                f"{path.absolute().as_uri()}?mode={mode}", uri=True, isolation_level=None
+            self._connection = (
+                connect_database(path, "mode=rwc") if is_writable else connect_read_only(path)
             )
             try:
                 self._initialize_file(is_writable)

@@ -6,9 +6,7 @@ a restart from replaying them. All calls block.
 
 import fcntl
 import os
-import shutil
 import sqlite3
-import tempfile
 import time
 import zlib
 from collections.abc import Iterator, Sequence
@@ -20,6 +18,7 @@ from typing import NamedTuple, Self
 import msgspec
 
 from blindtune.schema.errors import BlindtuneError
+from blindtune.schema.sqlite_files import connect_database, connect_read_only
 
 LEDGER_FILE_NAME = "ledger.sqlite"
 APPLICATION_ID = int.from_bytes(b"BTSL")
@@ -65,7 +64,7 @@ class LedgerFile:
             if owner is not None:
                 path.touch(mode=0o600)  # SQLite gives its WAL the same mode.
             self._connection = (
-                _connect_read_only(path) if owner is None else _connect(path, "mode=rw")
+                connect_read_only(path) if owner is None else connect_database(path, "mode=rw")
             )
             try:
                 self._initialize_file(owner)
@@ -223,24 +222,6 @@ class LedgerFile:
             yield
         except (sqlite3.Error, OSError) as error:
             raise LedgerError(f"cannot use the ledger {self.path}: {error}") from error
-
-
-def _connect(path: Path, query: str) -> sqlite3.Connection:
-    uri = f"{path.absolute().as_uri()}?{query}"
-    return sqlite3.connect(uri, uri=True, isolation_level=None, check_same_thread=False)
-
-
-def _connect_read_only(path: Path) -> sqlite3.Connection:
-    """Also open a backup in a read-only directory, where SQLite cannot create its WAL index."""
-    if os.access(path.parent, os.W_OK) or Path(f"{path}-shm").exists():
-        return _connect(path, "mode=ro")
-    if not Path(f"{path}-wal").exists():
-        return _connect(path, "mode=ro&immutable=1")
-    with tempfile.TemporaryDirectory() as directory:
-        shutil.copy(f"{path}-wal", directory)
-        connection = _connect(Path(shutil.copy(path, directory)), "mode=ro")
-        connection.execute("SELECT count(*) FROM sqlite_master")  # Open files outlast their names.
-        return connection
 
 
 def _is_intact(checksum: object, payload: object) -> bool:
