@@ -93,6 +93,7 @@ def test_exports_keep_exact_values_and_types(campaign, client, tmp_path):
     space = {
         "fraction": {"type": "float", "low": 0, "high": 1, "step": 1 / 3},
         "shift": {"type": "float", "low": -0.9, "high": 0.9, "step": 0.3},
+        "fine": {"type": "float", "low": 1000, "high": 1001, "step": 1e-6},
         "mixed": {"type": "categorical", "choices": [True, 1, 1.0, None, ["é", 2]]},
     }
     campaign.add_study(build_spec("exact", search_space=space), 1, 60, open_count=1)

@@ -317,6 +317,8 @@ def _check_studies(state: CampaignState, counts: Counter[str]) -> list[str]:
     for study in state.studies:
         trials, name = study.trials, study.spec.name
         counts[f"study_{study.progress.state}"] += 1
+        if study.progress.state == StudyState.FAILED:
+            failures.append(f"study {name} has failed: {study.progress.end_detail}")
         counts["abandoned"] += int((trials.outcomes == Outcome.ABANDONED.value).sum())
         outcomes, codes = (
             trials.outcomes[~trials.is_confirmation],

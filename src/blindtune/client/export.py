@@ -58,7 +58,10 @@ class StudyExport(msgspec.Struct, frozen=True):
             dict.fromkeys(("mean", "noise_sd", "effective_cohort_size", *_TIME_FIELDS), float)
         )
         for name in _TIME_FIELDS:
-            frame[name] = pandas.to_datetime(frame[name], unit="s", utc=True)
+            seconds = frame[name].astype(float)
+            # A deadline can lie beyond the last time that pandas represents.
+            seconds = seconds.where(seconds < pandas.Timestamp.max.timestamp())
+            frame[name] = pandas.to_datetime(seconds, unit="s", utc=True)
         return frame
 
     def build_optuna_study(

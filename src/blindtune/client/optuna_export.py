@@ -70,7 +70,10 @@ def encode_optuna_journal(study: Study, evaluations: Sequence[Evaluation]) -> by
     Optuna's own writer synchronizes the file for each trial, and confuses the choices 1 and True.
     """
     space = SearchSpace(study.spec.search_space)
-    distributions = {s.name: distribution_to_json(_build_distribution(s)) for s in space.settings}
+    distributions = {
+        name: distribution_to_json(distribution)
+        for name, distribution in _build_distributions(space, evaluations).items()
+    }
     categories = {s.name: s for s in space.settings if isinstance(s, CategoricalSetting)}
     lines = []
 
@@ -105,6 +108,19 @@ def encode_optuna_journal(study: Study, evaluations: Sequence[Evaluation]) -> by
     return b"\n".join([*lines, b""])
 
 
+def _build_distributions(
+    space: SearchSpace, evaluations: Sequence[Evaluation]
+) -> dict[str, BaseDistribution]:
+    """A float loses its step if rounding puts a value outside Optuna's tolerance of the step."""
+    distributions = {setting.name: _build_distribution(setting) for setting in space.settings}
+    for name, distribution in distributions.items():
+        if isinstance(distribution, FloatDistribution) and distribution.step:
+            values = (row.params[name] for row in evaluations if name in row.params)
+            if not all(map(distribution._contains, values)):
+                distributions[name] = FloatDistribution(distribution.low, distribution.high)
+    return distributions
+
+
 def _build_distribution(setting: Setting) -> BaseDistribution:
     # Optuna warns about list choices and inexact steps.
     with warnings.catch_warnings(action="ignore", category=UserWarning):
@@ -119,7 +135,7 @@ def _build_distribution(setting: Setting) -> BaseDistribution:
 
 
 def _iterate_trials(space: SearchSpace, evaluations: Sequence[Evaluation]) -> Iterator[FrozenTrial]:
-    distributions = {setting.name: _build_distribution(setting) for setting in space.settings}
+    distributions = _build_distributions(space, evaluations)
     for number, group in itertools.groupby(evaluations, key=lambda evaluation: evaluation.trial):
         rows = list(group)
         last_row = rows[-1]

@@ -96,7 +96,10 @@ def _describe_validation_error(mapping: Mapping[str, Any], message: str) -> str:
         if not field_name and not index:
             # msgspec prints a dictionary key as `[...]`, so report the whole dictionary.
             return f"{key} in {reprlib.repr(value)}: {reason}"
-        value = value[field_name or int(index)]
+        try:
+            value = value[field_name or int(index)]
+        except (LookupError, TypeError):  # The message ends with user text that looks like a path.
+            return message
     if isinstance(value, Mapping):
         return f"{key}: {reason}"
     return f"{key} = {reprlib.repr(value)}: {reason}"

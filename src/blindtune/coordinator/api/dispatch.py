@@ -15,6 +15,7 @@ from aiohttp.typedefs import Handler
 from blindtune.coordinator.api.context import ApiContext, ReplicaInterface
 from blindtune.coordinator.api.peers import FORWARDED_HEADER, PeerClient
 from blindtune.coordinator.api.route import JSON_MEDIA_TYPE, Access, Route, Server
+from blindtune.coordinator.state.archive import LocalStateError
 from blindtune.deployment.users import User
 from blindtune.schema.api import (
     ALLOW_STALE_HEADER,
@@ -26,6 +27,7 @@ from blindtune.schema.api import (
 )
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import convert_mapping
+from blindtune.store.interface import StorageError
 
 MAX_CONCURRENT_REQUESTS_PER_USER = 128
 BODY_TIMEOUT_SECONDS = 30.0
@@ -46,7 +48,7 @@ logger = logging.getLogger(__name__)
 
 @web.middleware
 async def translate_errors(request: web.Request, handler: Handler) -> web.StreamResponse:
-    """Turn every expected failure into an `ErrorResponse`."""
+    """Turn every failure into an `ErrorResponse`."""
     try:
         return await handler(request)
     except web.HTTPError as error:
@@ -58,6 +60,13 @@ async def translate_errors(request: web.Request, handler: Handler) -> web.Stream
         pairs = ERROR_TYPES_BY_STATUS.items()
         status = next(status for status, error_type in pairs if isinstance(error, error_type))
         return _build_error_response(status, str(error))
+    except (LocalStateError, StorageError, OSError) as error:
+        return _build_error_response(503, f"this replica cannot serve the request: {error}")
+    except web.HTTPException:
+        raise
+    except Exception as error:
+        logger.exception("cannot answer %s %s", request.method, request.rel_url.raw_path)
+        return _build_error_response(500, f"the request failed in the replica: {error!r}")
 
 
 class Dispatcher:
