@@ -5,6 +5,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
+from blindtune.cli.connection import print_json
 from blindtune.cli.site import DataOption
 
 if TYPE_CHECKING:
@@ -28,7 +29,6 @@ def run_audit(
     as_json: Annotated[bool, typer.Option("--json", help="Print JSON.")] = False,
 ) -> None:
     """Verify a log's hash chain, P0 to P3 and this site's spending. Exits 1 on a finding."""
-    import msgspec
 
     from blindtune.audit.verification import audit_log
     from blindtune.protocol.messages import SiteProfile
@@ -42,7 +42,10 @@ def run_audit(
         profile=SiteProfile(None, 0, datasets) if datasets else None,
         allow_older_log=allow_older_log,
     )
-    typer.echo(msgspec.json.encode(report) if as_json else format_report(report))
+    if as_json:
+        print_json(report, is_indented=False)
+    else:
+        typer.echo(format_report(report))
     raise typer.Exit(1 if report.findings else 0)
 
 

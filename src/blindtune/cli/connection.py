@@ -1,9 +1,11 @@
 """Options and output helpers of the commands that call the HTTP API."""
 
+import re
 import sys
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
+import msgspec
 import typer
 
 from blindtune.schema.files import format_json
@@ -18,6 +20,7 @@ KitOption = Annotated[
     Path,
     typer.Option("--kit", envvar="BLINDTUNE_KIT", help="Your user kit's directory."),
 ]
+_CONTROL_CHARACTER = re.compile(r"[\x7f-\x9f\u2028-\u202e\u2066-\u2069]")
 JsonOption = Annotated[bool, typer.Option("--json", help="Print the API's JSON.")]
 StaleOption = Annotated[
     bool,
@@ -36,5 +39,8 @@ def open_client(kit_directory: Path, allow_stale: bool = False) -> "Client":
     )
 
 
-def print_json(value: object) -> None:
-    sys.stdout.buffer.write(format_json(value))
+def print_json(value: object, *, is_indented: bool = True) -> None:
+    """Print UTF-8. JSON itself escapes only some of the characters that control a terminal."""
+    content = format_json(value) if is_indented else msgspec.json.encode(value) + b"\n"
+    text = _CONTROL_CHARACTER.sub(lambda match: f"\\u{ord(match[0]):04x}", content.decode())
+    sys.stdout.buffer.write(text.encode())

@@ -64,12 +64,14 @@ def run_preflight(
 @app.command("status")
 def print_status(data_directory: DataOption, as_json: JsonOption = False) -> None:
     """Show budgets, trainers and alarms. Exits 1 if disconnected, on an alarm or a failed check."""
-    import msgspec
 
     from blindtune.site.runtime.status import read_status
 
     status = read_status(data_directory)
-    typer.echo(msgspec.json.encode(status) if as_json else format_status(status))
+    if as_json:
+        print_json(status, is_indented=False)
+    else:
+        typer.echo(format_status(status))
     is_connected = any(replica.is_connected for replica in status.replicas)
     is_healthy = all(trainer.is_healthy for trainer in status.trainers)
     raise typer.Exit(0 if is_connected and is_healthy and not status.alarms else 1)
