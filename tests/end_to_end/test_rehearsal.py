@@ -59,7 +59,13 @@ def test_study_completes_although_some_settings_fail_at_every_site(tmp_path):
 def test_rehearsal_without_a_confirmation_leaves_a_model(tmp_path, run_cli):
     study_text = 'name = "study"\ntrainer = "model"\nrung_epochs = [1, 3, 9]\nmax_epochs = 10\n'
     study_text += f"[search_space]{SETTINGS_TEXT}"
-    result = run_rehearsal(tmp_path, study_text, "def train(params, **_): return params['x']")
+    trainer_text = (
+        "import time\n"
+        "def train(params, epochs, **_):\n"
+        "    time.sleep(2 * (epochs == 9))\n"
+        "    return params['x']"
+    )
+    result = run_rehearsal(tmp_path, study_text, trainer_text)
     recommendation = json.loads(result.stdout)["recommendation"]
     assert recommendation["confirmation_count"] == 0
     (data_directory,) = (tmp_path / "rehearsals").iterdir()

@@ -1,5 +1,6 @@
 """A site exports the model whose confirmation was released, and loses it to no fault or edit."""
 
+import errno
 import json
 import os
 import shutil
@@ -156,7 +157,7 @@ async def test_a_model_is_kept_across_file_systems(open_backend, monkeypatch):
     def restrict_operation(operation):
         def run_operation(source, destination, **keywords):
             if ("studies" in Path(source).parts) != ("studies" in Path(destination).parts):
-                raise OSError(18, "Invalid cross-device link")
+                raise OSError(errno.EXDEV, "Invalid cross-device link")
             return operation(source, destination, **keywords)
 
         return run_operation
@@ -185,6 +186,37 @@ async def test_a_model_that_cannot_be_kept_raises_an_alarm_and_outlasts_its_tria
     end_study(driver, 1)
     assert [await wait_for_model()] == list_calls() == [model]
     await wait_until(lambda: not list(Path("data/checkpoints").iterdir()))
+
+
+async def test_a_transient_read_error_loses_no_model(open_backend, monkeypatch):
+    driver, read_bytes = await open_backend(SOURCE), Path.read_bytes
+
+    def read_unless_exhausted(path):
+        if path.name == "manifest.msgpack" and not driver.alarms:
+            raise OSError(errno.EMFILE, "Too many open files")
+        return read_bytes(path)
+
+    monkeypatch.setattr(Path, "read_bytes", read_unless_exhausted)
+    model = await confirm_trial(driver, 1)
+    end_study(driver, 1)
+    assert await wait_for_model() == model
+
+
+async def test_resolved_links_are_exported_if_the_checkpoints_are_behind_a_link(open_backend):
+    for name in ("data", "disk"):
+        Path(name).mkdir()
+    Path("data/checkpoints").symlink_to("../disk")
+    driver = await open_backend("""
+        def train(checkpoint_directory, completed_epochs, **_):
+            (path := checkpoint_directory / "weights").write_text("weights")
+            if not completed_epochs:
+                (checkpoint_directory / "latest").symlink_to(path.resolve())
+            return 0.5
+    """)
+    await driver.train_trial(rung=2, is_confirmation=True)
+    driver.end_study()
+    StudyStore(Path("data")).export_model("study", Path("output"))
+    assert Path("output/checkpoint/latest").read_text() == "weights"
 
 
 async def test_a_failed_training_of_the_winner_is_shown_and_retried(open_backend):

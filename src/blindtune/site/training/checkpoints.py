@@ -53,7 +53,10 @@ class CheckpointManifest(msgspec.Struct, frozen=True):
 
 
 def read_whole_manifest(trial_directory: Path) -> CheckpointManifest | None:
-    """Return the manifest, unless the directory of its content has changed since the commit."""
+    """Return the manifest, unless the directory of its content has changed since the commit.
+
+    Raises OSError if the disk cannot tell.
+    """
     manifest = read_manifest(trial_directory)
     content = manifest.content if manifest else None
     if content and not _has_content(trial_directory / content.directory_name, content):
@@ -62,11 +65,11 @@ def read_whole_manifest(trial_directory: Path) -> CheckpointManifest | None:
 
 
 def read_manifest(trial_directory: Path) -> CheckpointManifest | None:
-    """Return None if the manifest is missing or damaged, as the trial can be trained again."""
+    """Return None if the manifest is missing or damaged. Raises OSError if it is unreadable."""
     try:
         encoded = (trial_directory / MANIFEST_FILE_NAME).read_bytes()
         return msgspec.msgpack.decode(encoded, type=CheckpointManifest)
-    except (OSError, msgspec.DecodeError, UnicodeDecodeError):
+    except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
         return None
 
 
@@ -96,7 +99,10 @@ class TrialCheckpoint:
 
     def find_manifest(self) -> CheckpointManifest | None:
         """Return the manifest if its content is whole, and the training can resume or reuse it."""
-        manifest = read_whole_manifest(self._directory)
+        try:
+            manifest = read_whole_manifest(self._directory)
+        except OSError:  # The trial trains from epoch 0, which fails if the error persists.
+            return None
         if manifest is None or manifest.key != self._key:
             return None
         missing_epochs = self._training.epochs - manifest.training.epochs
@@ -111,6 +117,8 @@ class TrialCheckpoint:
         manifest = self.find_manifest()
         if manifest and manifest.training.epochs == self._training.epochs:
             manifest = None
+        # An interrupted commit can have left a second checkpoint, whose space the copy needs.
+        self._delete_other_entries(manifest.content if manifest else None)
         if manifest and manifest.content:
             copy_directory(self._directory / manifest.content.directory_name, self.working_path)
             if _has_content(self.working_path, manifest.content):
@@ -140,7 +148,11 @@ class TrialCheckpoint:
             4, self._key, self._training, content, scores, self._scoring_key
         )
         write_file_atomically(path, msgspec.msgpack.encode(manifest))
-        kept_names = {path.name, self.lock_path.name, content.directory_name if content else None}
+        self._delete_other_entries(content)
+
+    def _delete_other_entries(self, content: CheckpointContent | None) -> None:
+        content_name = content.directory_name if content else None
+        kept_names = {MANIFEST_FILE_NAME, self.lock_path.name, content_name}
         for entry in list(self._directory.iterdir()):
             if entry.name not in kept_names:
                 delete_tree(entry)
@@ -149,7 +161,7 @@ class TrialCheckpoint:
 def _has_content(directory: Path, content: CheckpointContent) -> bool:
     try:
         return compute_listing_digest(directory) == content.listing_digest
-    except OSError:
+    except FileNotFoundError:
         return False
 
 

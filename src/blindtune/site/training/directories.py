@@ -83,11 +83,14 @@ def _clone_file(source: str, destination: str) -> None:
 
 def make_links_relative(directory: Path) -> None:
     """Rewrite absolute links into `directory`, so that they also resolve in a copy of it."""
-    for path in iterate_tree(directory):
-        if path.is_symlink() and (target := path.readlink()).is_relative_to(directory):
-            _grant_owner_access(path.parent)
-            path.unlink()
-            path.symlink_to(os.path.relpath(target, path.parent))
+    for path in filter(Path.is_symlink, iterate_tree(directory)):
+        for prefix in (directory, directory.resolve()):
+            if (target := path.readlink()).is_relative_to(prefix):
+                _grant_owner_access(path.parent)
+                path.unlink()
+                path.symlink_to(
+                    os.path.relpath(directory / target.relative_to(prefix), path.parent)
+                )
 
 
 def sync_tree(directory: Path) -> None:

@@ -64,7 +64,11 @@ class ModelKeeper:
             if winner := record.find_missing_winner():
                 self._missing_winners[record.study_id] = winner, _Backoff()
         for trial_id in list(queue.checkpoints.trial_ids):
-            manifest = read_manifest(queue.checkpoints.register_trial(trial_id))
+            directory = queue.checkpoints.register_trial(trial_id)
+            try:
+                manifest = read_manifest(directory)
+            except OSError as error:  # The directory can have the only copy of a confirmed model.
+                raise BlindtuneError(f"cannot read {directory}: {error.strerror}") from error
             if manifest and manifest.training.is_confirmation:
                 self.unkept_confirmations[trial_id] = manifest.training
 
@@ -122,7 +126,14 @@ class ModelKeeper:
         async with self._copy_lock:
             if training := self.unkept_confirmations.get(trial_id):
                 try:
-                    await self._store_model(self._queue.checkpoints.register_trial(trial_id))
+                    if not await self._store_model(
+                        self._queue.checkpoints.register_trial(trial_id)
+                    ):
+                        self._raise_alarm(
+                            f"the checkpoint of study {training.study_name!r}, trial "
+                            f"{training.trial_number}, was deleted or changed before its model "
+                            "was kept; the site trains it again if it wins"
+                        )
                 except (OSError, BlindtuneError) as error:
                     self._raise_alarm(
                         f"cannot keep the model of study {training.study_name!r}, trial "
@@ -135,9 +146,11 @@ class ModelKeeper:
                     del self.unkept_confirmations[trial_id]
             return True
 
-    async def _store_model(self, trial_directory: Path) -> None:
-        if manifest := read_whole_manifest(trial_directory):
+    async def _store_model(self, trial_directory: Path) -> bool:
+        """Return False if the directory has no whole checkpoint."""
+        if manifest := await asyncio.to_thread(read_whole_manifest, trial_directory):
             await run_thread_to_completion(self._studies.keep_model, manifest, trial_directory)
+        return manifest is not None
 
     async def _obtain_winner(self, winner: Training, is_retry: bool) -> bool:
         """Return whether the site has the winner's model afterwards."""

@@ -27,7 +27,8 @@ async def stop_runner_processes(
         root_pids = {*known_pids, *session_ids, *descendants.find_by_environment(entry_prefix)}
         return descendants.list_process_trees(root_pids - {os.getpid()})
 
-    pids, kill_time = list_processes(()), time.monotonic() + grace_seconds
+    pids = await asyncio.to_thread(list_processes, ())
+    kill_time = time.monotonic() + grace_seconds
     try:
         for signal_number in (signal.SIGTERM, signal.SIGCONT):
             descendants.signal_processes(pids, signal_number)
@@ -35,7 +36,7 @@ async def stop_runner_processes(
             if time.monotonic() >= kill_time:
                 descendants.signal_processes(pids, signal.SIGKILL)
             await asyncio.sleep(POLL_INTERVAL_SECONDS)
-            pids = list_processes(pids)
+            pids = await asyncio.to_thread(list_processes, pids)
     finally:
         descendants.signal_processes(pids, signal.SIGKILL)
 
