@@ -20,7 +20,10 @@ def build_spec(**fields):
 
 
 def build_results(values, means, noise_sd=0.01, cohorts=ALL_SITES, observed=ALL_SITES, weight=1.0):
-    """Return one ordinary trial with the `observed` sites, then a confirmation per value."""
+    """Return one ordinary trial with the `observed` sites, then a confirmation per value.
+
+    The sites that a confirmation lacks are dropouts.
+    """
     shape = (len(values) + 1, 1)
     members = np.vstack([observed, np.broadcast_to(cohorts, (len(values), SITE_COUNT))])
     return StudyResults(
@@ -34,6 +37,7 @@ def build_results(values, means, noise_sd=0.01, cohorts=ALL_SITES, observed=ALL_
         has_failed=np.zeros(shape, dtype=np.bool_),
         is_confirmation=np.arange(shape[0]) > 0,
         population=Population(np.ones(SITE_COUNT), GROUP_INDICES),
+        unfinished_sites={trial: [] for trial in range(shape[0])},
     )
 
 
@@ -209,3 +213,24 @@ def test_baseline_wins_unless_a_confirmation_beats_it_whatever_the_prior():
     results, predictor = build_results([1, 2], [0.71, 0.7], 0.2), build_predictor([0.6, 0.8], 0.01)
     result = recommend_confirmed(build_spec(baseline={"x": 1}), results, predictor)
     assert (result.trial, result.is_baseline, result.gain) == (1, True, Estimate(0.0, 0.0, 0.0))
+
+
+@pytest.mark.parametrize("direction", ["maximize", "minimize"])
+@pytest.mark.parametrize("late_score", [0, 1])
+@pytest.mark.parametrize("late_sites", [[11], [8, 9, 10, 11]])
+def test_intervals_allow_for_any_score_in_the_group_of_a_late_site(
+    late_sites, late_score, direction
+):
+    cohorts = np.array([ALL_SITES, ~np.isin(np.arange(SITE_COUNT), late_sites)])
+    sign = 1 if direction == "maximize" else -1
+    results = build_results([1, 2], [0.5, 0.5 + sign * 0.3], 1e-3, cohorts, weight=1 / 1024)
+    results.unfinished_sites[2] = late_sites
+    spec = build_spec(direction=direction, baseline={"x": 1})
+
+    result = recommend_confirmed(spec, results, build_predictor())
+
+    true_score = (2 * (0.5 + sign * 0.3) + late_score) / 3
+    assert result.lower_bound <= true_score <= result.upper_bound
+    assert result.gain.lower_bound <= sign * (true_score - 0.5) <= result.gain.upper_bound
+    assert result.upper_bound - result.lower_bound < 0.34
+    assert result.missing_site_indices == (8, 9, 10, 11)

@@ -1,8 +1,11 @@
 """Runs the study drivers and the search without sites: the test closes each evaluation."""
 
+from types import SimpleNamespace
+
 import numpy as np
 from msgspec.structs import replace
 
+from blindtune.coordinator.api.views import build_study
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.leader.commands import CreateStudy, convert_command
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
@@ -26,7 +29,7 @@ class ScriptedCampaign:
         self.drivers = StudyDrivers(self.state, self.outbox)
         self.answer_request = ProposalWorker().answer_request
         self.requests, self.payloads = [], []
-        self.now = 1e9
+        self.now, self.demand_limit = 1e9, 10**9
         indices = list(range(site_count))
         keys = [index.to_bytes(2) * 16 for index in indices]
         roster = build_roster("test", [f"site-{index}" for index in indices], keys)
@@ -51,7 +54,7 @@ class ScriptedCampaign:
     def request_advice(self):
         self.now += 1
         for driver in self.drivers.list_drivers(self.now):
-            driver.advance_study(driver.count_demand(), None, self.now)
+            driver.advance_study(min(driver.count_demand(), self.demand_limit), None, self.now)
         self.payloads += self.outbox.effects.payloads
         for request in self.outbox.collect_effects().proposal_requests:
             self.requests.append(request)
@@ -59,6 +62,9 @@ class ScriptedCampaign:
 
     def open_evaluations(self, step_limit=None):
         self.request_advice()
+        self.open_queued_steps(step_limit)
+
+    def open_queued_steps(self, step_limit=None):
         drivers = self.drivers.list_drivers(self.now)
         selections = [
             (driver, np.arange(len(driver.get_steps(self.now)[:step_limit]))) for driver in drivers
@@ -69,18 +75,42 @@ class ScriptedCampaign:
         if len(ids):
             self.log_event(records.EvaluationsClosed(ids, Outcome.ABANDONED, has_failed=True))
 
+    def abandon_evaluations(self, rows=slice(None), is_planned=False):
+        """A planned evaluation costs budget although it is abandoned."""
+        if len(ids := self.state.evaluations.evaluation_ids[rows].copy()):
+            if is_planned:
+                self.log_event(records.RoundsAborted([self.plan_round(ids)]))
+            self.log_event(records.EvaluationsClosed(ids, Outcome.ABANDONED))
+
+    def replace_leader(self):
+        self.drivers = StudyDrivers(self.state, self.outbox)
+        self.answer_request = ProposalWorker().answer_request
+
+    def get_notice(self, study):
+        roster = self.state.roster
+        replica = SimpleNamespace(
+            kit=SimpleNamespace(roster=roster),
+            get_connected_mask=lambda: roster.active_mask,
+            get_awaited_sites=lambda _: [],
+        )
+        return build_study(replica, self.state, study).notice
+
     def compute_scores(self, codes):
         return 0.9 - 0.5 * (np.clip(codes[:, 0], 0, 1) - 0.3) ** 2
 
-    def release_evaluations(self):
-        trials, round_id = self.state.evaluations, self.state.highest_round_id + 1
-        if not len(ids := trials.evaluation_ids.copy()):
-            return
-        scores = self.compute_scores(trials.codes)
-        totals = (scores * SITE_COUNT * SCALE).astype(np.uint64)
+    def plan_round(self, ids):
+        round_id = self.state.highest_round_id + 1
         plan = messages.Plan(round_id, b"\xff", True, 0, ids, b"\x03" * len(ids))
         self.log_event(records.RoundOpened(round_id))
         self.log_event(records.RoundPlanned(replace(plan, version=messages.PLAN_VERSION)))
+        return round_id
+
+    def release_evaluations(self):
+        trials = self.state.evaluations
+        if not len(ids := trials.evaluation_ids.copy()):
+            return
+        scores = self.compute_scores(trials.codes)
+        totals, round_id = (scores * SITE_COUNT * SCALE).astype(np.uint64), self.plan_round(ids)
         self.log_event(records.RoundCommitted(round_id, b"\xff", b"", totals, b"", []))
         outcomes = self.state.get_release_outcomes(ids)
         self.log_event(records.RoundReleased(round_id, ids, totals, outcomes))

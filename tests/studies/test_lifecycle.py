@@ -26,7 +26,9 @@ def cancel_study(campaign):
     log_index = campaign.state.log_index
     campaign.execute_command(CANCEL)
     close_evaluations(campaign, Outcome.CANCELLED)
-    (end,) = campaign.state.list_study_ends(log_index)
+    while not (ends := campaign.state.list_study_ends(log_index)):
+        campaign.request_advice()
+    (end,) = ends
     campaign.run_to_end()
     return end
 
@@ -100,7 +102,7 @@ def test_an_abandoned_configuration_runs_once_more_when_it_is_enqueued_again(run
     assert not campaign.execute_command(ENQUEUE)
     close_evaluations(campaign, Outcome.ABANDONED)
 
-    assert campaign.execute_command(ENQUEUE)
+    assert bool(campaign.execute_command(ENQUEUE)) == (rung > 0)  # Else it is still enqueued.
     assert not campaign.execute_command(ENQUEUE)
     campaign.run_to_end()
 

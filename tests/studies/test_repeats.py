@@ -148,13 +148,14 @@ def test_only_a_study_that_has_ended_with_a_result_is_confirmed():
 
 
 def test_reported_metrics_keep_an_interval_and_include_the_seeds():
-    campaign, study = complete_study()
+    campaign, study = complete_study(baseline=None)
+    campaign.execute_command(ConfirmStudy("study", 2))
+    campaign.run_to_end()
     study.spec = replace(study.spec, metric="accuracy", reported_metrics=("dice",))
-    trial = study.recommendation.trial
+    trials = np.flatnonzero(study.trials.is_confirmation).tolist()
 
     def pool_releases(releases):
-        study.trials.codes[: len(releases)] = study.trials.codes[trial]
-        study.progress.reported = {number: [release] for number, release in enumerate(releases)}
+        study.progress.reported = {trials[row]: [release] for row, release in enumerate(releases)}
         history = study.progress.recommendations[-1:]
         return capture_recommendations(study, campaign.state.roster, history)()[0].metrics["dice"]
 

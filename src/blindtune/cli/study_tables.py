@@ -81,7 +81,7 @@ def _iterate_summary_rows(study: Study) -> Iterator[tuple[str, object]]:
     if best.missing_sites:
         yield "Missing sites", ", ".join(best.missing_sites)
     yield "Best score", _describe_estimate(best, spec.score_range)
-    if best.is_baseline:
+    if best.is_baseline and best.gain is not None:
         yield "Gain over baseline", "none: no trial beat the baseline"
     elif best.gain is not None:
         yield "Gain over baseline", _describe_estimate(best.gain, spec.score_range)

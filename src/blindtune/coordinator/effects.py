@@ -37,6 +37,7 @@ class ProposalRequest:
         setup: Present if the worker starts afresh, in which case `base_log_index` is 0.
         changed_rows: By column, the rows `changed_numbers` of the study's trials at `log_index`.
             No other row has changed since `base_log_index`.
+        unfinished_sites: As in `StudyResults`.
     """
 
     study_index: int
@@ -47,6 +48,7 @@ class ProposalRequest:
     changed_rows: dict[str, AnyArray]
     limits: SearchLimits
     active_study_indices: frozenset[int]
+    unfinished_sites: dict[int, list[int]] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

@@ -106,12 +106,29 @@ class StudyCreated(Event, frozen=True):
 
 
 class StudyStateChanged(Event, frozen=True):
-    """A study is paused, resumed or ended. `detail` puts an early `end_reason` in words."""
+    """A study is paused, resumed or ended. `detail` puts an early `end_reason` in words.
+
+    With `is_result_pending`, the recommendation may lack releases until a `ResultUpdated`.
+    """
 
     study_index: int
     state: StudyState
     detail: str = msgspec.field(default="", name="reason")
     end_reason: EndReason | None = None
+    is_result_pending: bool = False
+
+
+class ResultUpdated(Event, frozen=True):
+    """A paused or cancelled study's recommendation has used all of its releases."""
+
+    study_index: int
+
+
+class StudyQueued(Event, frozen=True):
+    """A running study starts or stops waiting for others to end, which `max_seconds` omits."""
+
+    study_index: int
+    is_queued: bool
 
 
 class StudyExtended(Event, frozen=True):
@@ -194,6 +211,13 @@ class RoundPlanned(Event, frozen=True):
     plan: Plan
 
 
+class ConfirmationsPlanned(Event, frozen=True):
+    """Per confirmation of a plan, the sites that were still training it, had failed or declined."""
+
+    evaluation_ids: IntArray
+    unfinished_sites: list[list[int]]
+
+
 class RoundCommitted(Event, frozen=True):
     """Everything that unmasking needs, except the shares.
 
@@ -239,10 +263,10 @@ class EvaluationsClosed(Event, frozen=True):
 
 
 class RecommendationChanged(Event, frozen=True):
-    """A study has a new recommended trial, or a new estimate for it."""
+    """A study has a new recommended trial, a new estimate for it, or none that has not diverged."""
 
     study_index: int
-    recommendation: Recommendation
+    recommendation: Recommendation | None
 
 
 class ClockCorrected(Event, frozen=True):
@@ -263,6 +287,8 @@ LogEvent: TypeAlias = (
     | FailuresCharged
     | StudyCreated
     | StudyStateChanged
+    | ResultUpdated
+    | StudyQueued
     | TrialsEnqueued
     | StudyExtended
     | CommandAccepted
@@ -272,6 +298,7 @@ LogEvent: TypeAlias = (
     | DeadlinesStarted
     | RoundOpened
     | RoundPlanned
+    | ConfirmationsPlanned
     | RoundCommitted
     | RoundReleased
     | RoundsAborted

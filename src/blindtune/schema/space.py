@@ -83,7 +83,7 @@ class SearchSpace:
         given = self._encode_given_values(params)
         is_given = ~np.isnan(given)
         points = _derive_unit_points(given, seed)
-        codes = np.where(is_given, given, self.convert_from_unit(points))
+        codes = np.where(is_given, given, self._round_points(points))
         self._activate_given_settings(codes, is_given, points)
         codes[~self._compute_active_mask(codes) & ~is_given] = np.nan
         self._require_active_settings(codes)
@@ -140,6 +140,13 @@ class SearchSpace:
 
     def convert_from_unit(self, points: FloatArray) -> FloatArray:
         """Return the nearest valid codes of finite points, rounded to float32 where possible."""
+        codes = self._round_points(points)
+        if self._conditions:
+            codes[~self._compute_active_mask(codes)] = np.nan
+        return codes
+
+    def _round_points(self, points: FloatArray) -> FloatArray:
+        """Return a code for every setting, whether or not it is active."""
         codes = self._origin + np.clip(points, 0.0, 1.0) * self._width
         codes[:, self._is_log] = np.exp(codes[:, self._is_log])
         codes[:, self.is_discrete] = np.rint(codes[:, self.is_discrete])
@@ -153,10 +160,7 @@ class SearchSpace:
         for is_outside, limit in ((rounded < self._low, np.inf), (rounded > self._high, -np.inf)):
             rounded[is_outside] = np.nextafter(rounded[is_outside], np.float32(limit))
         # Adding 0.0 turns -0.0 into 0.0, so that equal configurations have equal bytes.
-        codes = np.where(self._allows_float32, rounded, codes) + 0.0
-        if self._conditions:
-            codes[~self._compute_active_mask(codes)] = np.nan
-        return codes
+        return np.asarray(np.where(self._allows_float32, rounded, codes) + 0.0)
 
     def count_grid_points(self) -> float:
         """Return an upper bound on the number of configurations: infinite with a float range."""

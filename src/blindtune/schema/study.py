@@ -206,7 +206,7 @@ class Recommendation(msgspec.Struct, frozen=True):
     Attributes:
         trial: The number, within the study, of the trial that ran the configuration.
         confirmation_count: The confirmation releases behind the estimate. With 0 it is provisional.
-        missing_site_indices: The dataset's sites that those releases lack.
+        missing_site_indices: The dataset's sites that have little or no weight in those releases.
         is_baseline: The configuration is the study's baseline.
         gain: The improvement over the baseline. It is positive when better, in either direction.
     """
@@ -225,9 +225,10 @@ class RepeatRequest(msgspec.Struct, frozen=True):
     """The configuration of `trial` and the baseline each get `count` + 1 confirmations in total.
 
     Attributes:
-        end_reason: Why the study's search had ended.
+        end_reason: Why the study's search had ended. `end_detail` has it in words.
     """
 
     trial: int
     count: int
     end_reason: EndReason | None
+    end_detail: str = ""

@@ -66,6 +66,9 @@ class SearchLimits:
         recommendation: The study's logged one.
         repeat_request: If set, the search has ended, and only these repeats run.
         is_extended: The user has raised the study's limits.
+        first_attempt_trial: Earlier trials preceded the latest extension or repeat request, and
+            do not count as its attempts.
+        needs_result: The study is paused or ending, so the advice must have its recommendation.
     """
 
     step_count: int
@@ -80,6 +83,8 @@ class SearchLimits:
     recommendation: Recommendation | None = None
     repeat_request: RepeatRequest | None = None
     is_extended: bool = False
+    first_attempt_trial: int = 0
+    needs_result: bool = False
 
 
 @dataclass(frozen=True)
@@ -91,6 +96,7 @@ class Advice:
 
     Attributes:
         pruned_trials: The numbers of waiting trials to prune.
+        recommendation: The study's result if it ended now.
         end_reason: Set if the search stops before `trial_count`: `PLATEAU`, `SPACE_EXHAUSTED`,
             `MAX_EPOCHS`, `MAX_SECONDS` or `STUDY_BUDGET`.
     """

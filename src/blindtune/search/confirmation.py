@@ -15,6 +15,14 @@ from blindtune.privacy.planner import MAX_USEFUL_NOISE
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Estimate, Recommendation, StudySpec
+from blindtune.search.coverage import (
+    MIN_MEASURED_WEIGHT,
+    Coverage,
+    compute_weight_factors,
+    convert_to_shares,
+    measure_coverage,
+    select_dropouts,
+)
 from blindtune.search.intervals import build_estimate, estimate_seed_variance
 from blindtune.search.results import StudyResults
 
@@ -47,37 +55,34 @@ def recommend_confirmed(
 ) -> Recommendation | None:
     """Return the best configuration, or None if no eligible confirmation has been released.
 
-    The baseline wins unless the best other candidate has a better estimate. The intervals allow for
-    any score at a site that is in none of the study's releases.
+    The baseline wins unless the best other candidate has a better estimate. There is no gain
+    without confirmations of both. The intervals allow for any score at a missing site, unless it is
+    a dropout that another release has measured.
     """
-    candidates = _list_candidates(spec, results, is_eligible)
+    candidates = list_candidates(spec, results, is_eligible)
     if not candidates:
         return None
     codes = results.codes[[trials[0] for trials in candidates]]
-    prior, weights = predict_prior(codes), results.population.weights
-    is_observed, participation = _measure_participation(results)
-    unobserved_share = float(np.average(~is_observed, weights=weights))
-    scores, covariance = _estimate_scores(
-        spec, results, candidates, prior, weights * is_observed, participation
-    )
+    prior = predict_prior(codes)
+    scores, covariance, coverages = _estimate_scores(spec, results, candidates, prior)
     variances, sign = covariance.diagonal().copy(), _get_sign(spec)
     is_baseline = match_codes(codes, encode_baseline(spec))
     if len(rows := np.flatnonzero(~is_baseline)) > 1:
         scores[rows], variances[rows] = _shrink_scores(
             scores[rows], covariance[np.ix_(rows, rows)], prior.means[rows], prior.sds[rows]
         )
-    winner = int(np.where(is_baseline, -np.inf, sign * scores).argmax())
-    (low, high), gain = spec.score_range, None
-    if is_baseline.any():
-        baseline = int(is_baseline.argmax())
-        if (difference := sign * (scores[winner] - scores[baseline])) > 0:
-            variance = variances[winner] + variances[baseline]
-            gain = build_estimate(difference, variance, (low - high, high - low), unobserved_share)
+    winner, gain = int(np.where(is_baseline, -np.inf, sign * scores).argmax()), None
+    if is_baseline.any() and len(rows):
+        pair = [winner, int(is_baseline.argmax())][:: int(sign)]
+        if scores[pair[0]] > scores[pair[1]]:
+            pair_coverages = [coverages[row] for row in pair]
+            gain = _estimate_gain(spec, scores[pair], variances[pair].sum(), pair_coverages)
         else:
-            winner, gain = baseline, Estimate(0.0, 0.0, 0.0)
-    score = build_estimate(scores[winner], variances[winner], spec.score_range, unobserved_share)
+            winner, gain = int(is_baseline.argmax()), Estimate(0.0, 0.0, 0.0)
+    score = build_estimate(scores[winner], variances[winner], spec.score_range, coverages[winner])
     trials = candidates[winner]
-    is_missing = (weights > 0) & ~results.unpack_cohorts(trials, -1).any(axis=0)
+    is_measured = (compute_weight_factors(results, trials) >= MIN_MEASURED_WEIGHT).any(axis=0)
+    is_missing = (results.population.weights > 0) & ~is_measured
     return Recommendation(
         trial=int(trials[0]),
         estimate=score.estimate,
@@ -88,6 +93,20 @@ def recommend_confirmed(
         is_baseline=bool(is_baseline[winner]),
         gain=gain,
     )
+
+
+def _estimate_gain(
+    spec: StudySpec, scores: FloatArray, variance: float, coverages: list[Coverage]
+) -> Estimate:
+    """Return the first of two `scores` minus the second. Each lacks its own sites."""
+    span, clipped = float(np.ptp(spec.score_range)), scores.clip(*spec.score_range)
+    gain = build_estimate(scores[0] - scores[1], variance, (-span, span))
+    first_shifts, second_shifts = (
+        np.subtract(coverage.bound_mean(score, spec.score_range), score)
+        for score, coverage in zip(clipped, coverages, strict=True)
+    )
+    bounds = first_shifts - second_shifts[::-1] + [gain.lower_bound, gain.upper_bound]
+    return Estimate(gain.estimate, *bounds.clip(-span, span).tolist())
 
 
 def encode_baseline(spec: StudySpec) -> FloatArray:
@@ -109,49 +128,63 @@ def select_noisy_confirmations(results: StudyResults, score_span: float) -> Bool
     return np.asarray(results.is_confirmation & (results.noise_sds[:, -1] > limit))
 
 
+def select_outdated_confirmations(results: StudyResults) -> BoolArray:
+    """Return, by trial, the confirmations from before a change of the sites. They are repeated."""
+    return np.isin(np.arange(len(results.codes)), list(results.outdated_trials))
+
+
 def _get_sign(spec: StudySpec) -> float:
     return 1.0 if spec.direction == "maximize" else -1.0
 
 
-def _list_candidates(
-    spec: StudySpec, results: StudyResults, is_eligible: BoolArray | bool
+def list_candidates(
+    spec: StudySpec, results: StudyResults, is_eligible: BoolArray | bool = True
 ) -> list[IntArray]:
     """Return the released confirmations, as one array of trials per configuration.
 
-    Noisy ones count only if there are no others.
+    Noisy ones, and those of a former population, count only if there are no others.
     """
-    is_released = results.is_confirmation & is_eligible & ~np.isnan(results.means[:, -1])
-    is_precise = is_released & ~select_noisy_confirmations(results, np.ptp(spec.score_range))
+    is_used = results.is_confirmation & is_eligible & ~np.isnan(results.means[:, -1])
+    is_noisy = select_noisy_confirmations(results, np.ptp(spec.score_range))
+    for is_inferior in (is_noisy, select_outdated_confirmations(results)):
+        if (is_used & ~is_inferior).any():
+            is_used &= ~is_inferior
     trials_by_code: dict[bytes, list[int]] = {}
-    for trial in np.flatnonzero(is_precise if is_precise.any() else is_released).tolist():
+    for trial in np.flatnonzero(is_used).tolist():
         trials_by_code.setdefault(results.codes[trial].tobytes(), []).append(trial)
     return [np.array(trials) for trials in trials_by_code.values()]
 
 
 def _measure_participation(results: StudyResults) -> tuple[BoolArray, FloatArray]:
-    """Return, per site, whether any release has it, and its scaled count of search releases."""
+    """Return, per site, whether a release measured it, and its scaled count of search ones."""
     trials, rungs = np.nonzero(~np.isnan(results.means))
-    cohorts = results.unpack_cohorts(trials, rungs) & (results.population.weights > 0)
+    cohorts = compute_weight_factors(results, trials, rungs) >= MIN_MEASURED_WEIGHT
+    cohorts &= results.population.weights > 0
     is_observed, counts = cohorts.any(axis=0), cohorts[~results.is_confirmation[trials]].sum(axis=0)
+    if not is_observed.any():  # Every site of the releases has left.
+        is_observed = results.population.weights > 0
     return np.asarray(is_observed), counts / max(counts[is_observed].std(), 1.0)
 
 
 def _estimate_scores(
-    spec: StudySpec,
-    results: StudyResults,
-    candidates: list[IntArray],
-    prior: CandidatePrior,
-    target_weights: FloatArray,
-    participation: FloatArray,
-) -> tuple[FloatArray, FloatArray]:
-    """Return the candidates' mean scores under `target_weights`, and their errors' covariance.
+    spec: StudySpec, results: StudyResults, candidates: list[IntArray], prior: CandidatePrior
+) -> tuple[FloatArray, FloatArray, list[Coverage]]:
+    """Return the candidates' means over the observed sites, their covariance and their coverages.
 
     A candidate's releases are pooled by generalized least squares. Releases that lack the same
     sites share an error. The groups' effects are averages over the settings, so at a candidate each
     is uncertain by its own size.
     """
     trials, groups = np.concatenate(candidates), results.population.group_indices
-    excess = _compute_site_shares(results, trials) - target_weights / target_weights.sum()
+    is_observed, participation = _measure_participation(results)
+    target_weights = results.population.weights * is_observed
+    factors = compute_weight_factors(results, trials)
+    weights = factors * results.population.weights
+    shares = weights / weights.sum(axis=1, keepdims=True).clip(1e-12)
+    excess = shares - target_weights / target_weights.sum()
+    is_modeled = select_dropouts(results, trials) & is_observed
+    modeled_shares = convert_to_shares(results, np.maximum(factors, is_modeled))
+    unmeasured_shares = np.array([measure_coverage(results, row)[0] for row in modeled_shares])
     scores = results.means[trials, -1] - excess @ prior.group_effects[groups]
     group_sizes = np.bincount(groups, target_weights > 0)
     site_excess = excess * np.sqrt(group_sizes[groups])
@@ -173,18 +206,13 @@ def _estimate_scores(
         depth = min(np.count_nonzero(group_sizes) * shortfall, abs(mean - worst_score))
         covariance[block] += shortfall * depth * site_excess[rows] @ site_excess[rows].T
         covariance[rows, rows] += estimate_seed_variance(scores[rows], covariance[block])
-        precisions = np.linalg.lstsq(covariance[block], np.ones(len(rows)))[0]
+        # A release that lacks more sites than the others would widen the interval.
+        penalties = (unmeasured_shares[rows] - unmeasured_shares[rows].min()) ** 2
+        errors = covariance[block] + np.diag(penalties * np.ptp(spec.score_range) ** 2)
+        precisions = np.linalg.lstsq(errors, np.ones(len(rows)))[0]
         pooling_weights[index, rows] = precisions / precisions.sum()
-    return pooling_weights @ scores, pooling_weights @ covariance @ pooling_weights.T
-
-
-def _compute_site_shares(results: StudyResults, trials: IntArray) -> FloatArray:
-    """Return each site's share of the weight in the last-rung releases of `trials`."""
-    weights, groups = results.population.weights, results.population.group_indices
-    cohorts = results.unpack_cohorts(trials, -1)
-    is_split = ~cohorts @ ((groups[:, None] == groups) & (weights > 0)[:, None])
-    shares = cohorts * weights * np.where(is_split, results.split_weights[trials, -1, None], 1.0)
-    return np.asarray(shares / shares.sum(axis=1, keepdims=True))
+    coverages = [measure_coverage(results, row) for row in pooling_weights @ modeled_shares]
+    return pooling_weights @ scores, pooling_weights @ covariance @ pooling_weights.T, coverages
 
 
 def _shrink_scores(

@@ -1,7 +1,6 @@
 """Chooses the configurations that a study confirms, and when."""
 
 import numpy as np
-from scipy.special import ndtri
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import Outcome, Recommendation, RepeatRequest, StudySpec
@@ -12,22 +11,31 @@ from blindtune.search.budget import (
     count_overlapping_trials,
     plan_confirmations,
 )
-from blindtune.search.confirmation import encode_baseline, match_codes, select_noisy_confirmations
+from blindtune.search.confirmation import (
+    encode_baseline,
+    match_codes,
+    select_noisy_confirmations,
+    select_outdated_confirmations,
+)
+from blindtune.search.final_result import (
+    RELEASE_MARGIN,
+    bound_scores_by_releases,
+    compute_best_bound,
+    list_confirmed_codes,
+    recommend_result,
+)
 from blindtune.search.history import History
-from blindtune.search.intervals import QUANTILES
 from blindtune.search.model.forecast import TrialModel
 from blindtune.search.ranking import Ranking
 from blindtune.search.recommendation import (
     predict_prior,
     recommend_challenger,
     recommend_finalist,
-    recommend_provisional,
 )
+from blindtune.search.results import StudyResults
 
 # A study makes at most this many attempts per planned confirmation, so that it always ends.
 ATTEMPTS_PER_CONFIRMATION = 3
-# Overfitting and dropouts are assumed to explain at most this fraction of the range in a release.
-RELEASE_MARGIN = 0.05
 
 
 def find_current_confirmations(
@@ -44,7 +52,8 @@ class Finalists:
     """The state of a study's planned confirmations, the baseline's included.
 
     They run concurrently. One more follows only if the search's last releases contradict their
-    winner. Only `find_current_confirmations` count, so an extended study confirms anew.
+    winner. Only `find_current_confirmations` count, so an extended study confirms anew. A candidate
+    that fails or diverges is replaced by another.
 
     Attributes:
         missing_count: The planned confirmations that are still to be started.
@@ -52,19 +61,33 @@ class Finalists:
 
     def __init__(self, spec: StudySpec, history: History, limits: SearchLimits) -> None:
         self._spec, self._history, self._limits = spec, history, limits
-        planned_count = plan_confirmations(spec)
+        self._baseline = encode_baseline(spec)
         is_confirmation = history.results.is_confirmation
         trials = find_current_confirmations(spec, is_confirmation, limits.is_extended)
+        is_valid = select_valid_confirmations(spec, history.results)
+        trials = trials[is_valid[trials] | (trials >= limits.first_attempt_trial)]
         queued_codes = limits.queued.codes[limits.queued.is_confirmation]
-        is_valid = _select_valid_confirmations(history, trials)
-        is_used = is_valid | history.has_failed[trials, -1]
-        self._used_codes = np.vstack([history.codes[trials[is_used]], queued_codes])
-        missing_count = planned_count - int(is_valid.sum()) - len(queued_codes)
-        attempt_count = ATTEMPTS_PER_CONFIRMATION * planned_count - len(trials) - len(queued_codes)
-        self.missing_count = max(min(missing_count, attempt_count), 0)
+        codes, is_queued = (
+            np.vstack([history.codes[trials], queued_codes]),
+            np.ones(len(queued_codes), np.bool_),
+        )
+        is_baseline = match_codes(codes, self._baseline)
+        is_valid = np.r_[is_valid[trials], is_queued]
+        self._used_codes = codes[is_valid | np.r_[history.has_failed[trials, -1], is_queued]]
+        is_valid &= is_baseline | np.r_[~history.has_diverged[trials, -1], is_queued]
+
+        # With only one confirmation, it is a candidate's.
+        baseline_count = len(self._baseline) * (plan_confirmations(spec) > 1)
+        candidate_count = plan_confirmations(spec) - baseline_count
+        self._baseline_count = max(min(_count_remaining(baseline_count, is_valid[is_baseline])), 0)
+        missing_count, attempt_count = _count_remaining(candidate_count, is_valid[~is_baseline])
+        self._candidate_count = max(min(missing_count, attempt_count), 0)
+        self._has_candidate = missing_count < candidate_count
+        self.missing_count = self._baseline_count + self._candidate_count
         is_pending = len(queued_codes) > 0 or Outcome.OPEN in history.results.outcomes[trials, -1]
-        self._is_settled = len(trials) > 0 and (missing_count < 0 or not is_pending)
-        self._may_challenge = attempt_count > 0 and missing_count >= 0
+        self._may_challenge = (
+            len(trials) > 0 and not is_pending and attempt_count > 0 and missing_count >= 0
+        )
         self._released_epochs = np.r_[0, spec.rung_epochs][history.release_counts].sum()
 
     def count_early_confirmations(self, budget: Budget, ranking: Ranking | None) -> int:
@@ -78,26 +101,26 @@ class Finalists:
 
     def add_confirmations(
         self, steps: Steps, budget: Budget, model: TrialModel, ranking: Ranking
-    ) -> tuple[Steps, Recommendation]:
+    ) -> tuple[Steps, Recommendation | None]:
         """Return the search's `steps` with the confirmations that are due, and the result."""
         spec, history, limits = self._spec, self._history, self._limits
         count = min(budget.confirmation_count, limits.step_count - len(steps))
         is_ending = self._is_search_ending(steps.rungs)
         if count and (is_ending or self.count_early_confirmations(budget, ranking)):
             steps += _build_confirmations(history, self._select_codes(ranking, count))
-        is_final = self._is_settled and is_ending and not len(steps)
-        if not is_final or (result := recommend_finalist(spec, history, model)) is None:
-            return steps, recommend_provisional(
-                spec, history, model, ranking, limits.recommendation
-            )
-        if not self._may_challenge:
+        result = recommend_result(spec, history, model, ranking, limits.recommendation)
+        is_final = self._may_challenge and is_ending and not len(steps)
+        if not is_final or result is None:
+            return steps, result
+        winner = result if result.confirmation_count else recommend_finalist(spec, history, model)
+        if winner is None:
             return steps, result
         budget = Budget(spec, history.results, limits, confirmation_count=1)
         is_confirmable = budget.confirmation_count > 0 and limits.time_fraction < 1
-        if (trial := self._find_challenger(result, model, ranking, is_confirmable)) is not None:
+        if (trial := self._find_challenger(winner, model, ranking, is_confirmable)) is not None:
             if is_confirmable:
                 steps = _build_confirmations(history, history.codes[[trial]][: limits.step_count])
-            elif spec.baseline is None:  # A gain needs a confirmation.
+            elif spec.baseline is None and result is winner:  # A gain needs a confirmation.
                 result = recommend_challenger(spec, history, model, trial, result)
         return steps, result
 
@@ -118,9 +141,10 @@ class Finalists:
         improvements = ranking.forecast.compute_improvements(ranking.incumbent_mean)
         rows = np.r_[0, np.argsort(-improvements, kind="stable")]
         codes = self._history.codes[ranking.trials[rows[ranking.forecast.risks[rows] < 1]]]
-        codes = np.vstack([codes[:1], encode_baseline(self._spec), codes[1:]])
-        unused = {row.tobytes(): row for row in codes[~match_codes(codes, self._used_codes)]}
-        return np.vstack([codes[:0], *unused.values()])[:count]
+        codes = codes[~match_codes(codes, np.vstack([self._used_codes, self._baseline]))]
+        selected = list({row.tobytes(): row for row in codes}.values())[: self._candidate_count]
+        selected.insert(int(not self._has_candidate), self._baseline[: self._baseline_count])
+        return np.vstack(selected)[:count]
 
     def _find_challenger(
         self, winner: Recommendation, model: TrialModel, ranking: Ranking, is_confirmable: bool
@@ -131,8 +155,6 @@ class Finalists:
         forecast needs a standard deviation more if it spans several rungs, or cannot be confirmed.
         """
         history, forecast = self._history, ranking.forecast
-        bounds = np.array([winner.lower_bound, winner.upper_bound])
-        threshold = ((bounds - history.worst_score) / history.score_span).max()
         needs_margin = history.release_counts[ranking.trials] < history.rung_count - 1
         needs_margin |= not is_confirmable
         expected = model.convert_to_scores(forecast.means - needs_margin * forecast.sds)
@@ -140,11 +162,10 @@ class Finalists:
         (winner_forecast,) = predict_prior(history, model, history.codes[[winner.trial]]).means
         shortfall = (winner_forecast - winner.estimate) / history.score_span
         expected = expected - np.clip(shortfall, 0, RELEASE_MARGIN / 2)
-        scores = _bound_scores_by_releases(history)
+        scores = bound_scores_by_releases(self._spec, history)
         np.maximum.at(scores, ranking.trials, (1 - forecast.risks) * expected)
-        trials = np.flatnonzero(scores.clip(max=1) > threshold)
-        is_confirmed = history.results.is_confirmation & ~np.isnan(history.results.means[:, -1])
-        used_codes = np.vstack([self._used_codes, history.codes[is_confirmed]])
+        trials = np.flatnonzero(scores.clip(max=1) > compute_best_bound(history, winner))
+        used_codes = np.vstack([self._used_codes, list_confirmed_codes(self._spec, history)])
         trials = trials[~match_codes(history.codes[trials], used_codes)]
         return int(trials[scores[trials].argmax()]) if len(trials) else None
 
@@ -153,54 +174,58 @@ def plan_repeats(
     spec: StudySpec,
     history: History,
     model: TrialModel,
+    ranking: Ranking,
     limits: SearchLimits,
     request: RepeatRequest,
 ) -> Advice:
     """Confirm the requested configuration and the baseline again, and start nothing else."""
-    results, queued_codes = history.results, limits.queued.codes
-    code, baseline = history.codes[[request.trial]], encode_baseline(spec)
-    codes = np.vstack([code, baseline[~match_codes(baseline, code)]])
-    is_repeated = np.array([match_codes(history.codes, row[None]) for row in codes])
-    is_repeated &= results.is_confirmation
-    missing_counts = []
-    for row, trials in zip(codes, map(np.flatnonzero, is_repeated), strict=True):
-        missing_count = 1 + request.count - _select_valid_confirmations(history, trials).sum()
-        attempt_count = ATTEMPTS_PER_CONFIRMATION * (1 + request.count) - len(trials)
-        queued_count = match_codes(queued_codes, row[None]).sum()
-        missing_counts.append(min(missing_count, attempt_count) - queued_count)
+    results = history.results
+    codes, missing_counts = count_missing_repeats(spec, results, request)
+    attempts = results.codes[limits.first_attempt_trial :]
+    for index, row in enumerate(codes[:, None]):
+        attempt_count = ATTEMPTS_PER_CONFIRMATION * (1 + request.count)
+        attempt_count -= int(match_codes(attempts, row).sum())
+        queued_count = match_codes(limits.queued.codes, row).sum()
+        missing_counts[index] = min(missing_counts[index], attempt_count) - queued_count
     # The configuration with fewer confirmations goes first, so an early end leaves equal counts.
     rows = np.nonzero(np.arange(request.count + 1)[::-1, None] < missing_counts)[1]
     count = int(min(limits.step_count, limits.precision / limits.confirmation_precision))
     steps = _build_confirmations(history, codes[rows[:count]])
-    result = None
-    if Outcome.OPEN not in results.outcomes[:, -1]:
-        result = recommend_finalist(spec, history, model, np.asarray(is_repeated.any(axis=0)))
-    return Advice(steps, rows[:0], result or limits.recommendation, request.end_reason)
+    is_repeated = match_codes(history.codes, codes)
+    if history.is_refuted[request.trial]:
+        result = recommend_result(spec, history, model, ranking, limits.recommendation)
+    elif match_codes(codes[:1], list_confirmed_codes(spec, history, is_repeated)).any():
+        result = recommend_finalist(spec, history, model, is_repeated)
+    else:
+        result = limits.recommendation
+    return Advice(steps, rows[:0], result, request.end_reason)
 
 
-def _select_valid_confirmations(history: History, trials: IntArray) -> BoolArray:
-    """Return which of the confirmations `trials` are open or have a usable release."""
-    is_noisy = select_noisy_confirmations(history.results, abs(history.score_span))[trials]
-    return np.asarray((history.results.outcomes[trials, -1] != Outcome.ABANDONED) & ~is_noisy)
+def count_missing_repeats(
+    spec: StudySpec, results: StudyResults, request: RepeatRequest
+) -> tuple[FloatArray, IntArray]:
+    """Return the codes that `request` repeats, and how many valid confirmations each one lacks."""
+    code, baseline = results.codes[[request.trial]], encode_baseline(spec)
+    codes = np.vstack([code, baseline[~match_codes(baseline, code)]])
+    valid_codes = results.codes[select_valid_confirmations(spec, results)]
+    counts = np.array([match_codes(valid_codes, row).sum() for row in codes[:, None]])
+    return codes, np.maximum(1 + request.count - counts, 0)
+
+
+def select_valid_confirmations(spec: StudySpec, results: StudyResults) -> BoolArray:
+    """Return, by trial, the confirmations that are open or have a usable release."""
+    is_usable = ~np.isnan(results.means[:, -1]) & ~select_outdated_confirmations(results)
+    is_usable &= ~select_noisy_confirmations(results, np.ptp(spec.score_range))
+    is_open = results.outcomes[:, -1] == Outcome.OPEN.value
+    return np.asarray(results.is_confirmation & (is_open | is_usable))
+
+
+def _count_remaining(planned_count: int, is_valid: BoolArray) -> tuple[int, int]:
+    """Return the confirmations and the attempts that are left, given each attempt's validity."""
+    attempt_count = ATTEMPTS_PER_CONFIRMATION * planned_count - len(is_valid)
+    return planned_count - int(is_valid.sum()), attempt_count
 
 
 def _build_confirmations(history: History, codes: FloatArray) -> Steps:
     rungs, flags = np.full(len(codes), history.rung_count - 1), np.ones(len(codes), dtype=np.bool_)
     return Steps(np.full(len(codes), NEW_TRIAL), rungs, codes, flags, flags)
-
-
-def _bound_scores_by_releases(history: History) -> FloatArray:
-    """Return a lower bound of each trial's true score, from its latest release alone.
-
-    The bounds hold for all trials at once (Bonferroni), and give the worst score to the sites that
-    a partial cohort lacks.
-    """
-    results, weights = history.results, history.results.population.weights
-    trials = np.flatnonzero((history.release_counts > 0) & ~history.has_failed.any(axis=1))
-    rungs = history.release_counts[trials] - 1
-    margins = ndtri(QUANTILES[0] / max(len(trials), 1)) * history.noise_sds[trials, rungs]
-    shares = results.unpack_cohorts(trials, rungs) @ weights / weights.sum()
-    shares[results.is_complete[trials, rungs]] = 1
-    bounds = np.zeros(len(history.codes))
-    bounds[trials] = (history.scores[trials, rungs] + margins - RELEASE_MARGIN) * shares
-    return bounds

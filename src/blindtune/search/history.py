@@ -6,12 +6,15 @@ import numpy as np
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import Outcome, StudySpec
+from blindtune.search.confirmation import match_codes
+from blindtune.search.coverage import MIN_MEASURED_WEIGHT
 from blindtune.search.results import StudyResults
 
 # A release has diverged if it is within this many standard deviations of the worst score.
 DIVERGENCE_SDS = 3.0
 # A release is precise if it has at most this multiple of the first rung's lowest noise.
 MAX_NOISE_RATIO = 8.0
+MIN_OFFSET_RELEASE_COUNT = 3
 
 
 class History:
@@ -56,34 +59,69 @@ class History:
         """Marks the releases at the worst score, where their rung's others are clearly better.
 
         A first rung at chance level can be within the noise of the worst score, and still end well.
+        A confirmation needs less evidence, since its configuration was among the best.
         """
         cutoffs = DIVERGENCE_SDS * self.noise_sds
-        is_worst = self.scores <= cutoffs
+        is_worst = (self.results.means - self.worst_score) / self.score_span <= cutoffs
         if not is_worst.any():
             return is_worst
         others = [
             scores[scores > low] for scores, low in zip(self.scores.T, cutoffs.T, strict=True)
         ]
         medians = np.maximum.accumulate([np.median(row) if len(row) else 0.0 for row in others])
-        return np.asarray(is_worst & (3 * cutoffs < medians))
+        factors = np.where(self.results.is_confirmation, 2, 3)[:, None]
+        return np.asarray(is_worst & (factors * cutoffs < medians))
+
+    @cached_property
+    def is_refuted(self) -> BoolArray:
+        """Marks the trials whose configuration diverged in each of its released confirmations."""
+        is_confirmed = self.results.is_confirmation & ~np.isnan(self.results.means[:, -1])
+        if not (has_diverged := is_confirmed & self.has_diverged[:, -1]).any():
+            return np.asarray(has_diverged)
+        has_succeeded = match_codes(self.codes, self.codes[is_confirmed & ~has_diverged])
+        return match_codes(self.codes, self.codes[has_diverged]) & ~has_succeeded
+
+    def find_original_trials(self, codes: FloatArray) -> IntArray:
+        """Return, per row of `codes`, the trial of that configuration with the most releases."""
+        return np.array([self._trials_by_code[row.tobytes()] for row in codes], np.int64)
+
+    @cached_property
+    def _trials_by_code(self) -> dict[bytes, int]:
+        order = np.argsort(self.release_counts).tolist()
+        return {self.codes[trial].tobytes(): trial for trial in order}
+
+    @cached_property
+    def has_known_offset(self) -> BoolArray:
+        """Marks the groups that enough releases have, and enough lack, to measure their offset."""
+        shares = self.compute_cohort_shares(*np.nonzero(self.is_precise))
+        counts = (shares >= MIN_MEASURED_WEIGHT * self.population_shares).sum(axis=0)
+        return np.asarray(np.minimum(counts, len(shares) - counts) >= MIN_OFFSET_RELEASE_COUNT)
 
     @cached_property
     def population_shares(self) -> FloatArray:
         """Each group's share of the weight in the true score."""
-        return np.asarray(self._group_weights.sum(axis=0) / self._group_weights.sum())
+        return np.asarray(self._active_weights / self._active_weights.sum())
 
     def compute_cohort_shares(self, trials: IntArray, rungs: IntArray) -> FloatArray:
         """Return each group's share of the weight in these releases, along a new last axis."""
         members = self.results.unpack_cohorts(trials, rungs)
         weights = members.reshape(-1, members.shape[-1]) @ self._group_weights
-        is_split = weights < (1 - 1e-9) * self._group_weights.sum(axis=0)
+        is_split = weights < (1 - 1e-9) * self._active_weights
         weights *= np.where(is_split, self.results.split_weights[trials, rungs].reshape(-1, 1), 1)
         weights /= weights.sum(axis=1, keepdims=True)
         return np.asarray(weights.reshape(*members.shape[:-1], weights.shape[1]))
 
     @cached_property
+    def _active_weights(self) -> FloatArray:
+        return np.asarray((self.results.population.weights > 0) @ self._group_weights)
+
+    @cached_property
     def _group_weights(self) -> FloatArray:
-        """Shape (sites, groups): each site's weight in its own group, and otherwise 0."""
-        groups = self.results.population.group_indices[:, None]
-        is_member = groups == np.arange(groups.max() + 1)
-        return np.asarray(is_member * self.results.population.weights[:, None])
+        """Shape (sites, groups): each site's weight in its own group, and otherwise 0.
+
+        The sites outside the population form a further group, since earlier releases can have them.
+        """
+        weights, groups = self.results.population.weights, self.results.population.group_indices
+        groups = np.where(weights > 0, groups, groups.max() + 1)[:, None]
+        weights = np.where(weights > 0, weights, weights[weights > 0].mean())
+        return np.asarray((groups == np.arange(groups.max() + 1)) * weights[:, None])

@@ -5,29 +5,30 @@ from scipy.special import ndtri, stdtrit
 
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.study import MIN_REPEAT_COUNT, Estimate
+from blindtune.search.coverage import Coverage
 
 # Of the lower bound, the estimate and the upper bound.
 QUANTILES = (0.05, 0.5, 0.95)
+ALL_SITES = Coverage()
 
 
 def build_estimate(
-    mean: float, variance: float, value_range: tuple[float, float], unobserved_share: float = 0.0
+    mean: float, variance: float, value_range: tuple[float, float], coverage: Coverage = ALL_SITES
 ) -> Estimate:
     """Return a normal interval. It keeps its inner half if noise puts `mean` outside the range."""
     values = np.clip(mean, *value_range) + ndtri(QUANTILES) * np.sqrt(variance)
-    return extend_to_all_sites(values, value_range, unobserved_share)
+    return extend_to_all_sites(values, value_range, coverage)
 
 
 def extend_to_all_sites(
-    values: FloatArray, value_range: tuple[float, float], unobserved_share: float
+    values: FloatArray, value_range: tuple[float, float], coverage: Coverage
 ) -> Estimate:
-    """Widen the observed sites' `QUANTILES` for any value of the range at the other sites."""
-    low, high = value_range
-    lower, estimate, upper = np.sort(values.clip(low, high)).tolist()
+    """Widen the measured sites' `QUANTILES` for any value of the range at the other sites."""
+    lower, estimate, upper = np.sort(values.clip(*value_range)).tolist()
     return Estimate(
         estimate,
-        lower + unobserved_share * (low - lower),
-        upper + unobserved_share * (high - upper),
+        coverage.bound_mean(lower, value_range)[0],
+        coverage.bound_mean(upper, value_range)[1],
     )
 
 

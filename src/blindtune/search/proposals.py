@@ -94,7 +94,8 @@ class Proposer:
     ) -> list[FloatArray]:
         """A code is untried again after an abandonment that its trainers did not cause."""
         for trial in range(self._trial_count, len(history.codes)):
-            self._latest_trials[history.codes[trial].tobytes()] = trial
+            if not history.results.is_confirmation[trial]:
+                self._latest_trials[history.codes[trial].tobytes()] = trial
         self._trial_count = len(history.codes)
         abandoned = history.find_trials(Outcome.ABANDONED)
         repeatable = {None, *abandoned[~history.has_failed[abandoned].any(axis=1)].tolist()}

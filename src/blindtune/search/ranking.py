@@ -4,7 +4,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import Outcome
 from blindtune.search.acquisition import compute_gains
 from blindtune.search.history import History
@@ -74,16 +74,27 @@ class Ranker:
         is_selected[order[is_eligible[order]][:UPDATED_TRIAL_COUNT]] = True
         trials = np.flatnonzero(is_selected & is_eligible)
         self._model.set_reference(history.codes[self._incumbent])
-        forecast = self._model.forecast_trials(trials)
-        forecast.risks[(history.has_failed[trials] | history.has_diverged[trials]).any(axis=1)] = 1
-        values = forecast.compute_values(INCUMBENT_FAILURE_LOSS) - LOWER_BOUND_SDS * forecast.sds
-        values[forecast.risks == 1] = -np.inf
-        self._scores[trials] = self._model.convert_to_scores(values)
-        order = np.argsort(-values, kind="stable")
-        self._incumbent = int(trials[order[0]])
-        return Ranking(
-            trials[order], Forecast(*(column[order] for column in forecast)), self._scores
-        )
+        ranking = build_ranking(history, self._model, trials, self._scores)
+        self._incumbent = int(ranking.trials[0])
+        return ranking
+
+
+def select_failed(history: History) -> BoolArray:
+    """Return the trials that failed or diverged, or whose confirmations diverged."""
+    return np.asarray((history.has_failed | history.has_diverged).any(axis=1) | history.is_refuted)
+
+
+def build_ranking(
+    history: History, model: TrialModel, trials: IntArray, scores: FloatArray
+) -> Ranking:
+    """Forecast and sort `trials`, and update their `scores`."""
+    forecast = model.forecast_trials(trials)
+    forecast.risks[select_failed(history)[trials]] = 1
+    values = forecast.compute_values(INCUMBENT_FAILURE_LOSS) - LOWER_BOUND_SDS * forecast.sds
+    values[forecast.risks == 1] = -np.inf
+    scores[trials] = model.convert_to_scores(values)
+    order = np.argsort(-values, kind="stable")
+    return Ranking(trials[order], Forecast(*(column[order] for column in forecast)), scores)
 
 
 def queue_promotions(

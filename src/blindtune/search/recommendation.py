@@ -6,15 +6,48 @@ import numpy as np
 from scipy.special import ndtri
 
 from blindtune.schema.arrays import BoolArray, FloatArray
+from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Recommendation, StudySpec
-from blindtune.search.confirmation import CandidatePrior, recommend_confirmed
+from blindtune.search.confirmation import (
+    CandidatePrior,
+    encode_baseline,
+    match_codes,
+    recommend_confirmed,
+)
+from blindtune.search.coverage import (
+    UNKNOWN_GROUP_SD,
+    compute_weight_factors,
+    convert_to_shares,
+    measure_coverage,
+)
 from blindtune.search.history import History
 from blindtune.search.intervals import QUANTILES, extend_to_all_sites
 from blindtune.search.model.forecast import TrialModel
-from blindtune.search.ranking import INCUMBENT_FAILURE_LOSS, Ranking
+from blindtune.search.ranking import (
+    INCUMBENT_FAILURE_LOSS,
+    UPDATED_TRIAL_COUNT,
+    Ranking,
+    build_ranking,
+    select_failed,
+)
+from blindtune.search.stability import select_unstable
 
 # A trial replaces the provisional recommendation if it leads by this many standard deviations.
 MIN_LEAD_SDS = 0.25
+
+
+def rank_candidates(
+    spec: StudySpec, history: History, model: TrialModel, ranking: Ranking
+) -> Ranking:
+    """Return `ranking` without the trials that are likely to diverge, unless no other is left."""
+    if not history.has_diverged[:, -1].any():
+        return ranking
+    is_stable = ~select_unstable(SearchSpace(spec.search_space), history)
+    trials = np.flatnonzero(is_stable & (history.release_counts > 0) & ~select_failed(history))
+    trials = trials[np.argsort(-ranking.scores[trials], kind="stable")[:UPDATED_TRIAL_COUNT]]
+    if not len(trials):
+        return ranking
+    return build_ranking(history, model, trials, ranking.scores.copy())
 
 
 def recommend_provisional(
@@ -23,14 +56,23 @@ def recommend_provisional(
     model: TrialModel,
     ranking: Ranking,
     current: Recommendation | None,
-) -> Recommendation:
-    """Return the trial of `current`, unless it has failed or the best of `ranking` leads it."""
-    trial = int(ranking.trials[0])
-    if current and history.release_counts[current.trial]:
+) -> Recommendation | None:
+    """Return the trial of `current`, unless it has failed or the best of `ranking` leads it.
+
+    A trial that diverged is never returned. One whose trainers failed before any release of its
+    last rung, in a confirmation too, is returned only if there is no other.
+    """
+    has_diverged = history.has_diverged.any(axis=1) | history.is_refuted
+    if not len(trials := ranking.trials[~has_diverged[ranking.trials]]):
+        return None
+    has_failed = match_codes(history.codes[trials], history.codes[history.has_failed.any(axis=1)])
+    has_failed &= history.release_counts[trials] < history.rung_count
+    trials = trials[~has_failed | has_failed.all()]
+    trial = int(trials[0])
+    if current and current.trial in trials:
         forecast = model.forecast_trials(np.array([trial, current.trial]))
         best_value, current_value = forecast.compute_values(INCUMBENT_FAILURE_LOSS)
-        has_failed = history.has_failed[current.trial] | history.has_diverged[current.trial]
-        if best_value - current_value <= MIN_LEAD_SDS * forecast.sds[0] and not has_failed.any():
+        if best_value - current_value <= MIN_LEAD_SDS * forecast.sds[0]:
             trial = current.trial
     return _recommend_forecast(spec, history, model, trial)
 
@@ -38,9 +80,14 @@ def recommend_provisional(
 def recommend_finalist(
     spec: StudySpec, history: History, model: TrialModel, is_eligible: BoolArray | bool = True
 ) -> Recommendation | None:
-    """Return the best configuration, or None if no eligible confirmation has been released."""
+    """Return the best configuration with an eligible confirmation that did not diverge, if any."""
+    if (is_refuted := history.is_refuted).any():  # A baseline that diverges still gives the gain.
+        is_eligible = is_eligible & (
+            ~is_refuted | match_codes(history.codes, encode_baseline(spec))
+        )
     predictor = partial(predict_prior, history, model)
-    return recommend_confirmed(spec, history.results, predictor, is_eligible)
+    result = recommend_confirmed(spec, history.results, predictor, is_eligible)
+    return None if result is None or is_refuted[result.trial] else result
 
 
 def recommend_challenger(
@@ -64,30 +111,34 @@ def recommend_challenger(
 def _recommend_forecast(
     spec: StudySpec, history: History, model: TrialModel, trial: int
 ) -> Recommendation:
-    """Return `trial` with its forecast, widened for any score at the sites that never ran it."""
-    forecast = model.forecast_trials(np.array([trial]))
+    """Return `trial` with its forecast, widened for any score at the sites that never ran it.
+
+    Those that ran only its lower rungs may still diverge.
+    """
+    forecast, results = model.forecast_trials(np.array([trial])), history.results
     rungs = np.arange(history.release_counts[trial])
-    is_observed = history.results.unpack_cohorts(np.full_like(rungs, trial), rungs).any(axis=0)
+    factors = compute_weight_factors(results, np.full_like(rungs, trial), rungs)
     scores = model.convert_to_scores(forecast.means + forecast.sds * ndtri(QUANTILES))
-    score = extend_to_all_sites(
-        history.worst_score + history.score_span * scores,
-        spec.score_range,
-        float(np.average(~is_observed, weights=history.results.population.weights)),
+    any_rung, latest_rung = (
+        extend_to_all_sites(scores, (0, 1), measure_coverage(results, shares))
+        for shares in convert_to_shares(results, np.array([factors.max(axis=0), factors[-1]]))
     )
-    return Recommendation(trial, score.estimate, score.lower_bound, score.upper_bound)
+    lowest = latest_rung.lower_bound if len(rungs) == history.rung_count else 0.0
+    scores = np.array([lowest, any_rung.estimate, any_rung.upper_bound])
+    values = (history.worst_score + history.score_span * scores).clip(*spec.score_range)
+    lower_bound, estimate, upper_bound = np.sort(values).tolist()
+    return Recommendation(trial, estimate, lower_bound, upper_bound)
 
 
 def predict_prior(history: History, model: TrialModel, codes: FloatArray) -> CandidatePrior:
-    # Of several trials with one code, the one with the most releases comes last.
-    trials = {history.codes[trial].tobytes(): trial for trial in np.argsort(history.release_counts)}
-    forecast = model.forecast_trials(np.array([trials[row.tobytes()] for row in codes]))
+    forecast = model.forecast_trials(history.find_original_trials(codes))
     lower, means, upper = model.convert_to_scores(
         forecast.means + np.outer([-1, 0, 1], forecast.sds)
     )
-    span = history.score_span
+    span, is_known = history.score_span, history.has_known_offset & model.group_offsets.any()
     return CandidatePrior(
         history.worst_score + span * means,
         abs(span) * (upper - lower) / 2,
         span * model.group_offsets,
-        abs(span) * model.group_sds,
+        abs(span) * np.maximum(model.group_sds, ~is_known * UNKNOWN_GROUP_SD),
     )

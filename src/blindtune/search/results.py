@@ -1,6 +1,6 @@
 """The input of every search algorithm: one study's trials and releases."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import numpy as np
 
@@ -13,10 +13,12 @@ class Population:
 
     Attributes:
         weights: At most 1, and 0 for a site outside the study's dataset.
+        log_index: The log index of the latest roster that changed those sites, or 0.
     """
 
     weights: FloatArray
     group_indices: IntArray
+    log_index: int = 0
 
 
 @dataclass(frozen=True)
@@ -35,6 +37,11 @@ class StudyResults:
         is_complete: Shape (trials, rungs): the evaluation waits for every group.
         has_failed: Shape (trials, rungs): it was abandoned because the sites' trainers failed.
         is_confirmation: Shape (trials,): the trial is a confirmation, and has only the last rung.
+        next_trials: Shape (trials,): the first trial that started after the trial's first release.
+            Without it, `concurrent_trials` are assumed to have been open.
+        unfinished_sites: By confirmation, the sites that were still training it, had failed or
+            had declined when its cohort was chosen. Without an entry, any site may have.
+        outdated_trials: The confirmations that closed before `population.log_index`.
     """
 
     codes: FloatArray
@@ -47,6 +54,9 @@ class StudyResults:
     has_failed: BoolArray
     is_confirmation: BoolArray
     population: Population
+    next_trials: IntArray | None = None
+    unfinished_sites: dict[int, list[int]] = field(default_factory=dict)
+    outdated_trials: frozenset[int] = frozenset()
 
     def unpack_cohorts(self, trials: IntArray, rungs: IntArray | int) -> BoolArray:
         """Return the sites in each of these releases, with shape (releases, sites)."""

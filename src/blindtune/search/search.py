@@ -19,6 +19,7 @@ from blindtune.search.model.forecast import TrialModel
 from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.proposals import MIN_MODELED_TRIAL_COUNT, Proposer
 from blindtune.search.ranking import Promotions, Ranker, Ranking, queue_promotions
+from blindtune.search.recommendation import rank_candidates
 from blindtune.search.results import StudyResults
 from blindtune.search.tournaments import MIN_TRIAL_COUNT
 from blindtune.search.warm_start import Source, fit_predictors
@@ -53,8 +54,9 @@ class Search:
         if (steps := self._plan_cold_steps(history, limits)) is not None:
             return Advice(steps, steps.trials[:0], None)
         ranking = self._ranker.rank_trials(history)
-        if limits.repeat_request:
-            return plan_repeats(self._spec, history, self._model, limits, limits.repeat_request)
+        candidates = ranking and rank_candidates(self._spec, history, self._model, ranking)
+        if (request := limits.repeat_request) and candidates:
+            return plan_repeats(self._spec, history, self._model, candidates, limits, request)
         waiting = np.setdiff1d(history.find_trials(Outcome.WAITING), limits.queued.trials)
         promotions = queue_promotions(history, ranking, waiting, self._spec.concurrent_trials)
         finalists = Finalists(self._spec, history, limits)
@@ -73,13 +75,13 @@ class Search:
             steps = Steps(trials, rungs, codes[: len(rungs)], is_complete, ~is_complete)
             end_reason = EndReason.PLATEAU
         else:
-            reserved_count = finalists.count_early_confirmations(budget, ranking)
+            reserved_count = finalists.count_early_confirmations(budget, candidates)
             others = replace(limits, step_count=limits.step_count - reserved_count)
             steps, end_reason = self._plan_steps(history, ranking, others, budget, promotions)
-        if ranking is None:
+        if candidates is None:
             return Advice(steps, waiting, None, end_reason)
 
-        steps, result = finalists.add_confirmations(steps, budget, self._model, ranking)
+        steps, result = finalists.add_confirmations(steps, budget, self._model, candidates)
         pruned_trials = np.setdiff1d(waiting, np.concatenate(promotions.trials))
         # The deferred refit expects the releases of these promotions too.
         history.open_trials = np.r_[history.open_trials, steps.trials[steps.trials != NEW_TRIAL]]
@@ -102,7 +104,8 @@ class Search:
         A new instance of a large study does so until `concurrent_trials` further releases.
         """
         is_confirming = limits.repeat_request or history.results.is_confirmation[-1:].any()
-        if self._surrogate is None or self._surrogate.version or is_confirming:
+        needs_model = is_confirming or limits.needs_result
+        if self._surrogate is None or self._surrogate.version or needs_model:
             return None
         release_count = int(history.release_counts.sum())
         self._first_release_count = first_count = min(self._first_release_count, release_count)
@@ -153,8 +156,11 @@ class Search:
             return False
         best_trials = np.where(history.is_precise, history.scores, -np.inf).argmax(axis=0)
         design_count = 0 if spec.sampler == "random" else MIN_MODELED_TRIAL_COUNT
-        last_trial = max(ranking.trials[0], best_trials.max(), design_count - 1)
-        later_counts = history.release_counts[last_trial + spec.concurrent_trials :]
+        trials = np.r_[ranking.trials[0], best_trials, : min(design_count, len(history.codes))]
+        next_trials = trials + spec.concurrent_trials
+        if history.results.next_trials is not None:
+            next_trials = history.results.next_trials[trials].clip(trials + 1, next_trials)
+        later_counts = history.release_counts[next_trials.max() :]
         return bool(np.count_nonzero(later_counts) >= spec.plateau_trials)
 
     def _reset_models(self) -> None:

@@ -4,12 +4,17 @@ import numpy as np
 
 from blindtune.coordinator.api.context import ReplicaInterface
 from blindtune.coordinator.state.study import Study
+from blindtune.coordinator.studies.drivers import compute_active_study_limit
 from blindtune.deployment.names import join_names
 from blindtune.schema.api import RecommendedTrial
 from blindtune.schema.study import MIN_REPEAT_COUNT, EndReason, StudyState
 
 _EXTEND = "`blindtune study extend` continues it."
 _SITE_STATUS = "`blindtune site status` at a site has the details."
+_RETRY = (
+    " If the cause has passed, `blindtune study extend NAME --trial-count {spec.trial_count}` "
+    "continues the study."
+)
 # A rung looks clipped if the mean of this many releases or more is within this many standard errors
 # of the best bound, and the standard error is below this fraction of the score range.
 _MIN_SATURATED_COUNT, _SATURATION_SDS, _MAX_SATURATION_ERROR = 3, 2.0, 0.02
@@ -39,14 +44,15 @@ _END_NOTICES = {
     EndReason.TRAINER_FAILURES: (
         "The study ended because {detail}. Try trainer {spec.trainer!r} with `blindtune rehearse`. "
         + _SITE_STATUS
+        + _RETRY
     ),
     EndReason.CHECKPOINT_FAILURES: (
         "The study ended because {detail}. Trainer {spec.trainer!r} must load the checkpoint that "
-        "it saved at the previous rung. " + _SITE_STATUS
+        "it saved at the previous rung. " + _SITE_STATUS + _RETRY
     ),
     EndReason.DEADLINE_TOO_SHORT: (
         "The study ended because {detail}. Create it again, under a new name, with more than "
-        "seconds_per_epoch = {spec.seconds_per_epoch:g}."
+        "seconds_per_epoch = {spec.seconds_per_epoch:g}." + _RETRY
     ),
     EndReason.INTERNAL_ERROR: (
         "The study ended because {detail}. The replicas' output has the traceback. "
@@ -58,6 +64,14 @@ _END_NOTICES = {
 def build_notice(replica: ReplicaInterface, study: Study, abandoned_count: int) -> str | None:
     """Return the cause and the remedy, or None for a study that proceeds normally."""
     progress = study.progress
+    if progress.is_queued:
+        return (
+            f"Waiting for another study to end: dataset {study.dataset.name!r} runs at most "
+            f"{compute_active_study_limit(replica.kit.roster.active_count)} at a time. The wait "
+            "does not count towards max_seconds."
+        )
+    if progress.state.is_terminal and progress.is_result_pending:
+        return "The result is being updated with the last releases."
     if progress.state == StudyState.RUNNING:
         return _describe_stall(replica, study, abandoned_count)
     if progress.end_reason is not None:
@@ -125,10 +139,13 @@ def _describe_confirmation(study: Study, best: RecommendedTrial | None) -> str:
         )
     if not (count := best.confirmation_count):
         status = "Not confirmed" if has_ended else "Not confirmed yet"
-        return (
-            f"{status}: the score is an estimate, and its interval allows for any score at the "
-            "sites that have not trained these settings."
+        summary = (
+            f"{status}: the score is an estimate, and its interval allows for a divergence at the "
+            "sites that have not trained these settings through the last rung."
         )
+        if has_ended and study.spec.baseline is not None:
+            summary += " The gain over the baseline is unknown."
+        return summary
     confirmed = f"Confirmed by {count} fresh {'trial' if count == 1 else 'trials'}"
     summary = f"{confirmed} at every site."
     if best.missing_sites:
@@ -145,6 +162,8 @@ def _describe_confirmation(study: Study, best: RecommendedTrial | None) -> str:
             "differently with another seed. `blindtune study confirm NAME --repeats N` measures "
             "the settings."
         )
-    if has_ended and study.spec.baseline is not None and best.gain is None:
+    if best.is_baseline and best.gain is None:
+        summary += " It is the baseline, and no other settings have a confirmation to compare with."
+    elif has_ended and study.spec.baseline is not None and best.gain is None:
         summary += " The baseline has no released confirmation, so the gain over it is unknown."
     return summary

@@ -8,9 +8,18 @@ from blindtune.coordinator.state.study import Study
 from blindtune.metrics.catalog import parse_metric
 from blindtune.protocol.roster import Roster
 from blindtune.schema.api import RecommendedTrial
-from blindtune.schema.arrays import FloatArray
+from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.study import Estimate, Recommendation
+from blindtune.search.confirmation import list_candidates
+from blindtune.search.coverage import (
+    UNKNOWN_GROUP_SD,
+    compute_weight_factors,
+    convert_to_shares,
+    measure_coverage,
+    select_dropouts,
+)
 from blindtune.search.intervals import build_estimate, estimate_seed_variance
+from blindtune.search.results import StudyResults
 
 
 def capture_recommendations(
@@ -20,14 +29,11 @@ def capture_recommendations(
     codes = study.trials.codes[[entry.trial for _, entry in history]]
     released_trials = np.flatnonzero(~np.isnan(study.trials.means).all(axis=1))
     bits = study.trials.codes.view(np.uint64)
-    names, baseline = study.spec.reported_metrics, study.spec.baseline
-    reported: dict[bytes, list[list[tuple[float, float]]]] = {}
-    for trial, values in study.progress.reported.items():
-        reported.setdefault(study.trials.codes[trial].tobytes(), []).append(values)
+    baseline = study.spec.baseline
+    reported = _estimate_metrics(study) if study.progress.reported else {}
 
     def pool_metrics(code: FloatArray) -> dict[str, Estimate]:
-        releases = reported.get(code.tobytes())
-        return _pool_metrics(names, np.array(releases)) if releases else {}
+        return reported.get(code.tobytes(), {})
 
     def find_original_trial(trial: int) -> int:
         candidates = released_trials
@@ -63,11 +69,39 @@ def capture_recommendations(
     return build_recommendations
 
 
-def _pool_metrics(names: Sequence[str], releases: FloatArray) -> dict[str, Estimate]:
-    """Average `releases`, of shape (confirmations, metrics, 2): means and their privacy noise."""
+def _estimate_metrics(study: Study) -> dict[bytes, dict[str, Estimate]]:
+    """Return the reported metrics by configuration, from the confirmations behind its score."""
+    results, reported = study.get_results(), study.progress.reported
+    is_reported = np.isin(np.arange(len(results.codes)), list(reported))
+    return {
+        results.codes[trials[0]].tobytes(): _pool_metrics(
+            study.spec.reported_metrics,
+            np.array([reported[trial] for trial in trials]),
+            results,
+            trials,
+        )
+        for trials in list_candidates(study.spec, results, is_reported)
+    }
+
+
+def _pool_metrics(
+    names: Sequence[str], releases: FloatArray, results: StudyResults, trials: IntArray
+) -> dict[str, Estimate]:
+    """Average `releases`, of shape (`trials`, metrics, 2): means and their privacy noise.
+
+    No model knows how a group differs in these metrics, so a dropout has `UNKNOWN_GROUP_SD`.
+    """
+    factors = compute_weight_factors(results, trials)
+    shares = convert_to_shares(results, np.maximum(factors, select_dropouts(results, trials)))
+    excess = convert_to_shares(results, factors) - shares
     estimates = {}
     for name, (means, noise_sds) in zip(names, releases.transpose(1, 2, 0), strict=True):
+        score_range = parse_metric(name).score_range
         variances = noise_sds**2 + estimate_seed_variance(means, np.diag(noise_sds**2))
-        mean, precision = np.average(means, weights=1 / variances, returned=True)
-        estimates[name] = build_estimate(mean, 1 / precision, parse_metric(name).score_range)
+        variance = 1 / (1 / variances).sum()
+        weights = variance / variances
+        group_excess = np.bincount(results.population.group_indices, weights @ excess)
+        variance += group_excess @ group_excess * (UNKNOWN_GROUP_SD * np.ptp(score_range)) ** 2
+        coverage = measure_coverage(results, weights @ shares)
+        estimates[name] = build_estimate(weights @ means, variance, score_range, coverage)
     return estimates

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 from blindtune.coordinator.api.context import ReplicaInterface
 from blindtune.coordinator.api.finish_time import estimate_end_time, estimate_progress
 from blindtune.coordinator.api.notices import build_notice, describe_result
+from blindtune.coordinator.api.omissions import list_omissions
 from blindtune.coordinator.api.results import capture_recommendations
 from blindtune.coordinator.state.archive import ArchivedStudy
 from blindtune.coordinator.state.campaign import CampaignState
@@ -68,7 +69,7 @@ def _compute_view(replica: ReplicaInterface, state: CampaignState, study: Study)
         rungs=rungs,
         recommendation=best,
         result_summary=describe_result(study, best),
-        notice=notice,
+        notice=" ".join(filter(None, [notice, *list_omissions(study)])) or None,
         revision=progress.revision,
     )
 

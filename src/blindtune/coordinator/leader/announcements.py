@@ -115,6 +115,8 @@ def build_update(
                 trial_limit = min(trial_limit, event.first_trial_id)
             case records.StudyStateChanged() if event.state.is_terminal:
                 pass
+            case records.ResultUpdated():
+                pass
             case _:
                 continue
         has_changes = True

@@ -1,5 +1,6 @@
 """Researchers' commands. Each is idempotent, so that a client can retry it across an election."""
 
+import contextlib
 from dataclasses import dataclass
 from typing import Any, TypeAlias
 
@@ -9,12 +10,12 @@ from msgspec.structs import replace
 from blindtune.coordinator.leader.study_creation import create_study, plan_extension
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
+from blindtune.coordinator.studies.enqueued import find_missing_indices, find_pending_indices
 from blindtune.protocol import records
 from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import (
     EndReason,
-    Outcome,
     Recommendation,
     RepeatRequest,
     StudySpec,
@@ -22,6 +23,10 @@ from blindtune.schema.study import (
 )
 from blindtune.search.budget import LAST_STEP_TIME_FRACTION, plan_confirmations
 from blindtune.search.confirmation import match_codes
+from blindtune.search.finalists import ATTEMPTS_PER_CONFIRMATION, count_missing_repeats
+
+# Repeats are refused unless the budget can replace this many abandoned ones.
+_MIN_SPARE_COUNT = 2
 
 
 class NotLeaderError(UnavailableError):
@@ -46,7 +51,7 @@ class SetStudyState:
 
 @dataclass(frozen=True)
 class EnqueueTrials:
-    """Runs configurations before further proposals. Each runs once, unless it is abandoned."""
+    """Runs configurations before further proposals. Each is released once."""
 
     name: str
     params: list[dict[str, Any]]
@@ -97,7 +102,10 @@ def convert_command(state: CampaignState, command: Command, now: float) -> recor
         )
     if isinstance(command, SetStudyState):
         reason = EndReason.CANCELLED if command.state == StudyState.CANCELLED else None
-        return records.StudyStateChanged(study.index, command.state, end_reason=reason)
+        is_pending = command.state != StudyState.RUNNING and len(study.trials) > 0
+        return records.StudyStateChanged(
+            study.index, command.state, end_reason=reason, is_result_pending=is_pending
+        )
     return _enqueue_trials(study, command.params, now)
 
 
@@ -112,27 +120,41 @@ def _extend_study(
         max_epochs=command.max_epochs or old.max_epochs,
         plateau_trials=None if progress.end_reason == EndReason.PLATEAU else old.plateau_trials,
     )
-    if spec == old:
+    if spec == old and not _was_cut_short(study):
         return None
     if progress.state == StudyState.CANCELLED:
         raise StudyConflictError(f"study {old.name!r} was cancelled; use it as a warm_start")
-    for name, limit, used in (
-        ("trial_count", spec.trial_count, _count_used_trials(study)),
-        ("max_seconds", spec.max_seconds, progress.get_running_seconds(now)),
-        ("max_epochs", spec.max_epochs, progress.assigned_epochs),
+    # Unless a limit has ended the study, one that the command keeps may be used up.
+    is_at_limit = progress.state.is_terminal and not _was_cut_short(study)
+    needs_trials = is_at_limit and progress.end_reason != EndReason.MAX_SECONDS
+    for name, limit, used, needs_room in (
+        ("trial_count", spec.trial_count, _count_used_trials(study), needs_trials),
+        ("max_seconds", spec.max_seconds, progress.get_running_seconds(now), True),
+        ("max_epochs", spec.max_epochs, progress.assigned_epochs, True),
     ):
-        if limit is not None and limit <= used:
+        if limit is not None and limit <= used and (needs_room or limit != getattr(old, name)):
             raise InputError(
                 f"{name} = {limit:.10g} must be above the {used:.0f} that the study has used"
             )
     return plan_extension(state, study, spec)
 
 
+def _was_cut_short(study: Study) -> bool:
+    """Return whether a fault, which may have passed, left work within the study's limits."""
+    progress = study.progress
+    if progress.end_reason in (EndReason.TRIAL_COUNT, EndReason.SPACE_EXHAUSTED):
+        has_room = progress.started_count < study.spec.trial_count
+        return has_room and len(find_missing_indices(study)) > 0
+    is_fault = progress.state in (StudyState.INSUFFICIENT_SITES, StudyState.FAILED)
+    return is_fault or progress.end_reason == EndReason.SITE_BUDGETS
+
+
 def _confirm_study(
     state: CampaignState, study: Study, repeat_count: int
 ) -> records.StudyExtended | None:
     name, progress, previous = study.spec.name, study.progress, study.repeat_request
-    if previous and repeat_count == previous.count:
+    is_repeated = previous is not None and repeat_count == previous.count
+    if is_repeated and (not progress.state.is_terminal or progress.state == StudyState.CANCELLED):
         return None
     if previous and repeat_count < previous.count:
         raise InputError(
@@ -147,11 +169,21 @@ def _confirm_study(
         )
     if (result := study.recommendation) is None:
         raise StudyConflictError(f"study {name!r} has no recommendation to confirm")
-    trial = previous.trial if previous else _find_best_candidate(study, result)
-    end_reason = previous.end_reason if previous else progress.end_reason
-    request = RepeatRequest(trial, repeat_count, end_reason)
+    trial = _find_best_candidate(study, result)
+    request = RepeatRequest(trial, repeat_count, progress.end_reason, progress.end_detail)
+    if previous:
+        request = replace(
+            previous, trial=previous.trial if result.is_baseline else trial, count=repeat_count
+        )
+    missing_count = int(count_missing_repeats(study.spec, study.get_results(), request)[1].sum())
+    if is_repeated and not missing_count:
+        return None
+    # One outage can abandon all repeats at once. An ended study returns what it has not used.
+    with contextlib.suppress(StudyConflictError):
+        attempt_count = ATTEMPTS_PER_CONFIRMATION * missing_count
+        return plan_extension(state, study, study.spec, request, attempt_count)
     try:
-        return plan_extension(state, study, study.spec, request)
+        return plan_extension(state, study, study.spec, request, missing_count + _MIN_SPARE_COUNT)
     except StudyConflictError as error:
         raise StudyConflictError(f"repeats = {repeat_count} is not affordable: {error}") from error
 
@@ -168,15 +200,16 @@ def _find_best_candidate(study: Study, result: Recommendation) -> int:
 
 
 def _count_used_trials(study: Study) -> int:
-    return study.progress.started_count + len(study.find_unstarted_enqueued_indices())
+    return study.progress.started_count + len(find_pending_indices(study))
 
 
 def _enqueue_trials(
     study: Study, params: list[dict[str, Any]], now: float
 ) -> records.TrialsEnqueued | None:
-    spec, trials = study.spec, study.trials
-    abandoned_indices = trials.enqueued_index[(trials.outcomes == Outcome.ABANDONED).any(axis=1)]
-    known_codes = np.delete(study.enqueued_codes, abandoned_indices[abandoned_indices >= 0], axis=0)
+    spec = study.spec
+    lost_indices = find_missing_indices(study, len(spec.rung_epochs))
+    lost_indices = np.setdiff1d(lost_indices, find_pending_indices(study))
+    known_codes = np.delete(study.enqueued_codes, lost_indices, axis=0)
     known = {row.tobytes() for row in known_codes}
     rows = {row.tobytes(): row for row in study.space.complete_params(params, study.spec.seed)}
     added = [row for key, row in rows.items() if key not in known]
@@ -194,7 +227,7 @@ def _enqueue_trials(
 def _require_capacity(study: Study, added_count: int, now: float) -> None:
     """A new trial needs its first rung, and the study confirms its result again afterwards."""
     spec, progress = study.spec, study.progress
-    start_count = added_count + len(study.find_unstarted_enqueued_indices())
+    start_count = added_count + len(find_pending_indices(study))
     confirmation_count = plan_confirmations(spec)
     epochs = start_count * spec.rung_epochs[0] + confirmation_count * spec.rung_epochs[-1]
     precision = start_count * study.rung_precisions[0]

@@ -149,20 +149,30 @@ def _require_free_fraction(state: CampaignState, dataset: Dataset, fraction: flo
 
 
 def plan_extension(
-    state: CampaignState, study: Study, spec: StudySpec, repeat_request: RepeatRequest | None = None
+    state: CampaignState,
+    study: Study,
+    spec: StudySpec,
+    repeat_request: RepeatRequest | None = None,
+    attempt_count: int = 0,
 ) -> records.StudyExtended:
-    """Return the event that gives `study` the limits of `spec` or the repeats, and their budget."""
+    """Return the event that gives `study` the limits of `spec` or the repeats, and their budget.
+
+    The budget of repeats pays for `attempt_count` confirmations.
+    """
     precision, fraction = study.precision_budget, study.spec.budget_fraction
     if not precision:
         raise StudyConflictError(f"study {spec.name!r} was planned without any privacy budget")
     if precision < math.inf:
-        if repeat_request:
-            precision = _compute_repeat_budget(study, repeat_request.count)
+        if repeat_request:  # The margin is for rounding.
+            precision = (
+                study.spent_precision + (attempt_count + 1e-6) * study.confirmation_precision
+            )
         else:
             remaining_count = max(spec.trial_count - study.progress.started_count, 1)
             counts = count_planned_values(replace(spec, trial_count=remaining_count, enqueued=()))
             precision = max(
-                precision, study.spent_precision + float(study.rung_precisions @ counts)
+                0 if study.repeat_request else precision,
+                study.spent_precision + float(study.rung_precisions @ counts),
             )
         fraction *= precision / study.precision_budget
         _require_free_fraction(state, study.dataset, fraction - study.reserved_fraction)
@@ -170,12 +180,3 @@ def plan_extension(
     return records.StudyExtended(
         study.index, spec.trial_count, fraction, precision, *limits, repeat_request
     )
-
-
-def _compute_repeat_budget(study: Study, repeat_count: int) -> float:
-    """Return a `precision_budget` for the added repeats, and to replace two abandoned ones."""
-    used_precision, previous_count = study.spent_precision, 0
-    if study.repeat_request:
-        used_precision, previous_count = study.precision_budget, study.repeat_request.count
-    count = (repeat_count - previous_count) * (1 + (study.spec.baseline is not None)) + 2
-    return used_precision + count * study.confirmation_precision

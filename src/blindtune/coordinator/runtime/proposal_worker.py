@@ -1,5 +1,8 @@
 """Answers proposal requests. It keeps each study's trials and surrogate between requests."""
 
+import contextlib
+from collections.abc import Iterator
+
 from blindtune.coordinator.effects import ProposalRequest, ProposalResult, SearchSetup
 from blindtune.coordinator.state.tables import StudyTrials
 from blindtune.search.advice import Advice
@@ -24,7 +27,8 @@ class _StudySearch:
         for name, rows in request.changed_rows.items():
             trials[name][numbers] = rows
         self.log_index = request.log_index
-        return self.search.compute_advice(trials.get_results(self._population), request.limits)
+        results = trials.get_results(self._population, request.unfinished_sites)
+        return self.search.compute_advice(results, request.limits)
 
 
 class ProposalWorker:
@@ -44,9 +48,22 @@ class ProposalWorker:
             search.reset_trials(request.setup)
         if search is None or search.log_index != request.base_log_index:
             return ProposalResult(request.study_index, None)
-        return ProposalResult(request.study_index, search.answer_request(request))
+        with self._discard_on_error(request.study_index):
+            return ProposalResult(request.study_index, search.answer_request(request))
 
     def run_deferred_step(self) -> bool:
         """Refit the study with the oldest request. Return False if no study had work pending."""
-        studies = sorted(self._searches.values(), key=lambda study: study.log_index)
-        return any(study.search.run_deferred_step() for study in studies)
+        for index, study in sorted(self._searches.items(), key=lambda item: item[1].log_index):
+            with self._discard_on_error(index):
+                if study.search.run_deferred_step():
+                    return True
+        return False
+
+    @contextlib.contextmanager
+    def _discard_on_error(self, study_index: int) -> Iterator[None]:
+        """An exception can leave a search half updated."""
+        try:
+            yield
+        except Exception:
+            del self._searches[study_index]
+            raise

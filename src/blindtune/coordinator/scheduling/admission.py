@@ -114,7 +114,9 @@ class Admission:
         size = min(
             _BATCH_SLOT_FRACTION * self._get_median_slot_count(), limit / max(len(studies), 1)
         )
-        waiting = {study.driver.study.index: study for study in studies}
+        # Of equal virtual times, such as that of a new study, the higher priority goes first.
+        by_priority = sorted(studies, key=lambda study: -study.driver.study.spec.priority)
+        waiting = {study.driver.study.index: study for study in by_priority}
         while waiting and count < limit:
             index = min(waiting, key=times.__getitem__)
             study, batch_size = waiting[index], math.ceil(min(size, limit - count))

@@ -13,7 +13,7 @@ from blindtune.coordinator.scheduling.deadlines import (
     start_deadlines,
 )
 from blindtune.coordinator.scheduling.planner import RoundPlanner
-from blindtune.coordinator.scheduling.progress import DECLINED, ENDED, READY, Progress
+from blindtune.coordinator.scheduling.progress import DECLINED, ENDED, LOST, READY, Progress
 from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.coordinator.studies.drivers import StudyDrivers
 from blindtune.coordinator.studies.study_end import find_site_shortage
@@ -193,7 +193,10 @@ class Scheduler:
     def plan_rounds(self, now: float) -> None:
         """Start the rounds that are due, open the next ones, and end the step with a barrier."""
         context, barriers = self._context, self._context.sites.barriers
+        log_index = context.state.log_index
         self._needs_barrier |= self._planner.plan_rounds(now)
+        if log_index != context.state.log_index:
+            self._log_unfinished_sites(log_index, now)
         context.engine.open_rounds(now)
         if self._log_index != context.state.log_index:
             self._log_index, self._change_time = context.state.log_index, now
@@ -206,6 +209,17 @@ class Scheduler:
             barrier = messages.Barrier(index, self.progress.create_query(index, now))
             context.outbox.broadcast_message(context.sites.is_synchronized, barrier)
             self._has_traffic = self._needs_barrier = False
+
+    def _log_unfinished_sites(self, log_index: int, now: float) -> None:
+        """For the confirmations planned after `log_index`, tell late sites from dropouts."""
+        evaluations = self._context.state.evaluations
+        rows = np.flatnonzero(evaluations.is_confirmation & (evaluations.plan_index > log_index))
+        for groups, own_rows in self._context.split_by_dataset(rows):
+            is_unfinished = self.progress.get_statuses(own_rows) & (READY | LOST) == 0
+            is_unfinished &= groups.dataset.active_mask
+            sites = [np.flatnonzero(row).tolist() for row in is_unfinished]
+            event = records.ConfirmationsPlanned(evaluations.evaluation_ids[own_rows], sites)
+            self._context.outbox.log_event(event, now)
 
     def get_step_interval(self) -> float:
         """Return the longest time until the next step, in seconds."""

@@ -165,7 +165,7 @@ class CampaignState:
         """Return the studies that ended above the log index `after_index`, and remain so."""
         start = bisect.bisect_right(self.study_ends, after_index, key=lambda end: end[0])
         studies = {index: self.studies[index] for _, index in self.study_ends[start:]}.values()
-        return [study.create_end() for study in studies if study.progress.state.is_terminal]
+        return [study.create_end() for study in studies if study.progress.is_final]
 
     def list_archived_studies(self, after_index: int) -> list[ArchivedStudy]:
         """Return those with a plan above the log index `after_index`."""
@@ -214,9 +214,18 @@ class CampaignState:
             case records.StudyExtended():
                 study = self._restore_study(event.study_index)
                 study.extend_limits(event)
+                study.reset_attempts()
                 if study.progress.state.is_terminal:
                     restart = records.StudyStateChanged(study.index, StudyState.RUNNING)
                     self._change_study_state(restart)
+            case records.ResultUpdated():
+                self.studies[event.study_index].progress.is_result_pending = False
+                self._record_study_end(event.study_index)
+            case records.StudyQueued():
+                progress = self.studies[event.study_index].progress
+                (progress.stop_clock if event.is_queued else progress.start_clock)(self.time)
+            case records.ConfirmationsPlanned():
+                self._create_fold().store_unfinished_sites(event)
             case records.ClockCorrected():
                 self._correct_clock(event)
             case records.CommandAccepted():
@@ -286,6 +295,7 @@ class CampaignState:
         self.highest_round_id = roster.version * IDS_PER_ROSTER_VERSION
         self.size_bitmaps()
         for study in self.studies:
+            study.record_site_changes(roster, self.log_index)
             study.adopt_roster(roster)
         self._create_fold().renumber_trials(roster.version, self.former_charges)
 
@@ -301,7 +311,11 @@ class CampaignState:
         self.study_change_index = self.log_index
         if event.state.is_terminal:
             self._site_costs.remove_study(event.study_index)
-            self.study_ends.append((self.log_index, event.study_index))
+            self._record_study_end(event.study_index)
+
+    def _record_study_end(self, study_index: int) -> None:
+        if self.studies[study_index].progress.is_final:
+            self.study_ends.append((self.log_index, study_index))
 
     def _charge_failures(self, event: records.FailuresCharged) -> None:
         for site_index, amounts in event.failure_rho.items():
@@ -393,7 +407,8 @@ class CampaignState:
         if event.seconds < 0:
             self._correct_times(event.seconds)
         for progress, running_seconds in zip(progresses, durations, strict=True):
-            if self.is_time_confirmed and progress.state == StudyState.RUNNING:
+            is_active = progress.state == StudyState.RUNNING and not progress.is_queued
+            if self.is_time_confirmed and is_active:
                 progress.unconfirmed_seconds = 0.0
             if progress.unconfirmed_seconds is not None:
                 progress.unconfirmed_seconds += event.seconds

@@ -102,6 +102,12 @@ class EvaluationFold:
             ids, outcomes = event.evaluation_ids[is_promoted], event.outcomes[is_promoted]
             self.decide_trials(records.TrialsDecided(ids, outcomes, np.zeros_like(outcomes)))
 
+    def store_unfinished_sites(self, event: records.ConfirmationsPlanned) -> None:
+        rows = self.evaluations.find_rows(event.evaluation_ids)
+        for study, positions, numbers, _ in self._update_studies(self.evaluations, rows):
+            for position, number in zip(positions.tolist(), numbers.tolist(), strict=True):
+                study.progress.unfinished_sites[number] = event.unfinished_sites[position]
+
     def close_without_release(self, event: records.EvaluationsClosed) -> None:
         rows = self.evaluations.find_rows(event.evaluation_ids)
         is_refunded = (self.evaluations.plan_count[rows] == 0) & (not event.has_failed)

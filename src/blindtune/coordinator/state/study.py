@@ -50,13 +50,12 @@ class StudyProgress(msgspec.Struct):
         charged_counts: The evaluations that are open or cost budget: per rung, then confirmations.
         recommendations: Each recommended trial with its first Unix time and its latest estimate.
         reported: By confirmation trial, each reported metric's mean and its noise.
-        paused_time: The start of a pause from which the study has not resumed.
-        stopped_seconds: How long the study was paused or ended, up to its latest resumption.
-        winner_trial_id: The stable id of the recommended trial.
-        unconfirmed_seconds: The jumps of the log's time that `stopped_seconds` includes until that
-            time is confirmed. None unless the study has been running since the last confirmed time.
-        revision: The number of accepted commands that changed, or restated, its state or limits.
-        command_revisions: By the digest of such a command, the revision that it last produced.
+        paused_time: The start of a pause, or of a wait for other studies, that has not ended.
+        stopped_seconds: How long the study was paused, queued or ended before it last ran.
+        is_result_pending: The study is paused or cancelled, and its result may lack releases.
+        first_attempt_trial: The number of the first trial after the latest extension.
+        population_index: `Population.log_index`.
+        unfinished_sites: As in `StudyResults`.
     """
 
     created_time: float
@@ -78,10 +77,31 @@ class StudyProgress(msgspec.Struct):
     reported: dict[int, list[tuple[float, float]]] = {}
     paused_time: float | None = None
     stopped_seconds: float = 0.0
+    is_result_pending: bool = False
+    first_attempt_trial: int = 0
+    population_index: int = 0
+    unfinished_sites: dict[int, list[int]] = {}
     winner_trial_id: int = 0
     unconfirmed_seconds: float | None = None
     revision: int = 0
     command_revisions: dict[bytes, int] = {}
+
+    @property
+    def is_queued(self) -> bool:
+        """Whether the study waits for one of its dataset's active studies to end."""
+        return self.state == StudyState.RUNNING and self.paused_time is not None
+
+    @property
+    def is_final(self) -> bool:
+        """Whether the study has ended, and its result has used all releases."""
+        return self.state.is_terminal and not self.is_result_pending
+
+    def stop_clock(self, time: float) -> None:
+        self.paused_time, self.unconfirmed_seconds = self.paused_time or time, None
+
+    def start_clock(self, time: float) -> None:
+        self.stopped_seconds += time - (self.paused_time or self.ended_time or time)
+        self.paused_time = None
 
     def get_running_seconds(self, now: float) -> float:
         """Return the total time in the state `RUNNING`, which `max_seconds` limits."""
@@ -91,9 +111,10 @@ class StudyProgress(msgspec.Struct):
     def change_state(self, event: StudyStateChanged, time: float) -> None:
         self.unconfirmed_seconds = None
         if event.state == StudyState.RUNNING:
-            self.stopped_seconds += time - (self.paused_time or self.ended_time or time)
-        if not event.state.is_terminal:
-            self.paused_time = time if event.state == StudyState.PAUSED else None
+            self.start_clock(time)
+        elif event.state == StudyState.PAUSED:
+            self.stop_clock(time)
+        self.is_result_pending = event.is_result_pending
         self.ended_time = time if event.state.is_terminal else None
         self.state, self.end_reason, self.end_detail = event.state, event.end_reason, event.detail
 
@@ -161,7 +182,7 @@ class Study:
     def is_settled(self) -> bool:
         """Whether only an extension can change the study's tables."""
         progress = self.progress
-        return progress.state.is_terminal and not progress.open_count + progress.waiting_count
+        return progress.is_final and not progress.open_count + progress.waiting_count
 
     def archive_trials(self, archive: Archive, archived: ArchivedStudy) -> None:
         self.archived, self._trials = archived, _ArchivedTrials(archive, archived.key)
@@ -169,11 +190,22 @@ class Study:
     def restore_trials(self) -> None:
         self.archived, self._trials = None, self.trials
 
+    def record_site_changes(self, roster: Roster, log_index: int) -> None:
+        """Outdate the study's confirmations if `roster` has other active sites in its dataset."""
+        active_mask = roster.get_dataset(self.terms.dataset).active_mask
+        if set(np.flatnonzero(active_mask)) != set(np.flatnonzero(self.dataset.active_mask)):
+            self.progress.population_index = log_index
+
+    def reset_attempts(self) -> None:
+        """Give a new request its own attempts. The faults of earlier ones may have passed."""
+        self.progress.first_attempt_trial = len(self.trials)
+        self.progress.failure_streak = self.progress.promotion_failure_streak = 0
+
     def adopt_roster(self, roster: Roster) -> None:
         """Take the dataset's members and groups from `roster`."""
         self.dataset = dataset = roster.get_dataset(self.terms.dataset)
         weights = compute_usual_weights(self.terms, dataset) * dataset.active_mask
-        self.population = Population(weights, dataset.group_indices)
+        self.population = Population(weights, dataset.group_indices, self.progress.population_index)
         self._bitmap_size = count_bitmap_bytes(roster.site_count)
         if not self.archived:
             self.trials.widen_column("cohorts", self._bitmap_size)
@@ -214,7 +246,7 @@ class Study:
 
     def get_results(self) -> StudyResults:
         """Return views that change with the state."""
-        return self.trials.get_results(self.population)
+        return self.trials.get_results(self.population, self.progress.unfinished_sites)
 
     def copy_results(self) -> StudyResults:
         """Return results that do not change with the state."""
@@ -273,6 +305,7 @@ class Study:
         trials.split_weights[numbers, rungs] = release.split_weights[positions]
         trials.cohorts[numbers, rungs] = pack_rows(release.cohorts[positions])
         trials.outcomes[numbers, rungs] = Outcome.WAITING.value
+        trials.next_trials[numbers[rungs == 0]] = len(trials)
         for position, (means, noise_sds) in release.reported.items():
             for number in numbers[positions == position].tolist():
                 progress.reported[number] = [*zip(means.tolist(), noise_sds.tolist(), strict=True)]
@@ -310,8 +343,11 @@ class Study:
         self.progress.failure_streak += len(numbers)
         self.progress.promotion_failure_streak += self._count_resumed(numbers, rungs)
 
-    def set_recommendation(self, time: float, recommendation: Recommendation) -> None:
-        """Append a new recommended trial, or update the estimate of the current one."""
+    def set_recommendation(self, time: float, recommendation: Recommendation | None) -> None:
+        """Append a new recommended trial, update the current one's estimate, or withdraw all."""
+        if recommendation is None:
+            self.progress.recommendations.clear()
+            return
         trial_id = int(self.trials.trial_id[recommendation.trial])
         self.progress.winner_trial_id = convert_trial_ids(trial_id, 1)
         history = self.progress.recommendations

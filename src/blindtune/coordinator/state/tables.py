@@ -112,6 +112,7 @@ class StudyTrials(GrowingTable):
     trial_id = Column(np.int64)
     enqueued_index = Column(np.int32, -1)
     changed_index = Column(np.int64)
+    next_trials = Column(np.int64)
     is_confirmation = Column(np.bool_)
     codes = Column(np.float64)
     outcomes = Column(np.uint8)
@@ -128,8 +129,11 @@ class StudyTrials(GrowingTable):
         shapes: dict[str, tuple[int, ...]] = dict.fromkeys(names, (rung_count,))
         super().__init__(shapes | {"codes": (len(spec.search_space),), "cohorts": (rung_count, 0)})
 
-    def get_results(self, population: Population) -> StudyResults:
+    def get_results(
+        self, population: Population, unfinished_sites: dict[int, list[int]]
+    ) -> StudyResults:
         """Return views that change with the table."""
+        is_outdated = self.is_confirmation & (self.changed_index < population.log_index)
         return StudyResults(
             codes=self.codes,
             means=self.means,
@@ -141,4 +145,7 @@ class StudyTrials(GrowingTable):
             has_failed=self.has_failed,
             is_confirmation=self.is_confirmation,
             population=population,
+            next_trials=self.next_trials,
+            unfinished_sites=unfinished_sites,
+            outdated_trials=frozenset(np.flatnonzero(is_outdated).tolist()),
         )

@@ -49,24 +49,23 @@ class StudyDrivers:
         """Apply the results that have arrived, and return the drivers of unfinished studies."""
         if self._study_change_index != self._state.study_change_index:
             self._study_change_index = self._state.study_change_index
-            self._add_drivers()
+            self._add_drivers(now)
         if pruned_ids := [driver.apply_result(now) for driver in self._drivers.values()]:
             prune_trials(self._outbox, np.sort(np.concatenate(pruned_ids)), now)
         for index, driver in list(self._drivers.items()):
             progress = driver.study.progress
             if progress.state.is_terminal:
                 prune_waiting_trials(self._outbox, driver.study, now)
-            is_busy = progress.open_count or driver.is_requesting
+            is_busy = progress.open_count or driver.is_requesting or progress.is_result_pending
             if progress.state != StudyState.RUNNING and not is_busy:
-                driver.log_recommendation(now, is_final=True)
                 del self._drivers[index]
         indices = frozenset(self._drivers)
         for driver in self._drivers.values():
             driver.active_study_indices = indices
         drivers = self._drivers.values()
-        return [driver for driver in drivers if driver.study.progress.ended_time is None]
+        return [driver for driver in drivers if not driver.study.progress.is_final]
 
-    def _add_drivers(self) -> None:
+    def _add_drivers(self, now: float) -> None:
         state, drivers = self._state, self._drivers
         limit = compute_active_study_limit(state.roster.active_count)
         running_indices = drivers.keys() & state.running_studies.keys()
@@ -74,15 +73,20 @@ class StudyDrivers:
         unfinished = np.union1d(
             state.evaluations.study_indices, state.waiting.study_indices
         ).tolist()
+        unfinished += [study.index for study in state.studies if study.progress.is_result_pending]
         studies = (state.studies[index] for index in {*state.running_studies, *unfinished})
         for study in sorted(studies, key=lambda study: (-study.spec.priority, study.index)):
             progress, dataset = study.progress, study.terms.dataset
             may_run = progress.state == StudyState.RUNNING
             may_run &= counts[dataset] < limit
             must_prune = progress.waiting_count and progress.state.is_terminal
-            if study.index not in drivers and (may_run or progress.open_count or must_prune):
+            is_busy = progress.open_count or progress.is_result_pending
+            if study.index not in drivers and (may_run or is_busy or must_prune):
                 drivers[study.index] = StudyDriver(self._state, study, self._outbox)
                 counts[dataset] += may_run
+            is_queued = progress.state == StudyState.RUNNING and study.index not in drivers
+            if is_queued != progress.is_queued:
+                self._outbox.log_event(records.StudyQueued(study.index, is_queued), now)
 
     def open_steps(
         self, selections: Sequence[tuple[StudyDriver, IntArray]], now: float

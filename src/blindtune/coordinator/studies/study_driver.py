@@ -8,11 +8,12 @@ from blindtune.coordinator.effects import Outbox, ProposalRequest, ProposalResul
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.decisions import find_waiting_ids, prune_waiting_trials
+from blindtune.coordinator.studies.enqueued import find_pending_indices
 from blindtune.coordinator.studies.study_end import Ending, OverdueStreak, find_trainer_fault
 from blindtune.protocol import records
 from blindtune.protocol.messages import NO_IDS
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
-from blindtune.schema.study import EndReason, Recommendation, StudyState
+from blindtune.schema.study import EndReason, StudyState
 from blindtune.search.advice import NEW_TRIAL, Advice, SearchLimits, Steps
 
 _MAX_STEPS_PER_REQUEST = 1000
@@ -21,6 +22,8 @@ _REFRESH_AGE_FRACTION = 0.02
 _MIN_REFRESH_SECONDS, _MAX_REFRESH_SECONDS = 0.5, 10.0
 _ESTIMATE_INTERVAL_SECONDS = 5.0
 _RETRY_SECONDS = 2.0
+# After this many errors of the search in a row, a stopped study keeps the result that it has.
+_MAX_RESULT_ERROR_COUNT = 5
 
 
 def _select_regular_starts(steps: Steps) -> BoolArray:
@@ -37,18 +40,19 @@ class StudyDriver:
         self.active_study_indices = frozenset([study.index])
         self._queue = Steps.create_empty(len(study.space.names))
         self._enqueued_indices: IntArray = np.zeros(0, np.int64)
-        self._enqueued_count = len(study.enqueued_codes)
+        self._commands = self._get_commands()
+        self._is_request_outdated = False
         self._overdue_streak = OverdueStreak(study)
         self._blocking_ending: Ending | None = None
         self._request: ProposalRequest | None = None
         self._result: ProposalResult | None = None
         self._requested_enqueued_indices = self._enqueued_indices
         self._requested_version: tuple[object, ...] = ()
-        self._worker_log_index = 0
+        self._worker_log_index = self._error_count = 0
         self._request_time = self._retry_time = self._logged_time = -math.inf
         self._has_all_steps = False
         self._search_end_reason: EndReason | None = None
-        self._recommendation: Recommendation | None = None
+        self._recommendation = study.recommendation
 
     def record_overdue_trainings(self, opened_times: FloatArray, now: float) -> None:
         """Count evaluations that available sites are still training shortly before the deadline."""
@@ -64,9 +68,29 @@ class StudyDriver:
 
     def get_steps(self, now: float) -> Steps:
         """Return the queued steps that may open now, best first."""
+        self._discard_outdated_steps()
         if self._get_time_fraction(now) >= 1:
             self._keep_steps(self._queue.is_confirmation)
         return self._queue[: self.count_demand()]
+
+    def _get_commands(self) -> tuple[records.StudyExtended | None, int]:
+        return self.study.progress.extension, len(self.study.enqueued_codes)
+
+    def _discard_outdated_steps(self) -> IntArray:
+        """Drop the advice that a command preceded. Return the enqueued indices that need a step.
+
+        Queued steps hold trials, epochs and budget, which the command's check has counted as free.
+        """
+        if (commands := self._get_commands()) != self._commands:
+            self._keep_steps(np.zeros(len(self._queue), np.bool_))
+            if commands[0] is not self._commands[0]:
+                self._overdue_streak, self._blocking_ending = OverdueStreak(self.study), None
+            self._commands, self._is_request_outdated = commands, self.is_requesting
+        if len(indices := find_pending_indices(self.study)):
+            indices = np.setdiff1d(indices, self._enqueued_indices)
+        if len(indices):
+            self._keep_steps(~_select_regular_starts(self._queue) | (self._enqueued_indices >= 0))
+        return indices
 
     def get_waiting_ids(self, steps: Steps) -> IntArray:
         """Return the id of the waiting evaluation that each step promotes, or -1."""
@@ -101,8 +125,11 @@ class StudyDriver:
         request, result = self._request, self._result
         if request is None or result is None:
             return NO_IDS
+        self._discard_outdated_steps()
+        is_outdated, self._is_request_outdated = self._is_request_outdated, False
         self._request = self._result = None
         self.study.search_error = result.error
+        self._error_count = 0 if result.advice else self._error_count + bool(result.error)
         if result.advice is None:
             self._worker_log_index, self._requested_version = 0, ()
             self._retry_time = now + (_RETRY_SECONDS if result.error else 0)
@@ -110,7 +137,7 @@ class StudyDriver:
         self._recommendation = result.advice.recommendation
         self._search_end_reason = result.advice.end_reason
         self._has_all_steps = len(result.advice.steps) < request.limits.step_count
-        if self.study.progress.state.is_terminal:
+        if self.study.progress.state.is_terminal or is_outdated:
             return NO_IDS
         self._queue_steps(result.advice, request.limits)
         return find_waiting_ids(self.study, result.advice.pruned_trials)
@@ -144,12 +171,17 @@ class StudyDriver:
         unreleased_count = len(study.trials) - progress.started_count
         time_percent = min(int(100 * self._get_time_fraction(now)), 100)
         counts = progress.release_count, unreleased_count, len(study.enqueued_codes)
-        return *counts, progress.open_count == 0, progress.extension, time_percent
+        flags = progress.open_count == 0, self._needs_result()
+        return *counts, *flags, progress.extension, time_percent
+
+    def _needs_result(self) -> bool:
+        return bool(self._blocking_ending) or self.study.progress.state != StudyState.RUNNING
 
     def advance_study(self, demand: int, site_shortage: Ending | None, now: float) -> None:
         """Log the study's progress, and ask for the steps that `demand` evaluations need."""
         study = self.study
-        if study.progress.state.is_terminal:
+        if study.progress.state != StudyState.RUNNING:
+            self._update_result(now)
             return
         self._blocking_ending = (
             site_shortage or find_trainer_fault(study) or self._overdue_streak.find_ending()
@@ -166,6 +198,20 @@ class StudyDriver:
         elif not self.is_requesting and now >= self._retry_time:
             self._request_advice(demand, is_current, now)
 
+    def _update_result(self, now: float) -> None:
+        """Let the result of a paused or cancelled study use the releases that the search lacks."""
+        study = self.study
+        if not study.progress.is_result_pending or self.is_requesting:
+            return
+        is_current = self._get_version(now) == self._requested_version
+        is_final = is_current or self._error_count >= _MAX_RESULT_ERROR_COUNT
+        is_final &= not study.progress.open_count
+        self.log_recommendation(now, is_final)
+        if is_final:
+            self._outbox.log_event(records.ResultUpdated(study.index), now)
+        elif not is_current and now >= self._retry_time:
+            self._send_request(self._compute_limits(0, NO_IDS, now), now)
+
     def _find_ending(self, now: float) -> Ending | None:
         study = self.study
         if self._blocking_ending or study.search_error:
@@ -173,9 +219,11 @@ class StudyDriver:
         if len(self._queue) or not self._has_all_steps:
             # Confirmations that cannot open get the time that one may take, after `max_seconds`.
             seconds = float(study.compute_deadline_seconds(np.array(study.spec.rung_epochs))[-1])
-            is_late = self._get_time_fraction(now - seconds) >= 1
+            is_late = self._get_time_fraction(now - seconds) >= 1 and not study.repeat_request
             is_blocked = now >= self._request_time + seconds
             return Ending(EndReason.MAX_SECONDS) if is_late and is_blocked else None
+        if (request := study.repeat_request) and request.end_reason:
+            return Ending(request.end_reason, request.end_detail)
         if fault := find_trainer_fault(study, is_final=True):
             return fault
         missing_count = study.spec.trial_count - study.progress.started_count
@@ -192,29 +240,22 @@ class StudyDriver:
     def log_recommendation(self, now: float, is_final: bool) -> None:
         """Log another recommended trial at once, and a mere change of its estimate rarely.
 
-        Sites keep the model of the recommendation that a study ends with. So that one is final,
-        and during an extension only a confirmed result replaces a confirmed one.
+        Sites keep the model of the recommendation that a study ends with, so that one is final.
         """
         latest, logged = self._recommendation, self.study.recommendation
-        if latest is None or latest == logged or self.study.progress.state.is_terminal:
+        if latest == logged or self.study.progress.is_final:
             return
-        has_result = self.study.progress.extension and logged and logged.confirmation_count
-        if latest.confirmation_count or not has_result:
-            is_new_trial = logged is None or logged.trial != latest.trial
-            if is_new_trial or is_final or now >= self._logged_time + _ESTIMATE_INTERVAL_SECONDS:
-                self._outbox.log_event(records.RecommendationChanged(self.study.index, latest), now)
-                self._logged_time = now
+        if latest is None:  # Before the end, the search may omit it to answer sooner.
+            is_due = is_final and not self.study.search_error
+        else:
+            is_due = logged is None or logged.trial != latest.trial or is_final
+            is_due |= now >= self._logged_time + _ESTIMATE_INTERVAL_SECONDS
+        if is_due:
+            self._outbox.log_event(records.RecommendationChanged(self.study.index, latest), now)
+            self._logged_time = now
 
     def _request_advice(self, demand: int, is_current: bool, now: float) -> None:
-        study, progress = self.study, self.study.progress
-        enqueued = study.find_unstarted_enqueued_indices()
-        if len(enqueued):
-            enqueued = np.setdiff1d(enqueued, self._enqueued_indices)
-        if len(enqueued):
-            self._keep_steps(~_select_regular_starts(self._queue) | (self._enqueued_indices >= 0))
-        if self._enqueued_count < len(study.enqueued_codes):  # Queued steps hold epochs and budget.
-            self._enqueued_count = len(study.enqueued_codes)
-            self._keep_steps(self._enqueued_indices >= 0)
+        progress, enqueued = self.study.progress, self._discard_outdated_steps()
         # An idle study asks for a step even without a free slot, to learn whether it has ended.
         missing_count = max(demand, int(not progress.open_count)) - len(self._queue)
         step_count = min(max(missing_count, 0), _MAX_STEPS_PER_REQUEST)
@@ -245,6 +286,8 @@ class StudyDriver:
             recommendation=study.recommendation,
             repeat_request=study.repeat_request,
             is_extended=progress.extension is not None,
+            first_attempt_trial=progress.first_attempt_trial,
+            needs_result=self._needs_result(),
         )
 
     def _send_request(self, limits: SearchLimits, now: float) -> None:
@@ -265,6 +308,7 @@ class StudyDriver:
             changed_rows={name: rows[numbers] for name, rows in study.trials.get_columns().items()},
             limits=limits,
             active_study_indices=self.active_study_indices,
+            unfinished_sites=dict(study.progress.unfinished_sites),
         )
         self._outbox.effects.proposal_requests.append(self._request)
         self._request_time, self._requested_version = now, self._get_version(now)

@@ -1,0 +1,65 @@
+"""Tells a researcher what a study was asked to do and has not done, and how to get it."""
+
+from collections.abc import Iterator
+
+import msgspec
+import numpy as np
+
+from blindtune.coordinator.state.study import Study
+from blindtune.coordinator.studies.enqueued import find_missing_indices, find_pending_indices
+from blindtune.schema.study import StudyState
+from blindtune.search.finalists import count_missing_repeats
+from blindtune.search.history import History
+
+_MAX_LISTED_COUNT = 5
+
+
+def list_omissions(study: Study) -> list[str]:
+    """Return the sentences that follow the study's notice."""
+    sentences = list(_describe_enqueued(study))
+    if study.progress.is_final:
+        sentences += [*_describe_repeats(study), *_describe_confirmations(study)]
+    return sentences
+
+
+def _describe_enqueued(study: Study) -> Iterator[str]:
+    state, indices = study.progress.state, find_missing_indices(study)
+    if not state.is_terminal:
+        indices = np.setdiff1d(indices, find_pending_indices(study))
+    if not len(indices):
+        return
+    params = study.space.decode_params(study.enqueued_codes[indices[:_MAX_LISTED_COUNT]])
+    listed = ", ".join(msgspec.json.encode(item).decode() for item in params)
+    if len(indices) > len(params):
+        listed += f" and {len(indices) - len(params)} more"
+    yield f"Enqueued configurations without a release ({len(indices)}): {listed}."
+    if not state.is_terminal:
+        yield "Enqueue them again to run them."
+    elif state != StudyState.CANCELLED:
+        count = max(study.progress.started_count + len(indices), study.spec.trial_count) + 1
+        yield f"`blindtune study extend NAME --trial-count {count}` runs them."
+
+
+def _describe_repeats(study: Study) -> Iterator[str]:
+    if (request := study.repeat_request) is None:
+        return
+    if count := count_missing_repeats(study.spec, study.get_results(), request)[1].sum():
+        yield f"Confirmations missing from repeats = {request.count}: {count}."
+        if study.progress.state != StudyState.CANCELLED:
+            yield f"`blindtune study confirm NAME --repeats {request.count}` runs them."
+
+
+def _describe_confirmations(study: Study) -> Iterator[str]:
+    results, result = study.get_results(), study.recommendation
+    if result is None and study.progress.release_count:
+        yield "No released trial can be recommended."
+    has_diverged = History(study.spec, results).has_diverged[results.is_confirmation, -1]
+    if count := has_diverged.sum():
+        yield f"Confirmations that diverged: {count}. Settings near theirs may diverge too."
+    lacks_gain = study.spec.baseline is not None and not (result and result.gain)
+    is_confirmed = result is not None and result.confirmation_count and not lacks_gain
+    if count := results.has_failed[results.is_confirmation, -1].sum():
+        yield f"Confirmations at which the sites' trainers failed: {count}."
+    elif not is_confirmed and study.progress.state != StudyState.CANCELLED:
+        count = np.isnan(results.means[results.is_confirmation, -1]).sum()
+        yield f"Confirmations that were abandoned: {count}." if count else ""

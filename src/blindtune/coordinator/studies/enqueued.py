@@ -1,0 +1,47 @@
+"""Which of a study's enqueued configurations have yet to run. Indices are of `enqueued_codes`."""
+
+import numpy as np
+
+from blindtune.coordinator.state.study import Study
+from blindtune.schema.arrays import BoolArray, IntArray
+from blindtune.schema.study import Outcome
+
+# A configuration that is too slow for its deadline is abandoned at every attempt.
+MAX_ATTEMPT_COUNT = 3
+
+
+def find_missing_indices(study: Study, rung_count: int = 1) -> IntArray:
+    """Return those without a trial, or whose trials all ended unreleased within `rung_count` rungs.
+
+    One that ended so and was enqueued again counts only under its later index.
+    """
+    codes = study.enqueued_codes
+    if not len(codes):
+        return np.zeros(0, np.int64)
+    outcomes = study.trials.outcomes[:, :rung_count]
+    is_lost = ((outcomes == Outcome.ABANDONED) | (outcomes == Outcome.CANCELLED)).any(axis=1)
+    is_missing = _count_trials(study, ~is_lost) == 0
+    if len(lost_indices := np.flatnonzero(is_missing & (_count_trials(study, is_lost) > 0))):
+        first_index = len(study.spec.enqueued)
+        latest = {row.tobytes(): index for index, row in enumerate(codes) if index >= first_index}
+        for index in lost_indices.tolist():
+            is_missing[index] = latest.get(codes[index].tobytes(), index) == index
+    return np.flatnonzero(is_missing)
+
+
+def find_pending_indices(study: Study) -> IntArray:
+    """Return the missing ones that start before any proposal.
+
+    One whose trainers failed, or that has used its attempts, waits for the next extension.
+    """
+    if not len(indices := find_missing_indices(study)):
+        return indices
+    is_attempt = np.arange(len(study.trials)) >= study.progress.first_attempt_trial
+    is_pending = _count_trials(study, is_attempt) < MAX_ATTEMPT_COUNT
+    is_pending &= _count_trials(study, is_attempt & study.trials.has_failed[:, 0]) == 0
+    return np.asarray(indices[is_pending[indices]])
+
+
+def _count_trials(study: Study, is_counted: BoolArray) -> IntArray:
+    indices = study.trials.enqueued_index[is_counted]
+    return np.bincount(indices[indices >= 0], minlength=len(study.enqueued_codes))

@@ -1,0 +1,102 @@
+"""The one rule for a study's result. It needs only the releases, so a study can end at any time."""
+
+import numpy as np
+from scipy.special import ndtri
+
+from blindtune.schema.arrays import BoolArray, FloatArray
+from blindtune.schema.space import SearchSpace
+from blindtune.schema.study import Recommendation, StudySpec
+from blindtune.search.confirmation import list_candidates, match_codes
+from blindtune.search.history import History
+from blindtune.search.intervals import QUANTILES
+from blindtune.search.model.forecast import TrialModel
+from blindtune.search.ranking import Ranking, select_failed
+from blindtune.search.recommendation import (
+    recommend_challenger,
+    recommend_finalist,
+    recommend_provisional,
+)
+from blindtune.search.stability import select_unstable
+
+# Overfitting and dropouts are assumed to explain at most this fraction of the range in a release.
+RELEASE_MARGIN = 0.05
+
+
+def recommend_result(
+    spec: StudySpec,
+    history: History,
+    model: TrialModel,
+    ranking: Ranking,
+    current: Recommendation | None,
+) -> Recommendation | None:
+    """Return the best confirmed configuration, unless an unconfirmed trial is clearly better.
+
+    Without a confirmation that did not diverge, it is the best of `ranking`.
+    """
+    if (winner := recommend_finalist(spec, history, model)) is None:
+        return recommend_provisional(spec, history, model, ranking, current)
+    threshold = compute_best_bound(history, winner)
+    if (trial := _find_better_trial(spec, history, threshold)) is not None:
+        return recommend_challenger(spec, history, model, trial, winner)
+    if winner.is_baseline and winner.gain is None:  # No other confirmation compares with it.
+        rival = recommend_provisional(spec, history, model, ranking, current)
+        if rival and (rival.estimate - history.worst_score) / history.score_span > threshold:
+            is_complete = history.release_counts[rival.trial] == history.rung_count
+            if is_complete or not _has_last_rung_failure(history):
+                return rival
+    return winner
+
+
+def compute_best_bound(history: History, result: Recommendation) -> float:
+    """Return the better end of the result's interval, on the scale of `History.scores`."""
+    bounds = np.array([result.lower_bound, result.upper_bound])
+    return float(((bounds - history.worst_score) / history.score_span).max())
+
+
+def list_confirmed_codes(
+    spec: StudySpec, history: History, is_eligible: BoolArray | bool = True
+) -> FloatArray:
+    """Return the configurations of `list_candidates`."""
+    candidates = list_candidates(spec, history.results, is_eligible)
+    return history.codes[[trials[0] for trials in candidates]]
+
+
+def bound_scores_by_releases(spec: StudySpec, history: History) -> FloatArray:
+    """Return a lower bound of each trial's true score, from its latest release alone.
+
+    The bounds hold for all trials at once (Bonferroni). They give the worst score to the sites that
+    a partial cohort lacks, and the best to those that have left the population.
+    """
+    results, weights = history.results, history.results.population.weights
+    is_excluded = select_failed(history) | select_unstable(SearchSpace(spec.search_space), history)
+    trials = np.flatnonzero((history.release_counts > 0) & ~is_excluded)
+    rungs = history.release_counts[trials] - 1
+    margins = ndtri(QUANTILES[0] / max(len(trials), 1)) * history.noise_sds[trials, rungs]
+    cohorts = results.unpack_cohorts(trials, rungs)
+    cohort_weights, former_weights = cohorts @ weights, cohorts[:, weights == 0].sum(axis=1)
+    shares = np.where(results.is_complete[trials, rungs], 1, cohort_weights / weights.sum())
+    scores = history.scores[trials, rungs] + margins - RELEASE_MARGIN
+    scores -= (1 - scores).clip(0) * former_weights / cohort_weights.clip(1e-12)
+    bounds = np.zeros(len(history.codes))
+    bounds[trials] = scores * shares
+    return bounds
+
+
+def _has_last_rung_failure(history: History) -> bool:
+    return bool((history.has_failed | history.has_diverged)[:, -1].any())
+
+
+def _find_better_trial(spec: StudySpec, history: History, threshold: float) -> int | None:
+    """Return the unconfirmed trial whose own release exceeds `threshold` by most, if any does.
+
+    Scores can fall after a lower rung. A release there must therefore also exceed all releases of
+    the configurations that have had a confirmation, which have shown how far.
+    """
+    results, scores = history.results, bound_scores_by_releases(spec, history).clip(max=1)
+    has_outcome = ~np.isnan(results.means[:, -1]) | history.has_failed[:, -1]
+    tried = history.find_original_trials(history.codes[results.is_confirmation & has_outcome])
+    best_score = np.fmax.reduce(history.scores[tried], axis=None)  # NaN for a baseline alone.
+    is_comparable = (history.release_counts == history.rung_count) | (scores > best_score)
+    trials = np.flatnonzero((scores > threshold) & is_comparable)
+    trials = trials[~match_codes(history.codes[trials], list_confirmed_codes(spec, history))]
+    return int(trials[scores[trials].argmax()]) if len(trials) else None

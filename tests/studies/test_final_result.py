@@ -1,0 +1,143 @@
+"""However a study ends, its result uses every release, and claims only what was measured."""
+
+import numpy as np
+import pytest
+
+from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy, SetStudyState
+from blindtune.protocol.trial_table import get_rungs
+from blindtune.schema.study import StudyState
+from tests.studies.support import SPACE, ScriptedCampaign
+from tests.studies.test_lifecycle import cancel_study
+
+RUNG_EPOCHS = (1, 3, 9, 27)
+LINE = {"x": SPACE["x"]}
+
+
+def create_campaign(compute_scores):
+    """`compute_scores` takes each evaluation's `x` and rung."""
+    campaign = ScriptedCampaign()
+    campaign.compute_scores = lambda codes: compute_scores(
+        codes[:, 0], get_rungs(campaign.state.evaluations.evaluation_ids)
+    )
+    return campaign
+
+
+def get_recommended_x(study):
+    return study.trials.codes[study.recommendation.trial, 0]
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+@pytest.mark.parametrize("trial_count", [30, 100])
+def test_the_result_avoids_settings_that_diverge_at_the_last_rung(trial_count, sampler, seed):
+    campaign = create_campaign(lambda x, rungs: (0.4 + 0.5 * x) * ((rungs < 3) | (x <= 0.7)))
+    study = campaign.create_study(
+        trial_count=trial_count,
+        concurrent_trials=16,
+        rung_epochs=RUNG_EPOCHS,
+        sampler=sampler,
+        seed=seed,
+        budget_fraction=1,
+    )
+    campaign.run_to_end()
+    assert 0.2 < get_recommended_x(study) <= 0.7
+    if (study.trials.means[study.trials.is_confirmation, -1] < 0.01).any():
+        assert "diverged" in campaign.get_notice(study)
+
+
+def test_there_is_no_result_if_every_trial_diverged():
+    campaign = create_campaign(lambda x, rungs: 0.8 * (rungs < 2))
+    study = campaign.create_study(trial_count=2, total_noise=0.01)
+    campaign.run_to_end()
+    assert study.recommendation is None
+    assert "No released trial can be recommended" in campaign.get_notice(study)
+
+
+def test_repeats_that_diverge_replace_an_unconfirmed_result():
+    campaign = create_campaign(lambda x, rungs: (0.4 + 0.5 * x) * ((rungs < 2) | (x < 0.9)))
+    enqueued = ({"x": 1.0}, {"x": 0.5})
+    study = campaign.create_study(
+        search_space=LINE, trial_count=2, enqueued=enqueued, max_epochs=6, total_noise=0.01
+    )
+    campaign.run_to_end()
+    assert get_recommended_x(study) == 1
+    for expected_count in (0, 3):
+        assert campaign.execute_command(ConfirmStudy("study", 2))
+        campaign.run_to_end()
+        assert get_recommended_x(study) == 0.5
+        assert study.recommendation.confirmation_count == expected_count
+
+
+def test_an_extension_that_finds_better_settings_ends_with_them():
+    campaign = create_campaign(lambda x, rungs: x * np.where(rungs < 3, 0.9, 0.75))
+    study = campaign.create_study(
+        search_space=LINE,
+        trial_count=2,
+        enqueued=({"x": 0.3}, {"x": 0.2}),
+        rung_epochs=RUNG_EPOCHS,
+        max_epochs=60,
+        total_noise=0.01,
+    )
+    campaign.run_to_end()
+    campaign.execute_command(ExtendStudy("study", 30, max_epochs=130))
+    campaign.run_to_end()
+    assert get_recommended_x(study) > 0.9
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+@pytest.mark.parametrize("is_paused", [False, True])
+def test_a_stopped_study_uses_its_last_releases(is_paused, has_failover):
+    campaign = create_campaign(lambda x, rungs: np.where((rungs == 2) & (x > 0), 0.2, 0.5 + x / 3))
+    study = campaign.create_study(
+        search_space=LINE, trial_count=4, sampler="random", baseline={"x": 0.0}, total_noise=0.01
+    )
+    while study.trials.is_confirmation.sum() < 2:
+        campaign.release_evaluations()
+        campaign.open_evaluations()
+    if is_paused:
+        campaign.execute_command(SetStudyState("study", StudyState.PAUSED))
+    campaign.release_evaluations()
+    if has_failover:
+        campaign.replace_leader()
+    if is_paused:
+        campaign.run_steps(3)
+    else:
+        assert cancel_study(campaign).winner_codes.tolist() == [0]
+    assert study.recommendation.is_baseline
+    assert not campaign.drivers.list_drivers(campaign.now)
+
+
+@pytest.mark.parametrize("baseline_score", [0.4, 0.95])
+def test_a_baseline_without_a_confirmed_rival_has_no_gain(baseline_score):
+    campaign = create_campaign(lambda x, _: np.where(x == 0, baseline_score, 0.4 + 0.5 * x))
+    study = campaign.create_study(
+        search_space=LINE,
+        trial_count=40,
+        rung_epochs=(9, 27),
+        sampler="random",
+        baseline={"x": 0.0},
+        total_noise=0.01,
+    )
+    campaign.run_to_end(lambda trials: trials.is_confirmation & (trials.codes[:, 0] > 0))
+    result = study.recommendation
+    assert (result.is_baseline, result.gain) == (baseline_score > 0.9, None)
+    assert result.estimate > 0.85
+    assert "trainers failed: 3" in campaign.get_notice(study)
+
+
+@pytest.mark.parametrize("trial_count", [18, 21, 24])
+def test_the_baseline_is_confirmed_although_the_best_trial_changes(trial_count):
+    campaign = create_campaign(
+        lambda x, rungs: np.select([x == 0, rungs == 0], [0.95, 0.5 - 0.3 * x], 0.2 + x)
+    )
+    study = campaign.create_study(
+        search_space=LINE,
+        trial_count=trial_count,
+        concurrent_trials=2,
+        sampler="random",
+        baseline={"x": 0.0},
+        enqueued=tuple({"x": 0.2 + 0.02 * index} for index in range(trial_count)),
+        total_noise=0.01,
+    )
+    campaign.run_to_end()
+    assert study.recommendation.is_baseline
