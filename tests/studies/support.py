@@ -15,7 +15,7 @@ from blindtune.crypto.fixed_point import SCALE
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, records
 from blindtune.protocol.roster import build_roster
-from blindtune.schema.study import Outcome, StudySpec
+from blindtune.schema.study import Outcome, StudySpec, StudyState
 
 SITE_COUNT = 8
 PROFILE = messages.SiteProfile(SiteBudget(0.185, 2000, 0.01), 0)
@@ -55,6 +55,7 @@ class ScriptedCampaign:
         self.now += 1
         for driver in self.drivers.list_drivers(self.now):
             driver.advance_study(min(driver.count_demand(), self.demand_limit), None, self.now)
+        assert all(study.progress.state != StudyState.FAILED for study in self.state.studies)
         self.payloads += self.outbox.effects.payloads
         for request in self.outbox.collect_effects().proposal_requests:
             self.requests.append(request)

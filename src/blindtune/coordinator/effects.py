@@ -53,11 +53,16 @@ class ProposalRequest:
 
 @dataclass(frozen=True)
 class ProposalResult:
-    """The answer to a `ProposalRequest`. Without `advice`, the next request needs a `setup`."""
+    """The answer to a `ProposalRequest`. Without `advice`, the next request needs a `setup`.
+
+    Attributes:
+        has_raised: `error` comes from the search itself, not from its process or machine.
+    """
 
     study_index: int
     advice: Advice | None
     error: str | None = None
+    has_raised: bool = False
 
 
 @dataclass

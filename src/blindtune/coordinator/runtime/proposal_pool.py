@@ -2,12 +2,14 @@
 
 import functools
 import os
+from concurrent.futures import BrokenExecutor
 from typing import TYPE_CHECKING
 
 import threadpoolctl
 
 from blindtune.coordinator.effects import ProposalRequest, ProposalResult
 from blindtune.coordinator.runtime.worker_process import WorkerProcess
+from blindtune.coordinator.studies.failures import LOCAL_ERROR_TYPES
 
 if TYPE_CHECKING:
     from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
@@ -74,7 +76,8 @@ class ProposalPool:
         try:
             return await worker.call_function(_answer_request, request, description)
         except Exception as error:
-            return ProposalResult(study_index, None, repr(error))
+            has_raised = not isinstance(error, (BrokenExecutor, *LOCAL_ERROR_TYPES))
+            return ProposalResult(study_index, None, repr(error), has_raised)
 
     def close(self) -> None:
         """Stop the workers."""

@@ -99,14 +99,13 @@ class Admission:
             driver.study.index: max(times.get(driver.study.index, 0), self._virtual_time)
             for driver in drivers
         }
-        return [
-            _StudySteps(driver, steps)
-            for driver in drivers
-            if len(steps := driver.get_steps(now))
-            and self._context.serving.can_serve(
-                driver.study, assigner.select_eligible(driver.study)
-            )
-        ]
+        studies, can_serve = [], self._context.serving.can_serve
+        for driver in drivers:
+            with self._drivers.failures.confine_errors(study := driver.study):
+                steps = driver.get_steps(now)
+                if len(steps) and can_serve(study, assigner.select_eligible(study)):
+                    studies.append(_StudySteps(driver, steps))
+        return studies
 
     def _admit_steps(self, assigner: Assigner, studies: list[_StudySteps], limit: int) -> int:
         times, count = self._virtual_times, 0
@@ -120,7 +119,10 @@ class Admission:
         while waiting and count < limit:
             index = min(waiting, key=times.__getitem__)
             study, batch_size = waiting[index], math.ceil(min(size, limit - count))
-            count += (admitted_count := self._admit_batch(assigner, study, batch_size, demand))
+            admitted_count = 0
+            with self._drivers.failures.confine_errors(study.driver.study):
+                admitted_count = self._admit_batch(assigner, study, batch_size, demand)
+            count += admitted_count
             if not admitted_count or study.admitted_count == len(study.steps):
                 del waiting[index]
         finish_times = (times[study.driver.study.index] for study in studies)

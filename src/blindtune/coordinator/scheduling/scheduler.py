@@ -37,7 +37,7 @@ class Scheduler:
         self._planner = RoundPlanner(context, self.progress, self.admission.window.plans)
         self._scan_time = self._admission_time = self._next_offer_time = -np.inf
         self._change_time = np.inf
-        self._log_index = self._release_count = 0
+        self._log_index = self._release_count = self._study_end_count = 0
         self._has_traffic = self._needs_barrier = self._has_declines = False
 
     def record_change(self) -> None:
@@ -122,10 +122,10 @@ class Scheduler:
         self._log_closing(evaluations.evaluation_ids[is_late], Outcome.ABANDONED, now)
 
     def cancel_evaluations(self, now: float) -> None:
-        """Close the evaluations of cancelled studies."""
+        """Close the evaluations of cancelled and failed studies."""
         studies, evaluations = self._context.state.studies, self._context.state.evaluations
         for index in np.unique(evaluations.study_indices).tolist():
-            if studies[index].progress.state == StudyState.CANCELLED:
+            if studies[index].progress.state in (StudyState.CANCELLED, StudyState.FAILED):
                 ids = evaluations.evaluation_ids[evaluations.study_indices == index]
                 self._log_closing(ids, Outcome.CANCELLED, now)
 
@@ -157,9 +157,13 @@ class Scheduler:
         start_deadlines(context, progress, self.slots.has_limit, limit, now)
         size = context.state.roster.minimum_cohort_size
         for driver, demand in self.admission.count_demands(now).items():
-            declines = progress.get_study_declines(driver.study.index)
-            shortage = find_site_shortage(driver.study, declines, context.serving.can_serve, size)
-            driver.advance_study(demand, shortage, now)
+            with self._drivers.failures.confine_errors(study := driver.study):
+                declines = progress.get_study_declines(study.index)
+                shortage = find_site_shortage(study, declines, context.serving.can_serve, size)
+                driver.advance_study(demand, shortage, now)
+        if self._study_end_count < len(context.state.study_ends):
+            self._study_end_count = len(context.state.study_ends)
+            self.cancel_evaluations(now)
 
     def _close_declined(self, now: float) -> None:
         context, progress, evaluations = (

@@ -8,6 +8,7 @@ import numpy as np
 from blindtune.coordinator.effects import Outbox, ProposalResult
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.studies.decisions import prune_trials, prune_waiting_trials
+from blindtune.coordinator.studies.failures import StudyFailures
 from blindtune.coordinator.studies.study_driver import StudyDriver
 from blindtune.protocol import records
 from blindtune.schema.arrays import IntArray, UInt8Array
@@ -39,6 +40,7 @@ class StudyDrivers:
         self._outbox = outbox
         self._drivers: dict[int, StudyDriver] = {}
         self._study_change_index = -1
+        self.failures = StudyFailures(state, outbox)
 
     def add_result(self, result: ProposalResult) -> None:
         """Pass a worker's result to its study."""
@@ -47,11 +49,17 @@ class StudyDrivers:
 
     def list_drivers(self, now: float) -> list[StudyDriver]:
         """Apply the results that have arrived, and return the drivers of unfinished studies."""
+        self._end_failed_studies(now)
         if self._study_change_index != self._state.study_change_index:
             self._study_change_index = self._state.study_change_index
             self._add_drivers(now)
-        if pruned_ids := [driver.apply_result(now) for driver in self._drivers.values()]:
+        pruned_ids = []
+        for driver in self._drivers.values():
+            with self.failures.confine_errors(driver.study):
+                pruned_ids.append(driver.apply_result(now))
+        if pruned_ids:
             prune_trials(self._outbox, np.sort(np.concatenate(pruned_ids)), now)
+        self._end_failed_studies(now)
         for index, driver in list(self._drivers.items()):
             progress = driver.study.progress
             if progress.state.is_terminal:
@@ -64,6 +72,12 @@ class StudyDrivers:
             driver.active_study_indices = indices
         drivers = self._drivers.values()
         return [driver for driver in drivers if not driver.study.progress.is_final]
+
+    def _end_failed_studies(self, now: float) -> None:
+        for index in self.failures.details:
+            if self._state.studies[index].progress.is_final:  # Its driver has failed again.
+                self._drivers.pop(index, None)
+        self.failures.end_failed_studies(now)
 
     def _add_drivers(self, now: float) -> None:
         state, drivers = self._state, self._drivers

@@ -22,8 +22,12 @@ _REFRESH_AGE_FRACTION = 0.02
 _MIN_REFRESH_SECONDS, _MAX_REFRESH_SECONDS = 0.5, 10.0
 _ESTIMATE_INTERVAL_SECONDS = 5.0
 _RETRY_SECONDS = 2.0
-# After this many errors of the search in a row, a stopped study keeps the result that it has.
+# After this many errors of the search in a row, a study keeps the result that it has.
 _MAX_RESULT_ERROR_COUNT = 5
+
+
+class SearchError(Exception):
+    """A study's search has raised an exception at several requests in a row."""
 
 
 def _select_regular_starts(steps: Steps) -> BoolArray:
@@ -48,7 +52,7 @@ class StudyDriver:
         self._result: ProposalResult | None = None
         self._requested_enqueued_indices = self._enqueued_indices
         self._requested_version: tuple[object, ...] = ()
-        self._worker_log_index = self._error_count = 0
+        self._worker_log_index = self._error_count = self._exception_count = 0
         self._request_time = self._retry_time = self._logged_time = -math.inf
         self._has_all_steps = False
         self._search_end_reason: EndReason | None = None
@@ -130,9 +134,12 @@ class StudyDriver:
         self._request = self._result = None
         self.study.search_error = result.error
         self._error_count = 0 if result.advice else self._error_count + bool(result.error)
+        self._exception_count = 0 if result.advice else self._exception_count + result.has_raised
         if result.advice is None:
             self._worker_log_index, self._requested_version = 0, ()
             self._retry_time = now + (_RETRY_SECONDS if result.error else 0)
+            if self._exception_count >= _MAX_RESULT_ERROR_COUNT and not self._needs_result():
+                raise SearchError(result.error)
             return NO_IDS
         self._recommendation = result.advice.recommendation
         self._search_end_reason = result.advice.end_reason
@@ -161,15 +168,14 @@ class StudyDriver:
         return np.where(steps.is_confirmation, self.study.confirmation_precision, regular)
 
     def _get_time_fraction(self, now: float) -> float:
-        return self.study.progress.get_running_seconds(now) / (
-            self.study.spec.max_seconds or math.inf
-        )
+        limit = self.study.spec.max_seconds or math.inf
+        return min(max(self.study.progress.get_running_seconds(now), 0.0), limit) / limit
 
     def _get_version(self, now: float) -> tuple[object, ...]:
         """Return a value that changes whenever the search may answer differently."""
         study, progress = self.study, self.study.progress
         unreleased_count = len(study.trials) - progress.started_count
-        time_percent = min(int(100 * self._get_time_fraction(now)), 100)
+        time_percent = int(100 * self._get_time_fraction(now))
         counts = progress.release_count, unreleased_count, len(study.enqueued_codes)
         flags = progress.open_count == 0, self._needs_result()
         return *counts, *flags, progress.extension, time_percent
