@@ -3,11 +3,14 @@
 import asyncio
 import gzip
 import io
+import socket
 
 import pytest
-from aiohttp import http_parser
+from aiohttp import http_parser, web
 from yarl import URL
 
+from blindtune.coordinator.api.http_server import create_application, start_server
+from blindtune.schema.api import MAX_REQUEST_BYTES
 from tests.api.test_http import send_request  # noqa: F401
 
 
@@ -51,3 +54,42 @@ async def test_nothing_is_parsed_after_a_refused_body(cluster):
 async def test_a_client_that_is_still_sending_gets_its_error(send_request):  # noqa: F811
     body = io.BytesIO(bytes(2**25))
     assert (await send_request("POST", "/api/v1/studies", body=body))[0] == 413
+
+
+@pytest.mark.parametrize(
+    ("path", "chunk_size", "chunk_count", "expected_status", "max_parsed_bytes"),
+    [
+        (b"/refuse", 1, 200_000, b"401", 3000),
+        (b"/read", 1024, 256, b"200", MAX_REQUEST_BYTES),
+        (b"/read", 1024, 30_000, b"413", 2 * MAX_REQUEST_BYTES),
+    ],
+)
+async def test_the_server_parses_little_more_than_its_handler_reads(
+    cluster, path, chunk_size, chunk_count, expected_status, max_parsed_bytes
+):
+    bodies, application = [], create_application()
+
+    async def handle_request(request):
+        bodies.append(request.content)
+        if request.path == "/refuse":
+            raise web.HTTPUnauthorized
+        assert await request.read() == bytes(chunk_size * chunk_count)
+        return web.Response()
+
+    application.router.add_post("/{action}", handle_request)
+    runner, listener = web.AppRunner(application), socket.create_server(("127.0.0.1", 0))
+    address, context = listener.getsockname(), cluster.kits["viewer"].create_ssl_context()
+    await runner.setup()
+    server = await start_server(runner, listener, cluster.replicas[0].kit.create_api_ssl_context())
+    reader, writer = await asyncio.open_connection(*address, ssl=context)
+
+    header = b"POST %b HTTP/1.1\r\nHost: a\r\nTransfer-Encoding: chunked\r\n\r\n" % path
+    chunk = b"%x\r\n%b\r\n" % (chunk_size, bytes(chunk_size))
+    writer.write(header + chunk * chunk_count + b"0\r\n\r\n")
+    status = (await reader.readline()).split()[1]
+
+    writer.transport.abort()
+    server.close()
+    await runner.cleanup()
+    assert status == expected_status
+    assert bodies[0].total_bytes <= max_parsed_bytes

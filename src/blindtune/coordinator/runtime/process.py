@@ -15,6 +15,7 @@ from aiohttp import web
 
 from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.api.app import create_api_application
+from blindtune.coordinator.api.http_server import start_server
 from blindtune.coordinator.runtime.gateway.hub import count_gateway_processes
 from blindtune.coordinator.runtime.gateway.worker import LISTEN_BACKLOG
 from blindtune.coordinator.runtime.proposal_pool import ProposalPool
@@ -101,7 +102,8 @@ async def _serve_until_stopped(
         )
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
-        await web.SockSite(runner, api_listener, ssl_context=kit.create_api_ssl_context()).start()
+        server = await start_server(runner, api_listener, kit.create_api_ssl_context())
+        stack.callback(server.close)
         logger.info(
             "replica %r listens on %s: sites on port %d, the API on port %d",
             *(kit.name, host, address.site_port, address.api_port),

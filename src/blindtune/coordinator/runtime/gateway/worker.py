@@ -13,7 +13,7 @@ import uvloop
 from aiohttp import WSMsgType, hdrs, web
 
 from blindtune.concurrency import run_until_first_exit
-from blindtune.coordinator.api.http_server import create_application
+from blindtune.coordinator.api.http_server import create_application, start_server
 from blindtune.coordinator.runtime.gateway import channel
 from blindtune.coordinator.runtime.gateway.connection import TICK_SECONDS, SiteConnection
 from blindtune.coordinator.runtime.gateway.rate_limit import MeteredProtocol
@@ -208,10 +208,9 @@ async def serve_worker(kit: ReplicaKit, listener: socket.socket, hub_socket: soc
     application.router.add_get("/site", worker.serve_site)
     runner = web.AppRunner(application, access_log=None, shutdown_timeout=1.0)
     await runner.setup()
+    server = None
     try:
-        await web.SockSite(
-            runner, listener, ssl_context=kit.create_site_ssl_context(), backlog=LISTEN_BACKLOG
-        ).start()
+        server = await start_server(runner, listener, kit.create_site_ssl_context(), LISTEN_BACKLOG)
         await run_until_first_exit(
             worker.execute_requests(),
             hub.write_batches(channel.compute_batch_seconds(kit.roster.active_count)),
@@ -223,6 +222,8 @@ async def serve_worker(kit: ReplicaKit, listener: socket.socket, hub_socket: soc
         raise
     finally:
         hub_socket.close()
+        if server:
+            server.close()
         await runner.cleanup()
 
 
