@@ -238,3 +238,14 @@ def test_plan_names_the_faults_that_a_deadline_does_not_cover(run_plan, seconds,
     assert result.exit_code == 0 and json.loads(result.stdout)
     pattern = f"deadline_base_seconds = {seconds} does not cover a leader that is (.*), so"
     assert re.findall(pattern, result.stderr) == expected
+
+
+def test_the_noise_is_that_of_the_sites_that_accept_the_study(run_plan):
+    def forecast_noise(last_site):
+        rows = "".join(f"h{index},3,2000,0.01\n" for index in range(7))
+        sites = f"name,epsilon,validation_records,minimum_total_noise\n{rows}h7,{last_site}\n"
+        forecast = json.loads(run_plan("--json", sites=sites, study="total_noise = 0.2").stdout)
+        return forecast["studies"][0]["rungs"][-1]["lowest_mean_noise"]
+
+    assert forecast_noise("3,2000,1") == forecast_noise("0,2000,0.01")
+    assert forecast_noise("3,2000,1") > 1.5 * forecast_noise("3,2000,0.01")

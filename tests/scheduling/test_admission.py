@@ -77,3 +77,12 @@ def test_every_study_gets_a_part_of_each_batch_of_offers():
     studies = [{"concurrent_trials": 2000}] * 8
     trials = build_campaign([1] * 4, 4, 2, studies=studies).run_campaign().state.evaluations
     assert len(set(trials.study_indices[trials.opened_time == trials.opened_time.max()])) == 8
+
+
+def test_a_new_study_with_a_high_priority_goes_first():
+    studies = [*[{"priority": 0.01}] * 20, {"priority": 100, "arrival_seconds": 3}]
+    result = run_campaign([1] * 4, 4, 60, studies=studies, training_slots=1)
+    history, urgent = result.state.history, result.state.studies[-1]
+    opened_time = history.opened_time[history.study_index == urgent.index].min()
+    is_later = history.opened_time > urgent.progress.created_time
+    assert np.count_nonzero(is_later & (history.opened_time < opened_time)) <= 2

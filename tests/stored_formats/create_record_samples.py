@@ -27,6 +27,7 @@ OTHER_EVENTS = [
     records.CommandAccepted(0, bytes(range(16))),
     records.StudyExtended(0, 400, 0.2, 1500.0, 3600.0, 5000, 50),
     records.ResultUpdated(0),
+    records.TrainingsOverdue(0, 16, True),
     records.StudyQueued(0, True),
     records.TrialsEnqueued(0, np.array([0.25, 0.5])),
 ]

@@ -14,6 +14,7 @@ from blindtune.coordinator.studies.drivers import StudyDrivers
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, records
+from blindtune.protocol.bitmaps import encode_bitmap
 from blindtune.protocol.roster import build_roster
 from blindtune.schema.study import Outcome, StudySpec, StudyState
 
@@ -101,7 +102,9 @@ class ScriptedCampaign:
 
     def plan_round(self, ids):
         round_id = self.state.highest_round_id + 1
-        plan = messages.Plan(round_id, b"\xff", True, 0, ids, b"\x03" * len(ids))
+        (dataset,) = self.state.roster.datasets
+        sites, groups = map(encode_bitmap, (dataset.active_mask, dataset.group_sizes > 0))
+        plan = messages.Plan(round_id, sites, True, 0, ids, groups * len(ids))
         self.log_event(records.RoundOpened(round_id))
         self.log_event(records.RoundPlanned(replace(plan, version=messages.PLAN_VERSION)))
         return round_id
@@ -111,8 +114,9 @@ class ScriptedCampaign:
         if not len(ids := trials.evaluation_ids.copy()):
             return
         scores = self.compute_scores(trials.codes)
-        totals, round_id = (scores * SITE_COUNT * SCALE).astype(np.uint64), self.plan_round(ids)
-        self.log_event(records.RoundCommitted(round_id, b"\xff", b"", totals, b"", []))
+        sites = self.state.roster.active_mask
+        totals, round_id = (scores * sites.sum() * SCALE).astype(np.uint64), self.plan_round(ids)
+        self.log_event(records.RoundCommitted(round_id, encode_bitmap(sites), b"", totals, b"", []))
         outcomes = self.state.get_release_outcomes(ids)
         self.log_event(records.RoundReleased(round_id, ids, totals, outcomes))
 

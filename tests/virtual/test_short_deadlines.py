@@ -6,6 +6,7 @@ from msgspec.structs import replace
 from blindtune.protocol import messages
 from blindtune.schema.study import EndReason, StudyState
 from blindtune.simulation.scenario_faults import (
+    KillLeader,
     RestartSites,
 )
 from blindtune.simulation.virtual_loop import START_TIME
@@ -65,19 +66,29 @@ def test_a_deadline_that_leaves_no_time_for_training_and_a_round_ends_the_study(
     ("slow_sites", "absent_sites", "minimum_cohort_size"),
     [((0, 1), (0, 0), 3), ((0, 1), (2, 4), 2)],
 )
-def test_overdue_trainings_end_the_study_after_three_deadlines(
+def test_overdue_trainings_end_the_study_after_twenty_deadlines(
     slow_sites, absent_sites, minimum_cohort_size
 ):
     outage = ResetConnections(at_seconds=0.0, duration_seconds=1000.0, sites=absent_sites)
     cluster = build_cluster(STUDY, minimum_cohort_size=minimum_cohort_size, faults=(outage,))
     withhold_results(cluster, slow_sites)
     progress = run_without_failures(cluster).state.studies[0].progress
-    assert progress.end_detail.endswith("before the deadline in 30 trials in a row")
+    assert progress.end_detail.endswith("before the deadline in 200 trials in a row")
 
 
-def test_a_study_with_a_release_outlasts_a_slow_period():
+def test_failovers_do_not_restart_the_count_of_overdue_trainings():
+    faults = tuple(KillLeader(at_seconds=start, duration_seconds=1.0) for start in (40, 80))
+    cluster = build_cluster(STUDY, faults=faults)
+    withhold_results(cluster, range(4))
+    (study,) = run_without_failures(cluster).state.studies
+    assert study.progress.end_reason == EndReason.DEADLINE_TOO_SHORT
+    assert len(study.trials) < 250
+
+
+@pytest.mark.parametrize("start_seconds", [0.0, 1.5])
+def test_a_study_outlasts_a_slow_period(start_seconds):
     cluster = build_cluster(STUDY)
-    withhold_results(cluster, range(4), start_seconds=1.5, end_seconds=RECOVERY_SECONDS)
+    withhold_results(cluster, range(4), start_seconds, end_seconds=RECOVERY_SECONDS)
     check_completion(cluster)
 
 

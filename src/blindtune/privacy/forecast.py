@@ -146,8 +146,7 @@ class CampaignForecaster:
         studies, acceptances = [], []
         for group in similar_specs.values():
             study = self._forecast_study(group, target_noise)
-            accepts = self._select_serving_sites(group[0])
-            accepts &= self._floors <= min(rung.total_noise for rung in study.rungs)
+            accepts = self._select_accepting_sites(group[0], self._plan_noise(group[0])[0])
             costs = self._compute_costs(group[0])
             required_fractions += len(group) * accepts * costs / rho_budgets
             declined_counts += len(group) * ~accepts
@@ -171,7 +170,9 @@ class CampaignForecaster:
         return CampaignForecast(
             campaign.minimum_cohort_size,
             campaign.exposure_budget,
-            self._forecast_cohorts(np.ones(len(rho_budgets)), self._is_usable),
+            self._forecast_cohorts(
+                np.ones(len(rho_budgets)), self._is_usable & (declined_counts == 0)
+            ),
             target_noise,
             studies,
             sites,
@@ -217,6 +218,9 @@ class CampaignForecaster:
         counts = [[count_effective_records(m, budget) for m in metrics] for budget in self._budgets]
         return np.asarray(self._is_usable & np.all(counts, axis=1))
 
+    def _select_accepting_sites(self, spec: StudySpec, plan: StudyPlan) -> BoolArray:
+        return self._select_serving_sites(spec) & (self._floors <= min(plan.total_noise))
+
     def _list_serving_budgets(self, spec: StudySpec) -> list[SiteBudget | None]:
         sites = zip(self._budgets, self._select_serving_sites(spec), strict=True)
         return [budget if is_serving else None for budget, is_serving in sites]
@@ -229,7 +233,7 @@ class CampaignForecaster:
 
     def _forecast_rungs(self, spec: StudySpec) -> list[RungForecast]:
         plan, weights = self._plan_noise(spec)
-        cohorts = self._forecast_cohorts(weights, self._select_serving_sites(spec))
+        cohorts = self._forecast_cohorts(weights, self._select_accepting_sites(spec, plan))
         half_exposure = self._campaign.exposure_budget / 2
         return [
             RungForecast(

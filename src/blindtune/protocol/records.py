@@ -262,6 +262,18 @@ class EvaluationsClosed(Event, frozen=True):
     has_failed: bool = False
 
 
+class TrainingsOverdue(Event, frozen=True):
+    """Available sites were still training `count` of a study's evaluations at their deadlines.
+
+    Attributes:
+        starts_period: One of them opened after the previous period had started.
+    """
+
+    study_index: int
+    count: int
+    starts_period: bool
+
+
 class RecommendationChanged(Event, frozen=True):
     """A study has a new recommended trial, a new estimate for it, or none that has not diverged."""
 
@@ -303,6 +315,7 @@ LogEvent: TypeAlias = (
     | RoundReleased
     | RoundsAborted
     | EvaluationsClosed
+    | TrainingsOverdue
     | RecommendationChanged
     | ClockCorrected
 )

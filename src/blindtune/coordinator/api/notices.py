@@ -96,6 +96,11 @@ def _describe_stall(replica: ReplicaInterface, study: Study, abandoned_count: in
             f"Waiting for {join_names(awaited)}: without them too few groups are whole, and "
             "releases would be too noisy."
         )
+    if suspended := [roster.sites[index].name for index in study.suspended_sites]:
+        return (
+            f"Trainer {study.spec.trainer!r} is suspended at {join_names(suspended)} until it "
+            f"passes a health check. {_SITE_STATUS}"
+        )
     if study.search_error:
         return f"The search fails and is being retried: {study.search_error}"
     if abandoned_count > study.progress.release_count:

@@ -41,6 +41,8 @@ from blindtune.schema.study import StudySpec, StudyState
 
 MAX_STATE_HOLD_SECONDS = 0.01
 MAX_TRIALS_PER_PAGE = 500
+# The answer to a cancellation waits this long for the final result, and then has a notice instead.
+RESULT_TIMEOUT_SECONDS, RESULT_POLL_SECONDS = 1.0, 0.02
 SAMPLED_RECOMMENDATION_COUNT = 200
 
 
@@ -106,11 +108,18 @@ async def resume_study(context: ApiContext, name: str, query: Precondition) -> S
 
 async def cancel_study(context: ApiContext, name: str, query: Precondition) -> Study:
     """End a study and its open trials permanently."""
-    return await _change_in_order(context, SetStudyState(name, StudyState.CANCELLED), query)
+    await _change_in_order(context, SetStudyState(name, StudyState.CANCELLED), query)
+    deadline_time = time.monotonic() + RESULT_TIMEOUT_SECONDS
+    while time.monotonic() < deadline_time:
+        async with context.replica.read_state() as state:
+            if not find_study(state, name).progress.is_result_pending:
+                break
+        await asyncio.sleep(RESULT_POLL_SECONDS)
+    return await get_study(context, name)
 
 
 async def enqueue_trials(context: ApiContext, name: str, body: EnqueueRequest) -> Study:
-    """Run configurations before further proposals. Each runs once, unless it is abandoned."""
+    """Run configurations before further proposals. Each is released once."""
     return await _change_study(context, name, EnqueueTrials(name, body.params))
 
 

@@ -124,6 +124,10 @@ def _extend_study(
         return None
     if progress.state == StudyState.CANCELLED:
         raise StudyConflictError(f"study {old.name!r} was cancelled; use it as a warm_start")
+    if study.repeat_request and not progress.state.is_terminal:
+        raise StudyConflictError(
+            f"study {old.name!r} is repeating its confirmations; extend it once it has ended"
+        )
     # Unless a limit has ended the study, one that the command keeps may be used up.
     is_at_limit = progress.state.is_terminal and not _was_cut_short(study)
     needs_trials = is_at_limit and progress.end_reason != EndReason.MAX_SECONDS
@@ -218,7 +222,7 @@ def _enqueue_trials(
     if study.repeat_request:
         raise StudyConflictError(
             f"study {spec.name!r} only repeats its confirmations; "
-            "run more trials with `blindtune study extend`"
+            "once it has ended, run more trials with `blindtune study extend`"
         )
     _require_capacity(study, len(added), now)
     return records.TrialsEnqueued(study.index, np.concatenate(added))

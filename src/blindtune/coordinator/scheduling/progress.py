@@ -113,6 +113,9 @@ class Progress:
 
     def add_decline(self, site_index: int, ids: IntArray, reason: int, now: float) -> None:
         """Record a `DeclineReason`, which is final until the site's next `Sync`."""
+        if reason == DeclineReason.TRAINER_SUSPENDED and not len(ids):
+            for reasons in self._study_declines.values():
+                reasons[site_index] *= reasons[site_index] != reason
         rows, has_failed = self._trials.find_open_rows(ids), reason == DeclineReason.TRAINER_FAILURE
         self._statuses[site_index, self.status_index[rows]] = FAILED if has_failed else DECLINED
         self._count_reports(rows)

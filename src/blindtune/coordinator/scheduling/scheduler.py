@@ -159,6 +159,8 @@ class Scheduler:
         for driver, demand in self.admission.count_demands(now).items():
             with self._drivers.failures.confine_errors(study := driver.study):
                 declines = progress.get_study_declines(study.index)
+                is_suspended = declines == messages.DeclineReason.TRAINER_SUSPENDED.value
+                study.suspended_sites = np.flatnonzero(is_suspended).tolist()
                 shortage = find_site_shortage(study, declines, context.serving.can_serve, size)
                 driver.advance_study(demand, shortage, now)
         if self._study_end_count < len(context.state.study_ends):

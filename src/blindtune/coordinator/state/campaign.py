@@ -221,6 +221,10 @@ class CampaignState:
             case records.ResultUpdated():
                 self.studies[event.study_index].progress.is_result_pending = False
                 self._record_study_end(event.study_index)
+            case records.TrainingsOverdue():
+                progress = self.studies[event.study_index].progress
+                progress.overdue_streak += event.count
+                progress.overdue_period_count += event.starts_period
             case records.StudyQueued():
                 progress = self.studies[event.study_index].progress
                 (progress.stop_clock if event.is_queued else progress.start_clock)(self.time)

@@ -47,6 +47,8 @@ class StudyProgress(msgspec.Struct):
         finished_count: Those of them that were pruned or completed.
         failure_streak: Evaluations at which the trainers failed since the last release.
         promotion_failure_streak: The same, counting only trials that resumed from a checkpoint.
+        overdue_streak: Evaluations since the last release that sites trained until the deadline.
+        overdue_period_count: How many of those followed each other without an overlap.
         charged_counts: The evaluations that are open or cost budget: per rung, then confirmations.
         recommendations: Each recommended trial with its first Unix time and its latest estimate.
         reported: By confirmation trial, each reported metric's mean and its noise.
@@ -70,6 +72,8 @@ class StudyProgress(msgspec.Struct):
     release_count: int = 0
     failure_streak: int = 0
     promotion_failure_streak: int = 0
+    overdue_streak: int = 0
+    overdue_period_count: int = 0
     assigned_epochs: int = 0
     charged_counts: list[int] = msgspec.field(default_factory=lambda: [0] * (MAX_RUNG_COUNT + 1))
     extension: StudyExtended | None = None
@@ -141,6 +145,7 @@ class Study:
         spec: The definition's, with the limits of the latest extension.
         precision_budget: The sum of 1 / noise**2 over the values that the study may release.
         search_error: Why the leader's latest request to the search failed. It is not replicated.
+        suspended_sites: Those that have suspended its trainer. Only the leader knows them.
         archived: Set while the study's tables are in the archive. It differs between replicas.
     """
 
@@ -152,6 +157,7 @@ class Study:
         self.spec = spec = definition.spec
         self.progress = progress
         self.search_error: str | None = None
+        self.suspended_sites: list[int] = []
         self.space = SearchSpace(spec.search_space)
         self.terms = definition.create_terms(index)
         self.enqueued_codes = self.space.complete_params(spec.enqueued, spec.seed)
@@ -200,6 +206,7 @@ class Study:
         """Give a new request its own attempts. The faults of earlier ones may have passed."""
         self.progress.first_attempt_trial = len(self.trials)
         self.progress.failure_streak = self.progress.promotion_failure_streak = 0
+        self.progress.overdue_streak = self.progress.overdue_period_count = 0
 
     def adopt_roster(self, roster: Roster) -> None:
         """Take the dataset's members and groups from `roster`."""
@@ -312,7 +319,7 @@ class Study:
         progress.release_count += len(numbers)
         progress.open_count -= len(numbers)
         progress.waiting_count += len(numbers)
-        progress.failure_streak = 0
+        progress.failure_streak = progress.overdue_streak = progress.overdue_period_count = 0
         if self._count_resumed(numbers, rungs):
             progress.promotion_failure_streak = 0
 

@@ -9,7 +9,7 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.decisions import find_waiting_ids, prune_waiting_trials
 from blindtune.coordinator.studies.enqueued import find_pending_indices
-from blindtune.coordinator.studies.study_end import Ending, OverdueStreak, find_trainer_fault
+from blindtune.coordinator.studies.study_end import Ending, find_short_deadline, find_trainer_fault
 from blindtune.protocol import records
 from blindtune.protocol.messages import NO_IDS
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
@@ -46,7 +46,7 @@ class StudyDriver:
         self._enqueued_indices: IntArray = np.zeros(0, np.int64)
         self._commands = self._get_commands()
         self._is_request_outdated = False
-        self._overdue_streak = OverdueStreak(study)
+        self._overdue_time = -math.inf
         self._blocking_ending: Ending | None = None
         self._request: ProposalRequest | None = None
         self._result: ProposalResult | None = None
@@ -60,7 +60,10 @@ class StudyDriver:
 
     def record_overdue_trainings(self, opened_times: FloatArray, now: float) -> None:
         """Count evaluations that available sites are still training shortly before the deadline."""
-        self._overdue_streak.add_evaluations(opened_times, now)
+        if starts_period := bool(opened_times.max() > self._overdue_time):
+            self._overdue_time = now
+        event = records.TrainingsOverdue(self.study.index, len(opened_times), starts_period)
+        self._outbox.log_event(event, now)
 
     def count_demand(self, planned_count: int = 0) -> int:
         """Return how many evaluations may open once `planned_count` open ones are released."""
@@ -88,7 +91,7 @@ class StudyDriver:
         if (commands := self._get_commands()) != self._commands:
             self._keep_steps(np.zeros(len(self._queue), np.bool_))
             if commands[0] is not self._commands[0]:
-                self._overdue_streak, self._blocking_ending = OverdueStreak(self.study), None
+                self._blocking_ending = None
             self._commands, self._is_request_outdated = commands, self.is_requesting
         if len(indices := find_pending_indices(self.study)):
             indices = np.setdiff1d(indices, self._enqueued_indices)
@@ -190,7 +193,7 @@ class StudyDriver:
             self._update_result(now)
             return
         self._blocking_ending = (
-            site_shortage or find_trainer_fault(study) or self._overdue_streak.find_ending()
+            site_shortage or find_trainer_fault(study) or find_short_deadline(study)
         )
         is_current = self._get_version(now) == self._requested_version
         is_settled = (is_current or study.search_error) and not self.is_requesting

@@ -1,6 +1,5 @@
 """Detects what keeps a study from ever making progress, as opposed to an outage that will pass."""
 
-import math
 from collections.abc import Callable
 from typing import NamedTuple
 
@@ -8,7 +7,7 @@ import numpy as np
 
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol.messages import DeclineReason
-from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, IntArray
 from blindtune.schema.study import EndReason
 
 # Some settings fail or train longer than others, so fewer such trials in a row prove nothing.
@@ -16,9 +15,8 @@ _MIN_STREAK = 20
 _MIN_PROMOTION_STREAK = 4
 # If f evaluations fail per release, a streak of this times f has a probability of about 5e-5.
 _STREAK_FACTOR = 10
-# One disturbance can delay two successive trials. A study with a release has shown that its
-# deadlines can be met, so it waits much longer for slow sites to recover.
-_MIN_PERIOD_COUNT, _MIN_PERIOD_COUNT_AFTER_RELEASE = 3, 20
+# Sites that are slow for a while look like too short a deadline, so a study outlasts this many.
+_MIN_PERIOD_COUNT = 20
 
 
 class Ending(NamedTuple):
@@ -78,30 +76,10 @@ def find_trainer_fault(study: Study, is_final: bool = False) -> Ending | None:
     return None
 
 
-class OverdueStreak:
-    """The evaluations, since a study's last release, that sites were training at their deadline."""
-
-    def __init__(self, study: Study) -> None:
-        self._progress = study.progress
-        self._release_count = self._trial_count = self._period_count = 0
-        self._period_end_time = -math.inf
-
-    def add_evaluations(self, opened_times: FloatArray, now: float) -> None:
-        """Count them. A period is over once an evaluation has opened after its end."""
-        if self._release_count != self._progress.release_count:
-            self._release_count = self._progress.release_count
-            self._trial_count = self._period_count = 0
-        self._trial_count += len(opened_times)
-        if opened_times.max() > self._period_end_time:
-            self._period_count, self._period_end_time = self._period_count + 1, now
-
-    def find_ending(self) -> Ending | None:
-        """Return an ending if the streak shows that the deadlines are too short."""
-        limit = _MIN_PERIOD_COUNT_AFTER_RELEASE if self._release_count else _MIN_PERIOD_COUNT
-        is_current = self._release_count == self._progress.release_count
-        if not is_current or self._trial_count < _MIN_STREAK or self._period_count < limit:
-            return None
-        detail = "too few sites finished training before the deadline"
-        return Ending(
-            EndReason.DEADLINE_TOO_SHORT, f"{detail} in {self._trial_count} trials in a row"
-        )
+def find_short_deadline(study: Study) -> Ending | None:
+    """Return an ending if the overdue trainings show that the deadlines are too short."""
+    streak = study.progress.overdue_streak
+    if streak < _MIN_STREAK or study.progress.overdue_period_count < _MIN_PERIOD_COUNT:
+        return None
+    detail = f"too few sites finished training before the deadline in {streak} trials in a row"
+    return Ending(EndReason.DEADLINE_TOO_SHORT, detail)

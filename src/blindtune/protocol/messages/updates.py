@@ -30,12 +30,14 @@ class DeclineReason(enum.IntEnum):
     """Why a site does not serve an evaluation.
 
     `BUDGET` is permanent. With `BUDGET_RESERVED`, refunds of open evaluations could still pay it.
+    `TRAINER_SUSPENDED` lasts until the site repeats that reason without any evaluation.
     """
 
     POLICY = 2
     BUDGET = 3
     TRAINER_FAILURE = 4
     BUDGET_RESERVED = 5
+    TRAINER_SUSPENDED = 6
 
 
 class LogPosition(msgspec.Struct, frozen=True, array_like=True):

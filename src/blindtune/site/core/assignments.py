@@ -84,6 +84,7 @@ class Assignments:
         self._trailing_ids = NO_IDS
         self._reported_running_ids = NO_IDS
         self._offer_count = 0
+        self._suspended_studies: dict[int, StudyTerms] = {}
         self._columns = _VolatileColumns(ledger.trials)
 
     def _find_rows(self, status: _Status) -> IntArray:
@@ -191,6 +192,8 @@ class Assignments:
             return
         status[rows] = DeclineReason.POLICY.value
         rows = self._select_allowed_rows(rows, effects)
+        status[rows] = DeclineReason.TRAINER_SUSPENDED.value
+        rows = rows[~self._select_configurations(rows, self._select_suspended)]
         status[rows] = DeclineReason.TRAINER_FAILURE.value
         is_blocked = self._select_configurations(rows, self._rules.select_blocked)
         rows = rows[~ledger.select_flag(rows, FAILED) & ~is_blocked]
@@ -203,6 +206,11 @@ class Assignments:
         )
         is_scored = ledger.select_flag(rows, SCORED)
         status[rows] = np.where(is_scored, _Status.READY.value, _Status.QUEUED.value)
+
+    def _select_suspended(self, terms: StudyTerms, codes: FloatArray) -> BoolArray:
+        if is_suspended := self._rules.is_suspended(terms):
+            self._suspended_studies[terms.index] = terms
+        return np.full(len(codes), is_suspended)
 
     def _drop_locked(self, rows: IntArray) -> IntArray:
         if not len(rows):
@@ -299,6 +307,8 @@ class Assignments:
 
     def reset_reports(self) -> None:
         """Report everything again, to a leader that has no record of earlier reports."""
+        status = self._columns.status
+        status[status == DeclineReason.TRAINER_SUSPENDED.value] = _Status.ASSIGNED.value
         self._columns.is_reported[:] = False
         self._reported_running_ids = NO_IDS
 
@@ -318,6 +328,9 @@ class Assignments:
         reports: list[Ready | Decline] = [
             Decline(ids, DeclineReason(value)) for value, ids in ids_by_status.items()
         ]
+        if not all(map(self._rules.is_suspended, self._suspended_studies.values())):
+            self._suspended_studies.clear()
+            reports.append(Decline(NO_IDS, DeclineReason.TRAINER_SUSPENDED))
         if (failure_rho := self._budgets.collect_failure_rho()) or len(failed_ids):
             reports.append(Decline(failed_ids, DeclineReason.TRAINER_FAILURE, failure_rho))
         if len(ready_ids) or not np.array_equal(running_ids, self._reported_running_ids):

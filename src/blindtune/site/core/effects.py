@@ -27,6 +27,7 @@ class SiteRules:
         check_study: Returns a reason to decline a study, or None.
         select_blocked: Returns which configurations of a study the site no longer trains.
         select_deferred: Returns which ones stay queued until the site has diagnosed a failure.
+        is_suspended: Returns whether a study's trainer waits for a health check to pass.
     """
 
     budget: SiteBudget | None
@@ -36,6 +37,7 @@ class SiteRules:
     allowed_studies: tuple[str, ...] | None = None
     select_blocked: ConfigurationFilter | None = None
     select_deferred: ConfigurationFilter | None = None
+    is_suspended: Callable[[StudyTerms], bool] = lambda terms: False
 
     @property
     def profile(self) -> SiteProfile:

@@ -88,6 +88,7 @@ def create_agent_with_backend(
         allowed_studies=policy.allowed_studies,
         select_blocked=backend.select_blocked,
         select_deferred=backend.select_deferred,
+        is_suspended=backend.is_suspended,
     )
     agent: SiteAgent = SiteAgent(
         kit,

@@ -167,6 +167,9 @@ class SubprocessBackend:
         unkept_ids = [item.study_id for item in self._models.unkept_confirmations.values()]
         return study_id in unkept_ids or self._studies.has_record(study_id)
 
+    def is_suspended(self, terms: StudyTerms) -> bool:
+        return self.health[TrainerId(terms.dataset, terms.trainer)].error is not None
+
     def select_blocked(self, terms: StudyTerms, codes: FloatArray) -> BoolArray:
         """Return whether each configuration is blocked at every rung of the study."""
         health = self.health[TrainerId(terms.dataset, terms.trainer)]

@@ -18,9 +18,9 @@ import { formatJson } from "./json.js";
 const UNIT_RANGE = { score_range: [0, 1] };
 
 function describeGain({ recommendation, spec }) {
-  if (recommendation?.is_baseline) return ["None", "no trial beat the baseline"];
   const gain = recommendation?.gain;
   if (!gain) return ["–", "not measured"];
+  if (recommendation.is_baseline) return ["None", "no trial beat the baseline"];
   return [formatScore(gain.estimate, spec), `90%: ${formatInterval(gain, spec)}`];
 }
 
