@@ -7,8 +7,15 @@ import msgspec
 import numpy as np
 
 from blindtune.metrics.catalog import MetricKind, parse_metric
+from blindtune.schema.arrays import FloatArray
 from blindtune.schema.errors import InputError
-from blindtune.schema.settings import CategoricalSetting, NumericSetting, Setting, parse_setting
+from blindtune.schema.settings import (
+    MAX_CHOICE_COUNT,
+    CategoricalSetting,
+    NumericSetting,
+    Setting,
+    parse_setting,
+)
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import PositiveInt, ScoreBound, StudySpec
 
@@ -45,6 +52,10 @@ class TrainerLimits(msgspec.Struct, frozen=True):
                 raise InputError(
                     f"{error}, the policy's bounds for trainer {terms.trainer!r}"
                 ) from error
+        if any(
+            bounds.collect_requirements(bounds.names.index(name)) for name in terms.search_space
+        ):
+            _check_conditions(SearchSpace(terms.search_space), bounds)
 
     def _check_metrics(self, terms: "StudyTerms | StudySpec") -> None:
         for name in (terms.metric, *terms.reported_metrics):
@@ -60,6 +71,31 @@ class TrainerLimits(msgspec.Struct, frozen=True):
                 f"score_range = {list(terms.score_range)} must equal the trainer's "
                 f"score_range = {list(score_range)}"
             )
+
+
+def _check_conditions(space: SearchSpace, bounds: SearchSpace) -> None:
+    """Raise InputError unless each setting of `space` is active only where `bounds` allows it."""
+    for index, name in enumerate(space.names):
+        requirements = space.collect_requirements(index)
+        for parent_index, codes in bounds.collect_requirements(bounds.names.index(name)).items():
+            parent = bounds.settings[parent_index]
+            if parent.name in space.names:
+                values = _list_values(space, space.names.index(parent.name), requirements)
+                if set(codes.tolist()).issuperset(map(parent.encode_value, values)):
+                    continue
+            raise InputError(
+                f"the policy allows {name} only when {parent.name} is in "
+                f"{reprlib.repr(parent.decode_column(codes).tolist())}, so search_space needs "
+                f"{parent.name}, and that `when` condition"
+            )
+
+
+def _list_values(space: SearchSpace, index: int, requirements: dict[int, FloatArray]) -> list[Any]:
+    """Return a discrete setting's values under `requirements`, or more than `when` can list."""
+    setting = space.settings[index]
+    low, high = setting.code_bounds
+    codes = requirements.get(index, np.arange(low, min(high, low + MAX_CHOICE_COUNT) + 1.0))
+    return list(setting.decode_column(codes).tolist())
 
 
 def _check_setting(setting: Setting, bounds: Setting) -> None:

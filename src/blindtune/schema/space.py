@@ -69,6 +69,15 @@ class SearchSpace:
         )
         self._mantissa_bits = self._count_mantissa_bits(magnitudes.max(axis=1))
 
+    def collect_requirements(self, index: int) -> dict[int, FloatArray]:
+        """Return, by the index of each ancestor, its codes wherever a setting is active."""
+        requirements: dict[int, FloatArray] = {}
+        for child in reversed(self._conditions):
+            if child == index or child in requirements:
+                for parent, codes in self._conditions[child].items():
+                    requirements[parent] = np.intersect1d(requirements.get(parent, codes), codes)
+        return requirements
+
     def encode_params(self, params: Sequence[Mapping[str, Any]]) -> FloatArray:
         """Return codes of shape (configurations, settings). Exactly the active settings are set."""
         codes = self._encode_given_values(params)
