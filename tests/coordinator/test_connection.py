@@ -52,3 +52,30 @@ async def test_bbr_is_restarted_only_in_startup(monkeypatch, pacing_gain, restar
     options = [call.args[1:] for call in tcp_socket.setsockopt.mock_calls]
     names = [value for option, value in options if option == socket.TCP_CONGESTION]
     assert names == [b"bbr"] + [b"reno", b"bbr"] * restart_count
+
+
+@pytest.mark.parametrize("bytes_per_tick", [0, 1000])
+async def test_a_long_download_ends_a_connection_only_without_progress(monkeypatch, bytes_per_tick):
+    offsets = Mock(side_effect=[bytes_per_tick * tick for tick in range(100)])
+    monkeypatch.setattr(connection_module, "get_unacknowledged_offset", offsets)
+    websocket, transport = Mock(send_frame=lambda *_: asyncio.Event().wait()), Mock()
+    connection = SiteConnection(websocket, transport)
+    connection.enqueue_frame(bytes(2**20), 0.0)
+    writer = asyncio.create_task(connection.write_frames())
+    await asyncio.sleep(0)
+    for now in range(60):
+        connection.advance_tick(now)
+        connection.enqueue_frame(b"update", now)
+    writer.cancel()
+    assert transport.abort.called == (bytes_per_tick == 0)
+
+
+@pytest.mark.parametrize("is_uploading", [False, True])
+def test_a_site_is_pinged_throughout_a_long_upload(monkeypatch, is_uploading):
+    monkeypatch.setattr(connection_module, "get_unacknowledged_offset", lambda _: None)
+    monkeypatch.setattr(connection_module, "get_silent_seconds", lambda _: 0 if is_uploading else 9)
+    connection = SiteConnection(Mock(), Mock())
+    for _ in range(400):
+        connection.enqueue_frame = Mock()
+        connection.advance_tick(0.0)
+    assert connection.enqueue_frame.called == is_uploading

@@ -214,3 +214,32 @@ async def test_a_repair_keeps_the_file_until_another_replica_has_the_entry(clust
     await cluster.start(2)
     await repair
     assert [entry.payload for entry in iterate_log_entries(cluster.configs[0].log_path)] == PAYLOADS
+
+
+@pytest.mark.parametrize(
+    "is_rolled_back",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="r0 and r1 have equal disks in both cases: journal/bug-unknown-rollback.md",
+            ),
+        ),
+    ],
+)
+async def test_a_majority_resumes_with_every_committed_entry(cluster, tmp_path, is_rolled_back):
+    await wait_until(lambda: not any(store.describe_problem() for store in cluster.stores.values()))
+    await cluster.acquire_leadership(0)
+    await cluster.stop(0, 1, 2)
+    if is_rolled_back:
+        shutil.copytree(cluster.configs[0].data_directory, tmp_path / "copy")
+        await cluster.start(0, 2)
+        await append_payloads(cluster, 0)
+        await cluster.stop(0, 2)
+        cluster.wipe_disk(0)
+        shutil.move(tmp_path / "copy", cluster.configs[0].data_directory)
+    await cluster.start(0, 1)
+    assert (await cluster.acquire_leadership(0)).last_index == len(PAYLOADS) * is_rolled_back

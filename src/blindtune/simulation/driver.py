@@ -65,7 +65,8 @@ class CampaignDriver:
 
     async def wait_for_leader(self) -> None:
         try:
-            await asyncio.wait_for(retry_request(self._client.get_status), STARTUP_TIMEOUT_SECONDS)
+            async with asyncio.timeout(STARTUP_TIMEOUT_SECONDS):
+                await retry_request(self._client.get_status)
         except TimeoutError as error:
             raise BlindtuneError(
                 f"no replica became the leader within {STARTUP_TIMEOUT_SECONDS:g} s; "

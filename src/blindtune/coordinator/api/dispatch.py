@@ -192,7 +192,8 @@ async def _read_body(request: web.Request) -> bytes:
     if encoding in _COMPRESSED_ENCODINGS:
         raise InputError(f"Content-Encoding is {encoding!r}; the body must not be compressed")
     try:
-        return await asyncio.wait_for(request.read(), BODY_TIMEOUT_SECONDS)
+        async with asyncio.timeout(BODY_TIMEOUT_SECONDS):
+            return await request.read()
     except TimeoutError:
         message = f"the request body did not arrive within {BODY_TIMEOUT_SECONDS:g} s"
         raise web.HTTPRequestTimeout(text=message) from None

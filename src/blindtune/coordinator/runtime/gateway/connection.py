@@ -11,6 +11,8 @@ from blindtune.tcp import SOCKET_ERRORS, get_silent_seconds, get_unacknowledged_
 
 # A site that falls this far behind on its link is disconnected. Its `Sync` is much smaller.
 MAX_QUEUE_SECONDS = 30.0
+# The transmission of a frame of this size does not count as falling behind while it progresses.
+_LONG_FRAME_BYTES = 256 * 2**10
 # Liveness is timed in ticks, so that a stall of the worker itself expires no site.
 TICK_SECONDS = 0.25
 # A site with recent traffic pings every 2 s, so only idle or unreachable sites are pinged.
@@ -41,11 +43,14 @@ class SiteConnection:
         self._queued_bytes = 0
         self._has_frames = asyncio.Event()
         self._silent_ticks = self._round_trip_ticks = self._one_way_ticks = 0
+        self._is_frame_long = False
+        self._long_frame_time = 0.0
         self._offset: int | None = None
 
     def enqueue_frame(self, frame: bytes, now: float, opcode: WSMsgType = WSMsgType.BINARY) -> None:
         """Queue a frame, or abort the connection if the site is too far behind."""
-        is_behind = self._frames and now - self._frames[0][0] > MAX_QUEUE_SECONDS
+        queued_time = max(self._frames[0][0], self._long_frame_time) if self._frames else now
+        is_behind = now - queued_time > MAX_QUEUE_SECONDS
         if is_behind or self._queued_bytes > MAX_COORDINATOR_MESSAGE_BYTES:
             self.transport.abort()
             return
@@ -76,13 +81,17 @@ class SiteConnection:
     def advance_tick(self, now: float) -> bool:
         """Ping the site if it has been idle. Return whether `is_responsive` has changed."""
         self._silent_ticks += 1
-        if self._silent_ticks in _PING_TICKS:
+        # A site's own pings wait behind its long frame, so only these show it that the link works.
+        is_receiving = self._silent_ticks >= _PING_TICKS.stop and self.has_recent_bytes()
+        if self._silent_ticks in _PING_TICKS or is_receiving:
             self.enqueue_frame(b"", now, WSMsgType.PING)
         was_responsive = self.is_responsive
         self.is_responsive = self._silent_ticks < _IDLE_TICKS + self._timeout_ticks
         with contextlib.suppress(*SOCKET_ERRORS):
             previous_offset, self._offset = self._offset, get_unacknowledged_offset(self._socket)
             is_blocked = self._offset is not None and self._offset == previous_offset
+            if self._is_frame_long and not is_blocked:
+                self._long_frame_time = now
             is_one_way = is_blocked and self._silent_ticks < _IDLE_TICKS
             self._one_way_ticks = self._one_way_ticks + 1 if is_one_way else 0
         self.is_responsive &= self._one_way_ticks < _ONE_WAY_TIMEOUT_TICKS
@@ -99,7 +108,9 @@ class SiteConnection:
                 while self._frames:
                     _, frame, opcode = self._frames.popleft()
                     self._queued_bytes -= len(frame)
+                    self._is_frame_long = len(frame) >= _LONG_FRAME_BYTES
                     await self._websocket.send_frame(frame, opcode)
+                    self._is_frame_long = False
                 self._has_frames.clear()
         except ConnectionError:
             self.transport.abort()
