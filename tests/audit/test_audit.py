@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from blindtune.audit.spending import LogSpending
 from blindtune.audit.verification import audit_log
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.privacy.planner import SiteBudget
@@ -284,10 +285,17 @@ def test_log_must_agree_with_what_the_site_did(forgery, entry_type, fields, expe
 
 
 @pytest.mark.parametrize(("rho", "exposure", "check"), [(1e-4, 50.0, "P2"), (1.0, 6e-5, "P0")])
-def test_spending_above_a_budget_fails(forgery, rho, exposure, check):
+def test_spending_above_a_budget_fails(forgery, rho, exposure, check, monkeypatch):
     dataset = DatasetProfile(SiteBudget(rho, 1000, 0.2), exposure)
-    report = forgery.run_audit(profile=SiteProfile(None, 0, {"default": dataset}))
-    assert list_findings(report) == [(check, None, None)] * 2
+    profile = SiteProfile(None, 0, {"default": dataset})
+    monkeypatch.setattr(LogSpending, "find_profile", lambda self, log_index: profile)
+    assert list_findings(forgery.run_audit()) == [(check, None, None)] * 2
+
+
+def test_a_ledger_must_have_the_sums_of_the_rounds_that_it_lacks(forgery):
+    lost_types = entries.PlanAccepted | entries.ExposureCharged
+    forgery.entries = [entry for entry in forgery.entries if not isinstance(entry, lost_types)]
+    assert list_findings(forgery.run_audit()) == [("P2", None, None), ("P0", None, None)]
 
 
 def test_log_of_another_consortium_is_recognized(forgery):

@@ -105,7 +105,7 @@ def test_p2_no_restored_charges_after_a_wipe(monkeypatch):
         "faults": (WipeSites(at_seconds=1.2, duration_seconds=0.1, sites=(0, 3)),),
     }
     assert find_violations(build_cluster(**fields)) == ""
-    monkeypatch.setattr(LedgerState, "_restore_charges", lambda self, entry: None)
+    monkeypatch.setattr(LedgerState, "_restore_accounts", lambda self, entry: None)
     assert "above its budget" in find_violations(build_cluster(**fields))
 
 

@@ -64,7 +64,7 @@ def load_state(log, tmp_path, monkeypatch):
 def describe_sync(state, log_index):
     hello = messages.Hello(1, state.sessions[0], PROFILE, log_index, 1, 0, 0)
     sync = SyncBuilder(state).build_sync(0, hello)
-    charges = sorted(zip(sync.charged_ids, sync.charged_study_indices, strict=True))
+    charges = sync.charged_ids, sync.rho_accounts, encode_struct(sync.shares)
     return charges, sync.site_entry_hash, encode_struct(sync.update)
 
 

@@ -127,7 +127,7 @@ class LyingCoordinator:
             sync = messages.Sync(
                 update or self.create_update(opened_ids=ledger.trials.evaluation_ids),
                 ledger.position.entry_hash,
-                *[create_ids()] * 3,
+                *[create_ids()] * 2,
                 sorted({round_id for round_id, _ in self.escrows}),
             )
             self.send(replace(sync, **changes), [index])

@@ -91,7 +91,7 @@ def test_dataset_that_the_policy_omits_counts_towards_every_budget():
 @pytest.mark.parametrize("is_rule_removed", [False, True])
 def test_failed_training_is_charged_permanently_and_runs_once(is_rule_removed, monkeypatch):
     if is_rule_removed:
-        Mutation(LedgerState._find_refundable_rows, " | FAILED", "").apply(monkeypatch)
+        Mutation(LedgerState.select_permanent, " | FAILED", "").apply(monkeypatch)
     coordinator = LyingCoordinator(rho_budget=2.1 * RHO)
     site = coordinator.sites[0]
     site.is_failing = True

@@ -35,43 +35,21 @@ def test_free_releases_of_two_datasets_isolate_no_site(has_common_groups, expect
     assert find_isolated_indices_by_rank(cohorts, 12) == expected
 
 
-@pytest.mark.parametrize(("record_count", "is_trained"), [(100, False), (1000, True), (2000, True)])
+@pytest.mark.parametrize(("record_count", "is_trained"), [(100, False), (999, True), (2000, True)])
 def test_earlier_charge_does_not_cover_a_training_with_fewer_records(
     record_count, is_trained, monkeypatch
 ):
-    coordinator = LyingCoordinator()
+    """The site pays the difference if it can afford that."""
+    coordinator = LyingCoordinator(rho_budget=1e-4)
     ids = create_ids(coordinator.start_trials(assignments=[]))
-    coordinator.synchronize(
-        [0],
-        coordinator.create_update(opened_ids=ids, assignments=[]),
-        charged_ids=ids,
-        charged_study_indices=create_ids([0]),
-    )
+    update = coordinator.create_update(opened_ids=ids, assignments=[])
+    coordinator.synchronize([0], update, charged_ids=ids)
     monkeypatch.setattr(sites, "RECORD_COUNT", record_count)
     coordinator.restart_sites([0])
     assert bool(coordinator.sites[0].trainings) == is_trained
-
-
-def test_lost_disk_restores_charges_at_the_weight_of_its_former_group():
-    coordinator = LyingCoordinator(6, 4, 0, group_size=2)
-    terms = create_terms(1, site_weights=(1.0, 1.0, 0.1, 0.1, 1.0, 1.0))
-    ids = coordinator.start_trials(1, 1, studies=[terms])
-    coordinator.run_round(ids)
-    expected_units = coordinator.sites[0].core.ledger.spent_units
-
-    roster = coordinator.roster = change_roster(
-        coordinator.roster, revoked_indices=[1, 3], allow_isolation=True
-    )
-    assert (0, 2) in roster.datasets[0].list_groups()
-    site = coordinator.sites[0] = sites.ObservedSite(roster, 0, coordinator.keys[0], seed=1)
-    coordinator.trial_limit = roster.version * IDS_PER_ROSTER_VERSION
-    coordinator.synchronize(
-        [0],
-        coordinator.create_update(studies=[create_terms(0), terms]),
-        charged_ids=create_ids(ids),
-        charged_study_indices=create_ids([1]),
-    )
-    assert (site.alarms, site.core.ledger.spent_units) == ([], expected_units)
+    charged_count = min(record_count, 1000) if is_trained else 1000
+    spent_rho = coordinator.sites[0].core.ledger.spent_units / 2**80
+    assert spent_rho == pytest.approx(0.5 / (0.2 * charged_count) ** 2, rel=5e-4)
 
 
 def test_a_non_splitting_site_submits_only_with_its_whole_group(monkeypatch):

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from blindtune.schema.study import Outcome
 from tests.lying_coordinator.attacks import ATTACKS
-from tests.lying_coordinator.coordinator import LyingCoordinator, create_ids, create_terms
+from tests.lying_coordinator.coordinator import LyingCoordinator, create_terms
 from tests.lying_coordinator.rank import find_computable_sums, find_violations
 
 # Values of n, K, c and the group size, with 2K = n + c + 1 or n + c + 2.
@@ -103,7 +103,7 @@ class RandomAdversary:
             coordinator.synchronize(
                 update=update,
                 charged_ids=update.opened_ids,
-                charged_study_indices=create_ids([rng.choice([0, 1])]),
+                rho_accounts={"default": {rng.choice([-1, 1]): 1e-6}},
             )
         else:
             coordinator.send(update, rng.choice([None, self._choose_sites()]))

@@ -37,6 +37,9 @@ def record_honest_site():
     campaign.run_until_event(records.RoundCommitted)
     campaign.elect_leader()
     campaign.run_until_event(records.StudyStateChanged)
+    planned = replace(STUDY, name="planned", total_noise=None, allow_high_noise=True)
+    campaign.leader.execute_command(CreateStudy(planned), campaign.now)
+    campaign.run_until_event(records.EvaluationsAssigned)
     assert not campaign.sites[0].alarms
     return campaign.sites[0]
 

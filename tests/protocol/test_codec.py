@@ -22,7 +22,7 @@ UPDATE = messages.Update(
 PLAN = messages.Plan(3, b"\x07", True, 1, IDS, b"\x07" * 3, bytes(32))
 SAMPLES = [
     (messages.decode_coordinator_message, RemoteProtocolError, encode_struct(message))
-    for message in (UPDATE, PLAN, messages.Sync(UPDATE, b"", IDS, IDS, IDS, [1]))
+    for message in (UPDATE, PLAN, messages.Sync(UPDATE, b"", IDS, IDS, [1]))
 ]
 SAMPLES += [
     (messages.decode_site_message, RemoteProtocolError, encode_struct(message))

@@ -59,7 +59,7 @@ class Site:
         update = build_update(assignments, opened_ids=IDS, **{} if ledger else trials)
         self.core.handle_message(0, messages.Lead(1, 1, 1, ROSTER.digest))
         entry_hash, no_ids = self.core.ledger.position.entry_hash, messages.NO_IDS
-        self.core.handle_message(0, messages.Sync(update, entry_hash, no_ids, no_ids, no_ids, []))
+        self.core.handle_message(0, messages.Sync(update, entry_hash, no_ids, no_ids, []))
         self.collect_effects()
 
     def collect_effects(self):

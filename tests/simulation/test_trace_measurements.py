@@ -67,7 +67,7 @@ def test_times_count_only_reporting_and_connected_sites(tmp_path, monkeypatch, c
                 recorder.record_received(105.0 + site_index, 0, create_update(5, [0]), True)
             recorder.record_event(events.Disconnected(107.0, 0))
             recorder.record_event(events.Connected(119.0, 0))
-            sync = Sync(create_update(9, opened_ids=[9, 16]), b"", NO_IDS, NO_IDS, NO_IDS, [])
+            sync = Sync(create_update(9, opened_ids=[9, 16]), b"", NO_IDS, NO_IDS, [])
             recorder.record_received(120.0 + site_index, 0, sync, True)
             recorder.flush_events()
     evaluation_ids, closed_times = np.array([0, 8, 16]), np.array([104.0, 106.5, 130.0])

@@ -64,7 +64,7 @@ class MockLeader:
             assignments=[messages.Assignment(opened_ids, sites)],
             trial_numbers=np.arange(len(opened_ids)),
         )
-        sync = messages.Sync(update, GENESIS_HASH, NO_IDS, NO_IDS, NO_IDS, [])
+        sync = messages.Sync(update, GENESIS_HASH, NO_IDS, NO_IDS, [])
         await self.replica.sockets[-1].send_bytes(encode_message(sync))
 
     async def prune_evaluation(self, evaluation_id):

@@ -220,11 +220,11 @@ async def test_site_that_cannot_synchronize_never_counts_as_connected(leader, st
     await wait_until(lambda: agent.find_connection_problem(0) is None)
 
 
-@pytest.mark.parametrize(("version", "outdated_peer"), [(1, "coordinator"), (4, "site")])
+@pytest.mark.parametrize(("version", "outdated_peer"), [(1, "coordinator"), (99, "site")])
 async def test_version_mismatch_says_who_must_upgrade(replica, start_agent, version, outdated_peer):
     replica.protocols = []
     if version > 1:
-        replica.error_statuses, replica.response_headers = [426] * 100, {VERSION_HEADER: "4"}
+        replica.error_statuses, replica.response_headers = [426] * 100, {VERSION_HEADER: "99"}
     agent, _ = start_agent()
     await wait_until(lambda: agent.connections[0].last_error)
     assert f"the {outdated_peer} must upgrade" in agent.find_connection_problem(0)

@@ -23,8 +23,10 @@ TYPE_NAMES = {
 }
 # The seeded schedules do not produce these.
 OTHER_EVENTS = [
+    records.ChargesReported(0, {"default": {1: 0.25, 2**56: 0.5}}, np.array([2**35])),
     records.ClockCorrected(-86400.0),
     records.CommandAccepted(0, bytes(range(16))),
+    records.FailuresCharged({0: {"default": 0.25}}),
     records.StudyExtended(0, 400, 0.2, 1500.0, 3600.0, 5000, 50),
     records.ResultUpdated(0),
     records.TrainingsOverdue(0, 16, True),

@@ -43,7 +43,7 @@ def test_a_wiped_or_old_ledger_restores_the_charges_of_failed_trainings(kept_fra
     while not campaign.leader.state.studies[0].progress.state.is_terminal:
         campaign.run_step()
     spent_rho = convert_units_to_amount(site.core.ledger.spent_units)
-    record_count = len(campaign.get_events(records.FailuresCharged))
+    record_count = len(campaign.get_events(records.ChargesReported))
     assert spent_rho == pytest.approx(len(site.trainings) * 1.25e-5, rel=1e-3)
     assert campaign.replay_log().spent_rho["default"][0] == pytest.approx(spent_rho)
 
@@ -54,4 +54,4 @@ def test_a_wiped_or_old_ledger_restores_the_charges_of_failed_trainings(kept_fra
         for _ in range(5):
             campaign.run_step()
         assert convert_units_to_amount(site.core.ledger.spent_units) == pytest.approx(spent_rho)
-    assert len(campaign.get_events(records.FailuresCharged)) == record_count
+    assert len(campaign.get_events(records.ChargesReported)) == record_count

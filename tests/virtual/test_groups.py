@@ -45,7 +45,7 @@ def test_site_with_a_new_key_and_an_empty_disk_restores_its_charges():
         site.start_process(cluster.roster)
     cluster.loop.run_until(cluster.loop.now + 30)
     assert cluster.sites[8].core.is_synchronized
-    assert cluster.sites[8].core.ledger.spent_units == expected_units > 0
+    assert cluster.sites[8].core.ledger.spent_units / expected_units == pytest.approx(1, abs=1e-14)
     spent_rho = cluster.find_leader().core.state.spent_rho["default"]
     assert spent_rho[8] == spent_rho[0]
 

@@ -1,7 +1,9 @@
 """What a site's ledger proves about the campaign."""
 
+from collections import Counter
 from collections.abc import Sequence
 from dataclasses import dataclass, field
+from typing import NamedTuple
 
 from blindtune.audit.chain import is_in_log, list_witnessed_prefixes
 from blindtune.protocol.messages import LogPosition, Update
@@ -11,12 +13,20 @@ from blindtune.site.ledger.file import LedgerFile
 from blindtune.site.ledger.state import LedgerState
 
 
+class Balance(NamedTuple):
+    """The ledger's sums, by dataset, after the site accepted a charge to `dataset`."""
+
+    log_index: int
+    dataset: str
+    units: dict[str, int]
+
+
 @dataclass
 class SiteEvidence:
     """The fold of all ledger entries, without the checkpoint.
 
     Attributes:
-        rho_history: `LedgerState.rho_units` after each charge.
+        rho_history: The charges that followed a record of this log, as does `exposure_history`.
         updates: The position and the hash prefixes of each update.
         costs: The rho that the site charged, by evaluation id, also where it later freed it.
         exposures: The exposure charges, by evaluation id.
@@ -25,7 +35,8 @@ class SiteEvidence:
     """
 
     state: LedgerState = field(default_factory=LedgerState)
-    rho_history: list[dict[str, int]] = field(default_factory=list)
+    rho_history: list[Balance] = field(default_factory=list)
+    exposure_history: list[Balance] = field(default_factory=list)
     updates: list[tuple[LogPosition, bytes]] = field(default_factory=list)
     costs: dict[int, float] = field(default_factory=dict)
     exposures: dict[int, float] = field(default_factory=dict)
@@ -43,7 +54,7 @@ def collect_evidence(file: LedgerFile, hashes: Sequence[bytes]) -> SiteEvidence:
     evidence = SiteEvidence()
     unmatched_updates: list[Update] = []
     for entry in map(entries.decode_entry, file.read_entries()):
-        evidence.state.apply_entry(entry)
+        _apply_entry(evidence, entry, hashes)
         match entry:
             case entries.UpdateReceived(update=update) if is_in_log(update.position, hashes):
                 # The site accepts another history only together with a new roster version.
@@ -56,10 +67,13 @@ def collect_evidence(file: LedgerFile, hashes: Sequence[bytes]) -> SiteEvidence:
                 unmatched_updates.clear()
             case entries.UpdateReceived():
                 unmatched_updates.append(entry.update)
-            case entries.EvaluationsCharged() | entries.ChargesRestored():
+            case (
+                entries.EvaluationsCharged()
+                | entries.ChargesRestored()
+                | entries.AccountsRestored()
+            ):
                 costs = zip(entry.evaluation_ids.tolist(), entry.costs.tolist(), strict=True)
                 evidence.costs.update(costs)
-                evidence.rho_history.append(dict(evidence.state.rho_units))
             case (entries.ExposureCharged() as charged) | entries.ExposureRestored(charged):
                 trials = evidence.state.trials
                 rows = trials.find_open_rows(charged.evaluation_ids)
@@ -72,6 +86,25 @@ def collect_evidence(file: LedgerFile, hashes: Sequence[bytes]) -> SiteEvidence:
     for update in unmatched_updates:
         _add_update(evidence, update)
     return evidence
+
+
+def _apply_entry(
+    evidence: SiteEvidence, entry: entries.LedgerEntry, hashes: Sequence[bytes]
+) -> None:
+    state = evidence.state
+    if not isinstance(entry, entries.EvaluationsCharged | entries.ExposureCharged):
+        state.apply_entry(entry)
+        return
+    earlier_rho, earlier_exposure = Counter(state.rho_units), Counter(state.exposure_units)
+    state.apply_entry(entry)
+    if is_in_log(state.position, hashes):
+        for history, units, earlier in (
+            (evidence.rho_history, state.rho_units, earlier_rho),
+            (evidence.exposure_history, state.exposure_units, earlier_exposure),
+        ):
+            history += (
+                Balance(state.position.index, name, dict(units)) for name in units - earlier
+            )
 
 
 def _add_update(evidence: SiteEvidence, update: Update) -> None:

@@ -8,7 +8,7 @@ from blindtune.audit.report import AuditReport, RecordError
 from blindtune.audit.spending import LogSpending, PlanCharges, compute_plan_charges
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import decode_bitmap
-from blindtune.protocol.messages import Plan, SiteProfile
+from blindtune.protocol.messages import Plan
 from blindtune.protocol.plan import PlanCohorts
 from blindtune.schema.arrays import IntArray
 from blindtune.schema.study import Outcome
@@ -16,11 +16,7 @@ from blindtune.site.ledger.file import LedgerOwner
 
 
 class SiteLogRules:
-    """Checks each event against the site's ledger, and passes it on to `LogRules`.
-
-    Attributes:
-        declared_profiles: Every profile that the site declared when it connected.
-    """
+    """Checks each event against the site's ledger, and passes it on to `LogRules`."""
 
     def __init__(self, owner: LedgerOwner, evidence: SiteEvidence, report: AuditReport) -> None:
         self._owner = owner
@@ -29,8 +25,7 @@ class SiteLogRules:
         self._log = LogRules()
         self._site_index = -1
         self._planned_charges: dict[int, PlanCharges | None] = {}
-        self.declared_profiles: list[SiteProfile] = []
-        self.spending = LogSpending(evidence)
+        self.spending = LogSpending(evidence, report)
 
     def apply_event(self, log_index: int, event: records.LogEvent) -> None:
         if isinstance(event, records.RoundReleased):
@@ -46,9 +41,9 @@ class SiteLogRules:
                 self._locate_site()
             case records.SitesJoined() if self._site_index in event.site_indices:
                 profile = event.profiles[event.site_indices.index(self._site_index)]
-                self.declared_profiles.append(profile)
+                self.spending.declarations.append((log_index, profile))
             case records.RoundPlanned():
-                self._check_plan(event.plan)
+                self._check_plan(log_index, event.plan)
             case records.RoundCommitted():
                 self._check_commit(log_index, event)
             case records.RoundsAborted():
@@ -70,13 +65,13 @@ class SiteLogRules:
             if site.name == entries[0].name:
                 self._site_index = index
 
-    def _check_plan(self, plan: Plan) -> None:
+    def _check_plan(self, log_index: int, plan: Plan) -> None:
         accepted = self._evidence.plans.get(plan.round_id)
         if accepted is not None and accepted.plan_digest != plan.digest:
             raise RecordError("P1", f"the site accepted another plan for round {plan.round_id}")
-        if self.declared_profiles:
+        if profile := self.spending.find_profile(log_index):
             self._planned_charges[plan.round_id] = compute_plan_charges(
-                plan, self._log, self._site_index, self.declared_profiles[-1]
+                log_index, plan, self._log, self._site_index, profile
             )
 
     def _check_commit(self, log_index: int, event: records.RoundCommitted) -> None:

@@ -1,17 +1,20 @@
 """A site's spending according to the log, and its comparison with the ledger and the budgets."""
 
+import bisect
 import itertools
 from collections import Counter
+from collections.abc import Iterable, Iterator
+from operator import itemgetter
 from typing import NamedTuple
 
 import numpy as np
 
-from blindtune.audit.evidence import SiteEvidence
+from blindtune.audit.evidence import Balance, SiteEvidence
 from blindtune.audit.log_rules import LogRules, describe_evaluation
-from blindtune.audit.report import AuditReport, BudgetUse, Check, Finding, RecordError
+from blindtune.audit.report import AuditReport, BudgetUse, Check, Finding
 from blindtune.privacy.accounting import convert_units_to_amount, count_rho_units
 from blindtune.protocol.costs import SURCHARGE_INDEX, compute_evaluation_costs
-from blindtune.protocol.messages import Plan, SiteProfile
+from blindtune.protocol.messages import DatasetProfile, Plan, SiteProfile
 from blindtune.protocol.plan import PlanCohorts
 from blindtune.protocol.plan_values import (
     compute_exposures,
@@ -21,13 +24,16 @@ from blindtune.protocol.plan_values import (
 from blindtune.protocol.trial_table import get_rungs, group_indices_by_value
 from blindtune.schema.arrays import FloatArray, IntArray
 
-# The log sums exposure charges in floating point, and a ledger restores those sums.
+# The log sums charges in floating point, and a ledger restores those sums.
 _RELATIVE_TOLERANCE = 1e-9
+_UNITS: dict[Check, str] = {"P2": "rho", "P0": "exposure"}
 
 
 class PlanCharges(NamedTuple):
     """What one plan costs the site. The arrays cover the evaluations whose cohort has it."""
 
+    log_index: int
+    round_id: int
     dataset: str
     evaluation_ids: IntArray
     costs: FloatArray
@@ -35,7 +41,7 @@ class PlanCharges(NamedTuple):
 
 
 def compute_plan_charges(
-    plan: Plan, log: LogRules, site_index: int, profile: SiteProfile
+    log_index: int, plan: Plan, log: LogRules, site_index: int, profile: SiteProfile
 ) -> PlanCharges | None:
     """Return None if the site's current `profile` lacks the plan's dataset."""
     if plan.dataset not in profile.datasets:
@@ -54,74 +60,144 @@ def compute_plan_charges(
         exposures *= cohorts.split_members[:, site_index]
     is_member = cohorts.select_evaluations(site_index)
     return PlanCharges(
-        plan.dataset, plan.evaluation_ids[is_member], costs[is_member], exposures[is_member]
+        log_index,
+        plan.round_id,
+        plan.dataset,
+        plan.evaluation_ids[is_member],
+        costs[is_member],
+        exposures[is_member],
     )
 
 
-class LogSpending:
-    """Sums, by dataset, the charges of the committed rounds that have the site's scores."""
+class _Contribution(NamedTuple):
+    """A committed round with the site's scores. `units` is by the check of each budget."""
 
-    def __init__(self, evidence: SiteEvidence) -> None:
+    plan_index: int
+    commit_index: int
+    dataset: str
+    units: dict[Check, int]
+
+
+class LogSpending:
+    """Sums, by dataset, the charges of the committed rounds that have the site's scores.
+
+    Attributes:
+        declarations: Every profile that the site declared, after its log index.
+    """
+
+    def __init__(self, evidence: SiteEvidence, report: AuditReport) -> None:
         self._evidence = evidence
-        self._rho_units: Counter[str] = Counter()
-        self._exposure_units: Counter[str] = Counter()
+        self._report = report
+        self.declarations: list[tuple[int, SiteProfile]] = []
+        self._contributions: list[_Contribution] = []
+        self._restored_datasets: set[str] = set()
+        self._failed_checks: set[Check] = set()
+
+    def find_profile(self, log_index: int) -> SiteProfile | None:
+        """Return the profile that was in force at `log_index`."""
+        count = bisect.bisect_right(self.declarations, log_index, key=itemgetter(0))
+        return self.declarations[count - 1][1] if count else None
 
     def add_contribution(self, log_index: int, charges: PlanCharges) -> None:
-        """Raise `RecordError` if the ledger lacks one of the charges."""
+        """Report the first charge of each kind that the ledger lacks."""
         evidence, ids = self._evidence, charges.evaluation_ids.tolist()
-        self._rho_units[charges.dataset] += count_rho_units(charges.costs)
-        self._exposure_units[charges.dataset] += count_rho_units(charges.exposures)
-        # A copy of the ledger that is older than the log lacks the later charges.
-        if log_index > evidence.state.position.index:
+        rho, exposure = map(count_rho_units, (charges.costs, charges.exposures))
+        self._contributions.append(
+            _Contribution(
+                charges.log_index, log_index, charges.dataset, {"P2": rho, "P0": exposure}
+            )
+        )
+        accepted = evidence.plans.get(charges.round_id)
+        if not (accepted and accepted.has_submitted):
+            # An old or empty ledger has restored only the sums of such charges.
+            self._restored_datasets.add(charges.dataset)
             return
         # A difference of key views would iterate over every charge of the ledger.
         for evaluation_id in itertools.filterfalse(evidence.costs.__contains__, ids):
             name = describe_evaluation(evaluation_id)
-            raise RecordError("P2", f"the site contributed to {name} without a charge")
+            self._report_once("P2", log_index, f"the site contributed to {name} without a charge")
         for index in np.flatnonzero(charges.exposures).tolist():
             if evidence.exposures.get(ids[index], 0) < charges.exposures[index]:
                 name = describe_evaluation(ids[index])
-                raise RecordError(
-                    "P0", f"{name} split the site's group without its exposure charge"
-                )
+                message = f"{name} split the site's group without its exposure charge"
+                self._report_once("P0", log_index, message)
 
-    def verify_budgets(self, profiles: list[SiteProfile], report: AuditReport) -> None:
-        """Check each budget of the last of `profiles`, at the largest value that any gives it."""
-        evidence, state = self._evidence, self._evidence.state
-        report.ledger_rho = convert_units_to_amount(state.spent_units)
-        report.log_rho = convert_units_to_amount(self._rho_units.total())
-        if not profiles:
-            return
-        profile = profiles[-1]
-        for name in profile.datasets:
-            ledger_rho, log_rho, ledger_exposure, log_exposure = (
+    def _report_once(self, check: Check, log_index: int, message: str) -> None:
+        if check not in self._failed_checks:
+            self._failed_checks.add(check)
+            self._report.findings.append(Finding(check, log_index, log_index, message))
+
+    def _get_ledger_units(self, check: Check) -> Counter[str]:
+        state = self._evidence.state
+        return state.rho_units if check == "P2" else state.exposure_units
+
+    def _sum_contributions(self, check: Check, last_index: int) -> Counter[str]:
+        units: Counter[str] = Counter()
+        for item in self._contributions:
+            units[item.dataset] += item.units[check] * (item.commit_index <= last_index)
+        return units
+
+    def _iterate_log_balances(self, check: Check) -> Iterator[Balance]:
+        units: Counter[str] = Counter()
+        for item in sorted(self._contributions, key=itemgetter(0)):
+            if item.units[check]:
+                units[item.dataset] += item.units[check]
+                yield Balance(item.plan_index, item.dataset, units)
+
+    def verify_budgets(self, last_index: int) -> None:
+        """Check each charge up to the record `last_index` against the budget of its time."""
+        evidence, findings = self._evidence, self._report.findings
+        for check, unit in _UNITS.items():
+            history = evidence.rho_history if check == "P2" else evidence.exposure_history
+            balances = (balance for balance in history if balance.log_index <= last_index)
+            findings += self._find_excess(check, "ledger", balances)
+            findings += self._find_excess(check, "log", self._iterate_log_balances(check))
+            due_units = self._sum_contributions(check, evidence.state.position.index)
+            for name in sorted(self._restored_datasets):
+                charged = convert_units_to_amount(self._get_ledger_units(check)[name])
+                if _exceeds(due := convert_units_to_amount(due_units[name]), charged):
+                    message = (
+                        f"the site contributed {due:.6g} of {unit} for dataset {name!r}, "
+                        f"but the ledger charges only {charged:.6g}"
+                    )
+                    findings.append(Finding(check, None, None, message))
+
+    def _find_excess(self, check: Check, source: str, balances: Iterable[Balance]) -> list[Finding]:
+        messages = {}
+        for log_index, name, units in balances:
+            if (profile := self.find_profile(log_index)) and name in profile.datasets:
+                amount = convert_units_to_amount(profile.sum_spending(units, name))
+                if _exceeds(amount, budget := _get_budget(check, profile.datasets[name])):
+                    messages[name] = (
+                        f"the {source} charges {amount:.6g} of {_UNITS[check]} for dataset "
+                        f"{name!r}, above the budget of {budget:.6g}"
+                    )
+        return [Finding(check, None, None, message) for message in messages.values()]
+
+    def summarize_budgets(self, profile: SiteProfile | None) -> None:
+        """Report the use of the budgets of `profile`, or else of the last declared one."""
+        report = self._report
+        profile = profile or self.find_profile(report.record_count) or SiteProfile(None, 0)
+        log_units = {check: self._sum_contributions(check, report.record_count) for check in _UNITS}
+        report.ledger_rho = convert_units_to_amount(self._evidence.state.spent_units)
+        report.log_rho = convert_units_to_amount(log_units["P2"].total())
+        for check, (name, dataset) in itertools.product(_UNITS, profile.datasets.items()):
+            ledger_amount, log_amount = (
                 convert_units_to_amount(profile.sum_spending(units, name))
-                for units in (
-                    state.rho_units,
-                    self._rho_units,
-                    state.exposure_units,
-                    self._exposure_units,
+                for units in (self._get_ledger_units(check), log_units[check])
+            )
+            use = BudgetUse(ledger_amount, log_amount, _get_budget(check, dataset))
+            (report.rho if check == "P2" else report.exposure)[name] = use
+            if _exceeds(use.ledger, use.budget):
+                report.notes.append(
+                    f"dataset {name!r} has spent more {_UNITS[check]} than its current budget, "
+                    "so the site accepts no further charge"
                 )
-            )
-            limits = [item.datasets[name] for item in profiles if name in item.datasets]
-            rho_budget = max(item.budget.rho_budget for item in limits)
-            exposure_budget = max(item.exposure_budget for item in limits)
-            report.rho[name] = BudgetUse(ledger_rho, log_rho, rho_budget)
-            report.exposure[name] = BudgetUse(ledger_exposure, log_exposure, exposure_budget)
-            peak_units = max(
-                (profile.sum_spending(units, name) for units in evidence.rho_history), default=0
-            )
-            peak = BudgetUse(convert_units_to_amount(peak_units), log_rho, rho_budget)
-            report.findings += _find_excess("P2", f"rho for dataset {name!r}", peak, 0)
-            report.findings += _find_excess(
-                "P0", f"exposure for dataset {name!r}", report.exposure[name], _RELATIVE_TOLERANCE
-            )
 
 
-def _find_excess(check: Check, unit: str, use: BudgetUse, tolerance: float) -> list[Finding]:
-    limit = f"above the budget of {use.budget:.6g}"
-    return [
-        Finding(check, None, None, f"the {source} charges {amount:.6g} of {unit}, {limit}")
-        for source, amount in (("ledger", use.ledger), ("log", use.log))
-        if amount > use.budget * (1 + tolerance)
-    ]
+def _get_budget(check: Check, dataset: DatasetProfile) -> float:
+    return dataset.budget.rho_budget if check == "P2" else dataset.exposure_budget
+
+
+def _exceeds(amount: float, limit: float) -> bool:
+    return amount > limit * (1 + _RELATIVE_TOLERANCE)

@@ -25,7 +25,7 @@ def audit_log(
     """Verify a log file against a site's ledger. Neither file is changed.
 
     Args:
-        profile: The site's budgets; by default the largest that it declared in the log.
+        profile: The site's current budgets; by default the last that it declared in the log.
         allow_older_log: Accept a log that ends before the last record that the site has seen.
     """
     with LedgerFile(ledger_path) as file, file.open_snapshot():
@@ -38,8 +38,8 @@ def audit_log(
             report.findings.append(Finding("P2", None, None, message))
     _compare_hashes(evidence, hashes, report, allow_older_log)
     rules = SiteLogRules(file.owner, evidence, report)
-    _verify_records(log_path, rules, report)
-    rules.spending.verify_budgets([profile] if profile else rules.declared_profiles, report)
+    rules.spending.verify_budgets(_verify_records(log_path, rules, report))
+    rules.spending.summarize_budgets(profile)
     return report
 
 
@@ -67,8 +67,8 @@ def _compare_hashes(
         )
 
 
-def _verify_records(log_path: Path, rules: SiteLogRules, report: AuditReport) -> None:
-    """Stop at the first record that breaks a rule, since later ones build on it."""
+def _verify_records(log_path: Path, rules: SiteLogRules, report: AuditReport) -> int:
+    """Return the number of records before the first that breaks a rule. Later ones build on it."""
     for index, payload, _ in itertools.islice(iterate_log_entries(log_path), report.record_count):
         name = "record"
         try:
@@ -79,4 +79,5 @@ def _verify_records(log_path: Path, rules: SiteLogRules, report: AuditReport) ->
             # Array operations report inconsistent lengths and indices with the built-in types.
             check = error.check if isinstance(error, RecordError) else "format"
             report.findings.append(Finding(check, index, index, f"{name}: {error}"))
-            return
+            return index - 1
+    return report.record_count

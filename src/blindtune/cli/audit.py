@@ -20,7 +20,7 @@ def run_audit(
     data_directory: DataOption,
     policy_path: Annotated[
         Path | None,
-        typer.Option("--policy", help="Take the budgets from this policy, and not from the log."),
+        typer.Option("--policy", help="Show the spending against the budgets of this policy."),
     ] = None,
     allow_older_log: Annotated[
         bool,

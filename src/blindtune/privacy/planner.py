@@ -71,12 +71,14 @@ class StudyPlan(NamedTuple):
             `StudySpec.total_noise` bypasses the planner.
         reported_noise: The same as `total_noise`, for each of `StudySpec.reported_metrics`.
         site_weights: By roster position, or empty for equal weights.
+        outlier_indices: The sites that the plan disregards. Their spending can exceed the share.
     """
 
     total_noise: tuple[float, ...]
     precision_budget: float
     reported_noise: tuple[float, ...] = ()
     site_weights: tuple[float, ...] = ()
+    outlier_indices: tuple[int, ...] = ()
 
 
 def compute_evaluation_counts(spec: StudySpec) -> list[int]:
@@ -123,14 +125,13 @@ def plan_study(
         # A site with weight w has the sensitivity of one with 1 / w times as many records.
         counts = record_counts / equalize_weights(site_weights, group_indices, is_serving)
         weighted = [
-            msgspec.structs.replace(budget, validation_records=int(count))
+            budget and msgspec.structs.replace(budget, validation_records=int(count))
             for budget, count in zip(budgets, counts, strict=True)
-            if budget
         ]
-        noise, capacity = plan_rungs(
+        noise, capacity, outlier_indices = plan_rungs(
             weighted, count_planned_values(spec), spec.budget_fraction, minimum_cohort_size
         )
-        return StudyPlan(tuple(noise.tolist()), capacity, (), site_weights)
+        return StudyPlan(tuple(noise.tolist()), capacity, (), site_weights, outlier_indices)
 
     if spec.record_cap is not None:
         ratios = np.where(is_serving, _count_records(None, budgets) / spec.record_cap, 1)
@@ -208,15 +209,17 @@ def _count_records(metric: str | None, budgets: Sequence[SiteBudget | None]) -> 
 
 
 def plan_rungs(
-    budgets: Sequence[SiteBudget],
+    budgets: Sequence[SiteBudget | None],
     counts: FloatArray,
     budget_fraction: float,
     minimum_cohort_size: int,
-) -> tuple[FloatArray, float]:
-    """Return each rung's noise, and the capacity of the site that sets it."""
-    usable = [budget for budget in budgets if is_usable_budget(budget)]
-    if not usable:
-        return np.full(len(counts), MAX_TOTAL_NOISE), 0.0
+) -> tuple[FloatArray, float, tuple[int, ...]]:
+    """Return each rung's noise, the capacity of the site that sets it, and the outliers."""
+    by_index = {
+        index: item for index, item in enumerate(budgets) if item and is_usable_budget(item)
+    }
+    if not (usable := by_index.values()):
+        return np.full(len(counts), MAX_TOTAL_NOISE), 0.0, ()
     spendable = np.array([budget.rho_budget for budget in usable]) * (1 - _ROUNDING_MARGIN)
     unit_costs = [compute_evaluation_rho(1, site.validation_records, 1, SCALE) for site in usable]
     capacities = np.maximum(budget_fraction * spendable / unit_costs, MAX_TOTAL_NOISE**-2)
@@ -228,7 +231,8 @@ def plan_rungs(
     )
     capacity = float(capacities[is_included].min())
     noise = divide_capacity(capacity, counts, floors[is_included].max())
-    return np.clip(noise, 1 / SCALE, MAX_TOTAL_NOISE), capacity
+    outlier_indices = tuple(itertools.compress(by_index, ~is_included))
+    return np.clip(noise, 1 / SCALE, MAX_TOTAL_NOISE), capacity, outlier_indices
 
 
 def divide_capacity(capacity: float, counts: FloatArray, floor: float) -> FloatArray:
@@ -255,12 +259,16 @@ def is_usable_budget(budget: SiteBudget) -> bool:
     )
 
 
+def count_regular_sites(site_count: int, minimum_cohort_size: int) -> int:
+    """Return how many of the sites a plan must suit. The others may be outliers."""
+    return min((site_count + minimum_cohort_size) // 2, site_count)
+
+
 def _select_outliers(
     required_noise: FloatArray, record_counts: FloatArray, minimum_cohort_size: int
 ) -> BoolArray:
     """Return the sites to disregard: at most half of those beyond `minimum_cohort_size`."""
-    site_count = len(required_noise)
-    rank = min((site_count + minimum_cohort_size) // 2, site_count) - 1
+    rank = count_regular_sites(len(required_noise), minimum_cohort_size) - 1
     record_ratios = np.clip(np.sort(record_counts)[::-1][rank] / record_counts, 1, MAX_RECORD_RATIO)
     is_outlier: BoolArray = (
         required_noise > np.sort(required_noise)[rank] * OUTLIER_NOISE_RATIO * record_ratios

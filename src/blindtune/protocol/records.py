@@ -56,9 +56,17 @@ class SitesJoined(Event, frozen=True):
 
 
 class FailuresCharged(Event, frozen=True):
-    """By site index and dataset, the rho that all of a site's failed trainings have cost."""
+    """Only in format 3: by site index and dataset, the rho of all failed trainings."""
 
     failure_rho: dict[int, dict[str, float]]
+
+
+class ChargesReported(Event, frozen=True):
+    """What a site's ledger has and the log lacked. The fields are those of `Decline`."""
+
+    site_index: int
+    rho_accounts: dict[str, dict[int, float]]
+    charged_ids: IntArray
 
 
 class StudyCreated(Event, frozen=True):
@@ -71,6 +79,7 @@ class StudyCreated(Event, frozen=True):
         site_weights: None in format 1, where sites applied `spec.record_cap` themselves.
         owner: The user who created the study. Format 1 has none.
         creation_id: See `StudyTerms`.
+        outlier_indices: See `StudyPlan`. Formats 1 to 3 have none.
     """
 
     spec: StudySpec
@@ -82,6 +91,7 @@ class StudyCreated(Event, frozen=True):
     dataset: str = DEFAULT_DATASET
     owner: str | None = None
     creation_id: bytes = b""
+    outlier_indices: tuple[int, ...] = ()
 
     def create_terms(self, index: int) -> StudyTerms:
         """Return what the sites are told about the study, which has `index`."""
@@ -297,6 +307,7 @@ LogEvent: TypeAlias = (
     RosterAdopted
     | SitesJoined
     | FailuresCharged
+    | ChargesReported
     | StudyCreated
     | StudyStateChanged
     | ResultUpdated

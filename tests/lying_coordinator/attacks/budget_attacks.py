@@ -1,5 +1,6 @@
 """Attacks on a site's budget and memory."""
 
+from blindtune.protocol.rho_accounts import OVERLAP_ACCOUNT
 from blindtune.schema.space import MAX_SETTING_COUNT
 from blindtune.schema.study import Outcome
 from blindtune.site.core import update_rules
@@ -12,10 +13,11 @@ from tests.lying_coordinator.attacks.registry import (
     register_checked_attack,
 )
 from tests.lying_coordinator.coordinator import (
-    create_ids,
     create_terms,
 )
 from tests.lying_coordinator.mutation import Mutation
+
+NO_BALANCE_CHECK = Mutation(SiteBudgets.is_overspent, "< 0", "is None")
 
 
 def _release_each(coordinator, evaluation_ids):
@@ -25,7 +27,7 @@ def _release_each(coordinator, evaluation_ids):
 
 @register_attack(
     None,
-    (Mutation(_select_affordable, "= False"), "overspent"),
+    (Mutation(_select_affordable, "= False"), NO_BALANCE_CHECK, "overspent"),
     **SMALL_BUDGET,
 )
 def assign_more_than_the_budget(coordinator):
@@ -45,31 +47,35 @@ def free_charges_by_reporting_abandonment(coordinator):
 
 @register_attack(
     None,
-    (Mutation(SiteBudgets.charge_evaluations, "remaining_units >= 0", "True"), "overspent"),
+    (NO_BALANCE_CHECK, "overspent"),
     **SMALL_BUDGET,
 )
 def restore_charges_beyond_the_budget(coordinator):
     """A restored charge must not admit an evaluation that the privacy filter never accepted."""
     update = coordinator.create_trials(3)
-    coordinator.synchronize(
-        update=update, charged_ids=update.opened_ids, charged_study_indices=update.study_indices
-    )
+    coordinator.synchronize(update=update, charged_ids=update.opened_ids)
     _release_each(coordinator, update.opened_ids.tolist())
 
 
-@register_checked_attack(
-    update_rules.check_restored_charges,
-    "another study than its trial",
-    "overspent",
-    dataset_groups={name: [[index] for index in range(7)] for name in ("ct", "mri")},
+@register_attack(
+    None,
+    (Mutation(LedgerState._restore_accounts, "due_units[name] - increase", "0"), "overspent"),
     **SMALL_BUDGET,
 )
-def restore_charges_to_the_budget_of_another_study(coordinator):
-    update = coordinator.create_trials(3, studies=[create_terms(1, dataset="mri")])
-    coordinator.synchronize(
-        update=update, charged_ids=update.opened_ids, charged_study_indices=create_ids([1, 1, 1])
-    )
+def declare_evaluations_charged_without_their_sum(coordinator):
+    update = coordinator.create_trials(3)
+    coordinator.synchronize(update=update, charged_ids=update.opened_ids)
     _release_each(coordinator, update.opened_ids.tolist())
+
+
+@register_attack(
+    None,
+    (Mutation(LedgerState._restore_accounts, "due_units[name] - increase", "0"), "overspent"),
+    **SMALL_BUDGET,
+)
+def cancel_charges_through_the_overlap_account(coordinator):
+    coordinator.synchronize(rho_accounts={"default": {OVERLAP_ACCOUNT: 1.0}})
+    _release_each(coordinator, coordinator.start_trials(3))
 
 
 @register_checked_attack(update_rules.check_update, "a study has more than")

@@ -1,13 +1,14 @@
 """Builds the `Update` and `Sync` messages that keep the sites' ledgers level with the log."""
 
 import functools
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 from msgspec.structs import replace
 
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.coordinator.state.tables import EvaluationTable, History
+from blindtune.coordinator.state.study import Study
+from blindtune.coordinator.state.tables import EvaluationTable
 from blindtune.protocol import records
 from blindtune.protocol.codec import encode_struct
 from blindtune.protocol.messages import (
@@ -15,12 +16,13 @@ from blindtune.protocol.messages import (
     NO_IDS,
     Assignment,
     Hello,
+    StudyShares,
     StudyTerms,
     Sync,
     Update,
 )
 from blindtune.protocol.trial_table import group_indices_by_value
-from blindtune.schema.arrays import AnyArray, IntArray
+from blindtune.schema.arrays import IntArray
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome
 
 _MAX_SYNC_PREFIX_COUNT = 256
@@ -145,6 +147,26 @@ def build_update(
     )
 
 
+class ShareTable:
+    """The `StudyShares` of some studies, for every site."""
+
+    def __init__(self, state: CampaignState, studies: Sequence[Study]) -> None:
+        self.studies = [study for study in studies if study.spec.total_noise is None]
+        self._indices = np.array([study.index for study in self.studies], np.int64)
+        self._fractions = np.array([study.spec.budget_fraction for study in self.studies], float)
+        self._spent = np.zeros((len(self.studies), state.roster.site_count))
+        self._has_share = np.ones(self._spent.shape, np.bool_)
+        for row, study in enumerate(self.studies):
+            self._spent[row] = state.rho.study_rho.get(study.index, 0)
+            self._has_share[row, list(study.definition.outlier_indices)] = False
+
+    def build_shares(self, site_index: int) -> StudyShares:
+        rows = self._has_share[:, site_index]
+        return StudyShares(
+            self._indices[rows], self._fractions[rows], self._spent[rows, site_index]
+        )
+
+
 class SyncBuilder:
     """Answers the `Hello` messages of one step, and computes what they share only once."""
 
@@ -160,13 +182,8 @@ class SyncBuilder:
             functools.partial(_list_assignments, state, np.arange(len(evaluations)))
         )
         self._locked_ids = evaluations.evaluation_ids[state.select_committed()]
-        # A site that replaced its key has an earlier roster entry with the same name.
-        self._indices_by_name: dict[str, list[int]] = {}
-        for index, site in enumerate(state.roster.sites):
-            self._indices_by_name.setdefault(site.name, []).append(index)
-        self._planned_rows = np.flatnonzero(evaluations.plan_index)
+        self._shares = ShareTable(state, [item for item in state.studies if not item.is_settled])
         self._count_term_bytes = functools.cache(lambda index: len(encode_struct(terms[index])))
-        self._read_history = functools.cache(state.read_history)
         self._get_hash_prefixes = functools.cache(state.get_hash_prefixes)
         self._announce_trials = functools.cache(functools.partial(_announce_trials, state))
 
@@ -179,40 +196,6 @@ class SyncBuilder:
             size += self._count_term_bytes(terms.index)
         return []
 
-    def _iterate_charges(self, site_name: str, known_index: int) -> Iterator[tuple[AnyArray, ...]]:
-        """Yield the ids, studies and kinds of what plans above `known_index` charged to a site."""
-        state, evaluations = self._state, self._state.evaluations
-        indices = self._indices_by_name[site_name]
-
-        def find_rows(table: History | EvaluationTable, rows: IntArray) -> IntArray:
-            if not len(rows := rows[table.plan_index[rows] > known_index]):
-                return rows
-            bits = [table.charged[rows, index // 8] & 1 << index % 8 for index in indices]
-            return rows[np.flatnonzero(np.any(bits, axis=0))]
-
-        histories = [
-            self._read_history(archived)
-            for archived in state.list_archived_studies(known_index)
-            if any(
-                int.from_bytes(archived.charged_sites, "little") >> index & 1 for index in indices
-            )
-        ]
-        for history in (*histories, state.history, state.former_charges):
-            # History is in the order of closing, and an evaluation closes after its last plan.
-            start = history.closed_index.searchsorted(known_index)
-            rows = find_rows(history, np.arange(start, len(history)))
-            yield (
-                history.evaluation_id[rows],
-                history.study_index[rows],
-                history.is_confirmation[rows],
-            )
-        rows = find_rows(evaluations, self._planned_rows)
-        yield (
-            evaluations.evaluation_ids[rows],
-            evaluations.study_indices[rows],
-            evaluations.is_confirmation[rows],
-        )
-
     def build_sync(self, site_index: int, hello: Hello) -> Sync:
         """Return the unfinished trials, and the charges and locks that the ledger may lack."""
         state, evaluations = self._state, self._state.evaluations
@@ -223,14 +206,12 @@ class SyncBuilder:
             if version > hello.ledger_roster_version
         ]
         known_index = min([hello.log_index, *newer_rosters])
-        site_name = state.roster.sites[site_index].name
-        columns = zip(*self._iterate_charges(site_name, known_index), strict=True)
-        charged_ids, study_indices, is_confirmation = map(np.concatenate, columns)
         update = self._announce_trials(hello.trial_limit)
         if not hello.has_trial_numbers:
             update = replace(update, trial_numbers=self._trial_numbers)
         has_queues = self._has_queues or hello.profile.training_slots > 0
         prefix_index = max(known_index, state.log_index - _MAX_SYNC_PREFIX_COUNT)
+        is_charged = evaluations.select_charged(slice(None), site_index)
         return Sync(
             update=replace(
                 update,
@@ -239,14 +220,13 @@ class SyncBuilder:
                 hash_prefixes=self._get_hash_prefixes(prefix_index),
                 waiting_ids=self._waiting_ids,
                 assignments=self._list_assignments(has_queues),
-                confirmation_ids=np.union1d(update.confirmation_ids, charged_ids[is_confirmation]),
                 study_ends=state.list_study_ends(known_index),
             ),
             site_entry_hash=state.get_entry_hash(hello.log_index),
-            charged_ids=charged_ids,
-            charged_study_indices=study_indices,
+            charged_ids=evaluations.evaluation_ids[is_charged],
             locked_ids=self._locked_ids,
             active_round_ids=list(state.rounds),
             exposure=state.exposure.create_statement(site_index, state.roster, evaluations),
-            failure_rho=dict(state.exposure.failure_rho.get(site_name, {})),
+            rho_accounts=state.rho.get_accounts(site_index),
+            shares=self._shares.build_shares(site_index),
         )

@@ -4,7 +4,8 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.coordinator.effects import LeaderEffects, Outbox, ProposalResult
-from blindtune.coordinator.leader.announcements import SyncBuilder, build_update
+from blindtune.coordinator.leader.announcements import ShareTable, SyncBuilder, build_update
+from blindtune.coordinator.leader.charge_reports import ChargeReports
 from blindtune.coordinator.leader.command_order import convert_to_events
 from blindtune.coordinator.leader.commands import Command
 from blindtune.coordinator.leader.roster_adoption import RosterAdoption, end_restored_trials
@@ -47,7 +48,7 @@ class LeaderCore:
         self._announced_index, self._next_update_time = state.log_index, now
         self._roster, self._collectors = roster, collectors
         self._connected_indices: set[int] = set()
-        self._failure_rho: dict[int, dict[str, float]] = {}
+        self._charge_reports = ChargeReports(state)
         self._outbox = Outbox(state)
         self._adoption: RosterAdoption | None = None
         if state.adopted_roster is None or state.roster.digest != roster.digest:
@@ -123,8 +124,7 @@ class LeaderCore:
             if message.requests_lease:
                 sites.lease_requests[site_index] = message.barrier_index
         elif isinstance(message, messages.Decline):
-            for name in sorted(message.failure_rho.keys() & self.state.spent_rho.keys()):
-                self._failure_rho.setdefault(site_index, {})[name] = message.failure_rho[name]
+            self._charge_reports.add_report(site_index, message)
 
     def handle_proposals(self, result: ProposalResult) -> None:
         """Take the result of a `ProposalRequest` of this term."""
@@ -156,9 +156,8 @@ class LeaderCore:
         self._start_handshakes(now)
         if end_restored_trials(self.state, self._outbox, self.sites.pending_hellos.values(), now):
             self._engine.abort_closed_rounds(now)
-        if self._failure_rho:
-            self._outbox.log_event(records.FailuresCharged(self._failure_rho), now)
-            self._failure_rho = {}
+        for event in self._charge_reports.collect_events():
+            self._outbox.log_event(event, now)
         self.scheduler.close_evaluations(now)
         self.scheduler.assign_evaluations(now)
         if self._is_update_due(now):
@@ -211,11 +210,23 @@ class LeaderCore:
 
     def _announce_changes(self, now: float) -> None:
         events, self._outbox.unannounced_events = self._outbox.unannounced_events, []
+        self._announce_shares(events)
         if events and (update := build_update(self.state, events, self._announced_index)):
             self._announced_index = update.position.index
             if update.ended_round_ids:
                 self._next_update_time = now + min(1.2 * self._context.round_interval, 1.0)
             self._outbox.broadcast_message(self.sites.is_synchronized, update)
+
+    def _announce_shares(self, events: list[records.LogEvent]) -> None:
+        state = self.state
+        indices = {item.study_index for item in events if isinstance(item, records.StudyExtended)}
+        created_count = sum(isinstance(event, records.StudyCreated) for event in events)
+        indices.update(range(len(state.studies) - created_count, len(state.studies)))
+        if (
+            table := ShareTable(state, [state.studies[index] for index in sorted(indices)])
+        ).studies:
+            site_indices = np.flatnonzero(self.sites.is_synchronized).tolist()
+            self._outbox.send_messages((index, table.build_shares(index)) for index in site_indices)
 
     def _synchronize_sites(self, now: float) -> None:
         state, sites = self.state, self.sites

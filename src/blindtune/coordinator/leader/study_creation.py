@@ -7,8 +7,9 @@ from fnmatch import fnmatchcase
 import numpy as np
 from msgspec.structs import replace
 
+from blindtune.coordinator.leader.free_budget import require_free_fraction, require_unreserved_cost
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.coordinator.state.study import Study
+from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.crypto.keys import compute_digest
 from blindtune.metrics.catalog import parse_metric
 from blindtune.privacy.accounting import check_score_ranges
@@ -53,16 +54,23 @@ def create_study(
         )
     plan = plan_study(spec, budgets, dataset.group_indices, cohort_size)
     if spec.total_noise is None:
-        _require_free_fraction(state, dataset, spec.budget_fraction)
+        require_free_fraction(state, dataset, spec.budget_fraction)
     for problem in find_noise_problems(
         spec, budgets, dataset.group_indices, cohort_size, may_serve
     ):
         raise InputError(f"{problem}, or set allow_high_noise = true")
     digest = compute_digest(state.get_position().entry_hash, float(now).hex().encode())
     creation_id = digest[:HASH_PREFIX_SIZE]
-    return records.StudyCreated(
+    event = records.StudyCreated(
         spec, dataset=dataset.name, owner=owner, creation_id=creation_id, **plan._asdict()
     )
+    if spec.total_noise is not None:
+        _require_unreserved_cost(state, len(state.studies), event)
+    return event
+
+
+def _require_unreserved_cost(state: CampaignState, index: int, event: records.StudyCreated) -> None:
+    require_unreserved_cost(state, Study(index, event, StudyProgress(state.time), state.roster))
 
 
 def _find_refusal(profile: SiteProfile, dataset: Dataset, spec: StudySpec) -> str | None:
@@ -133,21 +141,6 @@ def _choose_dataset(state: CampaignState, spec: StudySpec) -> tuple[Dataset, dic
     return candidates[0]
 
 
-def _require_free_fraction(state: CampaignState, dataset: Dataset, fraction: float) -> None:
-    """Count the studies of every dataset that shares a budget with `dataset` at any site."""
-    names = {dataset.name}
-    for declared in (profile.datasets for profile in state.profiles if profile):
-        if own := declared.get(dataset.name):
-            names |= {name for name in declared if declared[name].budget_name == own.budget_name}
-    studies = (study for study in state.studies if study.terms.dataset in names)
-    free_fraction = 1 - sum(study.reserved_fraction for study in studies)
-    if fraction > free_fraction + 1e-9:
-        raise StudyConflictError(
-            f"budget_fraction = {fraction:.4g} is more than the "
-            f"{max(free_fraction, 0):.4g} that other studies have left"
-        )
-
-
 def plan_extension(
     state: CampaignState,
     study: Study,
@@ -175,7 +168,9 @@ def plan_extension(
                 study.spent_precision + float(study.rung_precisions @ counts),
             )
         fraction *= precision / study.precision_budget
-        _require_free_fraction(state, study.dataset, fraction - study.reserved_fraction)
+        require_free_fraction(state, study.dataset, fraction - study.reserved_fraction)
+    elif spec.trial_count > study.spec.trial_count:
+        _require_unreserved_cost(state, study.index, replace(study.definition, spec=spec))
     limits = spec.max_seconds, spec.max_epochs, spec.plateau_trials
     return records.StudyExtended(
         study.index, spec.trial_count, fraction, precision, *limits, repeat_request

@@ -16,13 +16,14 @@ import numpy as np
 from blindtune.coordinator.state.archive import Archive, ArchivedStudy, LocalStateError
 from blindtune.coordinator.state.campaign import CampaignState, LoggedRound
 from blindtune.coordinator.state.exposure import ExposureMirror
+from blindtune.coordinator.state.rho import RhoMirror
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.coordinator.state.tables import EvaluationTable
 from blindtune.protocol.codec import StructDecoder, encode_struct
 from blindtune.protocol.messages import Session, SiteProfile
 from blindtune.protocol.records import StudyCreated
 from blindtune.protocol.roster import Roster
-from blindtune.schema.arrays import AnyArray, FloatArray, IntArray
+from blindtune.schema.arrays import AnyArray, IntArray
 from blindtune.schema.columns import GrowingTable, list_columns
 
 
@@ -44,7 +45,7 @@ class _Header(msgspec.Struct, kw_only=True):
     roster_indices: list[tuple[int, int]]
     sessions: list[Session | None]
     profiles: list[SiteProfile | None]
-    spent_rho: dict[str, FloatArray] = msgspec.field(default={}, name="dataset_rho")
+    rho: RhoMirror
     site_release_counts: IntArray
     release_count: int
     fallback_release_count: int

@@ -8,9 +8,10 @@ import numpy as np
 
 from blindtune.coordinator.state.archive import Archive, ArchivedStudy
 from blindtune.coordinator.state.evaluations import EvaluationFold
-from blindtune.coordinator.state.exposure import ExposureMirror, extend_spending
+from blindtune.coordinator.state.exposure import ExposureMirror
 from blindtune.coordinator.state.release import Release, decode_release
-from blindtune.coordinator.state.site_costs import SiteCosts
+from blindtune.coordinator.state.rho import RhoMirror
+from blindtune.coordinator.state.site_costs import SiteCosts, get_record_counts
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.coordinator.state.tables import EvaluationTable, History
 from blindtune.crypto.hash_chain import GENESIS_HASH, compute_entry_hash
@@ -26,6 +27,7 @@ from blindtune.protocol.messages import (
 )
 from blindtune.protocol.plan import PlanCohorts, StudyCatalog
 from blindtune.protocol.profile_limits import trim_logged_profile
+from blindtune.protocol.rho_accounts import FORMER_FAILURE_ACCOUNT
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, get_rungs, group_indices_by_value
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array, UInt64Array
@@ -55,7 +57,6 @@ class CampaignState:
         study_change_index: The log index at which a study was last created or changed its state.
         study_ends: The log index and the study index of each end of a study.
         roster_indices: The log index at which each roster version came into force.
-        spent_rho: By dataset, the log's mirror of each site's charges. Its ledger is the authority.
         history: The closed evaluations of the studies that are not archived.
         former_charges: The planned evaluations that a roster change renumbered, by their old ids.
         entry_hashes: Those from the log index `first_hash_index` on.
@@ -74,7 +75,7 @@ class CampaignState:
         self.roster_indices: list[tuple[int, int]] = []
         self.sessions: list[Session | None] = []
         self.profiles: list[SiteProfile | None] = []
-        self.spent_rho: dict[str, FloatArray] = {}
+        self.rho = RhoMirror()
         self.exposure = ExposureMirror()
         self._site_costs = SiteCosts()
         self.site_release_counts: IntArray = np.zeros(0, np.int64)
@@ -103,6 +104,11 @@ class CampaignState:
         if self.adopted_roster is None:
             raise records.LogFormatError("the log does not start with a roster")
         return self.adopted_roster
+
+    @property
+    def spent_rho(self) -> dict[str, FloatArray]:
+        """By dataset, each site's permanent charges."""
+        return self.rho.spent
 
     def get_entry_hash(self, index: int) -> bytes:
         """Return the hash of a log entry, or no bytes past the end of the log."""
@@ -201,10 +207,12 @@ class CampaignState:
                 self._record_restarts(event)
                 for position, site_index in enumerate(event.site_indices):
                     self.sessions[site_index] = event.sessions[position]
-                    self.profiles[site_index] = event.profiles[position]
+                    self._replace_profile(site_index, event.profiles[position])
                     self.exposure.record_profile(site_index, event.profiles[position])
             case records.FailuresCharged():
                 self._charge_failures(event)
+            case records.ChargesReported():
+                self._add_reported_charges(event)
             case records.StudyCreated():
                 progress = StudyProgress(self.time)
                 self.add_study(Study(len(self.studies), event, progress, self.roster))
@@ -292,7 +300,7 @@ class CampaignState:
         self.roster_indices.append((roster.version, self.log_index))
         self.sessions = [None] * roster.site_count
         self.profiles += [None] * added_count
-        extend_spending(self.spent_rho, roster)
+        self.rho.adopt_roster(roster)
         self.exposure.adopt_roster(roster)
         self._site_costs = SiteCosts()
         self.site_release_counts = np.pad(self.site_release_counts, (0, added_count))
@@ -323,11 +331,26 @@ class CampaignState:
 
     def _charge_failures(self, event: records.FailuresCharged) -> None:
         for site_index, amounts in event.failure_rho.items():
-            site_name = self.roster.sites[site_index].name
             for name, amount in amounts.items():
-                increase = self.exposure.raise_failure_rho(site_name, name, amount)
-                self.spent_rho[name] = self.spent_rho[name].copy()  # A decoded array is read-only.
-                self.spent_rho[name][site_index] += increase
+                self.rho.raise_account(site_index, name, FORMER_FAILURE_ACCOUNT, amount)
+
+    def _add_reported_charges(self, event: records.ChargesReported) -> None:
+        for name, amounts in event.rho_accounts.items():
+            for account, amount in amounts.items():
+                self.rho.raise_account(event.site_index, name, account, amount)
+        rows = self.evaluations.find_open_rows(event.charged_ids)
+        self._mark_charged(rows, self._encode_site(event.site_index))
+
+    def _replace_profile(self, site_index: int, profile: SiteProfile) -> None:
+        """A charge at other record counts may not cover a plan. The site reports those that do."""
+        old_profile, self.profiles[site_index] = self.profiles[site_index], profile
+        if (old_counts := get_record_counts(old_profile)) != (counts := get_record_counts(profile)):
+            for name, rows in self.catalog.group_by_dataset(self.evaluations.study_indices):
+                if old_counts.get(name) != counts.get(name):
+                    self.evaluations.charged[rows] &= ~self._encode_site(site_index)
+
+    def _encode_site(self, site_index: int) -> UInt8Array:
+        return pack_rows(np.arange(self.roster.site_count) == site_index)
 
     def _record_restarts(self, event: records.SitesJoined) -> None:
         restarted = {
@@ -351,21 +374,28 @@ class CampaignState:
         self.rounds[plan.round_id].plan = plan
         rows = evaluations.find_rows(plan.evaluation_ids)
         cohorts = pack_rows(PlanCohorts(plan, self.roster).expand_to_sites())
-        is_new_charge = unpack_rows(cohorts & ~evaluations.charged[rows], self.roster.site_count)
-        evaluations.charged[rows] |= cohorts
+        self.rho.charge_plan(plan.dataset, self._mark_charged(rows, cohorts))
         evaluations.round_id[rows] = plan.round_id
         evaluations.plan_index[rows] = self.log_index
         evaluations.plan_count[rows] += 1
         self.exposure.charge_plan(plan, self.roster, self.catalog, evaluations)
+
+    def _mark_charged(self, rows: IntArray, sites: UInt8Array) -> FloatArray:
+        """Add the bitmaps `sites` to the open `rows`. Return the cost of each site's new bits."""
+        evaluations, total_rho = self.evaluations, np.zeros(self.roster.site_count)
+        is_new_charge = unpack_rows(sites & ~evaluations.charged[rows], self.roster.site_count)
+        evaluations.charged[rows] |= sites
         for study_index, positions in group_indices_by_value(evaluations.study_indices[rows]):
             rho = self._site_costs.compute_rho(
                 self.studies[study_index],
                 self.profiles,
-                get_rungs(plan.evaluation_ids[positions]),
+                get_rungs(evaluations.evaluation_ids[rows[positions]]),
                 evaluations.is_confirmation[rows[positions]],
                 is_new_charge[positions],
             )
-            self.spent_rho[plan.dataset] = self.spent_rho[plan.dataset] + rho
+            self.rho.study_rho[study_index] = self.rho.study_rho.get(study_index, 0) + rho
+            total_rho += rho
+        return total_rho
 
     def compute_release(
         self, round_id: int, evaluation_ids: IntArray, totals: UInt64Array

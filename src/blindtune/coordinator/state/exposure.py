@@ -1,6 +1,7 @@
-"""The log's mirror of the sites' exposure and failure charges. Each ledger is the authority."""
+"""The log's mirror of the sites' exposure charges. Each ledger is the authority."""
 
 from collections.abc import Iterable, Sequence
+from typing import TypeVar
 
 import msgspec
 import numpy as np
@@ -23,14 +24,18 @@ from blindtune.protocol.trial_table import TrialTable, find_sorted
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.schema.study import StudyState
 
+Key = TypeVar("Key")
 
-def extend_spending(spent_by_dataset: dict[str, FloatArray], roster: Roster) -> None:
-    """Add the new sites and datasets. A site that rejoins under its name keeps its charges."""
-    for dataset in roster.datasets:
-        spent = spent_by_dataset.get(dataset.name, np.zeros(0))
+
+def extend_spending(
+    spending: dict[Key, FloatArray], roster: Roster, added_keys: Sequence[Key] = ()
+) -> None:
+    """Add the new sites and `added_keys`. A site that rejoins under its name keeps its charges."""
+    for key in (*spending, *added_keys):
+        spent = spending.get(key, np.zeros(0))
         by_name = {site.name: amount for site, amount in zip(roster.sites, spent, strict=False)}
         added = [by_name.get(site.name, 0.0) for site in roster.sites[len(spent) :]]
-        spent_by_dataset[dataset.name] = np.append(spent, added)
+        spending[key] = np.append(spent, added)
 
 
 class _Attempt(msgspec.Struct, frozen=True, eq=False):
@@ -51,18 +56,15 @@ class ExposureMirror(msgspec.Struct, eq=False):
         spent: By dataset, each site's sum of charges.
         attempts: The plans with split members of which an evaluation may still be open.
         split_rates: By dataset, `ExposureBalances.split_rates`.
-        failure_rho: By site name and dataset, the highest sum of rho that the site has reported for
-            its failed trainings.
     """
 
     spent: dict[str, FloatArray] = {}
     attempts: list[_Attempt] = []
     split_rates: dict[str, FloatArray] = {}
-    failure_rho: dict[str, dict[str, float]] = {}
 
     def adopt_roster(self, roster: Roster) -> None:
         self.attempts, self.split_rates = [], {}
-        extend_spending(self.spent, roster)
+        extend_spending(self.spent, roster, [dataset.name for dataset in roster.datasets])
 
     def record_profile(self, site_index: int, profile: SiteProfile) -> None:
         """Adopt the charges that a site's ledger has and the log lacks."""
@@ -70,13 +72,6 @@ class ExposureMirror(msgspec.Struct, eq=False):
             if name in self.spent and amount > self.spent[name][site_index]:
                 self.spent[name] = self.spent[name].copy()  # A decoded array is read-only.
                 self.spent[name][site_index] = amount
-
-    def raise_failure_rho(self, site_name: str, dataset_name: str, amount: float) -> float:
-        """Return the increase."""
-        amounts = self.failure_rho.setdefault(site_name, {})
-        earlier = amounts.get(dataset_name, 0.0)
-        amounts[dataset_name] = max(earlier, amount)
-        return amounts[dataset_name] - earlier
 
     def charge_plan(
         self, plan: Plan, roster: Roster, catalog: StudyCatalog, trials: TrialTable

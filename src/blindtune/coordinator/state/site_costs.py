@@ -11,6 +11,15 @@ from blindtune.protocol.messages import SiteProfile
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
 
+def get_record_counts(profile: SiteProfile | None) -> dict[str, tuple[int, int, int]]:
+    """Return, by dataset, the part of a profile that determines the costs."""
+    budgets = {name: item.budget for name, item in profile.datasets.items()} if profile else {}
+    return {
+        name: (budget.validation_records, budget.positive_records, budget.negative_records)
+        for name, budget in budgets.items()
+    }
+
+
 class SiteCosts:
     """Caches `compute_evaluation_costs` by study and site, for one roster."""
 

@@ -5,7 +5,7 @@ from typing import Any
 import numpy as np
 
 from blindtune.protocol.trial_table import TrialTable
-from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.columns import Column, GrowingTable
 from blindtune.schema.study import StudySpec
 from blindtune.search.results import Population, StudyResults
@@ -20,7 +20,7 @@ class EvaluationTable(TrialTable):
         deadline_time: A Unix time, or infinity for an offer.
         round_id: 0 outside a round.
         plan_index: The log index of the latest plan.
-        charged: The sites that any plan charged.
+        charged: The sites whose accounts have its cost, through a plan or a report.
         checkpoint_sites: The sites that the trial's previous rung was assigned to.
         is_renumbered: The evaluation opened under an earlier roster version.
         first_roster_version: The version under which the trial started.
@@ -49,6 +49,9 @@ class EvaluationTable(TrialTable):
             self._columns[name] = np.pad(
                 self[name], ((0, 0), (0, bitmap_size - self[name].shape[1]))
             )
+
+    def select_charged(self, rows: IntArray | slice, site_index: int) -> BoolArray:
+        return np.asarray(self.charged[rows, site_index // 8] & 1 << site_index % 8 > 0)
 
     def insert_evaluations(
         self,

@@ -58,6 +58,7 @@ from blindtune.protocol.messages.updates import (
     LogPosition,
     Ready,
     StudyEnd,
+    StudyShares,
     StudyTerms,
     Sync,
     Update,
@@ -109,6 +110,7 @@ __all__ = [
     "SiteMessage",
     "SiteProfile",
     "StudyEnd",
+    "StudyShares",
     "StudyTerms",
     "Submit",
     "Sync",
@@ -123,7 +125,9 @@ RoundRequest: TypeAlias = Shares | Plan | LatePlan | Commit | RevealRequest | Se
 RoundResponse: TypeAlias = (
     Escrow | Acknowledge | Submit | Abstain | SealedShares | Confirm | RejectMacs | Reveal | Seeds
 )
-CoordinatorMessage: TypeAlias = Lead | Sync | Update | Barrier | Lease | Open | RoundRequest
+CoordinatorMessage: TypeAlias = (
+    Lead | Sync | StudyShares | Update | Barrier | Lease | Open | RoundRequest
+)
 SiteMessage: TypeAlias = Hello | Ready | Decline | BarrierAnswer | RoundResponse
 
 encode_message = encode_struct

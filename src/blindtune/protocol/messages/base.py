@@ -8,13 +8,14 @@ from msgspec import Meta
 
 from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET
 from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array
-from blindtune.schema.study import MAX_TOTAL_NOISE
+from blindtune.schema.study import MAX_TOTAL_NOISE, Name
 
 MAX_SITE_MESSAGE_BYTES = 4 * 2**20
 MAX_COORDINATOR_MESSAGE_BYTES = 128 * 2**20
 MAX_PLAN_EVALUATIONS = 8192
 MAX_OPEN_EVALUATIONS = 250_000
 MAX_REPORTED_METRIC_COUNT = 16
+MAX_RHO = 1e30
 HASH_PREFIX_SIZE = 8
 PLAN_VERSION = 3
 
@@ -23,7 +24,8 @@ Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]
 Signature = Annotated[bytes, Meta(min_length=64, max_length=64)]
 TotalNoise = Annotated[float, Meta(gt=0, le=MAX_TOTAL_NOISE)]
 Exposure = Annotated[float, Meta(ge=0, le=MAX_EXPOSURE_BUDGET)]
-Rho = Annotated[float, Meta(ge=0, le=1e30)]
+Rho = Annotated[float, Meta(ge=0, le=MAX_RHO)]
+RhoAccounts = dict[Name, dict[Annotated[int, Meta(ge=-1, le=2**62)], Rho]]
 Weight = Annotated[float, Meta(gt=0, le=1)]
 
 NO_IDS: IntArray = np.frombuffer(b"", np.int64)

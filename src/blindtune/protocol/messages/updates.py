@@ -5,25 +5,27 @@ import math
 from typing import Annotated, Any
 
 import msgspec
+import numpy as np
 from msgspec import Meta
 
 from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET
 from blindtune.protocol.messages.base import (
     HASH_PREFIX_SIZE,
     MAX_REPORTED_METRIC_COUNT,
+    MAX_RHO,
     NO_FLOATS,
     NO_IDS,
     Digest,
     Exposure,
     Index,
     Message,
-    Rho,
+    RhoAccounts,
     TotalNoise,
     Weight,
 )
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array
-from blindtune.schema.study import MAX_RUNG_COUNT, Name, PositiveInt, ScoreBound
+from blindtune.schema.study import MAX_RUNG_COUNT, MAX_STUDY_COUNT, Name, PositiveInt, ScoreBound
 
 
 class DeclineReason(enum.IntEnum):
@@ -143,7 +145,7 @@ class Update(Message, frozen=True):
             them, an audit names the exact entry at which a log was rewritten.
         waiting_ids: Released evaluations that wait for a decision, which then closes them.
         assignments: The changed ones. A `Sync` has all of these, and all `waiting_ids`.
-        confirmation_ids: The confirmations among `opened_ids` and `Sync.charged_ids`.
+        confirmation_ids: The confirmations among `opened_ids`.
         trial_numbers: Those of the new trials. A `Sync` has those of all trials, unless
             `Hello.has_trial_numbers`.
     """
@@ -165,25 +167,46 @@ class Update(Message, frozen=True):
     trial_numbers: IntArray = NO_IDS
 
 
+class StudyShares(Message, frozen=True):
+    """The part of one site's budget that each of these studies may spend, and what it has spent.
+
+    It precedes the `Update` of a new or extended study. A study has no share at its outliers, nor
+    if it sets `total_noise`.
+    """
+
+    study_indices: IntArray = NO_IDS
+    fractions: FloatArray = NO_FLOATS
+    spent_rho: FloatArray = NO_FLOATS
+
+    def __post_init__(self) -> None:
+        if not len(self.study_indices) == len(self.fractions) == len(self.spent_rho):
+            raise ValueError("study_indices, fractions and spent_rho must have equal lengths")
+        indices, amounts = self.study_indices, np.append(self.fractions, self.spent_rho)
+        if len(indices) > MAX_STUDY_COUNT or ((indices < 0) | (indices >= MAX_STUDY_COUNT)).any():
+            raise ValueError(f"study_indices must be at most {MAX_STUDY_COUNT} values below that")
+        if not ((amounts >= 0) & (amounts <= MAX_RHO)).all():
+            raise ValueError(f"fractions and spent_rho must be in [0, {MAX_RHO:g}]")
+
+
 class Sync(Message, frozen=True):
     """The answer to `Hello`.
 
     Attributes:
         update: Its `opened_ids` lists every open evaluation. All others are closed.
         site_entry_hash: The hash of the entry at `Hello.log_index`, empty if the log is shorter.
-        charged_ids: Evaluations that the log charged to the site after `Hello.log_index`.
+        charged_ids: Open evaluations whose cost under `Hello.profile` is in `rho_accounts`.
         locked_ids: Open evaluations whose round is committed.
-        failure_rho: The highest `Decline.failure_rho` of the site that the log has.
+        rho_accounts: The site's permanent charges in the log.
     """
 
     update: Update
     site_entry_hash: bytes
     charged_ids: IntArray
-    charged_study_indices: IntArray
     locked_ids: IntArray
     active_round_ids: list[int]
     exposure: ExposureStatement = ExposureStatement()
-    failure_rho: dict[Name, Rho] = msgspec.field(default_factory=dict)
+    rho_accounts: RhoAccounts = msgspec.field(default_factory=dict)
+    shares: StudyShares = StudyShares()
 
 
 class Ready(Message, frozen=True):
@@ -218,9 +241,11 @@ class Decline(Message, frozen=True):
     """The site will not serve these evaluations.
 
     Attributes:
-        failure_rho: By dataset, the charges of all its failed trainings, if the log lacks some.
+        rho_accounts: Those of its accounts that have charges which the log lacks.
+        charged_ids: Open evaluations that its accounts have paid for, so that no plan charges them.
     """
 
     evaluation_ids: IntArray
     reason: DeclineReason
-    failure_rho: dict[Name, Rho] = msgspec.field(default_factory=dict)
+    rho_accounts: RhoAccounts = msgspec.field(default_factory=dict)
+    charged_ids: IntArray = NO_IDS

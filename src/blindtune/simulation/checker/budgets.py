@@ -127,6 +127,11 @@ class BudgetCheck:
             is_below_floor = is_selected & (total_noise < budget.minimum_total_noise)
             self._report("P2", "with less than its minimum noise", is_below_floor)
             is_undercharged = self._ledger.costs < costs * (1 - _CHARGE_TOLERANCE)
+            # The log restores only the sums of closed evaluations that an old or empty disk lacks.
+            is_lost = self._is_due & (self._ledger.costs == 0)
+            restored = sum(self._ledger.restored_rho.get(name, {}).values()) * self._has_restarted
+            if costs[is_lost].sum() * (1 - _CHARGE_TOLERANCE) <= restored:
+                is_undercharged &= ~is_lost
             self._report("P2", "without a sufficient charge", self._is_due & is_undercharged)
         self._check_total("P2", "rho", spent, budget.rho_budget)
         self._remaining_rho |= dict.fromkeys(datasets, budget.rho_budget - spent)

@@ -17,11 +17,13 @@ class LedgerSummary:
 
     Attributes:
         exposures: The highest charge instead of the last.
+        restored_rho: By dataset and account, the last sum of rho taken from the log.
         restored_exposure: By dataset, the last sum of exposure charges taken from the log.
     """
 
     def __init__(self, evidence: Evidence, decisions: DecisionTable, site_index: int) -> None:
         self.log_index = 0
+        self.restored_rho: dict[str, dict[int, float]] = {}
         self.restored_exposure: dict[str, float] = {}
         charges, exposures, scores, rounds = _Pairs(), _Pairs(), _Pairs(), _Pairs()
         for entry in evidence.read_ledger(site_index):
@@ -32,6 +34,10 @@ class LedgerSummary:
                     self.log_index = entry.update.position.index
                 case entries.EvaluationsCharged() | entries.ChargesRestored():
                     charges.append((entry.evaluation_ids, entry.costs))
+                case entries.AccountsRestored():
+                    charges.append((entry.evaluation_ids, entry.costs))
+                    for name, amounts in entry.accounts.items():
+                        self.restored_rho.setdefault(name, {}).update(amounts)
                 case entries.ExposureCharged():
                     exposures.append((entry.evaluation_ids, entry.charges))
                 case entries.ExposureRestored():

@@ -126,7 +126,7 @@ class ModelSites:
                 self._receive_update(indices := list(sites), message)
                 joined[indices] |= isinstance(message, messages.Sync)
                 has_update = True
-            elif not isinstance(message, messages.Lease):
+            elif not isinstance(message, messages.Lease | messages.StudyShares):
                 responses += self._rounds.answer_request(sites, message)
         for name in {type(response).__name__ for _, response in responses}:
             self._loop.record_message(name.removeprefix("Verified"))

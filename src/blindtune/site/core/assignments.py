@@ -197,7 +197,7 @@ class Assignments:
         status[rows] = DeclineReason.TRAINER_FAILURE.value
         is_blocked = self._select_configurations(rows, self._rules.select_blocked)
         rows = rows[~ledger.select_flag(rows, FAILED) & ~is_blocked]
-        may_serve = self._budgets.charge_evaluations(rows)
+        may_serve = self._budgets.charge_evaluations(rows, effects.notices)
         declined_rows, rows = rows[~may_serve], rows[may_serve]
         status[declined_rows] = np.where(
             self._budgets.select_affordable_after_refunds(declined_rows),
@@ -211,6 +211,15 @@ class Assignments:
         if is_suspended := self._rules.is_suspended(terms):
             self._suspended_studies[terms.index] = terms
         return np.full(len(codes), is_suspended)
+
+    def withdraw_unaffordable(self) -> IntArray:
+        """Undo the acceptances that restored charges have overtaken. Return trainings to cancel."""
+        status = self._columns.status
+        rows = np.flatnonzero(np.isin(status, [_Status.QUEUED, _Status.RUNNING, _Status.READY]))
+        rows = rows[self._budgets.select_overspent(rows)]
+        running_rows = rows[status[rows] == _Status.RUNNING.value]
+        status[rows] = _Status.ASSIGNED.value
+        return np.asarray(self._ledger.trials.evaluation_ids[running_rows])
 
     def _drop_locked(self, rows: IntArray) -> IntArray:
         if not len(rows):
@@ -331,8 +340,10 @@ class Assignments:
         if not all(map(self._rules.is_suspended, self._suspended_studies.values())):
             self._suspended_studies.clear()
             reports.append(Decline(NO_IDS, DeclineReason.TRAINER_SUSPENDED))
-        if (failure_rho := self._budgets.collect_failure_rho()) or len(failed_ids):
-            reports.append(Decline(failed_ids, DeclineReason.TRAINER_FAILURE, failure_rho))
+        accounts, charged_ids = self._budgets.collect_unreported_charges()
+        if accounts or len(charged_ids) or len(failed_ids):
+            reason = DeclineReason.TRAINER_FAILURE
+            reports.append(Decline(failed_ids, reason, accounts, charged_ids))
         if len(ready_ids) or not np.array_equal(running_ids, self._reported_running_ids):
             self._reported_running_ids = running_ids
             reports.append(Ready(ready_ids, running_ids))

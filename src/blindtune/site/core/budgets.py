@@ -1,6 +1,6 @@
 """A site's two privacy filters: the rho budget (P2) and the exposure budget (P0). No I/O."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 from typing import NamedTuple
 
 import numpy as np
@@ -15,16 +15,21 @@ from blindtune.privacy.accounting import (
 )
 from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET
 from blindtune.protocol.costs import SURCHARGE_INDEX, compute_evaluation_costs
-from blindtune.protocol.messages import NO_FLOATS, NO_IDS, SiteProfile, StudyTerms, Sync
+from blindtune.protocol.messages import NO_IDS, SiteProfile, StudyTerms, Sync
 from blindtune.protocol.plan_values import compute_usual_weights
+from blindtune.protocol.rho_accounts import (
+    MAX_ACCOUNT_COUNT,
+    MIN_SESSION_ACCOUNT,
+    find_higher_accounts,
+)
 from blindtune.protocol.roster import Roster
-from blindtune.protocol.share_holder import RuleViolationError
-from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, get_rungs, get_trial_ids
+from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError
 from blindtune.site.core.effects import SiteRules
+from blindtune.site.core.study_shares import ShareLimits
 from blindtune.site.ledger import entries
-from blindtune.site.ledger.state import SCORED, LedgerState
+from blindtune.site.ledger.state import LedgerState
 
 
 class Spending(NamedTuple):
@@ -55,6 +60,7 @@ class SiteBudgets:
         rules: SiteRules,
         ledger: LedgerState,
         persist: Callable[[entries.LedgerEntry], None],
+        session_account: int,
     ) -> None:
         self._roster = roster
         self._site_index = site_index
@@ -68,8 +74,14 @@ class SiteBudgets:
         self._datasets = self._profile.datasets
         self._ledger = ledger
         self._persist = persist
-        self._study_costs: dict[tuple[int, bool], tuple[StudyTerms, FloatArray]] = {}
-        self._reported_failure_rho: dict[str, float] = {}
+        self.shares = ShareLimits(ledger, self._datasets)
+        self._study_costs: dict[int, tuple[StudyTerms, FloatArray]] = {}
+        accounts = set[int]().union(*ledger.accounts.values())
+        is_full = len(accounts) >= MAX_ACCOUNT_COUNT // 2 and max(accounts) >= MIN_SESSION_ACCOUNT
+        self._account = max(accounts) if is_full else session_account
+        self._unreported_accounts: dict[str, dict[int, float]] = {}
+        self._unreported_ids = NO_IDS
+        self._limited_study_indices: set[int] = set()
 
     def create_profile(self) -> SiteProfile:
         """Return the profile for a `Hello`."""
@@ -105,62 +117,82 @@ class SiteBudgets:
             if not count_effective_records(metric, budget):
                 raise InputError(f"metric {metric!r} needs positive_records and negative_records")
 
-    def _compute_weight(self, terms: StudyTerms, is_former_roster: bool) -> float:
-        """Return the site's weight or, for an earlier roster version, the highest of its groups."""
-        dataset, sites = self._roster.get_dataset(terms.dataset), self._roster.sites
-        weight = float(compute_usual_weights(terms, dataset)[self._site_index])
-        listed_weights = dict(enumerate(terms.site_weights))
-        for group in dataset.former_groups if is_former_roster else ():
-            if any(sites[index].name == sites[self._site_index].name for index in group):
-                weight = max(weight, min(listed_weights.get(index, 1.0) for index in group))
-        return weight
-
-    def _get_study_costs(self, terms: StudyTerms, is_former_roster: bool) -> FloatArray:
-        key = terms.index, is_former_roster
-        cached = self._study_costs.get(key)
+    def _get_study_costs(self, study_index: int) -> FloatArray:
+        """Return `compute_evaluation_costs`, or zeros for a study that the site cannot price."""
+        terms, cached = self._ledger.catalog.terms[study_index], self._study_costs.get(study_index)
+        if terms.dataset not in self._datasets:
+            return np.zeros(SURCHARGE_INDEX + 1)
         if cached is None or cached[0] is not terms:
-            weight = self._compute_weight(terms, is_former_roster)
-            # The log can have charges for a dataset that the policy no longer lists.
-            listed = self._datasets.get(terms.dataset)
-            costs = [
-                compute_evaluation_costs(terms, dataset.budget, weight)
-                for dataset in ([listed] if listed else self._datasets.values())
-            ]
-            cached = self._study_costs[key] = terms, np.max(costs, axis=0)
+            budget = self._datasets[terms.dataset].budget
+            try:
+                weights = compute_usual_weights(terms, self._roster.get_dataset(terms.dataset))
+                costs = compute_evaluation_costs(terms, budget, float(weights[self._site_index]))
+            except InputError:  # `check_study` declines a study with an unknown dataset or metric.
+                costs = np.zeros(SURCHARGE_INDEX + 1)
+            cached = self._study_costs[study_index] = terms, costs
         return cached[1]
 
     def _compute_costs(
-        self,
-        studies: Sequence[StudyTerms],
-        study_indices: IntArray,
-        evaluation_ids: IntArray,
-        is_confirmation: BoolArray,
+        self, study_indices: IntArray, evaluation_ids: IntArray, is_confirmation: BoolArray
     ) -> FloatArray:
-        is_former = get_trial_ids(evaluation_ids) < self._roster.version * IDS_PER_ROSTER_VERSION
-        keys, indices = np.unique(2 * study_indices + is_former, return_inverse=True)
-        table = np.array(
-            [self._get_study_costs(studies[key // 2], bool(key % 2)) for key in keys.tolist()]
-        )
+        keys, indices = np.unique(study_indices, return_inverse=True)
+        table = np.array([self._get_study_costs(key) for key in keys.tolist()])
+        table = table.reshape(-1, SURCHARGE_INDEX + 1)
         surcharges = is_confirmation * table[indices, SURCHARGE_INDEX]
         costs: FloatArray = table[indices, get_rungs(evaluation_ids)] + surcharges
         return costs
 
-    def charge_evaluations(self, rows: IntArray) -> BoolArray:
+    def _compute_row_costs(self, rows: IntArray) -> FloatArray:
+        trials = self._ledger.trials
+        ids, is_confirmation = trials.evaluation_ids[rows], trials.is_confirmation[rows]
+        return self._compute_costs(trials.study_indices[rows], ids, is_confirmation)
+
+    def charge_evaluations(self, rows: IntArray, notices: list[str]) -> BoolArray:
         """Charge those of the ledger's `rows` that the site can afford. Return which it may serve.
 
-        Their studies must have passed `check_study`.
+        Their studies must have passed `check_study`. A charge from before a change of the record
+        counts follows that change, except that a permanent one never falls.
         """
-        ledger, may_serve = self._ledger, np.zeros(len(rows), np.bool_)
-        for name, indices in ledger.catalog.group_by_dataset(ledger.trials.study_indices[rows]):
-            remaining_units = self._count_remaining_units(name)
-            # Charges restored from the log bypass the filter, so they can exceed the budget.
-            if remaining_units >= 0:
-                selected = rows[indices]
-                is_undercharged = self._select_undercharged(selected)
-                if len(uncharged := selected[ledger.trials.cost[selected] == 0]):
-                    self._charge_within_budget(uncharged, remaining_units)
-                may_serve[indices] = (ledger.trials.cost[selected] > 0) & ~is_undercharged
+        ledger, trials = self._ledger, self._ledger.trials
+        paid, may_serve = trials.cost[rows], ~self.select_overspent(rows)
+        costs = np.maximum(self._compute_row_costs(rows), paid * ledger.select_permanent(rows))
+        increases = np.maximum(costs - paid, 0)
+        study_indices = trials.study_indices[rows]
+        totals = np.bincount(study_indices, increases)
+        for index, units in self.shares.count_remaining_units(rows, after_refunds=False).items():
+            if totals[index] > convert_units_to_amount(units):
+                is_selected = study_indices == index
+                may_serve[is_selected] &= _select_affordable(increases[is_selected], units)
+                notices += self._describe_reached_share(index)
+        for name, indices in ledger.catalog.group_by_dataset(study_indices):
+            indices, units = indices[may_serve[indices]], self._count_remaining_units(name)
+            may_serve[indices] = _select_affordable(increases[indices], units)
+        if (is_changed := may_serve & (costs != paid)).any():
+            ids = trials.evaluation_ids[rows[is_changed]]
+            self._persist(entries.EvaluationsCharged(ids, costs[is_changed], self._account))
+            if len(raised_ids := ids[ledger.select_permanent(rows[is_changed])]):
+                self._queue_report(raised_ids)
         return may_serve
+
+    def _describe_reached_share(self, study_index: int) -> list[str]:
+        if study_index in self._limited_study_indices:
+            return []
+        self._limited_study_indices.add(study_index)
+        name = self._ledger.catalog.terms[study_index].name
+        return [f"declined evaluations of study {name!r} that exceed its budget_fraction"]
+
+    def is_overspent(self, dataset_name: str) -> bool:
+        """Charges restored from the log bypass the filter, so they can exceed the budget."""
+        return self._count_remaining_units(dataset_name) < 0
+
+    def select_overspent(self, rows: IntArray) -> BoolArray:
+        """Return for which of `rows` the charges exceed the budget or the study's share."""
+        study_indices = self._ledger.trials.study_indices[rows]
+        remaining = self.shares.count_remaining_units(rows, after_refunds=False)
+        is_selected = np.isin(study_indices, [key for key, units in remaining.items() if units < 0])
+        for name, indices in self._ledger.catalog.group_by_dataset(study_indices):
+            is_selected[indices] |= self.is_overspent(name)
+        return is_selected
 
     def _count_remaining_units(self, dataset_name: str) -> int:
         budget_units = convert_budget_to_units(self._datasets[dataset_name].budget.rho_budget)
@@ -169,39 +201,22 @@ class SiteBudgets:
     def select_affordable_after_refunds(self, rows: IntArray) -> BoolArray:
         """Return which of `rows` the site could pay for if it freed all refundable charges."""
         ledger, is_affordable = self._ledger, np.zeros(len(rows), np.bool_)
-        for name, indices in ledger.catalog.group_by_dataset(ledger.trials.study_indices[rows]):
+        if not len(rows):
+            return is_affordable
+        study_indices, costs = ledger.trials.study_indices[rows], self._compute_row_costs(rows)
+        for name, indices in ledger.catalog.group_by_dataset(study_indices):
             refunds = ledger.sum_refundable_units(np.arange(len(ledger.trials)))
             units = self._count_remaining_units(name) + self._profile.sum_spending(refunds, name)
-            costs = self._compute_row_costs(rows[indices])
-            is_affordable[indices] = costs <= convert_units_to_amount(max(units, 0))
+            is_affordable[indices] = costs[indices] <= convert_units_to_amount(max(units, 0))
+        for index, units in self.shares.count_remaining_units(rows, after_refunds=True).items():
+            is_affordable &= (study_indices != index) | (costs <= convert_units_to_amount(units))
         return is_affordable
-
-    def _select_undercharged(self, rows: IntArray) -> BoolArray:
-        """Return which rows have no score yet, and were charged for a higher record count."""
-        paid = self._ledger.trials.cost[rows]
-        is_selected: BoolArray = (paid > 0) & ~self._ledger.select_flag(rows, SCORED)
-        if is_selected.any():
-            is_selected[is_selected] = paid[is_selected] < self._compute_row_costs(
-                rows[is_selected]
-            )
-        return is_selected
-
-    def _compute_row_costs(self, rows: IntArray) -> FloatArray:
-        ledger = self._ledger
-        ids, study_indices = ledger.trials.evaluation_ids[rows], ledger.trials.study_indices[rows]
-        is_confirmation = ledger.trials.is_confirmation[rows]
-        return self._compute_costs(ledger.catalog.terms, study_indices, ids, is_confirmation)
-
-    def _charge_within_budget(self, rows: IntArray, remaining_units: int) -> None:
-        ids, costs = self._ledger.trials.evaluation_ids[rows], self._compute_row_costs(rows)
-        is_affordable = _select_affordable(costs, remaining_units)
-        if is_affordable.any():
-            self._persist(entries.EvaluationsCharged(ids[is_affordable], costs[is_affordable]))
 
     def record_failures(self, evaluation_ids: IntArray) -> None:
         """Keep the charges of failed trainings permanently: a failure can depend on a record."""
         if len(evaluation_ids):
-            self._persist(entries.TrainingsFailed(evaluation_ids))
+            self._persist(entries.TrainingsFailed(evaluation_ids, account=self._account))
+            self._queue_report(evaluation_ids)
 
     def charge_failed_attempt(
         self, study_index: int, evaluation_id: int, is_confirmation: bool
@@ -211,23 +226,30 @@ class SiteBudgets:
         if ledger.trials.cost[ledger.trials.find_open_rows(ids)].any():
             self.record_failures(ids)
             return
-        studies = ledger.catalog.terms
-        costs = self._compute_costs(
-            studies, np.array([study_index]), ids, np.array([is_confirmation])
-        )
-        name = studies[study_index].dataset
+        costs = self._compute_costs(np.array([study_index]), ids, np.array([is_confirmation]))
+        name = ledger.catalog.terms[study_index].dataset
         if count_rho_units(costs) <= self._count_remaining_units(name):
-            self._persist(entries.TrainingsFailed(NO_IDS, {name: float(costs[0])}))
+            self._persist(entries.TrainingsFailed(NO_IDS, {name: float(costs[0])}, self._account))
+            self._queue_report(NO_IDS)
 
-    def collect_failure_rho(self) -> dict[str, float]:
-        """Return `Decline.failure_rho`: those sums that the leader has not received."""
-        amounts = {
-            name: amount
-            for name, units in self._ledger.failure_units.items()
-            if (amount := convert_units_to_amount(units)) > self._reported_failure_rho.get(name, 0)
+    def _get_accounts(self) -> dict[str, dict[int, float]]:
+        return {
+            name: {key: convert_units_to_amount(units) for key, units in accounts.items()}
+            for name, accounts in self._ledger.accounts.items()
         }
-        self._reported_failure_rho |= amounts
-        return amounts
+
+    def _queue_report(self, charged_ids: IntArray) -> None:
+        """The session's account has grown. The log adds the charges of plans by itself."""
+        self._unreported_ids = np.union1d(self._unreported_ids, charged_ids)
+        for name, accounts in self._ledger.accounts.items():
+            if amount := convert_units_to_amount(accounts[self._account]):
+                self._unreported_accounts.setdefault(name, {})[self._account] = amount
+
+    def collect_unreported_charges(self) -> tuple[dict[str, dict[int, float]], IntArray]:
+        """Return `Decline.rho_accounts` and `Decline.charged_ids`."""
+        charges = self._unreported_accounts, self._unreported_ids
+        self._unreported_accounts, self._unreported_ids = {}, NO_IDS
+        return charges
 
     def charge_exposure(self, dataset_name: str, rows: IntArray, charges: FloatArray) -> IntArray:
         """Raise the exposure charges of all `rows`, or else return the ids that are too costly."""
@@ -246,35 +268,22 @@ class SiteBudgets:
             self._persist(entries.ExposureCharged(ids, charges))
         return ids[~is_affordable]
 
-    def restore_charges(self, sync: Sync, studies: Sequence[StudyTerms]) -> None:
-        """Persist the log's rho charges and locks, before the ledger applies the checked update."""
-        ledger = self._ledger
-        is_flagged = ledger.trials.is_confirmation
-        known_ids = np.r_[sync.update.confirmation_ids, ledger.trials.evaluation_ids[is_flagged]]
-        names = np.array([terms.dataset for terms in studies], object)[sync.charged_study_indices]
-        restored = []
-        for name in sorted(set(names)):
-            is_selected = names == name
-            ids, indices = sync.charged_ids[is_selected], sync.charged_study_indices[is_selected]
-            try:
-                costs = self._compute_costs(studies, indices, ids, np.isin(ids, known_ids))
-            except InputError as error:
-                raise RuleViolationError(f"a restored charge is invalid: {error}") from error
-            if np.isnan(costs).any():
-                raise RuleViolationError("a restored charge is for a rung that its study lacks")
-            restored.append(entries.ChargesRestored(ids, costs, sync.locked_ids, name))
-        for entry in restored or [entries.ChargesRestored(NO_IDS, NO_FLOATS, sync.locked_ids)]:
-            self._persist(entry)
+    def restore_charges(self, sync: Sync) -> None:
+        """Persist the charges that only the log has, and queue those that only the ledger has.
 
-    def restore_sums(self, sync: Sync) -> None:
-        """Persist the log's exposure and failure charges, once the ledger has the update."""
-        self._reported_failure_rho, units = dict(sync.failure_rho), self._ledger.failure_units
-        if missing := {
-            name: amount
-            for name, amount in sync.failure_rho.items()
-            if amount > convert_units_to_amount(units[name])
-        }:
-            self._persist(entries.FailureChargesRestored(missing))
+        The ledger must have the update of `sync`.
+        """
+        trials = self._ledger.trials
+        rows = trials.find_rows(sync.charged_ids)
+        missing = find_higher_accounts(sync.rho_accounts, self._get_accounts())
+        costs = self._compute_row_costs(rows)
+        self._persist(entries.AccountsRestored(missing, sync.charged_ids, costs))
+        self._unreported_accounts = find_higher_accounts(self._get_accounts(), sync.rho_accounts)
+        rows = np.delete(np.arange(len(trials)), rows)
+        rows = rows[self._ledger.select_permanent(rows) & (trials.cost[rows] > 0)]
+        is_covered = trials.cost[rows] >= (costs := self._compute_row_costs(rows))
+        self._unreported_ids = trials.evaluation_ids[rows[is_covered & (costs > 0)]]
+        self.shares.apply_shares(sync.shares)
         if sync.exposure.spent:
             self._persist(entries.ExposureRestored(sync.exposure))
 
@@ -283,7 +292,7 @@ def _select_affordable(costs: FloatArray, remaining_units: int) -> BoolArray:
     """Return costs whose sum is within `remaining_units`, preferring the higher ones."""
     is_affordable = np.ones(len(costs), np.bool_)
     if count_rho_units(costs) > remaining_units:
-        for cost in np.unique(costs)[::-1]:
+        for cost in np.unique(costs[costs > 0])[::-1]:
             indices = np.flatnonzero(costs == cost)
             cost_units = count_rho_units(costs[indices[:1]])
             accepted_count = min(len(indices), max(remaining_units, 0) // cost_units)

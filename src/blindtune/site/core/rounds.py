@@ -51,6 +51,7 @@ class SiteRounds:
         roster: Roster,
         site_index: int,
         identity_key: IdentityKey,
+        session: SiteSession,
         budgets: SiteBudgets,
         ledger: LedgerState,
         assignments: Assignments,
@@ -67,7 +68,7 @@ class SiteRounds:
         self._persist = persist
         self._random_bytes = random_bytes
         self._noise_source = noise_source
-        self.session = SiteSession(roster, site_index, identity_key, random_bytes)
+        self.session = session
         self._table: SessionTable | None = None
         self._history = RoundHistory(ledger.highest_plan_round_id)
         self._rounds: dict[int, ShareHolder] = {
@@ -214,6 +215,8 @@ class SiteRounds:
         is_member = cohorts.select_evaluations(self._site_index)
         member_ids = plan.evaluation_ids[is_member]
         unserved_ids = member_ids[~self._assignments.select_servable(member_ids)]
+        if len(unserved_ids) < len(member_ids) and self._budgets.is_overspent(plan.dataset):
+            unserved_ids = member_ids
         if plan.split_members and not len(unserved_ids):
             is_split = cohorts.split_members[:, self._site_index]
             charges = compute_exposures(plan, values.total_noise)[is_split]

@@ -11,7 +11,9 @@ from blindtune.privacy.noise import NoiseSource, sample_discrete_gaussian
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap
 from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.protocol.rho_accounts import derive_session_account
 from blindtune.protocol.roster import Roster
+from blindtune.protocol.sessions import SiteSession
 from blindtune.protocol.share_holder import InvalidMacError, RuleViolationError
 from blindtune.protocol.trial_table import find_sorted, get_stable_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
@@ -27,7 +29,7 @@ from blindtune.site.core.update_rules import (
     check_update,
     convert_sync_to_update,
 )
-from blindtune.site.ledger.entries import LedgerEntry, ScoresStored, UpdateReceived
+from blindtune.site.ledger.entries import ChargesRestored, LedgerEntry, ScoresStored, UpdateReceived
 from blindtune.site.ledger.state import LOCKED, LedgerState
 
 # These are large, and the other messages of a batch are closer to a release.
@@ -77,12 +79,15 @@ class SiteCore:
         self._paged_studies: list[messages.StudyTerms] = []
         self._effects = SiteEffects()
         self._cancelled_ids = messages.NO_IDS
-        self._budgets = SiteBudgets(roster, site_index, rules, ledger, self._persist)
+        session = SiteSession(roster, site_index, identity_key, random_bytes)
+        account = derive_session_account(session.session.public_key)
+        self._budgets = SiteBudgets(roster, site_index, rules, ledger, self._persist, account)
         self._assignments = Assignments(rules, ledger, self._budgets, self._persist)
         self._rounds = SiteRounds(
             roster,
             site_index,
             identity_key,
+            session,
             self._budgets,
             ledger,
             self._assignments,
@@ -138,6 +143,8 @@ class SiteCore:
                 self._require_synchronized()
                 check_update(message, self.ledger, self._roster)
                 self._apply_update(message)
+            elif isinstance(message, messages.StudyShares):
+                self._budgets.shares.apply_shares(message)
             elif isinstance(message, messages.Barrier):
                 self._barrier = message
             elif isinstance(message, messages.Lease):
@@ -237,11 +244,13 @@ class SiteCore:
         self._check_log_history(sync)
         update = convert_sync_to_update(sync, self.ledger)
         update = replace(update, studies=paged_studies + update.studies)
-        studies = check_update(update, self.ledger, self._roster)
-        check_restored_charges(sync, update, self.ledger, len(studies))
-        self._budgets.restore_charges(sync, studies)
+        check_update(update, self.ledger, self._roster)
+        check_restored_charges(sync)
+        self._persist(ChargesRestored(messages.NO_IDS, messages.NO_FLOATS, sync.locked_ids))
         self._apply_update(update)
-        self._budgets.restore_sums(sync)
+        self._budgets.restore_charges(sync)
+        cancelled_ids = self._assignments.withdraw_unaffordable()
+        self._cancelled_ids = np.concatenate([self._cancelled_ids, cancelled_ids])
         self._rounds.retain_rounds(sync.active_round_ids)
         self._assignments.reset_reports()
         self._lease.accept_grant(0)

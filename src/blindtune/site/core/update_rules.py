@@ -96,27 +96,11 @@ def check_update(update: Update, ledger: LedgerState, roster: Roster) -> list[St
     return studies
 
 
-def check_restored_charges(
-    sync: Sync, update: Update, ledger: LedgerState, study_count: int
-) -> None:
-    """Raise `RuleViolationError` unless each charge of `sync` names its trial's own study.
-
-    A restored charge replaces the site's own, so another study would set another cost. `update`
-    is the checked result of `convert_sync_to_update`.
-    """
-    study_indices = sync.charged_study_indices
-    if (
-        len(study_indices) != len(np.unique(sync.charged_ids))
-        or len(study_indices) != len(sync.charged_ids)
-        or ((study_indices < 0) | (study_indices >= study_count)).any()
-    ):
-        raise RuleViolationError("the restored charges have invalid ids or study indices")
-    new_ids = update.opened_ids[len(update.opened_ids) - len(update.study_indices) :]
-    trial_ids = get_trial_ids(np.concatenate([ledger.trials.evaluation_ids, new_ids]))
-    trial_studies = np.concatenate([ledger.trials.study_indices, update.study_indices])
-    rows = find_sorted(trial_ids, get_trial_ids(sync.charged_ids))
-    if (trial_studies[rows[rows >= 0]] != study_indices[rows >= 0]).any():
-        raise RuleViolationError("a restored charge names another study than its trial has")
+def check_restored_charges(sync: Sync) -> None:
+    """Raise `RuleViolationError` unless the charged evaluations are distinct and open."""
+    is_open = find_sorted(np.sort(sync.update.opened_ids), sync.charged_ids) >= 0
+    if not is_strictly_increasing(sync.charged_ids) or not is_open.all():
+        raise RuleViolationError("the restored charges have invalid ids")
 
 
 def _check_trial_numbers(update: Update, ledger: LedgerState, open_count: int) -> None:

@@ -8,6 +8,7 @@ import msgspec
 from blindtune.protocol.array_format import encode_array
 from blindtune.protocol.codec import StructDecoder
 from blindtune.protocol.messages import NO_FLOATS, NO_IDS, ExposureStatement, Update
+from blindtune.protocol.rho_accounts import FORMER_FAILURE_ACCOUNT
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array
 from blindtune.schema.errors import BlindtuneError
@@ -32,15 +33,28 @@ class UpdateReceived(Entry, frozen=True):
 
 
 class ChargesRestored(Entry, frozen=True):
-    """The log's charges and locks for this site. It precedes the `UpdateReceived` of its `Sync`.
+    """The log's locks. It precedes the `UpdateReceived` of its `Sync`, in one transaction.
 
-    Both are written in one transaction. Evaluations that the ledger had charged cost nothing more.
+    Up to format 3, it also has the log's charges. Those that the ledger had cost nothing more.
     """
 
     evaluation_ids: IntArray
     costs: FloatArray
     locked_ids: IntArray
     dataset: str = DEFAULT_DATASET
+
+
+class AccountsRestored(Entry, frozen=True):
+    """The log's rho charges for this site. It follows the `UpdateReceived` of every `Sync`.
+
+    Attributes:
+        accounts: By dataset, those that are higher than the ledger's.
+        evaluation_ids: The open evaluations whose `costs` are in the log's accounts.
+    """
+
+    accounts: dict[str, dict[int, float]]
+    evaluation_ids: IntArray
+    costs: FloatArray
 
 
 class ExposureRestored(Entry, frozen=True):
@@ -50,10 +64,15 @@ class ExposureRestored(Entry, frozen=True):
 
 
 class EvaluationsCharged(Entry, frozen=True):
-    """The site accepted evaluations at these costs in rho."""
+    """The site accepted evaluations at these costs in rho, which replace any earlier ones.
+
+    Attributes:
+        account: Pays the increase of a charge that can no longer be freed.
+    """
 
     evaluation_ids: IntArray
     costs: FloatArray
+    account: int = FORMER_FAILURE_ACCOUNT
 
 
 class ExposureCharged(Entry, frozen=True):
@@ -72,10 +91,11 @@ class TrainingsFailed(Entry, frozen=True):
 
     evaluation_ids: IntArray
     closed_costs: dict[str, float] = {}
+    account: int = FORMER_FAILURE_ACCOUNT
 
 
 class FailureChargesRestored(Entry, frozen=True):
-    """The log's sums of this site's charges for failed trainings, where the ledger's are lower."""
+    """Only in format 3: the log's sums of the charges for failed trainings."""
 
     failure_rho: dict[str, float]
 
@@ -147,7 +167,9 @@ class Checkpoint(Entry, frozen=True):
     """The whole state. `update` opens every open evaluation, and the arrays are in its order.
 
     Attributes:
-        spent_units: The sum of `rho_units`. Without those, it belongs to the default dataset.
+        spent_units: The sum of `rho_units`.
+        failure_units: Only in format 3.
+        accounts: None up to format 3. Such a checkpoint is not loaded.
     """
 
     update: Update
@@ -163,11 +185,14 @@ class Checkpoint(Entry, frozen=True):
     planned_rounds: dict[int, PlannedRound] = {}
     skipped_rounds: dict[int, IntArray] = {}
     failure_units: dict[str, str] = {}
+    accounts: dict[str, dict[int, str]] | None = None
+    has_format_4_sync: bool = False
 
 
 LedgerEntry: TypeAlias = (
     UpdateReceived
     | ChargesRestored
+    | AccountsRestored
     | EvaluationsCharged
     | ExposureRestored
     | ExposureCharged

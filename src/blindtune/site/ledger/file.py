@@ -22,7 +22,7 @@ from blindtune.schema.sqlite_files import connect_database, connect_read_only
 
 LEDGER_FILE_NAME = "ledger.sqlite"
 APPLICATION_ID = int.from_bytes(b"BTSL")
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 MAX_ALARM_COUNT = 1000
 MAX_ALARM_LENGTH = 1000
 

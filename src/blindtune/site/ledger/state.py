@@ -1,6 +1,8 @@
 """A site's durable state: its log position, open evaluations, charges and locks. No I/O."""
 
-from collections import Counter
+from collections import Counter, defaultdict
+from collections.abc import Mapping
+from typing import TypeVar
 
 import numpy as np
 
@@ -8,8 +10,13 @@ from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.privacy.accounting import convert_budget_to_units, count_rho_units
 from blindtune.protocol.messages import NO_IDS, LogPosition, Update
 from blindtune.protocol.plan import StudyCatalog
-from blindtune.protocol.roster_datasets import DEFAULT_DATASET
-from blindtune.protocol.trial_table import TrialTable, get_trial_ids
+from blindtune.protocol.rho_accounts import FORMER_FAILURE_ACCOUNT, OVERLAP_ACCOUNT, sum_accounts
+from blindtune.protocol.trial_table import (
+    IDS_PER_ROSTER_VERSION,
+    TrialTable,
+    get_trial_ids,
+    group_indices_by_value,
+)
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.columns import Column
 from blindtune.site.ledger import entries
@@ -22,6 +29,8 @@ FAILED = 8
 RETRIED = 32
 # Only in `Checkpoint.flags`.
 _CONFIRMATION = np.uint8(16)
+
+Key = TypeVar("Key", str, int)
 
 
 class LedgerTrials(TrialTable):
@@ -40,19 +49,23 @@ class LedgerTrials(TrialTable):
 
 
 class LedgerState:
-    """The fold of a ledger's entries. Its size depends only on the open evaluations.
+    """The fold of a ledger's entries. Its size does not grow with the closed evaluations.
 
     Attributes:
         rho_units: The sum of each dataset's charges, in the units of `count_rho_units`.
         exposure_units: The same for the exposure charges.
-        failure_units: The part of `rho_units` that only failed trainings keep from a refund.
+        accounts: By dataset, the part of `rho_units` that can no longer be freed.
+        study_rho: By study index, the part of that since the last checkpoint or roster change.
+        has_format_4_sync: False for as long as the entries are those of formats 1 to 3.
     """
 
     def __init__(self) -> None:
         self.position = LogPosition(0, GENESIS_HASH, 0)
         self.rho_units: Counter[str] = Counter()
         self.exposure_units: Counter[str] = Counter()
-        self.failure_units: Counter[str] = Counter()
+        self.accounts: defaultdict[str, Counter[int]] = defaultdict(Counter)
+        self.study_rho: dict[int, float] = {}
+        self.has_format_4_sync = False
         self.reported_scores: dict[int, list[float]] = {}
         self.highest_plan_round_id = 0
         self.rounds = OpenRounds()
@@ -74,8 +87,17 @@ class LedgerState:
         """Return whether each of `rows` has `flag`."""
         return (self.trials.flags[rows] & flag).astype(np.bool_)
 
+    def select_permanent(self, rows: IntArray) -> BoolArray:
+        """Return whether the charge of each of `rows` can no longer be freed."""
+        return self.select_flag(rows, PLANNED | FAILED | RETRIED)
+
     def _find_refundable_rows(self, rows: IntArray) -> IntArray:
-        return rows[~self.select_flag(rows, PLANNED | FAILED | RETRIED)]
+        return rows[~self.select_permanent(rows)]
+
+    def sum_refundable_rho_by_study(self) -> FloatArray:
+        trials, rows = self.trials, self._find_refundable_rows(np.arange(len(self.trials)))
+        sums = np.bincount(trials.study_indices[rows], trials.cost[rows], len(self.catalog.terms))
+        return sums.astype(np.float64)
 
     def sum_refundable_units(self, rows: IntArray) -> Counter[str]:
         """Return, by dataset, the charges of `rows` that were neither planned nor failed."""
@@ -97,10 +119,13 @@ class LedgerState:
                 self._apply_update(entry.update)
             case entries.ChargesRestored():
                 self._restore_charges(entry)
+            case entries.AccountsRestored():
+                self._restore_accounts(entry)
             case entries.EvaluationsCharged():
                 rows = trials.find_rows(entry.evaluation_ids)
-                trials.cost[rows] = entry.costs
-                self.rho_units += self._sum_charges(self.trials.cost, rows)
+                is_kept, increases = self.select_permanent(rows), entry.costs - trials.cost[rows]
+                self._add_to_account(entry.account, rows[is_kept], increases[is_kept])
+                self._replace_costs(rows, entry.costs)
             case entries.ExposureCharged():
                 self._raise_exposures(entry.evaluation_ids, entry.charges)
             case entries.ExposureRestored(statement=statement):
@@ -108,15 +133,14 @@ class LedgerState:
                 self.exposure_units |= _convert_amounts(statement.spent)
             case entries.TrainingsFailed():
                 rows = trials.find_open_rows(entry.evaluation_ids)
-                self.failure_units += self.sum_refundable_units(rows)
+                self._keep_charges(entry.account, rows)
                 trials.flags[rows] |= FAILED
                 for name, cost in entry.closed_costs.items():
                     self.rho_units[name] += (units := count_rho_units(np.array([cost])))
-                    self.failure_units[name] += units
+                    self.accounts[name][entry.account] += units
             case entries.FailureChargesRestored():
-                missing_units = _convert_amounts(entry.failure_rho) - self.failure_units
-                self.failure_units += missing_units
-                self.rho_units += missing_units
+                for name, amount in entry.failure_rho.items():
+                    self._raise_accounts(name, {FORMER_FAILURE_ACCOUNT: amount})
             case entries.ScoresStored():
                 rows = trials.find_rows(entry.evaluation_ids)
                 trials.score[rows] = entry.scores
@@ -125,7 +149,9 @@ class LedgerState:
                 self.reported_scores |= entry.reported_scores
             case entries.PlanAccepted():
                 self.highest_plan_round_id = max(self.highest_plan_round_id, entry.round_id)
-                trials.flags[trials.find_open_rows(entry.cohort_evaluation_ids)] |= PLANNED
+                rows = trials.find_open_rows(entry.cohort_evaluation_ids)
+                self._keep_planned_charges(rows)
+                trials.flags[rows] |= PLANNED
             case entries.RoundConfirmed():
                 trials.flags[trials.find_open_rows(entry.locked_ids)] |= LOCKED
             case entries.Checkpoint():
@@ -136,9 +162,12 @@ class LedgerState:
         self.catalog = StudyCatalog()
         trials.close_evaluations(trials.evaluation_ids, NO_IDS)
         self._apply_update(entry.update)
-        self.rho_units = _parse_units(entry.rho_units or {DEFAULT_DATASET: entry.spent_units})
+        self.rho_units = _parse_units(entry.rho_units)
         self.exposure_units = _parse_units(entry.exposure_units)
-        self.failure_units = _parse_units(entry.failure_units)
+        self.accounts.clear()
+        for name, stored in (entry.accounts or {}).items():
+            self.accounts[name] = _parse_units(stored)
+        self.has_format_4_sync = entry.has_format_4_sync
         self.highest_plan_round_id = entry.highest_plan_round_id
         self.reported_scores = dict(entry.reported_scores)
         trials.cost[:] = entry.costs
@@ -160,12 +189,70 @@ class LedgerState:
         exposures[rows] = np.maximum(exposures[rows], charges)
         self.exposure_units += self._sum_charges(self.trials.exposure, rows) - earlier_units
 
-    def _restore_charges(self, entry: entries.ChargesRestored) -> None:
+    def _add_to_account(self, account: int, rows: IntArray, amounts: FloatArray) -> None:
+        if not amounts.any():
+            return
+        study_indices = self.trials.study_indices[rows]
+        for name, indices in self.catalog.group_by_dataset(study_indices):
+            self.accounts[name][account] += count_rho_units(amounts[indices])
+        sums = np.bincount(study_indices, amounts)
+        for index in np.flatnonzero(sums).tolist():
+            self.study_rho[index] = self.study_rho.get(index, 0.0) + float(sums[index])
+
+    def _keep_charges(self, account: int, rows: IntArray) -> None:
+        """Add the refundable charges of `rows` to `account`. The caller then flags them."""
+        rows = self._find_refundable_rows(rows)
+        self._add_to_account(account, rows, self.trials.cost[rows])
+
+    def _keep_planned_charges(self, rows: IntArray) -> None:
+        self._keep_charges(self.position.roster_version, rows)
+        if not self.has_format_4_sync:  # A log of format 3 also charged the plan of a retry.
+            rows = rows[self.select_permanent(rows) & ~self.select_flag(rows, PLANNED)]
+            for name, units in self._sum_charges(self.trials.cost, rows).items():
+                self.accounts[name][self.position.roster_version] += units
+                self.accounts[name][OVERLAP_ACCOUNT] += units
+
+    def _replace_costs(self, rows: IntArray, costs: FloatArray) -> None:
+        """A lower cost does not cover a score from fewer records, so that score is discarded."""
+        trials = self.trials
+        if trials.cost[rows].any():
+            trials.flags[rows[costs < trials.cost[rows]]] &= ~np.uint8(SCORED)
+            self.rho_units -= self._sum_charges(trials.cost, rows)
+        trials.cost[rows] = costs
+        self.rho_units += self._sum_charges(trials.cost, rows)
+
+    def _raise_accounts(self, name: str, amounts: Mapping[int, float]) -> int:
+        """Take the maximum per account. Return the increase of the dataset's spending."""
+        earlier_units = sum_accounts(self.accounts[name])
+        self.accounts[name] |= _convert_amounts(amounts)
+        self.rho_units[name] += (increase := sum_accounts(self.accounts[name]) - earlier_units)
+        return increase
+
+    def _restore_accounts(self, entry: entries.AccountsRestored) -> None:
         """Take the union of the ledger's charges and the log's."""
+        trials, self.has_format_4_sync = self.trials, True
+        rows = trials.find_rows(entry.evaluation_ids)
+        is_kept = self.select_permanent(rows)
+        kept_units = self._sum_charges(trials.cost, rows[is_kept])
+        self._replace_costs(rows, np.maximum(entry.costs, is_kept * trials.cost[rows]))
+        trials.flags[rows] |= PLANNED
+        due_units = self._sum_charges(trials.cost, rows) - kept_units
+        for name in sorted({*entry.accounts, *due_units}):
+            increase = self._raise_accounts(name, entry.accounts.get(name, {}))
+            # The accounts of an honest log have these costs. No others can lower the spending.
+            shortfall = max(due_units[name] - increase, 0)
+            self.accounts[name] += Counter({self.position.roster_version: shortfall})
+            self.rho_units[name] += shortfall - due_units[name]
+
+    def _restore_charges(self, entry: entries.ChargesRestored) -> None:
         rows = self.trials.find_rows(entry.evaluation_ids)
         is_new = rows < 0
         is_new[~is_new] = self.trials.cost[rows[~is_new]] == 0
         self.rho_units += Counter({entry.dataset: count_rho_units(entry.costs[is_new])})
+        versions = get_trial_ids(entry.evaluation_ids) // IDS_PER_ROSTER_VERSION
+        for version, indices in group_indices_by_value(versions[is_new]):
+            self.accounts[entry.dataset][version] += count_rho_units(entry.costs[is_new][indices])
+        self._keep_planned_charges(rows[~is_new])
         self._mark_restored(entry)
         self._restored.append(entry)
 
@@ -189,7 +276,7 @@ class LedgerState:
             for evaluation_id in self.reported_scores.keys() & update.closed_ids.tolist():
                 del self.reported_scores[evaluation_id]
         if update.position.roster_version != self.position.roster_version:
-            self.catalog = StudyCatalog()
+            self.catalog, self.study_rho = StudyCatalog(), {}
         for terms in update.studies:
             self.catalog.add_study(terms)
         promoted_count = len(update.opened_ids) - len(update.study_indices)
@@ -236,19 +323,26 @@ class LedgerState:
             trials.cost.copy(),
             trials.score.copy(),
             trials.flags | trials.is_confirmation * _CONFIRMATION,
-            {name: str(units) for name, units in self.rho_units.items()},
-            {name: str(units) for name, units in self.exposure_units.items()},
+            _format_units(self.rho_units),
+            _format_units(self.exposure_units),
             trials.exposure.copy(),
             dict(self.reported_scores),
             dict(self.rounds.planned),
             dict(self.rounds.skipped),
-            {name: str(units) for name, units in self.failure_units.items()},
+            accounts={
+                name: _format_units(units) for name, units in self.accounts.items() if +units
+            },
+            has_format_4_sync=self.has_format_4_sync,
         )
 
 
-def _convert_amounts(amounts: dict[str, float]) -> Counter[str]:
-    return Counter({name: convert_budget_to_units(amount) for name, amount in amounts.items()})
+def _convert_amounts(amounts: Mapping[Key, float]) -> Counter[Key]:
+    return Counter({key: convert_budget_to_units(amount) for key, amount in amounts.items()})
 
 
-def _parse_units(stored: dict[str, str]) -> Counter[str]:
-    return Counter({name: int(units) for name, units in stored.items() if int(units)})
+def _format_units(units_by_key: Counter[Key]) -> dict[Key, str]:
+    return {key: str(units) for key, units in units_by_key.items() if units}
+
+
+def _parse_units(stored: dict[Key, str]) -> Counter[Key]:
+    return Counter({key: int(units) for key, units in stored.items() if int(units)})

@@ -10,6 +10,7 @@ from pathlib import Path
 
 from blindtune.protocol.roster import Roster
 from blindtune.site.ledger.entries import (
+    Checkpoint,
     LedgerEntry,
     RoundSecretsStored,
     ScoresStored,
@@ -36,8 +37,11 @@ def restore_ledger_state(file: LedgerFile) -> tuple[LedgerState, int]:
     """Return the state, and the number of entries that followed the checkpoint."""
     state, replayed_count = LedgerState(), 0
     checkpoint_index, checkpoint = file.read_checkpoint()
-    if checkpoint is not None:
-        state.apply_entry(decode_entry(checkpoint))
+    entry = decode_entry(checkpoint) if checkpoint else None
+    if isinstance(entry, Checkpoint) and entry.accounts is not None:
+        state.apply_entry(entry)
+    else:
+        checkpoint_index = 0
     for payload in file.read_entries(checkpoint_index):
         state.apply_entry(decode_entry(payload))
         replayed_count += 1

@@ -1,0 +1,35 @@
+"""Collects the charges that sites report between two steps of the leader."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.protocol.messages import Decline
+from blindtune.protocol.records import ChargesReported
+
+
+class ChargeReports:
+    """Merges each site's reports, and logs only what changes the state."""
+
+    def __init__(self, state: CampaignState) -> None:
+        self._state = state
+        self._reports: dict[int, list[Decline]] = {}
+
+    def add_report(self, site_index: int, report: Decline) -> None:
+        if report.rho_accounts or len(report.charged_ids):
+            self._reports.setdefault(site_index, []).append(report)
+
+    def collect_events(self) -> Iterator[ChargesReported]:
+        evaluations, pending, self._reports = self._state.evaluations, self._reports, {}
+        for site_index, reports in pending.items():
+            accounts: dict[str, dict[int, float]] = {}
+            for report in reports:
+                for name, amounts in report.rho_accounts.items():
+                    accounts.setdefault(name, {}).update(amounts)
+            accounts = self._state.rho.find_missing_accounts(site_index, accounts)
+            ids = np.concatenate([report.charged_ids for report in reports])
+            rows = np.unique(evaluations.find_open_rows(ids))
+            rows = rows[~evaluations.select_charged(rows, site_index)]
+            if accounts or len(rows):
+                yield ChargesReported(site_index, accounts, evaluations.evaluation_ids[rows])

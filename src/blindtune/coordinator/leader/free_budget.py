@@ -1,0 +1,121 @@
+"""What the sites' budgets have left for a new or extended study."""
+
+import functools
+import math
+from collections.abc import Callable, Sequence
+
+import numpy as np
+
+from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.study import Study
+from blindtune.crypto.fixed_point import SCALE
+from blindtune.metrics.catalog import count_effective_records
+from blindtune.privacy.planner import (
+    SiteBudget,
+    compute_evaluation_counts,
+    count_confirmations,
+    count_regular_sites,
+    is_usable_budget,
+)
+from blindtune.protocol.messages import SiteProfile
+from blindtune.protocol.roster_datasets import Dataset
+from blindtune.schema.api import StudyConflictError
+from blindtune.schema.arrays import FloatArray
+
+_TOLERANCE = 1e-9
+
+
+def require_free_fraction(state: CampaignState, dataset: Dataset, fraction: float) -> None:
+    """Raise `StudyConflictError` unless all shares sum to at most 1, and the sites can pay them."""
+    studies = _list_competing_studies(state, dataset)
+    free_fraction = 1 - sum(study.reserved_fraction for study in studies)
+    free_fraction = min(free_fraction, _compute_unclaimed_fraction(state, dataset, studies))
+    if fraction > max(free_fraction, 0) + _TOLERANCE:
+        raise StudyConflictError(
+            f"budget_fraction = {fraction:.4g} is more than the "
+            f"{max(free_fraction, 0):.4g} that other studies have left"
+        )
+
+
+def require_unreserved_cost(state: CampaignState, study: Study) -> None:
+    """Raise `StudyConflictError` if a study with `total_noise` would spend another's share."""
+    studies = [
+        other
+        for other in _list_competing_studies(state, study.dataset)
+        if other.index != study.index
+    ]
+    holders = [other for other in studies if other.reserved_fraction and _is_unfinished(other)]
+    if holders and (
+        (free := _compute_unclaimed_fraction(state, study.dataset, [*studies, study])) < -_TOLERANCE
+    ):
+        raise StudyConflictError(
+            f"total_noise = {study.spec.total_noise:g} costs {-free:.4g} of the sites' budgets "
+            f"more than unfinished studies such as {holders[0].spec.name!r} have left"
+        )
+
+
+def _is_unfinished(study: Study) -> bool:
+    return not study.progress.state.is_terminal
+
+
+def _list_competing_studies(state: CampaignState, dataset: Dataset) -> list[Study]:
+    """Return the studies of every dataset that shares a budget with `dataset` at any site."""
+    names = {dataset.name}
+    for declared in (profile.datasets for profile in state.profiles if profile):
+        if own := declared.get(dataset.name):
+            names |= {name for name in declared if declared[name].budget_name == own.budget_name}
+    return [study for study in state.studies if study.terms.dataset in names]
+
+
+def _compute_unclaimed_fraction(
+    state: CampaignState, dataset: Dataset, studies: Sequence[Study]
+) -> float:
+    """Return the part of a budget that is neither spent nor needed by the unfinished `studies`.
+
+    As many sites as a plan can have outliers may have less, so that no single site blocks a study.
+    """
+    estimator = _ClaimEstimator(state.profiles)
+    claimed = dict(state.spent_rho)
+    for study in filter(_is_unfinished, studies):
+        unspent = estimator.estimate_rho(study) - state.rho.study_rho.get(study.index, 0)
+        claimed[study.terms.dataset] = claimed[study.terms.dataset] + np.maximum(unspent, 0)
+    fractions, budgets = [], estimator.get_budgets(dataset.name)
+    for index in np.flatnonzero(dataset.active_mask & (budgets > 0)).tolist():
+        if profile := state.profiles[index]:
+            amounts = {name: float(rho[index]) for name, rho in claimed.items()}
+            fractions.append(profile.sum_spending(amounts, dataset.name) / float(budgets[index]))
+    count = count_regular_sites(len(fractions), state.roster.minimum_cohort_size)
+    return 1 - sorted(fractions)[count - 1] if fractions else math.inf
+
+
+class _ClaimEstimator:
+    """Caches what the studies have in common. A site without a usable budget has zeros."""
+
+    def __init__(self, profiles: Sequence[SiteProfile | None]) -> None:
+        self._profiles = profiles
+        self.get_budgets = functools.cache(self._list_budgets)
+        self._get_unit_costs = functools.cache(self._compute_unit_costs)
+
+    def estimate_rho(self, study: Study) -> FloatArray:
+        """Return each site's share or, with `total_noise`, the cost of successive halving."""
+        spec, terms = study.spec, study.terms
+        if spec.total_noise is None:
+            return spec.budget_fraction * self.get_budgets(terms.dataset)
+        count = sum(compute_evaluation_counts(spec)) + count_confirmations(spec)
+        precisions = count * (study.population.weights / max(spec.total_noise, 1 / SCALE)) ** 2
+        return precisions * self._get_unit_costs(terms.dataset, terms.metric)
+
+    def _map_budgets(self, name: str, convert: Callable[[SiteBudget], float]) -> FloatArray:
+        values = np.zeros(len(self._profiles))
+        for index, profile in enumerate(self._profiles):
+            dataset = profile.datasets.get(name) if profile else None
+            if dataset and is_usable_budget(dataset.budget):
+                values[index] = convert(dataset.budget)
+        return values
+
+    def _list_budgets(self, name: str) -> FloatArray:
+        return self._map_budgets(name, lambda budget: budget.rho_budget)
+
+    def _compute_unit_costs(self, name: str, metric: str | None) -> FloatArray:
+        counts = self._map_budgets(name, functools.partial(count_effective_records, metric))
+        return np.asarray((counts > 0) / (2 * np.maximum(counts, 1) ** 2))

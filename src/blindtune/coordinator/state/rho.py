@@ -1,0 +1,81 @@
+"""The log's record of each site's permanent rho charges. See `protocol/rho_accounts.py`."""
+
+import copy
+from collections.abc import Mapping
+
+import msgspec
+
+from blindtune.coordinator.state.exposure import extend_spending
+from blindtune.protocol.rho_accounts import MAX_ACCOUNT_COUNT, find_higher_accounts, sum_accounts
+from blindtune.protocol.roster import Roster
+from blindtune.schema.arrays import FloatArray
+
+
+class RhoMirror(msgspec.Struct, eq=False):
+    """The sites' accounts.
+
+    Attributes:
+        spent: By dataset, the sum of each site's accounts.
+        planned: By dataset, each site's account of `roster_version`.
+        other_accounts: By site index and dataset.
+        study_rho: By study index, the part of each site's spending that the study has caused.
+    """
+
+    roster_version: int = 0
+    spent: dict[str, FloatArray] = {}
+    planned: dict[str, FloatArray] = {}
+    other_accounts: list[dict[str, dict[int, float]]] = []
+    study_rho: dict[int, FloatArray] = {}
+
+    def adopt_roster(self, roster: Roster) -> None:
+        """A site that rejoins under its name keeps its accounts."""
+        accounts = [self.get_accounts(index) for index in range(len(self.other_accounts))]
+        by_name = {site.name: item for site, item in zip(roster.sites, accounts, strict=False)}
+        added = [by_name.get(site.name, {}) for site in roster.sites[len(accounts) :]]
+        self.other_accounts = accounts + [copy.deepcopy(item) for item in added]
+        self.roster_version, self.planned = roster.version, {}
+        names = [dataset.name for dataset in roster.datasets]
+        extend_spending(self.spent, roster, names)
+        extend_spending(self.planned, roster, names)
+        extend_spending(self.study_rho, roster)
+
+    def get_accounts(self, site_index: int) -> dict[str, dict[int, float]]:
+        """Return a copy of the site's accounts, by dataset."""
+        accounts = {name: dict(item) for name, item in self.other_accounts[site_index].items()}
+        for name, planned in self.planned.items():
+            if amount := float(planned[site_index]):
+                accounts.setdefault(name, {})[self.roster_version] = amount
+        return accounts
+
+    def get_site_spending(self, site_index: int) -> dict[str, float]:
+        return {name: float(spent[site_index]) for name, spent in self.spent.items()}
+
+    def charge_plan(self, dataset_name: str, rho: FloatArray) -> None:
+        for sums in (self.spent, self.planned):
+            sums[dataset_name] = sums[dataset_name] + rho
+
+    def find_missing_accounts(
+        self, site_index: int, reported: Mapping[str, Mapping[int, float]]
+    ) -> dict[str, dict[int, float]]:
+        """Return what the log lacks of a site's report, within `MAX_ACCOUNT_COUNT`."""
+        known = self.get_accounts(site_index)
+        return {
+            name: amounts
+            for name, amounts in find_higher_accounts(reported, known).items()
+            if name in self.spent and len(amounts | known.get(name, {})) <= MAX_ACCOUNT_COUNT
+        }
+
+    def raise_account(self, site_index: int, name: str, account: int, amount: float) -> None:
+        if account == self.roster_version and name in self.planned:
+            increase = max(amount - self.planned[name][site_index], 0.0)
+            _add_amount(self.planned, name, site_index, increase)
+        else:
+            amounts = self.other_accounts[site_index].setdefault(name, {})
+            increase = max(amount - amounts.get(account, 0.0), 0.0)
+            amounts[account] = max(amount, amounts.get(account, 0.0))
+        _add_amount(self.spent, name, site_index, sum_accounts({account: increase}))
+
+
+def _add_amount(sums: dict[str, FloatArray], name: str, site_index: int, amount: float) -> None:
+    sums[name] = sums[name].copy()  # A decoded array is read-only.
+    sums[name][site_index] += amount

@@ -1,0 +1,251 @@
+"""Each charge is priced once and counted once, whatever the ledger or the log loses."""
+
+import random
+
+import pytest
+
+from blindtune.coordinator.leader.commands import ExtendStudy
+from blindtune.privacy.planner import SiteBudget
+from blindtune.protocol.messages import SiteProfile
+from blindtune.schema.api import StudyConflictError
+from blindtune.site.core.assignments import Assignments
+from tests.support.stepped_campaign import RECORD_COUNT, Agent, SteppedCampaign, compute_rho
+
+PLANNED = {"total_noise": None, "allow_high_noise": True}
+
+
+def assert_spending(campaign, agent, expected_rho):
+    campaign.run_steps(5)
+    assert agent.spent_rho == pytest.approx(expected_rho, rel=1e-3)
+    assert campaign.state.spent_rho["default"][agent.index] == pytest.approx(agent.spent_rho)
+
+
+def start_trainings(campaign, agent, name="study", **fields):
+    campaign.create_study(name, **{"trial_count": 4} | fields)
+    index = campaign.state.studies_by_name[name].index
+    campaign.run_until(lambda: index in agent.running.values(), is_training=False)
+
+
+@pytest.fixture
+def campaign():
+    return SteppedCampaign()
+
+
+@pytest.mark.parametrize("record_count", [RECORD_COUNT // 4, RECORD_COUNT * 4])
+def test_a_lost_ledger_is_not_repriced_with_the_current_policy(campaign, record_count, tmp_path):
+    agent = campaign.sites[0]
+    campaign.create_study()
+    campaign.run_to_end()
+    campaign.restart_agent(agent, payloads=[], record_count=record_count)
+    assert_spending(campaign, agent, campaign.state.release_count * compute_rho())
+    assert campaign.run_audit(agent, tmp_path).findings == []
+
+
+def test_a_lost_ledger_is_not_repriced_with_the_current_roster():
+    campaign = SteppedCampaign(8)
+    agent = campaign.sites[0]
+    campaign.restart_agent(campaign.sites[1], record_count=RECORD_COUNT // 5)
+    campaign.run_steps(3)
+    campaign.create_study(record_cap=RECORD_COUNT, allow_high_noise=True)
+    campaign.run_to_end()
+    campaign.change_roster(revoked_indices=[1, 3], allow_isolation=True)
+    campaign.restart_agent(agent, payloads=[])
+    assert_spending(campaign, agent, campaign.state.release_count * compute_rho() / 5**2)
+
+
+def test_a_retried_training_is_charged_once(campaign):
+    agent = campaign.sites[0]
+    start_trainings(campaign, agent)
+    agent.fail_attempts()
+    campaign.run_to_end()
+    assert_spending(campaign, agent, expected_rho := campaign.state.release_count * compute_rho())
+    campaign.restart_agent(agent, payloads=[])
+    assert_spending(campaign, agent, expected_rho)
+
+
+def test_a_restored_log_regains_the_spending_and_passes_it_to_an_empty_ledger(campaign):
+    agent, backup = campaign.sites[0], list(campaign.payloads)
+    campaign.create_study(budget_fraction=0.9, trial_count=20, **PLANNED)
+    campaign.run_to_end()
+    expected_rho = agent.spent_rho
+    campaign.restore_log(backup)
+    assert_spending(campaign, agent, expected_rho)
+    with pytest.raises(StudyConflictError, match="that other studies have left"):
+        campaign.create_study("next", budget_fraction=0.9, **PLANNED)
+    campaign.restart_agent(agent, payloads=[])
+    assert_spending(campaign, agent, expected_rho)
+
+
+@pytest.mark.parametrize("withdraws_acceptances", [True, False])
+def test_an_agent_that_returns_after_its_standby_stays_within_the_budget(
+    campaign, withdraws_acceptances, monkeypatch
+):
+    """Without the withdrawal after `Sync`, the check of each plan alone must hold the budget."""
+    if not withdraws_acceptances:
+        monkeypatch.setattr(Assignments, "withdraw_unaffordable", lambda self: self._trailing_ids)
+    first, rho_budget = campaign.sites[0], 8.5 * compute_rho()
+    campaign.restart_agent(first, rho_budget=rho_budget)
+    start_trainings(campaign, first, "slow")
+    campaign.disconnect_site(0)
+    # The standby can afford none of the first study's trainings, and most of the second's.
+    standby = Agent(campaign, 0, record_count=RECORD_COUNT // 4, rho_budget=rho_budget)
+    campaign.connect_agent(standby)
+    paused = {agent: agent.running for agent in campaign.sites[1:]}
+    for agent in paused:
+        agent.running = {}
+    campaign.create_study("fast", total_noise=0.8)
+    campaign.run_until(lambda: campaign.state.studies[1].is_settled)
+    assert standby.spent_rho > 5 * compute_rho()
+    for agent, running in paused.items():
+        agent.running = running
+    campaign.connect_agent(first)
+    campaign.run_steps(5, is_training=False)
+    campaign.run_to_end()
+    assert standby.spent_rho + sum(first.revealed_rho.values()) <= rho_budget
+
+
+def test_a_lower_record_count_costs_the_difference_and_declines_nothing(campaign):
+    agent = campaign.sites[0]
+    start_trainings(campaign, agent)
+    campaign.restart_agent(agent, record_count=RECORD_COUNT - 1)
+    campaign.run_steps(5, is_training=False)
+    campaign.run_to_end()
+    assert_spending(campaign, agent, campaign.state.release_count * compute_rho(RECORD_COUNT - 1))
+
+
+@pytest.mark.parametrize("loses_ledger", [False, True])
+@pytest.mark.parametrize("policy", [{"record_count": RECORD_COUNT // 2}, {"rho_budget": 0.25}])
+def test_a_study_keeps_to_its_share_at_a_site_that_its_plan_did_not_know(
+    campaign, policy, loses_ledger
+):
+    agent = campaign.sites[0]
+    campaign.create_study(budget_fraction=0.1, trial_count=30, **PLANNED)
+    campaign.restart_agent(agent, **policy)
+    campaign.run_until(lambda: campaign.state.release_count >= 8)
+    campaign.restart_agent(agent, payloads=[] if loses_ledger else agent.payloads)
+    campaign.run_to_end()
+    assert 0.08 < agent.spent_rho / agent.rho_budget <= 0.1
+    assert "exceed its budget_fraction" in agent.notices[-1]
+    assert campaign.state.studies[0].progress.finished_count == 30
+
+
+def test_an_extension_raises_the_share_and_an_outlier_has_none(campaign):
+    outlier, regular = campaign.sites[0], campaign.sites[5]
+    campaign.restart_agent(outlier, rho_budget=0.05)
+    campaign.run_steps(3)
+    campaign.create_study(budget_fraction=0.01, trial_count=10, **PLANNED)
+    campaign.run_to_end()
+    campaign.execute_command(ExtendStudy("study", trial_count=40))
+    campaign.run_to_end()
+    study = campaign.state.studies[0]
+    assert study.progress.finished_count == 40
+    assert 0.01 < regular.spent_rho <= study.spec.budget_fraction
+    assert outlier.spent_rho == regular.spent_rho
+
+
+def test_creation_counts_the_spending_and_the_plans_of_studies_with_total_noise(campaign):
+    costly = {"total_noise": 0.025, "trial_count": 7}  # 8 releases cost 0.64.
+    campaign.create_study("manual", **costly)
+    for _ in ("running", "ended"):
+        with pytest.raises(StudyConflictError, match=r"more than the 0\.36 that"):
+            campaign.create_study("large", budget_fraction=0.4, **PLANNED)
+        campaign.run_to_end()
+    campaign.create_study("small", budget_fraction=0.3, **PLANNED)
+    with pytest.raises(StudyConflictError, match="such as 'small' have left"):
+        campaign.create_study("second", **costly | {"trial_count": 1})
+
+
+@pytest.mark.parametrize("is_declared", [False, True])
+def test_audit_judges_each_charge_by_the_budget_of_its_time(campaign, is_declared, tmp_path):
+    agent = campaign.sites[0]
+    campaign.create_study()
+    campaign.run_to_end()
+    if is_declared:
+        campaign.restart_agent(agent, rho_budget=0.0)
+        campaign.run_steps(3)
+    profile = SiteProfile(SiteBudget(0.0, RECORD_COUNT, 0.0), 0)
+    report = campaign.run_audit(agent, tmp_path, profile=profile)
+    assert report.findings == []
+    assert "more rho than its current budget" in report.notes[-1]
+
+
+@pytest.mark.parametrize("kept_fraction", [0, 0.5])
+def test_audit_passes_split_releases_that_a_ledger_has_restored(kept_fraction, tmp_path):
+    campaign = SteppedCampaign(4, 3)
+    agent = campaign.sites[0]
+    campaign.disconnect_site(1)
+    campaign.create_study()
+    campaign.run_to_end()
+    kept_count = int(kept_fraction * len(agent.payloads))
+    campaign.restart_agent(agent, payloads=agent.payloads[:kept_count])
+    campaign.run_steps(5)
+    report = campaign.run_audit(agent, tmp_path)
+    assert (report.findings, report.split_release_count) == ([], campaign.state.release_count)
+
+
+class RandomHistory:
+    """Applies random faults to site 0. One of the ledger and the log is lost at a time."""
+
+    def __init__(self, seed):
+        self.rng, self.campaign = random.Random(seed), SteppedCampaign()
+        self.rho_budget = self.rng.choice([15, 40, 1000]) * compute_rho()
+        self.agents = [Agent(self.campaign, 0, rho_budget=self.rho_budget) for _ in range(2)]
+        self.campaign.connect_agent(self.agents[0])
+        self._ledger_copies, self._log_copies = [[]], [list(self.campaign.payloads)]
+        self._study_count = 0
+
+    def apply_action(self):
+        campaign, agent, rng = self.campaign, self.agents[0], self.rng
+        if not campaign.state.running_studies:
+            self._study_count += 1
+            campaign.create_study(f"study-{self._study_count}", rung_epochs=(1, 2))
+        campaign.run_steps(rng.randint(0, 6))
+        campaign.run_steps(rng.randint(1, 6), is_training=False)
+        self._ledger_copies.append(list(agent.payloads))
+        self._log_copies.append(list(campaign.payloads))
+        match rng.choice(["policy", "roster", "retry", "ledger", "standby", "log", "election"]):
+            case "policy":
+                campaign.restart_agent(agent, record_count=rng.choice([50, 99, 100, 400]))
+            case "roster":
+                campaign.change_roster()
+                self.agents[1].restart_process()
+            case "retry":
+                agent.fail_attempts()
+                campaign.run_steps(1, is_training=False)
+            case "ledger":
+                self.exchange_charges()
+                campaign.restart_agent(agent, payloads=list(rng.choice(self._ledger_copies)))
+            case "standby":
+                campaign.disconnect_site(0)
+                self.agents.reverse()
+                campaign.connect_agent(self.agents[0])
+            case "log":
+                self.exchange_charges()
+                campaign.restore_log(rng.choice(self._log_copies))
+                self.agents[1].restart_process()
+                self.exchange_charges()
+            case "election":
+                campaign.elect_leader()
+
+    def exchange_charges(self):
+        self.campaign.connect_agent(self.agents[0])
+        self.campaign.run_until(lambda: self.agents[0].core.is_synchronized, is_training=False)
+        self.campaign.run_steps(2, is_training=False)
+
+    def sum_revealed_rho(self):
+        first, second = (agent.revealed_rho for agent in self.agents)
+        return sum(max(first.get(key, 0), second.get(key, 0)) for key in first | second)
+
+
+@pytest.mark.parametrize("seed", range(24))
+def test_random_histories_neither_forget_nor_repeat_a_charge(seed, tmp_path):
+    history = RandomHistory(seed)
+    for _ in range(20):
+        history.apply_action()
+    campaign, agent = history.campaign, history.agents[0]
+    campaign.run_to_end()
+    history.exchange_charges()
+
+    assert 0 < history.sum_revealed_rho() <= history.rho_budget
+    assert_spending(campaign, agent, history.sum_revealed_rho())
+    assert campaign.run_audit(agent, tmp_path).findings == []
