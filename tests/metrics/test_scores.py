@@ -41,6 +41,15 @@ def test_sensitivity_is_near_the_roc_curve(specificity):
     assert compute_score(f"sensitivity@{specificity}") == pytest.approx(expected, abs=0.02)
 
 
+@pytest.mark.parametrize("specificity", [0.3, 0.8, 0.9])
+@pytest.mark.parametrize("level_count", [0, 1, 3, 1000])
+def test_sensitivity_is_the_mean_of_the_roc_curve_with_tied_scores(specificity, level_count):
+    values, width = (PROBABILITIES * level_count).round(), min(specificity, 1 - specificity)
+    window = 1 - specificity + width * np.linspace(-0.5, 0.5, 100_001)
+    expected = np.interp(window, *metrics.roc_curve(LABELS, values)[:2]).mean()
+    assert compute_score(f"sensitivity@{specificity}", values) == pytest.approx(expected, abs=1e-5)
+
+
 def test_dice_is_the_mean_over_records():
     masks = np.array([[[1, 1], [0, 0]], [[0, 0], [0, 0]]])
     values = np.array([[[0.9, 0.1], [0.1, 0.1]], [[0.1, 0.1], [0.1, 0.1]]])

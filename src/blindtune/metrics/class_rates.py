@@ -31,8 +31,8 @@ class RecordCounts(Protocol):
 
 def compute_auc(predictions: Predictions, counts: RecordCounts) -> float:
     """Return the area under the ROC curve: the Mann-Whitney statistic, with ties counting half."""
-    false_positive_rates = _compute_false_positive_rates(predictions, counts.negative_records)
-    return _compute_padded_mean(1 - false_positive_rates, counts.positive_records)
+    lowest, highest = _compute_false_positive_rates(predictions, counts.negative_records)
+    return _compute_padded_mean(1 - (lowest + highest) / 2, counts.positive_records)
 
 
 def bound_auc_change(counts: RecordCounts) -> Fraction:
@@ -66,12 +66,21 @@ def compute_true_positive_rate(
     """Return the ROC curve's mean over a window around `specificity`: 0.85 to 0.95 for 0.9.
 
     At a single point of the curve, one negative record could move the threshold past every
-    positive record.
+    positive record. Tied records form a straight segment of the curve.
     """
-    false_positive_rates = _compute_false_positive_rates(predictions, counts.negative_records)
+    lowest, highest = _compute_false_positive_rates(predictions, counts.negative_records)
     width = _compute_window_width(specificity)
-    margins = np.clip(1 - specificity - false_positive_rates, -width, width) / width
-    return _compute_padded_mean(np.clip(0.5 + margins, 0, 1), counts.positive_records)
+    # Clipped to [0, width], this is the part of the window in which a positive record is detected.
+    start, end = (1 - specificity - rates + width / 2 for rates in (highest, lowest))
+    return _compute_padded_mean(_average_ramp(start, end, width), counts.positive_records)
+
+
+def _average_ramp(start: FloatArray, end: FloatArray, width: float) -> FloatArray:
+    """Return the mean of `clip(x / width, 0, 1)` over each interval, which can be one point."""
+    low, high = start.clip(0, width), end.clip(0, width)
+    means = (low + high) / width / 2
+    integrals = (high - low) * means + (np.maximum(end, width) - np.maximum(start, width))
+    return np.asarray(np.divide(integrals, end - start, out=means, where=end > start).clip(0, 1))
 
 
 def bound_true_positive_rate_change(counts: RecordCounts, specificity: float) -> Fraction:
@@ -84,12 +93,18 @@ def _compute_window_width(specificity: float) -> float:
     return min(specificity, 1 - specificity)
 
 
-def _compute_false_positive_rates(predictions: Predictions, padded_size: int) -> FloatArray:
-    """Return, per positive record, the fraction of the padded negative records that outrank it."""
+def _compute_false_positive_rates(
+    predictions: Predictions, padded_size: int
+) -> tuple[FloatArray, ...]:
+    """Return, per positive record, the fraction of the padded negative records that outrank it.
+
+    The first array excludes the records that tie with it, and the second includes them.
+    """
     keys, is_positive = predictions.compute_sort_keys(), predictions.select_positives()
     positives, negatives = keys[is_positive], np.sort(keys[~is_positive])
-    ranks = (negatives.searchsorted(positives) + negatives.searchsorted(positives, "right")) / 2
-    return 0.5 + (len(negatives) / 2 - ranks) / max(len(negatives), padded_size)
+    size = max(len(negatives), padded_size)
+    ranks = negatives.searchsorted(positives, "right"), negatives.searchsorted(positives)
+    return tuple(0.5 + (len(negatives) / 2 - rank) / size for rank in ranks)
 
 
 def _compute_padded_mean(values: FloatArray, padded_size: int) -> float:
