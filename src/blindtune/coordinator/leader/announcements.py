@@ -16,6 +16,7 @@ from blindtune.protocol.messages import (
     NO_IDS,
     Assignment,
     Hello,
+    StudyEnd,
     StudyShares,
     StudyTerms,
     Sync,
@@ -212,6 +213,13 @@ class SyncBuilder:
         has_queues = self._has_queues or hello.profile.training_slots > 0
         prefix_index = max(known_index, state.log_index - _MAX_SYNC_PREFIX_COUNT)
         is_charged = evaluations.select_charged(slice(None), site_index)
+        study_ends = state.list_study_ends(known_index)
+        if (site_entry_hash := state.get_entry_hash(hello.log_index)) != hello.entry_hash:
+            # Lost entries can have named any study's winner. An end without one withdraws it.
+            study_ends = [
+                study.create_end() if study.progress.is_final else StudyEnd(study.index)
+                for study in state.studies
+            ]
         return Sync(
             update=replace(
                 update,
@@ -220,9 +228,9 @@ class SyncBuilder:
                 hash_prefixes=self._get_hash_prefixes(prefix_index),
                 waiting_ids=self._waiting_ids,
                 assignments=self._list_assignments(has_queues),
-                study_ends=state.list_study_ends(known_index),
+                study_ends=study_ends,
             ),
-            site_entry_hash=state.get_entry_hash(hello.log_index),
+            site_entry_hash=site_entry_hash,
             charged_ids=evaluations.evaluation_ids[is_charged],
             locked_ids=self._locked_ids,
             active_round_ids=list(state.rounds),

@@ -1,0 +1,15 @@
+# Sites exported the winner of a lost extension
+
+**Found by:** an independent tester of the operator's tools (a model).
+
+**How it showed:** The backup had an ended study, and a later extension found another winner. After the restore the study
+recommended x = 0.2, and the sites exported x = 0.895.
+
+**Cause:** `Sync` had only the ends after the last entry that the site and the log could share.
+
+**Fix:** If the log lacks the site's last entry, `Sync` has an end for every study. That of an unfinished study has no winner,
+which withdraws a lost one and deletes no model.
+
+**Cost:** The lost end had deleted the first winner's model, so the sites train it again with its seed.
+
+**Test:** `tests/virtual/test_restored_winners.py`.
