@@ -1,0 +1,26 @@
+# A replica with corrupt data exited instead of rejoining
+
+Found by an independent tester of the core (a model). An empty or missing etcd write-ahead log, or a damaged `log.sqlite`, ended the replica
+at every start.
+
+## Cause
+
+Corruption was a list of etcd's messages, and nothing handled a damaged archive.
+
+## Fix
+
+A repeated exit of etcd leads to a rejoin unless its message names the environment. This reverses [an earlier
+choice](replica-recovery.md#failures-that-are-not-corruption): either list is incomplete, but a needless rejoin loses nothing, since a
+quorum of the others commits it first.
+
+A damaged log is rebuilt from its own intact pages and the other archives. Discarding it was rejected: it can be the only reachable copy of
+most entries.
+
+## Cost
+
+An unknown failure of the `etcd` program removes its member before the replica exits. A replica has no vote during a repair, and needs space
+for a second log.
+
+## Tests
+
+`tests/store/test_etcd_recovery.py` and `tests/deployment/test_damaged_replica.py`

@@ -1,0 +1,26 @@
+# A few wrong clocks ended a study
+
+Found by an independent tester of the core (a model). Two of twelve sites were two hours ahead and reconnected first. The study reached
+`max_seconds` at once. A single replica's own wrong clock did the same.
+
+## Cause
+
+The majority was that of the machines connected so far, it was never checked again, and every jump of the log's time counted as running
+time.
+
+## Fix
+
+Only a majority of all replicas and active sites confirms a time or overrules the local clock, and the leader keeps comparing. Jumps are
+logged, and count as running time only as their sum between two confirmed times.
+
+Holding the log's time back until it is confirmed was rejected: with K below half of the sites, rounds would be released after their real
+deadlines.
+
+## Cost
+
+While at most half of the machines are connected, an outage of the coordinator of over 60 s does not count towards `max_seconds`. A wrong
+local clock can still abandon open evaluations then.
+
+## Tests
+
+`tests/coordinator/test_clock.py`

@@ -1,0 +1,25 @@
+# A delayed request undid a later one
+
+Found by independent testers of the clients and of the request history (models). A `resume` that a suspended follower forwarded late
+restarted a study whose `pause` had been acknowledged. A late `extend` lowered a limit.
+
+## Cause
+
+Commands were idempotent, but had no order.
+
+## Fix
+
+Each accepted pause, resume, cancel, extend and confirm raises the study's logged revision. The client reads it, and sends it as a
+precondition. A request that changes nothing raises it too, or it could not invalidate one that had timed out. The log keeps each command's
+digest, so a retry whose first copy was executed succeeds without a second effect.
+
+A client id with a sequence number was rejected: separate calls of the CLI share neither. Enqueueing only adds, so it takes no part, and
+concurrent callers do not conflict.
+
+## Cost
+
+One more round trip and one more record per change.
+
+## Tests
+
+`tests/api/test_request_order.py`
