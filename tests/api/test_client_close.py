@@ -1,3 +1,4 @@
+import os
 import threading
 from concurrent.futures import Future
 
@@ -24,3 +25,9 @@ def test_close_ends_the_call_of_another_thread(client, monkeypatch):
     client.close()
     with pytest.raises(RuntimeError, match="closed Client"):
         result.result(60)
+
+
+def test_a_client_of_another_process_raises_instead_of_waiting(client, monkeypatch):
+    monkeypatch.setattr(client, "_process_id", os.getppid())
+    with pytest.raises(RuntimeError, match="create a Client in this process"):
+        client.list_studies()

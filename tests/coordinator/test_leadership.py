@@ -90,6 +90,22 @@ async def test_a_deposed_leader_acknowledges_nothing(running, monkeypatch):
         )
 
 
+async def test_a_deposed_leader_starts_no_handshake(running, monkeypatch):
+    index = await running.wait_for_leader()
+    leader = running.replicas[index]
+    await leader.execute_command(CreateStudy(build_study_spec("study")))
+    core, sent_frames = leader._core, []
+    monkeypatch.setattr(
+        leader.gateway,
+        "send_frames",
+        lambda frames: sent_frames.extend(frames if leader._core is core else []),
+    )
+    await depose_without_notice(leader.store.store, monkeypatch)
+    connection = await running.connect_site(0, index)
+    await wait_until(lambda: sent_frames or leader._core is not core)
+    assert not sent_frames and not connection.closed
+
+
 ROSTER = build_roster("test", list("abcd"), [bytes([index]) * 32 for index in range(4)])
 
 

@@ -2,13 +2,17 @@
 
 import asyncio
 import threading
+from dataclasses import replace
+from unittest import mock
 
 import pytest
 
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.store import local_log
+from blindtune.store.etcd.client import EtcdRequestError
+from blindtune.store.etcd.messages import TXN
 from blindtune.store.etcd.replay import MAX_LAG_SECONDS, ReplayProgress
-from blindtune.store.etcd.threaded_store import get_store_loop
+from blindtune.store.etcd.threaded_store import get_store_loop, run_in_store_loop
 from blindtune.store.interface import StorageError
 from blindtune.store.log_file import chain_payloads
 from tests.store.cluster import TIMEOUT_SECONDS, Cluster, read_payloads, wait_until
@@ -128,3 +132,86 @@ def test_a_follower_replays_once_an_entry_has_waited_too_long():
         progress.observe_head(committed_index, now)
         results.append(progress.is_replaying)
     assert results == [True, False, False, True, True, False]
+
+
+def disconnect_peers(monkeypatch, store, *names):
+    for peer in store.store.peers:
+        if peer.name in names:
+            monkeypatch.setattr(peer, "_call_method", mock.AsyncMock(return_value=None))
+
+
+async def test_a_third_replica_relays_a_higher_priority(cluster, monkeypatch):
+    store = cluster.stores[0]
+    disconnect_peers(monkeypatch, store, "r2")
+    await wait_until(lambda: store.store.peers[1].status is None)
+    cluster.stores[2].set_priority(5, is_stale=False)
+    await wait_until(store.is_outranked)
+
+
+async def test_a_member_without_a_leader_stops_while_it_blocks_a_rejoin(cluster, monkeypatch):
+    supervisor, store = cluster.get_supervisor(0), cluster.stores[0].store
+    process, probe_member = supervisor.process, store.client.endpoints[0].probe_member
+
+    async def probe_cut_off_member():
+        await probe_member()
+        if status := store.client.endpoints[0].status:
+            status.leader = 0
+
+    with monkeypatch.context() as patch:
+        patch.setattr(store.client.endpoints[0], "probe_member", probe_cut_off_member)
+        patch.setattr(type(supervisor), "is_rejoin_blocked", True)
+        await wait_until(lambda: not process.is_running)
+    await wait_until(lambda: supervisor.process is not process)
+
+
+@pytest.fixture
+async def external(cluster, tmp_path):
+    async with cluster.create_external_client(tmp_path / "external", 3) as external:
+        await external.start()
+        term, _ = await external.acquire_leadership(0)
+        await external.stores[0].append(term, 1, [b"a"])
+        yield external
+
+
+async def test_replicas_that_move_to_another_etcd_in_turn_lose_nothing(external):
+    for index in (2, 1, 0):
+        await external.stop(index)
+        external.configs[index] = replace(external.configs[index], etcd_key_prefix="moved/")
+        await external.start(index)
+        if index == 2:
+            await wait_until(lambda: has_problem(external.stores[2], "another replica uses"))
+            term, _ = await external.acquire_leadership(0)
+            await external.stores[0].append(term, 2, [b"b"])
+            await wait_until(lambda: external.stores[0].store.log.archive.last_index == 2)
+    assert (await external.acquire_leadership(2)).last_index == 2
+
+
+async def test_a_leader_that_reaches_only_an_external_etcd_is_replaced(external, monkeypatch):
+    disconnect_peers(monkeypatch, external.stores[0], "r1", "r2")
+    assert (await external.acquire_leadership(1)).last_index == 1
+
+
+async def test_a_member_that_answers_probes_but_no_write_is_avoided(external, monkeypatch):
+    endpoint = external.stores[0].store.client._route.endpoint
+    send_request = endpoint.send_request
+
+    async def send_to_hung_member(method, request, timeout):
+        if method is not TXN:
+            return await send_request(method, request, timeout)
+        await asyncio.sleep(timeout)
+        raise EtcdRequestError("Deadline Exceeded")
+
+    monkeypatch.setattr(endpoint, "send_request", send_to_hung_member)
+    term, _ = await external.acquire_leadership(0)
+    await external.stores[0].append(term, 2, [b"b"])
+
+
+async def test_replicas_exit_if_etcd_continues_a_log_that_none_has(external):
+    await wait_until(lambda: all(store.get_head()[0] for store in external.stores.values()))
+    await run_in_store_loop(external.stores[0].store.tail.trim_entries(1))
+    await external.stop(0, 1, 2)
+    for index in range(3):
+        external.wipe_disk(index)
+    await external.start()
+    with pytest.raises(StorageError, match="new --etcd-key-prefix"):
+        await read_payloads(external.stores[0], 1)

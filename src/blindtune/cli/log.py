@@ -27,5 +27,6 @@ def restore_log(backup_file: BackupFile, data_directory: DataDirectory) -> None:
     print(f"Restored {archive.restore_log(backup_file, data_directory)} entries.")
     print(
         "Sites refuse a log that lacks entries they have seen. Before you start the replicas, "
-        "run `blindtune consortium reissue-roster` and install the new kits."
+        "run `blindtune consortium reissue-roster` and install the new kits. With an external "
+        "etcd, also give all replicas a new --etcd-key-prefix."
     )

@@ -34,8 +34,13 @@ def show_status(
             console.print("", build_offer_list(offers))
         if sites is not None:
             console.print("", build_site_list(sites))
+    has_two_leaders = sum(status.is_leader for status in statuses) > 1
     has_quorum = leader is not None and leader.connected_site_count >= leader.minimum_cohort_size
-    if sum(not status.problem for status in statuses) < len(replicas) or not has_quorum:
+    if (
+        sum(not status.problem for status in statuses) < len(replicas)
+        or not has_quorum
+        or has_two_leaders
+    ):
         raise typer.Exit(1)
 
 

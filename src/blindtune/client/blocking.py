@@ -28,6 +28,11 @@ def _wrap_method(
 ) -> Callable[Concatenate["Client", P], T]:
     @functools.wraps(method)
     def call_method(self: "Client", /, *args: P.args, **kwargs: P.kwargs) -> T:
+        if os.getpid() != self._process_id:
+            raise RuntimeError(
+                f"{method.__name__} was called on a Client that a fork has inherited without its "
+                "thread; create a Client in this process"
+            )
         with self._lock:  # A call that is submitted after the loop has stopped would never end.
             if not self._finalizer.alive:
                 raise RuntimeError(f"{method.__name__} was called on a closed Client")
@@ -82,6 +87,7 @@ class Client:
             attempt_timeout_seconds=attempt_timeout_seconds,
             allow_stale=allow_stale,
         )
+        self._process_id = os.getpid()
         self._lock = threading.RLock()
         self._loop = asyncio.new_event_loop()
         thread = threading.Thread(target=_run_loop, args=(self._loop, self._client), daemon=True)

@@ -19,6 +19,8 @@ RETRY_INTERVAL_SECONDS = 0.05
 _PROBE_TIMEOUT_SECONDS = 1.0
 _MIN_PROBE_INTERVAL_SECONDS, _MAX_PROBE_INTERVAL_SECONDS = 0.04, 0.5
 _SLOW_REQUEST_SECONDS = 0.05
+# A member with a slow disk still answers probes. After such a request, others are preferred.
+_PENALIZED_REQUEST_SECONDS, _PENALTY_SECONDS = 0.5, 30.0
 # Both wildcards accept IPv4, and a container often lacks the address ::1.
 _LOOPBACK_HOSTS = {"0.0.0.0": "127.0.0.1", "::": "127.0.0.1"}
 _ACCESS_ERRORS = (grpc.StatusCode.PERMISSION_DENIED, grpc.StatusCode.UNAUTHENTICATED)
@@ -39,6 +41,8 @@ class Endpoint:
         status: The response to the last probe, or None if that failed.
         raft_term: None unless the last probe found a voter that has a Raft leader.
         no_space_time: The `time.monotonic()` of the last request that exceeded etcd's quota.
+        penalty_end_time: Until this `time.monotonic()`, other members are preferred.
+        cluster_id: From the last response.
     """
 
     def __init__(self, address: str, channel: grpc.aio.Channel) -> None:
@@ -46,7 +50,8 @@ class Endpoint:
         self.channel = channel
         self.status: Message | None = None
         self.raft_term: int | None = None
-        self.no_space_time = -math.inf
+        self.no_space_time = self.penalty_end_time = -math.inf
+        self.cluster_id: int | None = None
         self.last_error = "not probed yet"
 
     async def probe_member(self) -> None:
@@ -58,7 +63,7 @@ class Endpoint:
 
     async def _fetch_raft_term(self) -> int | None:
         status = await self.send_request(STATUS, STATUS.request_class(), _PROBE_TIMEOUT_SECONDS)
-        self.status = status
+        self.status, self.cluster_id = status, status.header.cluster_id
         return status.raft_term if status.leader and not status.is_learner else None
 
     async def send_request(self, method: Method, request: Message, timeout: float) -> Message:
@@ -87,6 +92,7 @@ class ExternalEndpoint(Endpoint):
 
     async def _fetch_raft_term(self) -> int | None:
         response = await self.send_request(RANGE, self._probe, _PROBE_TIMEOUT_SECONDS)
+        self.cluster_id = response.header.cluster_id
         return int(response.header.raft_term)
 
 
@@ -124,8 +130,8 @@ class EtcdClient:
     """Probes all endpoints, and uses the first one that is a voter in the newest Raft term.
 
     Raft silently drops a proposal that was forwarded to a failed leader. Requests in flight
-    therefore fail as soon as the Raft term or the endpoint changes, so that callers retry
-    without waiting for a timeout.
+    therefore fail as soon as the Raft term changes or their endpoint fails, so that callers
+    retry without waiting for a timeout.
     """
 
     def __init__(self, endpoints: Sequence[Endpoint]) -> None:
@@ -138,6 +144,11 @@ class EtcdClient:
     @property
     def is_available(self) -> bool:
         return self._route is not None
+
+    @property
+    def cluster_id(self) -> int | None:
+        route = self._route
+        return route.endpoint.cluster_id if route else None
 
     @property
     def no_space_time(self) -> float:
@@ -165,10 +176,12 @@ class EtcdClient:
             raise EtcdRequestError(f"No etcd member has a leader ({self.describe_endpoints()})")
         request = method.request_class(**fields)
         task = asyncio.create_task(route.endpoint.send_request(method, request, timeout))
-        self._requests[task] = route
+        self._requests[task], start_time = route, time.monotonic()
         try:
             while (await asyncio.wait([task], timeout=_SLOW_REQUEST_SECONDS))[1]:
                 self._request_probes()
+                if (now := time.monotonic()) > start_time + _PENALIZED_REQUEST_SECONDS:
+                    route.endpoint.penalty_end_time = now + _PENALTY_SECONDS
         finally:
             del self._requests[task]
             task.cancel()
@@ -202,11 +215,16 @@ class EtcdClient:
             for endpoint in self.endpoints
             if endpoint.raft_term is not None
         ]
-        route = max(routes, key=lambda route: route.raft_term, default=None)
-        if route == self._route:
-            return
-        self._route = route
-        self._signal.notify_waiters()
+        now = time.monotonic()
+        route = max(
+            routes,
+            key=lambda route: (route.raft_term, -max(route.endpoint.penalty_end_time, now)),
+            default=None,
+        )
+        if route != self._route:
+            self._route = route
+            self._signal.notify_waiters()
+        # A penalty cancels nothing: if all members are slow, no request would ever finish.
         for task, request_route in self._requests.items():
-            if route is not None and request_route != route:
+            if route and (request_route not in routes or request_route.raft_term < route.raft_term):
                 task.cancel()

@@ -14,8 +14,7 @@ from contextlib import suppress
 from blindtune.store.change_signal import ChangeSignal
 from blindtune.store.etcd.client import EtcdRequestError
 from blindtune.store.etcd.committed_log import CommittedLog
-from blindtune.store.etcd.comparison import LogComparison
-from blindtune.store.etcd.peers import Peer
+from blindtune.store.etcd.peers import Peer, ReplicaStatus
 from blindtune.store.etcd.replay import ReplayProgress
 from blindtune.store.etcd.tail import EtcdTail, LeaderRecord, TailState
 from blindtune.store.interface import Leadership
@@ -51,7 +50,7 @@ class Election:
         log: CommittedLog,
         peers: list[Peer],
         signal: ChangeSignal,
-        comparison: LogComparison,
+        describe_conflict: Callable[[], str | None],
         confirm_claim: Callable[[LeaderRecord], Awaitable[bool]],
     ) -> None:
         self._name = name
@@ -59,7 +58,7 @@ class Election:
         self._log = log
         self._peers = {peer.name: peer for peer in peers}
         self._signal = signal
-        self._comparison = comparison
+        self._describe_conflict = describe_conflict
         self._confirm_claim = confirm_claim
         self.replay = ReplayProgress()
         self._session = secrets.token_bytes(16)
@@ -90,12 +89,26 @@ class Election:
 
     def is_outranked(self, includes_stale: bool = True) -> bool:
         """May be called from any thread."""
-        expiry_time = time.monotonic() - FAILURE_TIMEOUT_SECONDS
+        statuses = self._get_recent_statuses()
+        unreached_names = self._peers.keys() - statuses.keys()
         return any(
-            status.priority > self.priority and (includes_stale or not status.is_priority_stale)
-            for peer in self._peers.values()
-            if (status := peer.status) and peer.status_time > expiry_time
+            (status.priority > self.priority and (includes_stale or not status.is_priority_stale))
+            or any(status.peer_priorities.get(name, 0) > self.priority for name in unreached_names)
+            for status in statuses.values()
         )
+
+    def get_peer_priorities(self) -> dict[str, int]:
+        """Return `ReplicaStatus.peer_priorities`."""
+        statuses = self._get_recent_statuses().items()
+        return {name: status.priority for name, status in statuses if not status.is_priority_stale}
+
+    def _get_recent_statuses(self) -> dict[str, ReplicaStatus]:
+        expiry_time = time.monotonic() - FAILURE_TIMEOUT_SECONDS
+        return {
+            name: status
+            for name, peer in self._peers.items()
+            if (status := peer.status) and peer.status_time > expiry_time
+        }
 
     def is_heartbeat_late(self) -> bool:
         """Return whether this follower should look for the leader more often."""
@@ -124,7 +137,7 @@ class Election:
         """Return why this replica must not continue a term."""
         if time.monotonic() - self.caller_time > STALL_TIMEOUT_SECONDS:
             return "the event loop is blocked"
-        return self._log.archive.describe_stall() or self._comparison.describe_problem()
+        return self._log.archive.describe_stall() or self._describe_conflict()
 
     def observe_state(self, state: TailState) -> None:
         if self._state is not None and state.version < self._state.version:

@@ -7,7 +7,7 @@ from blindtune.store.change_signal import ChangeSignal
 from blindtune.store.etcd.client import RETRY_INTERVAL_SECONDS, EtcdRequestError
 from blindtune.store.etcd.committed_log import CommittedLog
 from blindtune.store.etcd.election import Election
-from blindtune.store.etcd.peers import Peer, fetch_next_page
+from blindtune.store.etcd.peers import Peer, fetch_next_page, fetch_statuses
 from blindtune.store.etcd.tail import EtcdTail
 from blindtune.store.interface import StorageError
 from blindtune.store.log_file import continues_chain
@@ -73,6 +73,18 @@ class Follower:
             leader_name = self._election.get_leader_name()
             peers = sorted(self._peers, key=lambda peer: peer.name == leader_name)
             entries = await fetch_next_page(peers, local_head)
+            if not entries:
+                await self._require_archived_entry(local_head.index + 1)
         self._log.add_entries(entries)
         self._election.observe_state(state)
         return bool(entries) and self._log.head.index < state.head.index
+
+    async def _require_archived_entry(self, index: int) -> None:
+        statuses = await fetch_statuses(self._peers)
+        lacking_count = sum(status.archive_head.index < index for status in statuses)
+        if lacking_count == len(self._peers) and self._log.head.index < index:
+            raise StorageError(
+                f"etcd has committed log entry {index}, but neither etcd nor any replica has it. "
+                "Restore a backup; with an external etcd, also give all replicas a new "
+                "--etcd-key-prefix."
+            )

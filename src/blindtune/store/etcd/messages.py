@@ -14,6 +14,7 @@ Message = Any
 _FIELDS: dict[str, dict[str, tuple[int, str]]] = {
     "Empty": {},
     "ResponseHeader": {
+        "cluster_id": (1, "uint64"),
         "member_id": (2, "uint64"),
         "revision": (3, "int64"),
         "raft_term": (4, "uint64"),

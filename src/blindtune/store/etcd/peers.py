@@ -43,6 +43,9 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
         wall_time: The Unix time on its clock.
         stall_seconds: The time since the event loop of its store's caller last ran.
         has_archive_problem: Its archive is damaged, or its disk does not respond.
+        tail_id: The etcd cluster and the key prefix that it uses, while that cluster is available.
+        peer_priorities: The priorities, unless stale, of the replicas that it reaches.
+        is_rejoin_blocked: Its new member gets an outdated member list from one without a leader.
     """
 
     archive_head: Head
@@ -55,6 +58,9 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     wall_time: float | None = None
     stall_seconds: float = math.inf
     has_archive_problem: bool = False
+    tail_id: str | None = None
+    peer_priorities: dict[str, int] = {}
+    is_rejoin_blocked: bool = False
 
 
 async def start_peer_server(

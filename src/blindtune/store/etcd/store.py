@@ -40,6 +40,7 @@ logger = logging.getLogger(__name__)
 TRIM_INTERVAL_SECONDS = 3.0
 _REPORT_INTERVAL_SECONDS = 10.0
 _CLOSE_STEP_TIMEOUT_SECONDS = 0.5
+_ISOLATION_TIMEOUT_SECONDS = 1.5
 
 
 class EtcdStore:
@@ -82,7 +83,7 @@ class EtcdStore:
                 self.log,
                 self.peers,
                 self.signal,
-                self._logs,
+                self._describe_conflict,
                 self._confirm_claim,
             )
             if not config.etcd_endpoints:
@@ -160,6 +161,27 @@ class EtcdStore:
             return "etcd has exceeded its space quota, and has raised a NOSPACE alarm"
         return str(self.log.damage) if self.log.damage else self.election.describe_problem()
 
+    def _get_tail_id(self) -> str | None:
+        cluster_id = self.client.cluster_id
+        return None if cluster_id is None else f"{cluster_id:x}/{self._config.etcd_key_prefix}"
+
+    def _describe_conflict(self) -> str | None:
+        """Return why the other replicas rule out a term of this one."""
+        tail_id, quorum_size = self._get_tail_id(), self._config.quorum_size
+        tail_ids = [status.tail_id for peer in self.peers if (status := peer.status)]
+        other_ids = set(tail_ids) - {tail_id, None}
+        if tail_id and other_ids and 1 + tail_ids.count(tail_id) < quorum_size:
+            return (
+                f"it uses the etcd cluster and key prefix {tail_id}, but another replica uses "
+                f"{other_ids.pop()}"
+            )
+        # An external etcd accepts the heartbeats of a leader that is cut off from everything else.
+        expiry_time = time.monotonic() - _ISOLATION_TIMEOUT_SECONDS
+        peer_count = sum(bool(peer.status) or peer.status_time > expiry_time for peer in self.peers)
+        if not self.supervisor and not self.election.priority and 1 + peer_count < quorum_size:
+            return "it reaches neither a majority of the replicas nor K sites"
+        return self._logs.describe_problem()
+
     async def _confirm_claim(self, record: LeaderRecord) -> bool:
         """A member whose keys have diverged accepts a claim that the others reject."""
         if self.supervisor is None or await self._members.confirm_term(record):
@@ -207,16 +229,19 @@ class EtcdStore:
             wall_time=time.time(),
             stall_seconds=time.monotonic() - self.election.caller_time,
             has_archive_problem=bool(self.log.damage or self.log.archive.describe_stall()),
+            tail_id=self._get_tail_id(),
+            peer_priorities=self.election.get_peer_priorities(),
+            is_rejoin_blocked=bool(self.supervisor and self.supervisor.is_rejoin_blocked),
         )
 
     async def _answer_request(self, request: bytes) -> bytes:
         return await self.request_handler(request) if self.request_handler else b""
 
     async def _initialize_tail(self) -> None:
-        """Continue the longest archive, once every replica responds and every member votes."""
+        """Continue the longest archive, once all replicas use this etcd and all members vote."""
         statuses = [self._get_status(), *await fetch_statuses(self.peers)]
         replica_count = len(self._config.replicas)
-        if len(statuses) < replica_count:
+        if [status.tail_id for status in statuses] != [statuses[0].tail_id] * replica_count:
             return
         if self.supervisor is not None and await count_voters(self.client) < replica_count:
             return
