@@ -84,6 +84,18 @@ async def test_a_claim_that_only_the_local_member_accepts_replaces_that_member(
     await wait_until(lambda: store.supervisor._voter_id != member_id)
 
 
+async def test_a_candidate_keeps_its_term_during_a_slow_confirmation(cluster, monkeypatch):
+    members, rival = cluster.stores[0].store._members, cluster.stores[1].store.election
+
+    async def confirm_late(record):
+        await wait_until(lambda: rival._confirmation_time > rival._heartbeat_time)
+        return True
+
+    monkeypatch.setattr(members, "confirm_term", confirm_late)
+    await cluster.acquire_leadership(0)
+    assert cluster.stores[1].get_leader_name() == "r0"
+
+
 async def test_a_leader_whose_disk_hangs_is_replaced(cluster, monkeypatch):
     store, has_recovered = cluster.stores[0], threading.Event()
     term, _ = await cluster.acquire_leadership(0)

@@ -221,7 +221,7 @@ class EtcdStore:
         return ReplicaStatus(
             archive_head,
             self.log.term,
-            self.election.leading_term,
+            self.election.leading_term or self.election.claimed_term,
             member,
             known_generations,
             priority=self.election.priority if can_lead else 0,
