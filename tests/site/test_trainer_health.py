@@ -106,6 +106,56 @@ async def test_failures_of_long_trainings_block_no_training_that_worked(
     assert get_problems(driver) == f"not served with {expected}"
 
 
+async def test_failure_in_a_conditional_branch_blocks_only_that_branch(open_backend):
+    source = """
+        def train_adam(beta):
+            return 0.5
+        def train_sgd(momentum=0):
+            assert momentum <= 0.9
+            return 0.5
+        def train(params, **_):
+            return globals()["train_" + params.pop("optimizer")](**params)
+    """
+    settings = {
+        "optimizer": {"type": "categorical", "choices": ["adam", "sgd"]},
+        "beta": UNIT_RANGE | {"when": {"optimizer": ["adam"]}},
+        "momentum": UNIT_RANGE | {"when": {"optimizer": ["sgd"]}},
+    }
+    driver = await open_backend(source, settings=settings)
+    await driver.train_trial({"optimizer": "sgd", "momentum": 0.95})
+    await driver.wait_for_checks()
+    assert get_problems(driver) == "not served with optimizer = 'sgd' and momentum > 0.875"
+
+
+@pytest.mark.parametrize(("working_epochs", "expected"), [(3, 50), (52, 53)])
+async def test_failure_of_a_long_rung_blocks_no_shorter_rung(
+    open_backend, working_epochs, expected
+):
+    source = "def train(epochs, **_): return 0.5 / (epochs < 55)"
+    driver = await open_backend(source, settings={"x": UNIT_RANGE})
+    for trial_id, epochs in enumerate([working_epochs, 90]):
+        driver.terms = replace(driver.terms, rung_epochs=(1, epochs), total_noise=(0.5, 0.5))
+        await driver.train_trial({"x": 0.5}, trial_id, rung=1)
+    await driver.wait_for_checks()
+    assert get_problems(driver) == f"not served with epochs >= {expected}"
+
+
+async def test_outage_during_the_first_check_blocks_nothing(open_backend, tmp_path):
+    source = """
+        from pathlib import Path
+        def train(completed_epochs, **_):
+            assert Path("repaired").exists() or not Path("outage").exists()
+            if completed_epochs:
+                Path("outage").touch()
+            return 0.5
+    """
+    driver = await open_backend(source, settings=SETTINGS)
+    assert "not offered until a restart" in get_problems(driver)
+    await driver.backend.close()
+    (tmp_path / "repaired").touch()
+    assert (get_problems(await open_backend(source, settings=SETTINGS)), driver.alarms) == ("", [])
+
+
 async def test_failure_is_retried_once(open_backend, tmp_path):
     driver = await open_backend("""
         from pathlib import Path

@@ -118,15 +118,13 @@ async def locate_region(
         find_bound = partial(_find_bound, params, name, probe_values[name], reproduces_failure)
         bounds = await find_bound(low, direction=-1), await find_bound(high, direction=1)
         region = replace(region, intervals=region.intervals | {name: bounds})
-    if failure.completed_epochs:
-        return region
-    # A confirmation starts at epoch 0, but its failure says nothing against shorter trainings.
+    # The failure of a long training says nothing against the shorter ones that have worked.
     working_epochs = [
         item.epochs
         for item in successes
         if item.epochs < failure.epochs and region.contains_training(item.params, item.epochs)
     ]
-    return replace(region, min_epochs=max(working_epochs, default=0) + 1)
+    return replace(region, min_epochs=max([failure.completed_epochs, *working_epochs]) + 1)
 
 
 def _list_probes(

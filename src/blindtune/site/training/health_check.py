@@ -1,6 +1,7 @@
 """Trainings that a site runs for itself. They cost no budget, and their results stay local."""
 
 import contextlib
+import math
 from typing import Any, TypeAlias
 
 import numpy as np
@@ -138,6 +139,39 @@ async def probe_bounds(
             elif index:
                 failures.append(Observation(params, 0, 1))
     return successes, failures
+
+
+def drop_inactive_settings(trainer: TrainerPolicy, params: Params) -> Params:
+    """Return `params` without the settings whose `when` in the policy another value contradicts."""
+    space = SearchSpace(trainer.settings)
+
+    def contradicts_condition(parent: int, allowed_codes: FloatArray) -> bool:
+        setting = space.settings[parent]
+        return (
+            setting.name in params
+            and setting.encode_value(params[setting.name]) not in allowed_codes
+        )
+
+    def is_active(name: str) -> bool:
+        requirements = space.collect_requirements(space.names.index(name))
+        return not any(contradicts_condition(*item) for item in requirements.items())
+
+    return {name: value for name, value in params.items() if is_active(name)}
+
+
+async def find_working_epochs(
+    executor: Executor, trainer_id: TrainerId, failure: Observation, working_epochs: int
+) -> int:
+    """Return the most epochs that work, by a bisection in steps of `PROBE_STEP`."""
+    step = math.ceil(PROBE_STEP * executor.policy.get_trainer(*trainer_id).max_epochs)
+    candidates = [epochs for epochs in range(step, failure.epochs, step) if epochs > working_epochs]
+    while candidates:
+        index = len(candidates) // 2
+        if await probe_training(executor, trainer_id, replace(failure, epochs=candidates[index])):
+            working_epochs, candidates = candidates[index], candidates[index + 1 :]
+        else:
+            candidates = candidates[:index]
+    return working_epochs
 
 
 def list_probe_values(trainer: TrainerPolicy) -> dict[str, list[Any]]:

@@ -30,6 +30,8 @@ from blindtune.site.training.failure_regions import (
 )
 from blindtune.site.training.health_check import (
     check_new_trainer,
+    drop_inactive_settings,
+    find_working_epochs,
     list_probe_values,
     probe_bounds,
     probe_training,
@@ -195,11 +197,11 @@ class TrainerHealth:
             else:
                 await run_local_training(queue, self.trainer_id, record.reference)
             self.error = None
-            if record.failures:
+            if record.failures and record.reference:
                 region_count = len(self.list_blocked_regions()) - record.initial_region_count
                 failure, successes = record.failures[0], self._list_successes()
                 await self._block_failure(
-                    queue, failure, successes, region_count < MAX_REGION_COUNT
+                    queue, failure, record.reference, successes, region_count < MAX_REGION_COUNT
                 )
                 record.failures = [
                     item
@@ -232,7 +234,9 @@ class TrainerHealth:
         reference = await check_new_trainer(queue, self.trainer_id)
         successes, failures = await probe_bounds(queue, self.trainer_id, reference.params)
         for failure in failures:
-            await self._block_failure(queue, failure, [reference, *successes], may_add_region=True)
+            await self._block_failure(
+                queue, failure, reference, [reference, *successes], may_add_region=True
+            )
         record.reference, record.successes = reference, record.successes + successes
         record.initial_region_count += len(record.regions) - earlier_count
 
@@ -240,12 +244,14 @@ class TrainerHealth:
         self,
         queue: LocalQueue,
         failure: Observation,
+        reference: Observation,
         successes: list[Observation],
         may_add_region: bool,
     ) -> None:
         """Block the region of a failure that the site can reproduce, or else the whole trainer."""
 
         async def reproduces_failure(training: Observation, params: Params) -> bool:
+            params = drop_inactive_settings(queue.policy.get_trainer(*self.trainer_id), params)
             return not await probe_training(
                 queue, self.trainer_id, replace(training, params=params)
             )
@@ -262,8 +268,13 @@ class TrainerHealth:
             region = await locate_region(
                 failure, successes, self._probe_values, partial(reproduces_failure, failure)
             )
-        if self._record.reference:  # During an outage, every probe fails.
-            await run_local_training(queue, self.trainer_id, self._record.reference)
+            if region == Region(region.min_epochs):  # No setting is a cause, as after a timeout.
+                epochs = await find_working_epochs(
+                    queue, self.trainer_id, failure, region.min_epochs - 1
+                )
+                region = Region(epochs + 1)
+        # During an outage, every probe fails.
+        await run_local_training(queue, self.trainer_id, reference)
         self._record.regions = [*self.list_blocked_regions(), region]
         self._path.with_suffix(".cleared").unlink(missing_ok=True)
         self._raise_alarm(
