@@ -15,8 +15,10 @@ working copy, and any doubt means epoch 0.
 **Rejected:** A hash of the contents would read every byte twice per rung, and guards against no interruption that the flush does
 not.
 
-**Cost:** The checkpoint format changes. Checkpoints of 0.3.0 and earlier have no manifest, and a damaged one looks like a whole
-one, so trials that are open at the upgrade train again from epoch 0. Each rung lists the checkpoint's files a few times.
+**Cost:** The checkpoint format changes, and each rung lists the checkpoint's files a few times. A damaged checkpoint of 0.3.0 or
+earlier looks like a whole one, so it gets a manifest only if it is the trial's only one, is not empty, and the ledger has a score
+other than NaN or the worst for every rung up to it under the current roster. Other trials train from epoch 0. So do those that
+0.2.0 started after a roster change, because their seed has changed. `tests/site/test_checkpoint_migration.py` has the cases.
 
 **Test:** `tests/site/test_checkpoint_interruptions.py` continues from a copy of the data directory before each file operation,
 also with every unflushed file truncated. `tests/deployment/test_random_site_faults.py` compares real releases and models with

@@ -9,7 +9,8 @@ umask 077
 
 # The name is the same at every rung of a trial, and so is the checkpoint's path in the job.
 job_name=blindtune-$(echo "$(uname -n) $BLINDTUNE_CHECKPOINT_DIRECTORY" | sha256sum | cut -c-16)
-job_directory=$(realpath -e "$1")/$job_name
+shared_directory=$(realpath -e "$1")
+job_directory=$shared_directory/$job_name
 shift
 
 list_job_states() {
@@ -39,11 +40,27 @@ remove_job() {
 }
 
 list_job_states >/dev/null # Fail if Slurm is unreachable.
-remove_job                 # The trial's last script may have been killed before its job ended.
+
+# The agent's scratch directory for this training owns the job, and is deleted when the training ends.
+scratch_directory=$(dirname "$BLINDTUNE_SCORE_FILE")
+owner=$(uname -n):$scratch_directory
+exec 9<"${scratch_directory%/*}"
+flock 9 # Otherwise another slot could remove a new job in place of its predecessor.
+
+# Earlier scripts of this agent may have been killed before their jobs ended.
+remove_job
+for path in "$shared_directory"/blindtune-*/owner; do
+    other_owner=$(cat "$path" 2>/dev/null) || continue
+    if [ "${other_owner%/*}" = "${owner%/*}" ] && [ ! -e "${other_owner#*:}" ]; then
+        (job_directory=${path%/*} && job_name=${job_directory##*/} && remove_job >/dev/null)
+    fi
+done
 trap remove_job EXIT
 trap 'remove_job; exit 143' TERM # The agent no longer needs the training.
 
 mkdir -m 700 "$job_directory"
+printf %s "$owner" >"$job_directory/owner"
+exec 9<&-
 cp -a "$BLINDTUNE_CHECKPOINT_DIRECTORY" "$job_directory/initial-checkpoint"
 cp "$BLINDTUNE_PARAMS_FILE" "$job_directory/params.json"
 BLINDTUNE_JOB_DIRECTORY=$job_directory sbatch --export=ALL --job-name="$job_name" \

@@ -173,8 +173,8 @@ async def test_a_damaged_checkpoint_is_trained_again(open_site, tmp_path, damage
     assert driver.charged_failures == []
 
 
-async def test_a_checkpoint_of_an_earlier_release_is_trained_again(open_site, tmp_path):
-    """Those have no manifest, and can have left a partial checkpoint under a valid name."""
+async def test_a_checkpoint_without_a_manifest_is_trained_again(open_site, tmp_path):
+    """Releases up to 0.3.0 can have left a partial checkpoint under a valid name."""
     path = tmp_path / "data/checkpoints/0/{}-1".format(
         compute_path_key("model", {"behavior": "succeed"})
     )

@@ -1,6 +1,7 @@
 """The example policies, and the Slurm wrapper against stand-ins for Slurm's commands."""
 
 import os
+import shutil
 import subprocess
 import sys
 from pathlib import Path
@@ -65,6 +66,30 @@ async def test_pruning_cancels_the_slurm_job(slurm_driver, tmp_path):
     assert await slurm_driver.train_trial(trial_id=1) == 0.01
     assert (tmp_path / "cancelled").read_text() == f"--name={job_directory.name}\n"
     assert not job_directory.exists()
+
+
+async def test_restart_after_a_power_loss_removes_only_this_agents_slurm_jobs(
+    open_backend, slurm_driver, tmp_path
+):
+    slurm_driver.start_trial("hang")
+    await wait_until((tmp_path / "running").exists)
+    names = ("shared", "data/scratch")
+    for name in names:
+        shutil.copytree(tmp_path / name, tmp_path / "image" / name)
+    await slurm_driver.backend.close()
+    await wait_until(lambda: not list((tmp_path / "data/scratch").iterdir()))
+    for name in names:
+        shutil.copytree(tmp_path / "image" / name, tmp_path / name, dirs_exist_ok=True)
+    (tmp_path / "running").touch()
+    (foreign_directory := tmp_path / "shared/blindtune-0").mkdir()
+    (foreign_directory / "owner").write_text("other-host:/data/scratch/0")
+
+    trainer = slurm_driver.backend._policy.trainers["model"]
+    await open_backend(command=trainer.command, environment=trainer.environment)
+
+    (job_directory,) = (tmp_path / "image/shared").iterdir()
+    await wait_until(lambda: not (tmp_path / "shared" / job_directory.name).exists())
+    assert foreign_directory.exists() and not (tmp_path / "running").exists()
 
 
 def test_links_in_a_slurm_checkpoint_resolve_outside_the_job_directory(tmp_path):

@@ -43,6 +43,7 @@ def create_agent_with_backend(
     """Raises InputError if the policy does not accept the roster."""
 
     def handle_synchronization(core: SiteCore) -> None:
+        backend.migrate_checkpoints(core.ledger)
         trial_ids = backend.get_checkpointed_trial_ids()
         backend.end_trials(trial_ids[core.select_ended_trials(trial_ids)])
         backend.wake_slots()
@@ -67,6 +68,7 @@ def create_agent_with_backend(
     def create_core(
         roster: Roster, site_index: int, key: IdentityKey, rules: SiteRules, ledger: LedgerState
     ) -> SiteCore:
+        backend.migrate_checkpoints(ledger)
         rules = _omit_unchecked_trainers(rules, backend)
         return SiteCore(roster, site_index, key, rules, ledger, get_time=time.monotonic)
 

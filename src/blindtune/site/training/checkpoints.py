@@ -107,7 +107,8 @@ class TrialCheckpoint:
             return None
         missing_epochs = self._training.epochs - manifest.training.epochs
         reuses_scores = not missing_epochs or manifest.scores.has_lost_model
-        if missing_epochs < 0 or (reuses_scores and manifest.scoring_key != self._scoring_key):
+        has_scores = manifest.scores.values and manifest.scoring_key == self._scoring_key
+        if missing_epochs < 0 or (reuses_scores and not has_scores):
             return None
         return manifest
 
@@ -141,6 +142,13 @@ class TrialCheckpoint:
         content = CheckpointContent(path.name, self._training.epochs, compute_listing_digest(path))
         self.commit_scores(scores, content)
 
+    def adopt_directory(self, name: str) -> None:
+        """Commit a whole checkpoint of an earlier release. Its scores are only in the ledger."""
+        digest = compute_listing_digest(self._directory / name)
+        self.commit_scores(
+            Scores((), has_diverged=False), CheckpointContent(name, self._training.epochs, digest)
+        )
+
     def commit_scores(self, scores: Scores, content: CheckpointContent | None) -> None:
         """Write the manifest, and then delete every directory but that of `content`."""
         path = self._directory / MANIFEST_FILE_NAME
@@ -170,6 +178,8 @@ class CheckpointStore:
 
     Attributes:
         directory_id: Identifies the data directory among those of this machine.
+        was_interrupted: The last agent ended during a training, without stopping it.
+        renamed_ids: The trials whose directories had a name of 0.2.0 or earlier.
     """
 
     def __init__(self, data_directory: Path) -> None:
@@ -180,8 +190,11 @@ class CheckpointStore:
             create_private_directory(directory)
         status = data_directory.stat()
         self.directory_id = compute_path_key(bytes(data_directory), status.st_dev, status.st_ino)
+        scratch_paths = list(self._scratch_root.glob("[0-9a-f]" * 32))
+        self.was_interrupted = bool(scratch_paths)
+        self.renamed_ids: set[int] = set()
         for path in (
-            *self._scratch_root.glob("[0-9a-f]" * 32),
+            *scratch_paths,
             *self._scratch_root.glob(f"{DETACHED_PREFIX}*"),
             *self._root.glob(f"{DETACHED_PREFIX}*"),
             *self._root.glob("*/checkpoint"),
@@ -190,7 +203,9 @@ class CheckpointStore:
         for path in list(self._root.iterdir()):  # Up to 0.2.0, a name had the roster version.
             if path.name.isdecimal() and int(path.name) >= 2 * IDS_PER_ROSTER_VERSION:
                 with contextlib.suppress(OSError):  # An ended trial can still have the new name.
-                    path.rename(path.with_name(str(convert_trial_ids(int(path.name), 1))))
+                    trial_id = convert_trial_ids(int(path.name), 1)
+                    path.rename(path.with_name(str(trial_id)))
+                    self.renamed_ids.add(trial_id)
         self.trial_ids = {int(path.name) for path in self._root.iterdir() if path.name.isdecimal()}
 
     @contextlib.contextmanager

@@ -14,8 +14,11 @@ from blindtune.protocol.messages import StudyTerms
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.site.core.effects import TrainingBatch
+from blindtune.site.ledger.file import LEDGER_FILE_NAME
+from blindtune.site.ledger.state import LedgerState
 from blindtune.site.policy import SitePolicy
 from blindtune.site.training.backend import ResultSink
+from blindtune.site.training.checkpoint_migration import migrate_checkpoints
 from blindtune.site.training.checkpoints import CheckpointStore
 from blindtune.site.training.evaluation_runner import EvaluationRunner
 from blindtune.site.training.local_queue import LocalQueue
@@ -81,6 +84,7 @@ class SubprocessBackend:
         self._running: dict[asyncio.Event, Evaluation] = {}
         self._ended_trial_ids: set[int] = set()
         self._has_stopped_orphans = asyncio.Event()
+        self._has_migrated = False
         self._slots: list[TrainingSlot] = []
         self._workers: list[asyncio.Task[None]] = []
         self._counts = {"completed": 0, "failed": 0, "cancelled": 0}
@@ -162,6 +166,13 @@ class SubprocessBackend:
     def end_study(self, study_id: StudyId, winner: Training | None) -> None:
         """Durably keep only the winner's model, and train it if the site lacks it."""
         self._models.end_study(study_id, winner)
+
+    def migrate_checkpoints(self, ledger: LedgerState) -> None:
+        """Call it before any evaluation runs. A ledger of format 1 or 2 first needs a `Sync`."""
+        if ledger.has_trial_numbers and not self._has_migrated:
+            ledger_path = self._data_directory / LEDGER_FILE_NAME
+            migrate_checkpoints(self._checkpoints, self._policy, ledger, ledger_path)
+            self._has_migrated = True
 
     def has_trained_for(self, study_id: StudyId) -> bool:
         unkept_ids = [item.study_id for item in self._models.unkept_confirmations.values()]
@@ -252,8 +263,12 @@ class SubprocessBackend:
             return False
 
     async def _repeat_checks(self, health: TrainerHealth) -> None:
+        # A check also lets a trainer remove what a killed training has left, such as a batch job.
+        is_due = self._checkpoints.was_interrupted
         while True:
-            await health.wait_until_check_is_due()
+            if not is_due:
+                await health.wait_until_check_is_due()
+            is_due = False
             await health.run_check(self._local_queue)
             self.wake_slots()
             self._on_change()
