@@ -81,3 +81,15 @@ def test_search_that_converges_at_once_still_has_importances():
     scores = -((coordinates[:, 2] - 0.62) ** 2) + rng.normal(0, 0.001, 200)
 
     assert compute_importances(coordinates, np.zeros(6, int), scores)[1] is not None
+
+
+def test_trials_without_a_conditional_setting_keep_their_weight():
+    rng = np.random.default_rng(5)
+    coordinates = rng.random((5000, 3))
+    coordinates[:, 2] = (np.floor(coordinates[:, 2] * 4) + 0.5) / 4
+    coordinates[coordinates[:, 2] > 0.25, 1] = np.nan
+    scores = coordinates[:, 0] + np.nan_to_num(coordinates[:, 1], nan=0.5)
+
+    importances, _ = compute_importances(coordinates, np.array([0, 0, 4]), scores)
+
+    assert importances == pytest.approx([0.8, 0.2, 0], abs=0.06)

@@ -127,7 +127,7 @@ def test_a_baseline_without_a_confirmed_rival_has_no_gain(baseline_score):
     assert "trainers failed: 3" in campaign.get_notice(study)
 
 
-@pytest.mark.parametrize("trial_count", [18, 21, 24])
+@pytest.mark.parametrize("trial_count", [11, 14, 23])
 def test_the_baseline_is_confirmed_although_the_best_trial_changes(trial_count):
     campaign = create_campaign(
         lambda x, rungs: np.select([x == 0, rungs == 0], [0.95, 0.5 - 0.3 * x], 0.2 + x)

@@ -8,7 +8,7 @@ are weighted by their inverse density: the result then describes the whole searc
 
 import numpy as np
 
-from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
 MIN_DEGREES_OF_FREEDOM = 8
 MAX_BIN_COUNT = 12
@@ -38,7 +38,9 @@ def compute_importances(
         return no_effects, None
     if np.ptp(scores) == 0:
         return no_effects, 0.0
-    inverse_densities = _compute_weights(_assign_bins(coordinates, choice_counts, len(scores)))
+    active_masks = ~np.isnan(coordinates.T)
+    bins = _assign_bins(coordinates, choice_counts, len(scores))
+    inverse_densities = _compute_weights(bins, active_masks)
     for exponent in WEIGHT_EXPONENTS:
         weights = inverse_densities**exponent / np.sum(inverse_densities**exponent)
         sample_size = 1 / float(weights @ weights)  # Kish's effective sample size.
@@ -52,7 +54,7 @@ def compute_importances(
         return no_effects, None
 
     residuals = _standardize_ranks(scores, weights)
-    effects, active_masks = np.zeros(bins.shape), ~np.isnan(coordinates.T)
+    effects = np.zeros(bins.shape)
     for _ in range(ITERATION_COUNT):
         for row, totals, effect, is_active in zip(
             bins, bin_weights, effects, active_masks, strict=True
@@ -81,10 +83,13 @@ def _assign_bins(coordinates: FloatArray, choice_counts: IntArray, sample_size: 
     return np.where(np.isnan(bins), bin_counts, bins).T.astype(np.int64, order="C")
 
 
-def _compute_weights(bins: IntArray) -> FloatArray:
-    """Return inverse-density weights that sum to 1."""
-    log_densities = np.mean([np.log(np.bincount(row)[row]) for row in bins], axis=0)
-    weights = np.exp(-min(EFFECTIVE_SETTING_COUNT, len(bins)) * log_densities)
+def _compute_weights(bins: IntArray, active_masks: BoolArray) -> FloatArray:
+    """Return inverse-density weights that sum to 1. An inactive setting has the uniform density."""
+    log_densities = np.zeros(bins.shape)
+    for row, is_active, values in zip(bins, active_masks, log_densities, strict=True):
+        counts = np.bincount(row[is_active])
+        values[is_active] = np.log(counts[row[is_active]] * np.count_nonzero(counts) / counts.sum())
+    weights = np.exp(-min(EFFECTIVE_SETTING_COUNT, len(bins)) * log_densities.mean(axis=0))
     return np.asarray(weights / weights.sum())
 
 
