@@ -105,7 +105,7 @@ def create_fixture(archive_path):
     Path("trainer.py").write_text(TRAINER)
     Path("sites.csv").write_text("\n".join(["name", *SITE_NAMES]))
     # etcd's data holds these ports. They are below the ranges that the OS and other tests use.
-    replicas = [f"--replica=127.0.0.1:{port}" for port in (19400, 19410, 19420)]
+    replicas = [f"--replica=127.0.0.1:{port}" for port in (14900, 14910, 14920)]
     command = [*LAUNCHER, "consortium", "init", "sites.csv", "consortium", "--generate-keys"]
     subprocess.run([*command, *replicas], check=True)
     with Processes(LAUNCHER) as processes, Client(RESEARCHER_KIT, timeout_seconds=60) as client:

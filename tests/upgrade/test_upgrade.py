@@ -26,7 +26,7 @@ from tests.upgrade.processes import (
 EXACT_FIELDS = ("cohort", "cohort_size", "opened_time", "closed_time", "params")
 
 
-@pytest.fixture(params=["cf0e848", "d339344"])
+@pytest.fixture(params=["cf0e848", "d339344", "4f25493"])
 def expected(request, tmp_path, monkeypatch):
     """Unpack the fixture into the working directory, and return what its release reported."""
     monkeypatch.chdir(tmp_path)
@@ -93,3 +93,19 @@ def test_a_consortium_of_a_release_keeps_its_results_and_finishes_its_study(expe
         assert status.rho_spent > expected["rho_spent"][name]
         assert status.alarms == []
         run_cli("audit", "exported-log", f"--data-directory=data/{name}")
+
+
+def test_the_kits_of_a_release_are_updated_to_signed_ones(expected, run_cli):
+    fingerprint = run_cli("kit", "fingerprint", "consortium/kits/sites/a").strip()
+    shutil.copytree("consortium/kits", "installed")
+    for command in (
+        ("rewrite-kits",),
+        ("add-user", "ada"),
+        ("revoke-user", "operator"),
+        ("renew",),
+    ):
+        run_cli("consortium", command[0], "consortium", *command[1:])
+        for kit in ("sites/a", "replicas/replica-1", "users/researcher"):
+            paths = f"consortium/kits/{kit}", f"installed/{kit}"
+            run_cli("kit", "install", *paths, "--fingerprint", fingerprint)
+            assert "no signature" not in run_cli("kit", "show", paths[1])
