@@ -88,6 +88,17 @@ def test_a_large_profile_is_accepted_but_not_without_end():
             limits.decode_message(frame)
 
 
+def test_reported_accounts_are_rate_limited():
+    accounts = {"default": dict.fromkeys(range(50_000), 1.0)}
+    frame = encode_struct(
+        messages.Decline(messages.NO_IDS, messages.DeclineReason.BUDGET, accounts)
+    )
+    limits = site_limits.SiteLimits()
+    with pytest.raises(RemoteProtocolError, match="accounts per second"):
+        for _ in range(20):
+            limits.decode_message(frame)
+
+
 @pytest.mark.parametrize("name", INVALID_PROFILES)
 def test_an_invalid_profile_of_an_earlier_log_keeps_only_its_budget(name):
     state, session = CampaignState(), messages.Session(bytes(32), bytes(64))

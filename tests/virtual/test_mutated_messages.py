@@ -32,7 +32,14 @@ ARRAYS = [
 ]
 REPLACEMENTS = [
     *(None, True, "", "[" * 100_000, b"", bytes(2**20), [], [[]] * 300_000, [0] * 100_000),
-    *({}, {"": {}}, {"default": 1e30}, {str(index): 0 for index in range(20_000)}),
+    *(
+        {},
+        {"": {}},
+        {"default": 1e30},
+        {2**62: 1e30},
+        dict.fromkeys(range(20_000), 1.0),
+        {str(index): 0 for index in range(20_000)},
+    ),
     *NUMBERS,
     *NESTED,
     *map(encode_array, ARRAYS),
@@ -48,7 +55,10 @@ SUBSTITUTES = {
     messages.Decline: (
         messages.Ready,
         lambda sent: messages.Decline(
-            sent.evaluation_ids, messages.DeclineReason.TRAINER_FAILURE, {"default": 0.1}
+            sent.evaluation_ids,
+            messages.DeclineReason.TRAINER_FAILURE,
+            {"default": {-1: 0.1, 0: 0.1}},
+            sent.evaluation_ids,
         ),
     ),
     messages.Abstain: (messages.Submit, lambda sent: messages.Abstain(sent.round_id, np.arange(1))),
@@ -130,6 +140,7 @@ def run_with_frame(message_type, create_frame):
 def check_mutations(message_type, seed, runs_per_field):
     """The gateway judges every mutation. The leader gets `runs_per_field` of those that pass."""
     fields, rng = run_with_frame(message_type, msgspec.msgpack.encode), random.Random(seed)
+    assert is_accepted(msgspec.msgpack.encode(fields))
     for path in list_paths(fields):
         frames = list(filter(is_accepted, list_frames(fields, path, rng)))
         for frame in rng.sample(frames, min(len(frames), runs_per_field)):

@@ -19,6 +19,8 @@ BYTE_LIMIT = (4.0 * 2**20, 32.0 * 2**20)
 REPORTED_ID_LIMIT = (100_000.0, 8.0 * messages.MAX_OPEN_EVALUATIONS)
 # The log keeps the profile of every session.
 PROFILE_BYTE_LIMIT = (2.0 * 2**10, 16.0 * MAX_PROFILE_BYTES)
+# It also keeps each reported account. A report has one per dataset, unless the log was restored.
+ACCOUNT_LIMIT = (1000.0, 200_000.0)
 
 _MAX_FIELD_COUNT = 64
 _PROFILE_INDEX = 1 + messages.Hello.__struct_fields__.index("profile")  # The tag comes first.
@@ -39,6 +41,7 @@ class SiteLimits:
         self.received_bytes = TokenBucket("bytes", *BYTE_LIMIT)
         self._array_bytes = TokenBucket("decompressed bytes", *BYTE_LIMIT)
         self._reported_ids = TokenBucket("reports", *REPORTED_ID_LIMIT)
+        self._accounts = TokenBucket("accounts", *ACCOUNT_LIMIT)
         self._profile_bytes = TokenBucket("bytes of profiles", *PROFILE_BYTE_LIMIT)
 
     def decode_message(self, frame: bytes) -> tuple[messages.SiteMessage, int]:
@@ -55,7 +58,9 @@ class SiteLimits:
                 id_count += len(value) if value.dtype == np.int64 else 0
         self._reported_ids.take_tokens(id_count)
         self._array_bytes.take_tokens(array_bytes)
-        if isinstance(message, messages.Hello):
+        if isinstance(message, messages.Decline):
+            self._accounts.take_tokens(sum(map(len, message.rho_accounts.values())))
+        elif isinstance(message, messages.Hello):
             try:
                 validate_profile(message.profile)
             except InputError as error:
