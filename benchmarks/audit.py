@@ -95,7 +95,7 @@ class CampaignGenerator:
         events, self._outbox.unannounced_events = self._outbox.unannounced_events, []
         update = build_update(self.state, events, self._ledger.position.index)
         self._persist_entry(ledger_entries.UpdateReceived(update))
-        self._budgets.charge_evaluations(self._ledger.trials.find_rows(update.opened_ids))
+        self._budgets.charge_evaluations(self._ledger.trials.find_rows(update.opened_ids), [])
 
     def _start_trials(self, trial_count):
         study_indices = self._rng.integers(STUDY_COUNT, size=trial_count)

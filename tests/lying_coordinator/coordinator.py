@@ -88,7 +88,8 @@ class LyingCoordinator:
         if len(ids := changes.get("opened_ids", ())):
             everyone = self.encode_sites(self.everyone)
             fields["assignments"] = [messages.Assignment(ids, everyone)]
-        fields["trial_numbers"] = np.arange(len(changes.get("study_indices", ())))
+        new_ids = create_ids(ids)[len(ids) - len(changes.get("study_indices", ())) :]
+        fields["trial_numbers"] = np.abs(new_ids // MAX_RUNG_COUNT - FIRST_ID)
         return messages.Update(**fields | changes)
 
     def create_trials(self, count=1, study_index=0, **changes):

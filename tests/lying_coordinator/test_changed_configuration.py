@@ -73,7 +73,7 @@ def test_sites_refuse_rungs_that_do_not_increase(rung_epochs):
         coordinator.start_trials(1, 1, studies=[terms])
 
 
-def test_a_rung_that_is_released_again_under_a_new_roster_is_charged_again():
+def test_settings_that_are_repeated_as_a_new_trial_are_charged_again():
     coordinator, spending = LyingCoordinator(8, 6, 0, group_size=4), []
     for _ in range(2):
         plan = coordinator.run_round(coordinator.start_trials(), split_sites=range(4))

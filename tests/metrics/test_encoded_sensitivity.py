@@ -18,6 +18,7 @@ from blindtune.protocol.roster import build_roster
 from blindtune.schema.errors import InputError
 from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.effects import SiteRules
+from blindtune.site.ledger.state import LedgerState
 from tests.site.builders import create_terms
 
 ROSTER = build_roster("test", list("abcd"), [bytes([index]) * 32 for index in range(4)])
@@ -57,7 +58,7 @@ def draw_weight(rng, record_count):
 
 def is_accepted(terms, budget):
     try:
-        SiteBudgets(ROSTER, 0, SiteRules(budget, 0, None), None, None).check_study(terms)
+        SiteBudgets(ROSTER, 0, SiteRules(budget, 0, None), LedgerState(), None).check_study(terms)
     except InputError:
         return False
     return True

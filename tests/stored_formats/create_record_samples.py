@@ -27,6 +27,7 @@ OTHER_EVENTS = [
     records.ClockCorrected(-86400.0),
     records.CommandAccepted(0, bytes(range(16))),
     records.FailuresCharged({0: {"default": 0.25}}),
+    records.LogRestored(has_new_roster=True),
     records.StudyExtended(0, 400, 0.2, 1500.0, 3600.0, 5000, 50),
     records.ResultUpdated(0),
     records.TrainingsOverdue(0, 16, True),

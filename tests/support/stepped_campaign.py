@@ -12,7 +12,7 @@ from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.privacy.planner import SiteBudget
-from blindtune.protocol import messages
+from blindtune.protocol import messages, records
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.roster_changes import change_roster
 from blindtune.site.core.effects import SiteRules
@@ -144,8 +144,10 @@ class SteppedCampaign:
             agent.restart_process()
         self.elect_leader()
 
-    def restore_log(self, backup):
-        self.payloads = list(backup)
+    def restore_log(self, backup, has_marker=True):
+        """Without the marker of `log restore`, it stands for a disk that was rolled back."""
+        marker = records.encode_record(self.now, records.LogRestored())
+        self.payloads = backup + [marker] * has_marker
         self.change_roster()
 
     def create_study(self, name="study", **fields):

@@ -14,6 +14,7 @@ from blindtune.protocol.trial_table import convert_evaluation_ids
 from blindtune.schema.study import Outcome, StudyState
 from blindtune.simulation.trace.events import Alarm
 from blindtune.simulation.virtual_loop import START_TIME
+from blindtune.site.core import update_rules
 from tests.deterministic.faults import (
     ChangeRoster,
     PauseStudy,
@@ -191,7 +192,8 @@ def test_the_audit_and_the_checker_report_a_total_under_each_roster(monkeypatch)
     monkeypatch.setattr(
         CampaignState, "select_committed", lambda self: self.evaluations.round_id < 0
     )
-    target = "blindtune.coordinator.leader.roster_adoption._shows_lost_entry"
+    target = "blindtune.coordinator.leader.restoration._shows_lost_entry"
+    monkeypatch.setattr(update_rules, "_check_repeated_trials", lambda *arguments: None)
     monkeypatch.setattr(target, lambda state, hello: False)
     cluster = RunningChange(messages.SealedShares, 0.0).cluster
 

@@ -129,6 +129,26 @@ def test_a_study_keeps_to_its_share_at_a_site_that_its_plan_did_not_know(
     assert campaign.state.studies[0].progress.finished_count == 30
 
 
+def test_a_study_keeps_to_its_share_across_a_restore(campaign):
+    campaign.create_study(budget_fraction=0.1, trial_count=30, **PLANNED)
+    backup = list(campaign.payloads)
+    campaign.run_to_end()
+    campaign.restore_log(backup)
+    campaign.run_to_end()
+    assert 0.09 < campaign.sites[0].spent_rho <= 0.1
+
+
+@pytest.mark.parametrize(("record_count", "takes_part"), [(10, False), (99, True), (400, True)])
+def test_a_site_declines_a_weight_that_was_planned_without_its_records(
+    campaign, record_count, takes_part
+):
+    campaign.create_study(record_cap=RECORD_COUNT)
+    campaign.restart_agent(campaign.sites[0], record_count=record_count)
+    campaign.run_to_end()
+    assert campaign.state.site_release_counts[0] == takes_part * campaign.state.release_count
+    assert campaign.state.studies[0].progress.finished_count == 6
+
+
 def test_an_extension_raises_the_share_and_an_outlier_has_none(campaign):
     outlier, regular = campaign.sites[0], campaign.sites[5]
     campaign.restart_agent(outlier, rho_budget=0.05)
@@ -221,7 +241,7 @@ class RandomHistory:
                 campaign.connect_agent(self.agents[0])
             case "log":
                 self.exchange_charges()
-                campaign.restore_log(rng.choice(self._log_copies))
+                campaign.restore_log(rng.choice(self._log_copies), has_marker=rng.random() < 0.7)
                 self.agents[1].restart_process()
                 self.exchange_charges()
             case "election":

@@ -5,8 +5,13 @@ from collections.abc import Sequence
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+import numpy as np
+
 from blindtune.audit.chain import is_in_log, list_witnessed_prefixes
 from blindtune.protocol.messages import LogPosition, Update
+from blindtune.protocol.plan import StudyCatalog
+from blindtune.protocol.trial_table import TrialTable, get_rungs
+from blindtune.schema.arrays import IntArray
 from blindtune.schema.study import Outcome
 from blindtune.site.ledger import entries
 from blindtune.site.ledger.file import LedgerFile
@@ -21,6 +26,22 @@ class Balance(NamedTuple):
     units: dict[str, int]
 
 
+class EvaluationName(NamedTuple):
+    """Identifies an evaluation across roster versions and restores."""
+
+    study: str
+    trial_number: int
+    rung: int
+
+
+def list_evaluation_names(
+    trials: TrialTable, rows: IntArray, catalog: StudyCatalog
+) -> list[EvaluationName]:
+    studies = (catalog.terms[index].name for index in trials.study_indices[rows].tolist())
+    numbers, rungs = trials.trial_number[rows], get_rungs(trials.evaluation_ids[rows])
+    return list(map(EvaluationName, studies, numbers.tolist(), rungs.tolist()))
+
+
 @dataclass
 class SiteEvidence:
     """The fold of all ledger entries, without the checkpoint.
@@ -31,6 +52,7 @@ class SiteEvidence:
         costs: The rho that the site charged, by evaluation id, also where it later freed it.
         exposures: The exposure charges, by evaluation id.
         outcomes: The decisions that the site was sent, by evaluation id.
+        locked_versions: The first roster version under which the site saw each commit or release.
         discarded_count: Updates from a history that a restore from a backup replaced.
     """
 
@@ -43,6 +65,7 @@ class SiteEvidence:
     outcomes: dict[int, int] = field(default_factory=dict)
     plans: dict[int, entries.PlanAccepted] = field(default_factory=dict)
     survivors: dict[int, bytes] = field(default_factory=dict)
+    locked_versions: dict[EvaluationName, int] = field(default_factory=dict)
     discarded_count: int = 0
 
     def list_witnessed_prefixes(self) -> list[tuple[int, bytes]]:
@@ -54,6 +77,7 @@ def collect_evidence(file: LedgerFile, hashes: Sequence[bytes]) -> SiteEvidence:
     evidence = SiteEvidence()
     unmatched_updates: list[Update] = []
     for entry in map(entries.decode_entry, file.read_entries()):
+        _record_locks(evidence, entry)
         _apply_entry(evidence, entry, hashes)
         match entry:
             case entries.UpdateReceived(update=update) if is_in_log(update.position, hashes):
@@ -86,6 +110,22 @@ def collect_evidence(file: LedgerFile, hashes: Sequence[bytes]) -> SiteEvidence:
     for update in unmatched_updates:
         _add_update(evidence, update)
     return evidence
+
+
+def _record_locks(evidence: SiteEvidence, entry: entries.LedgerEntry) -> None:
+    match entry:
+        case entries.RoundConfirmed() | entries.ChargesRestored():
+            ids = entry.locked_ids
+        case entries.UpdateReceived(update=update):
+            is_completed = update.outcomes == Outcome.COMPLETED.value
+            ids = np.append(update.waiting_ids, update.closed_ids[is_completed])
+        case _:
+            return
+    state = evidence.state
+    for name in list_evaluation_names(
+        state.trials, state.trials.find_open_rows(ids), state.catalog
+    ):
+        evidence.locked_versions.setdefault(name, state.position.roster_version)
 
 
 def _apply_entry(

@@ -23,6 +23,7 @@ from blindtune.protocol.sessions import compute_table_digest
 from blindtune.protocol.share_holder import iterate_site_fields
 from blindtune.protocol.trial_table import (
     TrialTable,
+    compute_number_offset,
     find_sorted,
     get_rungs,
     group_indices_by_value,
@@ -62,6 +63,8 @@ class LogRules:
         self._trial_counts: Counter[int] = Counter()
         self._highest_round_id = 0
         self._plan_version = 1
+        self._number_offset = 0
+        self._awaits_new_roster = False
 
     def apply_event(self, event: records.LogEvent) -> None:
         if not self._sessions and not isinstance(event, records.RosterAdopted):
@@ -69,6 +72,9 @@ class LogRules:
         match event:
             case records.RosterAdopted():
                 self._adopt_roster(event.roster)
+            case records.LogRestored():
+                self._awaits_new_roster = not event.has_new_roster
+                self._number_offset = compute_number_offset(self.roster.version)
             case records.SitesJoined():
                 for site_index, session in zip(event.site_indices, event.sessions, strict=True):
                     self._sessions[site_index] = session
@@ -141,6 +147,9 @@ class LogRules:
             raise RecordError("P1", f"{name} stays open under a new roster after a committed round")
         if len(self.trials):  # Before format 3, none remained and each version's ids started at 0.
             self.trials.renumber_trials(roster.version)
+        if self._awaits_new_roster:
+            self._awaits_new_roster = False
+            self._number_offset = compute_number_offset(roster.version)
         self.roster, self._sessions = roster, [None] * roster.site_count
 
     def _start_trials(self, event: records.TrialsStarted) -> None:
@@ -156,7 +165,7 @@ class LogRules:
         rows = self.trials.find_rows(evaluation_ids)
         self.trials.is_confirmation[rows[positions]] = True
         for study_index, indices in group_indices_by_value(event.study_indices):
-            first_number = self._trial_counts[study_index]
+            first_number = self._number_offset + self._trial_counts[study_index]
             self.trials.trial_number[rows[indices]] = first_number + np.arange(len(indices))
             self._trial_counts[study_index] += len(indices)
 

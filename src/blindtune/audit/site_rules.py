@@ -4,6 +4,7 @@ from collections.abc import Sequence
 
 from blindtune.audit.evidence import SiteEvidence
 from blindtune.audit.log_rules import LogRules, describe_evaluation
+from blindtune.audit.lost_releases import RepeatCheck
 from blindtune.audit.report import AuditReport, RecordError
 from blindtune.audit.spending import LogSpending, PlanCharges, compute_plan_charges
 from blindtune.protocol import records
@@ -25,6 +26,7 @@ class SiteLogRules:
         self._log = LogRules()
         self._site_index = -1
         self._planned_charges: dict[int, PlanCharges | None] = {}
+        self._repeats = RepeatCheck(evidence, report)
         self.spending = LogSpending(evidence, report)
 
     def apply_event(self, log_index: int, event: records.LogEvent) -> None:
@@ -78,6 +80,9 @@ class SiteLogRules:
         evidence, round_id = self._evidence, event.round_id
         if evidence.survivors.get(round_id, event.survivors) != event.survivors:
             raise RecordError("P1", f"the site confirmed other survivors for round {round_id}")
+        self._repeats.check_commit(
+            log_index, self._log, self._log.get_plan(round_id).evaluation_ids
+        )
         charges = self._planned_charges.pop(round_id, None)
         survivors = decode_bitmap(event.survivors, self._log.roster.site_count)
         if charges and survivors[self._site_index]:

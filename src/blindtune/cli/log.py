@@ -22,11 +22,18 @@ def back_up_log(data_directory: DataDirectory, backup_file: BackupFile) -> None:
 @app.command("restore")
 def restore_log(backup_file: BackupFile, data_directory: DataDirectory) -> None:
     """Fill an empty data directory from a backup, after a majority of replicas lost their disks."""
+    from blindtune.protocol import records
     from blindtune.store import archive
 
-    print(f"Restored {archive.restore_log(backup_file, data_directory)} entries.")
+    def create_marker(last_payload: bytes) -> bytes:
+        """Replicas that restore the same backup get the same log."""
+        return records.encode_record(
+            records.decode_record(last_payload).time, records.LogRestored()
+        )
+
+    print(f"Restored {archive.restore_log(backup_file, data_directory, create_marker)} entries.")
     print(
-        "Sites refuse a log that lacks entries they have seen. Before you start the replicas, "
+        "A restored log runs trials only under a new roster. Before you start the replicas, "
         "run `blindtune consortium reissue-roster` and install the new kits. With an external "
         "etcd, also give all replicas a new --etcd-key-prefix."
     )

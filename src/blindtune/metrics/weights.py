@@ -19,6 +19,11 @@ def round_weights(ratios: FloatArray) -> FloatArray:
     return np.clip(step_counts / _WEIGHT_STEP_COUNT, MIN_SITE_WEIGHT, 1)
 
 
+def is_weight_excessive(weight: float, record_count: int, record_cap: int) -> bool:
+    """Return whether `weight` is more than one step above what `record_cap` gives the site."""
+    return weight > max(record_count / record_cap, MIN_SITE_WEIGHT) + 1 / _WEIGHT_STEP_COUNT
+
+
 def plan_site_weights(
     effective_counts: IntArray, group_indices: IntArray, max_gain: float = math.inf
 ) -> tuple[float, ...]:

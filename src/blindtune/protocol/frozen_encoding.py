@@ -36,6 +36,7 @@ def encode_terms(terms: StudyTerms) -> bytes:
         "reported_noise": list(map(float, terms.reported_noise)),
         "site_weights": list(map(float, terms.site_weights)),
         "creation_id": terms.creation_id,
+        "weight_cap": terms.weight_cap,
     }
     return encode(fields | {name: value for name, value in optional_fields.items() if value})
 

@@ -76,7 +76,7 @@ def compute_terms_digest(
     The terms cover each evaluation's noise and score range. From `plan_version` 3 on, these and the
     evaluation ids determine every argument of a trainer.
     """
-    trial_parts = trials.trial_number[rows].astype("<i8"), trials.is_confirmation[rows]
+    trial_parts = trials.get_public_numbers(rows).astype("<i8"), trials.is_confirmation[rows]
     study_indices = trials.study_indices[rows]
     codes = trials.concatenate_codes(rows, catalog.setting_counts)
     return compute_digest(

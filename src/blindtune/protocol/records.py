@@ -47,6 +47,17 @@ class RosterAdopted(Event, frozen=True):
     roster: Roster
 
 
+class LogRestored(Event, frozen=True):
+    """Entries may have been lost, so trials continue only under a new roster, with new numbers.
+
+    Attributes:
+        has_new_roster: The roster in force is newer than the lost entries: a site revealed them.
+            Otherwise `blindtune log restore` has appended this record to the backup.
+    """
+
+    has_new_roster: bool = False
+
+
 class SitesJoined(Event, frozen=True):
     """New sessions replace these sites' earlier ones in the session table."""
 
@@ -112,6 +123,7 @@ class StudyCreated(Event, frozen=True):
             reported_noise=self.reported_noise,
             site_weights=self.site_weights or (),
             creation_id=self.creation_id,
+            weight_cap=spec.record_cap if self.creation_id else None,
         )
 
 
@@ -305,6 +317,7 @@ class ClockCorrected(Event, frozen=True):
 
 LogEvent: TypeAlias = (
     RosterAdopted
+    | LogRestored
     | SitesJoined
     | FailuresCharged
     | ChargesReported

@@ -16,6 +16,8 @@ from blindtune.schema.columns import Column, list_columns
 from blindtune.schema.study import MAX_RUNG_COUNT
 
 IDS_PER_ROSTER_VERSION = 2**32
+# Ten times the highest `trial_count`.
+NUMBERS_PER_ROSTER_VERSION = 10**7
 _COMPACTION_BATCH_BYTES = 2**17
 _GROWTH_FACTOR = 1.25
 
@@ -46,6 +48,11 @@ def convert_evaluation_ids(evaluation_ids: IntArray, roster_version: int) -> Int
 def get_stable_trial_ids(evaluation_ids: IntArray) -> IntArray:
     """Return trial ids that a roster change preserves. They identify checkpoints and seeds."""
     return convert_trial_ids(get_trial_ids(evaluation_ids), 1)
+
+
+def compute_number_offset(restored_version: int) -> int:
+    """Return what trial numbers gain in a log that was restored under `restored_version`."""
+    return (restored_version - 1) * NUMBERS_PER_ROSTER_VERSION
 
 
 def find_sorted(sorted_values: IntArray, values: IntArray) -> IntArray:
@@ -140,6 +147,10 @@ class TrialTable:
         """Add the `Column`s that the class `owner` declares."""
         for column in list_columns(owner):
             self.add_column(column.name, column.dtype, column.default)
+
+    def get_public_numbers(self, rows: IntArray | slice) -> IntArray:
+        """Return the trial numbers as sites and users see them."""
+        return self.trial_number[rows]
 
     def find_rows(self, evaluation_ids: IntArray) -> IntArray:
         """Return the row of each evaluation, or -1 if it is not open."""

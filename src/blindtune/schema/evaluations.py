@@ -41,12 +41,15 @@ class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
 
 @dataclasses.dataclass(frozen=True)
 class EvaluationColumns:
-    """A study's started evaluations, ordered by trial and rung. All but `codes` have a row each.
+    """A study's started evaluations, ordered by trial and rung.
+
+    `codes` and `trial_numbers` have a row per trial, and the others one per evaluation.
 
     Attributes:
-        codes: Shape (trials, settings): `SearchSpace` codes, indexed by trial number.
+        codes: Shape (trials, settings): `SearchSpace` codes, indexed by `trials`.
+        trial_numbers: Indexed by `trials`, and equal to that index until the log is restored.
         evaluation_ids: The campaign-wide ids that sites and the log use.
-        trials: Trial numbers within the study.
+        trials: Each trial's index in the order in which the study's trials started.
         outcomes: `Outcome` values.
         means: Released cohort means; NaN without a release, as are `noise_sds`.
         cohorts: Shape (evaluations, ceil(sites / 8)): site `i` is bit `i % 8` of byte `i // 8`.
@@ -57,6 +60,7 @@ class EvaluationColumns:
     """
 
     codes: FloatArray
+    trial_numbers: IntArray
     evaluation_ids: IntArray
     trials: IntArray
     rungs: IntArray
@@ -90,7 +94,7 @@ class EvaluationColumns:
     def build_records(self, spec: StudySpec) -> list[Evaluation]:
         """Return one record per row."""
         columns: dict[str, list[Any]] = {
-            "trial": self.trials.tolist(),
+            "trial": self.trial_numbers[self.trials].tolist(),
             "epochs": np.array(spec.rung_epochs)[self.rungs].tolist(),
             "outcome": OUTCOME_NAMES[self.outcomes].tolist(),
             "mean": replace_nan(self.means),
@@ -118,7 +122,8 @@ class EvaluationColumns:
 
     def select_rows(self, rows: slice | IntArray) -> Self:
         """Return the given rows, with the codes of all trials."""
-        columns = {name: array[rows] for name, array in vars(self).items() if name != "codes"}
+        names = vars(self).keys() - {"codes", "trial_numbers"}
+        columns = {name: getattr(self, name)[rows] for name in names}
         return dataclasses.replace(self, **columns)
 
 

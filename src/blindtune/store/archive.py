@@ -1,7 +1,7 @@
 """Offline reading, backup and restore of log files. All calls block. gRPC is not needed."""
 
 import tempfile
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing
 from pathlib import Path
 
@@ -11,7 +11,10 @@ from blindtune.schema.files import sync_path
 from blindtune.store.config import ETCD_DIRECTORY_NAME, LOG_FILE_NAME
 from blindtune.store.interface import LogEntry, StorageError
 from blindtune.store.local_log import lock_log_file
-from blindtune.store.log_file import TERM_COUNTER, LogFile, find_chain_break
+from blindtune.store.log_file import TERM_COUNTER, LogFile, chain_payloads, find_chain_break
+
+# Returns a payload to append after the given last one. The returned index does not count it.
+MarkerFactory = Callable[[bytes], bytes]
 
 
 def _open_log_file(path: Path) -> closing[LogFile]:
@@ -57,7 +60,7 @@ def read_verified_page(path: Path, after_index: int) -> list[LogEntry]:
         return log_file.read_verified_page(after_index)
 
 
-def back_up_log(path: Path, backup_path: Path) -> int:
+def back_up_log(path: Path, backup_path: Path, create_marker: MarkerFactory | None = None) -> int:
     """Copy a log file or data directory's log, and return the copy's last index.
 
     The replica may be running: the log is append-only, so any prefix is consistent. The hash
@@ -70,7 +73,7 @@ def back_up_log(path: Path, backup_path: Path) -> int:
         with tempfile.TemporaryDirectory(dir=backup_path.parent, prefix=".backup-") as directory:
             temporary_path = Path(directory) / LOG_FILE_NAME
             temporary_path.touch(mode=0o600)
-            last_index = _copy_verified_log(path, temporary_path)
+            last_index = _copy_verified_log(path, temporary_path, create_marker)
             temporary_path.rename(backup_path)
         sync_path(backup_path.parent)
     except OSError as error:
@@ -78,7 +81,9 @@ def back_up_log(path: Path, backup_path: Path) -> int:
     return last_index
 
 
-def restore_log(backup_path: Path, data_directory: Path) -> int:
+def restore_log(
+    backup_path: Path, data_directory: Path, create_marker: MarkerFactory | None = None
+) -> int:
     """Make an unused data directory continue a backup, and return the last index.
 
     Restore to at least one replica, and start the others with empty data directories. The new
@@ -92,10 +97,12 @@ def restore_log(backup_path: Path, data_directory: Path) -> int:
                     f"data_directory {data_directory} already contains {name}. "
                     "Restore into an empty directory."
                 )
-        return back_up_log(backup_path, log_path)
+        return back_up_log(backup_path, log_path, create_marker)
 
 
-def _copy_verified_log(source_path: Path, target_path: Path) -> int:
+def _copy_verified_log(
+    source_path: Path, target_path: Path, create_marker: MarkerFactory | None
+) -> int:
     last_index, last_hash = 0, GENESIS_HASH
     with (
         _open_log_file(source_path) as source,
@@ -108,6 +115,9 @@ def _copy_verified_log(source_path: Path, target_path: Path) -> int:
                 )
             target.insert_entries(page)
             last_index, last_hash = page[-1].index, page[-1].entry_hash
+        if create_marker and last_index:
+            marker = create_marker(page[-1].payload)
+            target.insert_entries(chain_payloads(last_hash, last_index + 1, [marker]))
         target.write_counter(TERM_COUNTER, source.read_counter(TERM_COUNTER))
         target.merge_write_ahead_log()
     return last_index

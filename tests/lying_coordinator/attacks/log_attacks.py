@@ -71,7 +71,8 @@ def reuse_a_trial_id(coordinator):
     coordinator.run_round(coordinator.start_trials())
     coordinator.trial_limit -= 1
     coordinator.close_evaluation(FIRST_EVALUATION, Outcome.PRUNED)
-    coordinator.run_round(coordinator.start_trials(), cohorts=[coordinator.everyone[1:]])
+    evaluation_ids = coordinator.start_trials(trial_numbers=create_ids([1]))
+    coordinator.run_round(evaluation_ids, cohorts=[coordinator.everyone[1:]])
 
 
 @register_checked_attack(SiteCore._follow_leader, "differs from this site")

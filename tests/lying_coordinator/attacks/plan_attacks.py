@@ -69,7 +69,10 @@ def alter_settings_for_one_site(coordinator):
 
 @register_attack(
     "plan digest does not match",
-    (Mutation(plan.compute_terms_digest, "trials.trial_number[rows]", "rows"), "mixed evaluations"),
+    (
+        Mutation(plan.compute_terms_digest, "trials.get_public_numbers(rows)", "rows"),
+        "mixed evaluations",
+    ),
     (Mutation(LedgerState._apply_update, "numbers < 0", "True"), "mixed evaluations"),
 )
 def alter_the_trial_number_until_one_site_has_trained(coordinator):

@@ -120,7 +120,7 @@ def _build_curves(
     last_means = means[trials, release_counts[trials] - 1]
     order = np.lexsort((sign * last_means, -release_counts[trials]))
     recommended_trial = study.recommendation.original_trial if study.recommendation else -1
-    is_selected = trials == recommended_trial
+    is_selected = columns.trial_numbers[trials] == recommended_trial
     is_selected[order[:BEST_TRIAL_COUNT]] = True
     is_selected[sample_indices(len(trials), SAMPLED_TRIAL_COUNT)] = True
     if filters:
@@ -131,9 +131,9 @@ def _build_curves(
     codes = columns.codes[selected]
     return [
         TrialCurve(
-            trial=trial,
+            trial=int(columns.trial_numbers[trial]),
             params=params,
-            is_recommended=trial == recommended_trial,
+            is_recommended=int(columns.trial_numbers[trial]) == recommended_trial,
             coordinates=coordinates,
             means=means[trial, : release_counts[trial]].tolist(),
         )

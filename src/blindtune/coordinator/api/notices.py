@@ -9,6 +9,10 @@ from blindtune.deployment.names import join_names
 from blindtune.schema.api import RecommendedTrial
 from blindtune.schema.study import MIN_REPEAT_COUNT, EndReason, StudyState
 
+RESTORED_LOG_NOTICE = (
+    "The log was restored from a backup. No trial runs until the operator has installed the kits "
+    "of `blindtune consortium reissue-roster`."
+)
 _EXTEND = "`blindtune study extend` continues it."
 _SITE_STATUS = "`blindtune site status` at a site has the details."
 _RETRY = (

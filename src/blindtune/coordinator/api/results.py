@@ -28,6 +28,7 @@ def capture_recommendations(
     """Copy what can change, and return the conversion of `history` as a function."""
     codes = study.trials.codes[[entry.trial for _, entry in history]]
     released_trials = np.flatnonzero(~np.isnan(study.trials.means).all(axis=1))
+    numbers = study.get_public_numbers(np.arange(len(study.trials)))
     bits = study.trials.codes.view(np.uint64)
     baseline = study.spec.baseline
     reported = _estimate_metrics(study) if study.progress.reported else {}
@@ -39,7 +40,7 @@ def capture_recommendations(
         candidates = released_trials
         for column in bits.T:
             candidates = candidates[column[candidates] == column[trial]]
-        return int(candidates.min(initial=trial))
+        return int(numbers[candidates.min(initial=trial)])
 
     def build_recommendations() -> list[RecommendedTrial]:
         baseline_metrics = {}
@@ -48,7 +49,7 @@ def capture_recommendations(
         return [
             RecommendedTrial(
                 time=unix_time,
-                trial=entry.trial,
+                trial=int(numbers[entry.trial]),
                 original_trial=find_original_trial(entry.trial),
                 params=params,
                 estimate=entry.estimate,

@@ -14,7 +14,7 @@ from msgspec.structs import replace
 
 from blindtune.coordinator.api.context import ReplicaInterface
 from blindtune.coordinator.api.finish_time import estimate_end_time, estimate_progress
-from blindtune.coordinator.api.notices import build_notice, describe_result
+from blindtune.coordinator.api.notices import RESTORED_LOG_NOTICE, build_notice, describe_result
 from blindtune.coordinator.api.omissions import list_omissions
 from blindtune.coordinator.api.results import capture_recommendations
 from blindtune.coordinator.state.archive import ArchivedStudy
@@ -50,6 +50,8 @@ def _compute_view(replica: ReplicaInterface, state: CampaignState, study: Study)
     if progress.recommendations:
         (best,) = capture_recommendations(study, state.roster, progress.recommendations[-1:])()
     notice = build_notice(replica, study, sum(rung.abandoned_count for rung in rungs))
+    if state.awaits_new_roster and not progress.state.is_terminal:
+        notice = RESTORED_LOG_NOTICE
     if progress.state == StudyState.RUNNING and progress.release_count and not notice:
         end_time = estimate_end_time(study, state.history, time.time())
     return api.Study(
@@ -84,6 +86,7 @@ def capture_evaluations(state: CampaignState, study: Study) -> Callable[[], Eval
     """Return a function that joins the study's closed and open evaluations as they are now."""
     trials, archived, recent_history = study.trials, study.archived, state.history.get_columns()
     codes, is_confirmation = trials.codes, trials.is_confirmation
+    public_numbers = study.get_public_numbers(np.arange(len(trials)))
     outcomes = trials.outcomes.copy()
     means = trials.means.copy()
     noise_sds = trials.noise_sds.copy()
@@ -112,6 +115,7 @@ def capture_evaluations(state: CampaignState, study: Study) -> Callable[[], Eval
         rungs = get_rungs(evaluation_ids)
         return EvaluationColumns(
             codes=codes,
+            trial_numbers=public_numbers,
             evaluation_ids=evaluation_ids,
             trials=numbers,
             rungs=rungs,

@@ -71,7 +71,7 @@ def _announce_trials(state: CampaignState, trial_limit: int) -> Update:
             table.concatenate_codes(rows, setting_counts),
             setting_counts,
             is_confirmation=table.is_confirmation[rows],
-            trial_number=table.trial_number[rows],
+            trial_number=table.get_public_numbers(rows),
         )
     return Update(
         position=state.get_position(),
@@ -176,7 +176,8 @@ class SyncBuilder:
         evaluations, terms = state.evaluations, state.catalog.terms
         open_ids = np.r_[evaluations.evaluation_ids, state.waiting.evaluation_ids]
         self._opened_ids, order = np.unique(open_ids, return_index=True)
-        self._trial_numbers = np.r_[evaluations.trial_number, state.waiting.trial_number][order]
+        numbers = [table.get_public_numbers(slice(None)) for table in (evaluations, state.waiting)]
+        self._trial_numbers = np.concatenate(numbers)[order]
         self._waiting_ids = state.waiting.evaluation_ids.copy()
         self._has_queues = _has_queues(state)
         self._list_assignments = functools.cache(

@@ -8,7 +8,8 @@ from blindtune.coordinator.leader.announcements import ShareTable, SyncBuilder, 
 from blindtune.coordinator.leader.charge_reports import ChargeReports
 from blindtune.coordinator.leader.command_order import convert_to_events
 from blindtune.coordinator.leader.commands import Command
-from blindtune.coordinator.leader.roster_adoption import RosterAdoption, end_restored_trials
+from blindtune.coordinator.leader.restoration import end_restored_trials, shows_unrecorded_restore
+from blindtune.coordinator.leader.roster_adoption import RosterAdoption
 from blindtune.coordinator.rounds.context import SECURE_COLLECTORS, RoundCollectors
 from blindtune.coordinator.rounds.engine import RoundEngine
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
@@ -50,6 +51,7 @@ class LeaderCore:
         self._connected_indices: set[int] = set()
         self._charge_reports = ChargeReports(state)
         self._outbox = Outbox(state)
+        end_restored_trials(state, self._outbox, now)
         self._adoption: RosterAdoption | None = None
         if state.adopted_roster is None or state.roster.digest != roster.digest:
             adoption = RosterAdoption(state, self._outbox, roster, now)
@@ -154,7 +156,11 @@ class LeaderCore:
         if self._adoption:
             return self._outbox.collect_effects()
         self._start_handshakes(now)
-        if end_restored_trials(self.state, self._outbox, self.sites.pending_hellos.values(), now):
+        if self.state.awaits_new_roster:  # Sites that have seen no lost entry would accept the log.
+            return self._outbox.collect_effects()
+        if shows_unrecorded_restore(self.state, self.sites.pending_hellos.values()):
+            self._outbox.log_event(records.LogRestored(has_new_roster=True), now)
+            end_restored_trials(self.state, self._outbox, now)
             self._engine.abort_closed_rounds(now)
         for event in self._charge_reports.collect_events():
             self._outbox.log_event(event, now)

@@ -1,14 +1,9 @@
 """Which trials continue under a new roster version. See journal/trials-across-rosters.md."""
 
-from collections.abc import Iterable
-
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.coordinator.studies.decisions import prune_trials
 from blindtune.protocol import records
-from blindtune.protocol.messages import Hello
 from blindtune.protocol.roster import Roster
-from blindtune.protocol.trial_table import convert_evaluation_ids
 from blindtune.schema.arrays import BoolArray
 from blindtune.schema.study import Outcome
 
@@ -35,7 +30,7 @@ class RosterAdoption:
     def abandon_overdue_evaluations(self, now: float) -> None:
         """Committed evaluations keep their deadlines. The others will be offered again."""
         is_overdue = self._state.select_committed() & (self._state.evaluations.deadline_time <= now)
-        _abandon_evaluations(self._state, self._outbox, is_overdue, now)
+        abandon_evaluations(self._state, self._outbox, is_overdue, now)
 
     def try_adoption(self, now: float) -> bool:
         """Log the roster, unless a committed round may still finish. Return whether it did."""
@@ -43,7 +38,7 @@ class RosterAdoption:
         self._unmasked_round_ids |= {removal.round_id for removal in outbox.effects.mask_removals}
         if (is_committed := state.select_committed()).any() and self._may_finish_rounds(now):
             return False
-        _abandon_evaluations(state, outbox, is_committed, now)
+        abandon_evaluations(state, outbox, is_committed, now)
         if state.rounds:
             outbox.log_event(records.RoundsAborted(list(state.rounds)), now)
         outbox.log_event(records.RosterAdopted(self._roster), now)
@@ -58,35 +53,8 @@ class RosterAdoption:
         return has_time and site_count >= roster.minimum_cohort_size
 
 
-def _abandon_evaluations(
+def abandon_evaluations(
     state: CampaignState, outbox: Outbox, is_abandoned: BoolArray, now: float
 ) -> None:
     if len(ids := state.evaluations.evaluation_ids[is_abandoned]):
         outbox.log_event(records.EvaluationsClosed(ids, Outcome.ABANDONED), now)
-
-
-def _shows_lost_entry(state: CampaignState, hello: Hello) -> bool:
-    locked_ids = convert_evaluation_ids(hello.locked_ids, state.roster.version)
-    lacks_commit = len(state.evaluations.find_open_rows(locked_ids)) > 0
-    return lacks_commit or hello.entry_hash != state.get_entry_hash(hello.log_index)
-
-
-def end_restored_trials(
-    state: CampaignState, outbox: Outbox, hellos: Iterable[Hello], now: float
-) -> bool:
-    """End the trials of earlier roster versions if a site has seen an entry that the log lacks.
-
-    The lost entries can have pruned those trials (P3), or released their next rungs (P1). They
-    cannot concern a trial that started under a later version than that of the site's ledger.
-    Return whether a site has seen one.
-    """
-    versions = [hello.ledger_roster_version for hello in hellos if _shows_lost_entry(state, hello)]
-    if not versions:
-        return False
-    is_pruned, is_abandoned = (
-        table.is_renumbered & (table.first_roster_version <= max(versions))
-        for table in (state.waiting, state.evaluations)
-    )
-    prune_trials(outbox, state.waiting.evaluation_ids[is_pruned], now)
-    _abandon_evaluations(state, outbox, is_abandoned, now)
-    return True

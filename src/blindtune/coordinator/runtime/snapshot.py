@@ -46,6 +46,8 @@ class _Header(msgspec.Struct, kw_only=True):
     sessions: list[Session | None]
     profiles: list[SiteProfile | None]
     rho: RhoMirror
+    restored_version: int
+    awaits_new_roster: bool
     site_release_counts: IntArray
     release_count: int
     fallback_release_count: int

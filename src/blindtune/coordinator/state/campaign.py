@@ -29,7 +29,12 @@ from blindtune.protocol.plan import PlanCohorts, StudyCatalog
 from blindtune.protocol.profile_limits import trim_logged_profile
 from blindtune.protocol.rho_accounts import FORMER_FAILURE_ACCOUNT
 from blindtune.protocol.roster import Roster
-from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, get_rungs, group_indices_by_value
+from blindtune.protocol.trial_table import (
+    IDS_PER_ROSTER_VERSION,
+    compute_number_offset,
+    get_rungs,
+    group_indices_by_value,
+)
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array, UInt64Array
 from blindtune.schema.study import Outcome, StudyState
 
@@ -57,6 +62,8 @@ class CampaignState:
         study_change_index: The log index at which a study was last created or changed its state.
         study_ends: The log index and the study index of each end of a study.
         roster_indices: The log index at which each roster version came into force.
+        restored_version: The first roster version after the latest restore, or 1.
+        awaits_new_roster: The log has been restored, and has no later roster yet.
         history: The closed evaluations of the studies that are not archived.
         former_charges: The planned evaluations that a roster change renumbered, by their old ids.
         entry_hashes: Those from the log index `first_hash_index` on.
@@ -73,6 +80,8 @@ class CampaignState:
         self.is_time_confirmed = False
         self.adopted_roster: Roster | None = None
         self.roster_indices: list[tuple[int, int]] = []
+        self.restored_version = 1
+        self.awaits_new_roster = False
         self.sessions: list[Session | None] = []
         self.profiles: list[SiteProfile | None] = []
         self.rho = RhoMirror()
@@ -104,6 +113,11 @@ class CampaignState:
         if self.adopted_roster is None:
             raise records.LogFormatError("the log does not start with a roster")
         return self.adopted_roster
+
+    @property
+    def number_offset(self) -> int:
+        """The `EvaluationTable.number_offset` of new trials."""
+        return compute_number_offset(self.restored_version)
 
     @property
     def spent_rho(self) -> dict[str, FloatArray]:
@@ -203,6 +217,9 @@ class CampaignState:
         match event:
             case records.RosterAdopted():
                 self._adopt_roster(event.roster)
+            case records.LogRestored():
+                self.awaits_new_roster = not event.has_new_roster
+                self.restored_version = self.roster.version
             case records.SitesJoined():
                 self._record_restarts(event)
                 for position, site_index in enumerate(event.site_indices):
@@ -260,7 +277,7 @@ class CampaignState:
                 codes = event.codes.reshape(-1, len(study.space.names))
                 study.enqueued_codes = np.concatenate([study.enqueued_codes, codes])
             case records.TrialsStarted():
-                self._create_fold().start_trials(event)
+                self._create_fold().start_trials(event, self.number_offset)
             case records.RoundOpened():
                 self.rounds[event.round_id] = LoggedRound()
                 self.highest_round_id = event.round_id
@@ -297,6 +314,8 @@ class CampaignState:
     def _adopt_roster(self, roster: Roster) -> None:
         added_count = roster.site_count - len(self.profiles)
         self.adopted_roster = roster
+        if self.awaits_new_roster:
+            self.awaits_new_roster, self.restored_version = False, roster.version
         self.roster_indices.append((roster.version, self.log_index))
         self.sessions = [None] * roster.site_count
         self.profiles += [None] * added_count

@@ -13,7 +13,6 @@ from blindtune.protocol.bitmaps import pack_rows
 from blindtune.protocol.messages import NO_IDS
 from blindtune.protocol.plan import StudyCatalog
 from blindtune.protocol.trial_table import (
-    IDS_PER_ROSTER_VERSION,
     get_rungs,
     get_trial_ids,
     group_indices_by_value,
@@ -34,7 +33,7 @@ class EvaluationFold:
     time: float
     log_index: int
 
-    def start_trials(self, event: records.TrialsStarted) -> None:
+    def start_trials(self, event: records.TrialsStarted, number_offset: int) -> None:
         evaluations, count = self.evaluations, len(event.study_indices)
         kinds = event.kinds if len(event.kinds) else np.zeros(count, np.uint8)
         is_confirmation = kinds == records.EvaluationKind.CONFIRMATION.value
@@ -48,7 +47,7 @@ class EvaluationFold:
             evaluation_ids, event.study_indices, event.codes, self.catalog.setting_counts
         )
         evaluations.trial_limit = event.first_trial_id + count
-        evaluations.first_roster_version[rows] = event.first_trial_id // IDS_PER_ROSTER_VERSION
+        evaluations.number_offset[rows] = number_offset
         for study_index, positions in group_indices_by_value(event.study_indices):
             study = self.studies[study_index]
             if len(event.enqueued_indices):
@@ -59,6 +58,7 @@ class EvaluationFold:
             evaluations.trial_number[rows[positions]] = len(study.trials) + np.arange(
                 len(positions)
             )
+            study.progress.first_rows.setdefault(number_offset, len(study.trials))
             study.trials.append_rows(
                 len(positions),
                 trial_id=trial_ids[positions],
@@ -161,7 +161,7 @@ class EvaluationFold:
             codes,
             setting_counts,
             trial_number=source.trial_number[rows],
-            first_roster_version=source.first_roster_version[rows],
+            number_offset=source.number_offset[rows],
             checkpoint_sites=source.checkpoint_sites[rows],
         )
 

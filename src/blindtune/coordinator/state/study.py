@@ -52,6 +52,7 @@ class StudyProgress(msgspec.Struct):
         charged_counts: The evaluations that are open or cost budget: per rung, then confirmations.
         recommendations: Each recommended trial with its first Unix time and its latest estimate.
         reported: By confirmation trial, each reported metric's mean and its noise.
+        first_rows: By `EvaluationTable.number_offset`, the row of the first trial that has it.
         paused_time: The start of a pause, or of a wait for other studies, that has not ended.
         stopped_seconds: How long the study was paused, queued or ended before it last ran.
         is_result_pending: The study is paused or cancelled, and its result may lack releases.
@@ -79,6 +80,7 @@ class StudyProgress(msgspec.Struct):
     extension: StudyExtended | None = None
     recommendations: list[tuple[float, Recommendation]] = []
     reported: dict[int, list[tuple[float, float]]] = {}
+    first_rows: dict[int, int] = {}
     paused_time: float | None = None
     stopped_seconds: float = 0.0
     is_result_pending: bool = False
@@ -263,11 +265,19 @@ class Study:
         """Return the ids of these trials' evaluations at `rungs`."""
         return self.trials.trial_id[numbers] * MAX_RUNG_COUNT + rungs
 
+    def get_public_numbers(self, rows: IntArray) -> IntArray:
+        """Return the numbers that sites and users see. They equal `rows` until a log restore."""
+        offsets = np.zeros(len(rows), np.int64)
+        for offset, first_row in self.progress.first_rows.items():
+            offsets[rows >= first_row] = offset
+        return rows + offsets
+
     def create_end(self) -> StudyEnd:
         """Return the message that names the recommendation, which an end makes final."""
         if winner := self.recommendation:
             codes = self.archived.winner_codes if self.archived else self.trials.codes[winner.trial]
-            return StudyEnd(self.index, winner.trial, codes, self.progress.winner_trial_id)
+            number = int(self.get_public_numbers(np.array([winner.trial]))[0])
+            return StudyEnd(self.index, number, codes, self.progress.winner_trial_id)
         return StudyEnd(self.index)
 
     def count_epochs(self, rungs: IntArray, is_confirmation: BoolArray) -> IntArray:

@@ -23,14 +23,14 @@ class EvaluationTable(TrialTable):
         charged: The sites whose accounts have its cost, through a plan or a report.
         checkpoint_sites: The sites that the trial's previous rung was assigned to.
         is_renumbered: The evaluation opened under an earlier roster version.
-        first_roster_version: The version under which the trial started.
+        number_offset: `trial_number` is the row in `StudyTrials`. The public number adds this.
     """
 
     opened_time = Column(np.float64)
     deadline_time = Column(np.float64, stored_name="deadline")
     is_complete = Column(np.bool_)
     is_renumbered = Column(np.bool_)
-    first_roster_version = Column(np.int64)
+    number_offset = Column(np.int64)
     round_id = Column(np.int64)
     plan_index = Column(np.int64)
     plan_count = Column(np.int64)
@@ -49,6 +49,9 @@ class EvaluationTable(TrialTable):
             self._columns[name] = np.pad(
                 self[name], ((0, 0), (0, bitmap_size - self[name].shape[1]))
             )
+
+    def get_public_numbers(self, rows: IntArray | slice) -> IntArray:
+        return self.trial_number[rows] + self.number_offset[rows]
 
     def select_charged(self, rows: IntArray | slice, site_index: int) -> BoolArray:
         return np.asarray(self.charged[rows, site_index // 8] & 1 << site_index % 8 > 0)

@@ -3,6 +3,7 @@
 import math
 
 import numpy as np
+from msgspec.structs import replace
 
 from blindtune.coordinator.effects import Outbox, ProposalRequest, ProposalResult, SearchSetup
 from blindtune.coordinator.state.campaign import CampaignState
@@ -306,7 +307,9 @@ class StudyDriver:
         if not self._worker_log_index:
             sources = [self._state.studies_by_name[name] for name in study.spec.warm_start_names]
             copies = [(source.spec, source.copy_results()) for source in sources]
-            setup = SearchSetup(study.spec, study.population, copies)
+            # With the same seed, a restored study would propose the lost trials' settings again.
+            seed = study.spec.seed ^ self._state.number_offset
+            setup = SearchSetup(replace(study.spec, seed=seed), study.population, copies)
         numbers = np.flatnonzero(study.trials.changed_index > self._worker_log_index)
         self._request = ProposalRequest(
             study_index=study.index,

@@ -63,6 +63,7 @@ class StudyTerms(msgspec.Struct, frozen=True):
         site_weights: By roster position. A group's members all use the lowest of their weights.
         creation_id: Distinguishes the study from one of the same name that a restore has lost.
             Empty for a study of log formats 1 to 3.
+        weight_cap: The `record_cap` from which `site_weights` follow, from format 4 on.
     """
 
     index: Index
@@ -80,6 +81,7 @@ class StudyTerms(msgspec.Struct, frozen=True):
     reported_noise: tuple[TotalNoise, ...] = ()
     site_weights: tuple[Weight, ...] = ()
     creation_id: Annotated[bytes, Meta(max_length=HASH_PREFIX_SIZE)] = b""
+    weight_cap: PositiveInt | None = None
 
     def __post_init__(self) -> None:
         if len(self.reported_noise) != len(self.reported_metrics):

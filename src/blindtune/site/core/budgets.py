@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.metrics.catalog import count_effective_records, parse_metric
+from blindtune.metrics.weights import is_weight_excessive
 from blindtune.privacy.accounting import (
     check_score_ranges,
     convert_budget_to_units,
@@ -60,7 +61,7 @@ class SiteBudgets:
         rules: SiteRules,
         ledger: LedgerState,
         persist: Callable[[entries.LedgerEntry], None],
-        session_account: int,
+        session_account: int = MIN_SESSION_ACCOUNT,
     ) -> None:
         self._roster = roster
         self._site_index = site_index
@@ -74,7 +75,7 @@ class SiteBudgets:
         self._datasets = self._profile.datasets
         self._ledger = ledger
         self._persist = persist
-        self.shares = ShareLimits(ledger, self._datasets)
+        self.shares = ShareLimits(ledger, self._datasets, persist)
         self._study_costs: dict[int, tuple[StudyTerms, FloatArray]] = {}
         accounts = set[int]().union(*ledger.accounts.values())
         is_full = len(accounts) >= MAX_ACCOUNT_COUNT // 2 and max(accounts) >= MIN_SESSION_ACCOUNT
@@ -107,6 +108,13 @@ class SiteBudgets:
                 f"record_cap = {terms.record_cap} of an earlier release gives unequal weights "
                 "within a group; create the study again, with warm_start"
             )
+        weight, cap = self._compute_weight(terms), terms.weight_cap
+        if cap and is_weight_excessive(weight, budget.validation_records, cap):
+            raise InputError(
+                f"it was planned without this site's validation_records = "
+                f"{budget.validation_records}, and has a weight of {weight:g} that record_cap = "
+                f"{cap} does not allow; a new study with warm_start can include this site"
+            )
         if terms.metric and terms.score_range != parse_metric(terms.metric).score_range:
             raise InputError(
                 f"score_range = {list(terms.score_range)} is not that of metric {terms.metric!r}"
@@ -117,6 +125,10 @@ class SiteBudgets:
             if not count_effective_records(metric, budget):
                 raise InputError(f"metric {metric!r} needs positive_records and negative_records")
 
+    def _compute_weight(self, terms: StudyTerms) -> float:
+        dataset = self._roster.get_dataset(terms.dataset)
+        return float(compute_usual_weights(terms, dataset)[self._site_index])
+
     def _get_study_costs(self, study_index: int) -> FloatArray:
         """Return `compute_evaluation_costs`, or zeros for a study that the site cannot price."""
         terms, cached = self._ledger.catalog.terms[study_index], self._study_costs.get(study_index)
@@ -125,8 +137,7 @@ class SiteBudgets:
         if cached is None or cached[0] is not terms:
             budget = self._datasets[terms.dataset].budget
             try:
-                weights = compute_usual_weights(terms, self._roster.get_dataset(terms.dataset))
-                costs = compute_evaluation_costs(terms, budget, float(weights[self._site_index]))
+                costs = compute_evaluation_costs(terms, budget, self._compute_weight(terms))
             except InputError:  # `check_study` declines a study with an unknown dataset or metric.
                 costs = np.zeros(SURCHARGE_INDEX + 1)
             cached = self._study_costs[study_index] = terms, costs

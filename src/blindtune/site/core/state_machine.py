@@ -144,6 +144,7 @@ class SiteCore:
                 check_update(message, self.ledger, self._roster)
                 self._apply_update(message)
             elif isinstance(message, messages.StudyShares):
+                self._require_synchronized()
                 self._budgets.shares.apply_shares(message)
             elif isinstance(message, messages.Barrier):
                 self._barrier = message

@@ -18,7 +18,7 @@ from blindtune.protocol.trial_table import (
 from blindtune.schema.arrays import IntArray
 from blindtune.schema.space import MAX_SETTING_COUNT
 from blindtune.schema.study import MAX_STUDY_COUNT, Outcome
-from blindtune.site.ledger.state import LedgerState
+from blindtune.site.ledger.state import LOCKED, LedgerState
 
 
 def convert_sync_to_update(sync: Sync, ledger: LedgerState) -> Update:
@@ -91,6 +91,7 @@ def check_update(update: Update, ledger: LedgerState, roster: Roster) -> list[St
     if len(update.opened_ids) or len(update.study_indices) or len(update.codes):
         _check_opened_evaluations(update, ledger, studies)
     _check_trial_numbers(update, ledger, open_count)
+    _check_repeated_trials(update, ledger, studies)
     if any(len(item.sites) != count_bitmap_bytes(roster.site_count) for item in update.assignments):
         raise RuleViolationError("an assignment has an invalid bitmap")
     return studies
@@ -105,8 +106,43 @@ def check_restored_charges(sync: Sync) -> None:
 
 def _check_trial_numbers(update: Update, ledger: LedgerState, open_count: int) -> None:
     valid_counts = open_count, len(update.study_indices) if ledger.has_trial_numbers else open_count
-    if len(update.trial_numbers) not in valid_counts or (update.trial_numbers < 0).any():
+    if len(update.trial_numbers) not in valid_counts or (update.trial_numbers + 1 <= 0).any():
         raise RuleViolationError("an update has missing or negative trial_numbers")
+
+
+def _check_repeated_trials(update: Update, ledger: LedgerState, studies: list[StudyTerms]) -> None:
+    """A study's name and a number identify a trial, whatever its id under each roster version.
+
+    So a new id has a new number, unless a new roster continues an unfinished trial (P1, P3).
+    """
+    if not (count := min(len(update.study_indices), len(update.trial_numbers))):
+        return
+    ids, numbers = update.opened_ids[-count:], update.trial_numbers[-count:]
+    limits, repeats = dict[str, int](), []
+    columns = update.study_indices.tolist(), numbers.tolist()
+    for position, (study_index, number) in enumerate(zip(*columns, strict=True)):
+        if number < limits.get(name := studies[study_index].name, 0):
+            raise RuleViolationError(f"the trial numbers of study {name!r} do not increase")
+        limits[name] = number + 1
+        if number < ledger.number_limits.get(name, 0):
+            repeats.append((position, name, number))
+    if not repeats:
+        return
+    is_new_roster = update.position.roster_version != ledger.position.roster_version
+    first_rungs = _find_first_unlocked_rungs(ledger) if is_new_roster else {}
+    rungs = get_rungs(ids) + np.isin(ids, update.waiting_ids)
+    for position, name, number in repeats:
+        if rungs[position] < first_rungs.get((name, number), np.inf):
+            raise RuleViolationError(f"an update repeats trial {number} of study {name!r}")
+
+
+def _find_first_unlocked_rungs(ledger: LedgerState) -> dict[tuple[str, int], int]:
+    """Return, by study name and number, each unfinished trial's lowest rung without a commit."""
+    trials = ledger.trials
+    names = (ledger.catalog.terms[index].name for index in trials.study_indices.tolist())
+    rungs = get_rungs(trials.evaluation_ids) + (trials.flags & LOCKED > 0)
+    keys = zip(names, trials.trial_number.tolist(), strict=True)
+    return dict(zip(keys, rungs.tolist(), strict=True))
 
 
 def _check_opened_evaluations(

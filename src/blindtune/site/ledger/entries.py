@@ -50,11 +50,13 @@ class AccountsRestored(Entry, frozen=True):
     Attributes:
         accounts: By dataset, those that are higher than the ledger's.
         evaluation_ids: The open evaluations whose `costs` are in the log's accounts.
+        study_rho: The higher ones of `StudyShares.spent_rho`, which get an entry of their own.
     """
 
-    accounts: dict[str, dict[int, float]]
-    evaluation_ids: IntArray
-    costs: FloatArray
+    accounts: dict[str, dict[int, float]] = {}
+    evaluation_ids: IntArray = NO_IDS
+    costs: FloatArray = NO_FLOATS
+    study_rho: dict[int, float] = {}
 
 
 class ExposureRestored(Entry, frozen=True):
@@ -187,6 +189,8 @@ class Checkpoint(Entry, frozen=True):
     failure_units: dict[str, str] = {}
     accounts: dict[str, dict[int, str]] | None = None
     has_format_4_sync: bool = False
+    study_rho: dict[int, float] = {}
+    number_limits: dict[str, int] = {}
 
 
 LedgerEntry: TypeAlias = (

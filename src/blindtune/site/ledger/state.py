@@ -55,7 +55,8 @@ class LedgerState:
         rho_units: The sum of each dataset's charges, in the units of `count_rho_units`.
         exposure_units: The same for the exposure charges.
         accounts: By dataset, the part of `rho_units` that can no longer be freed.
-        study_rho: By study index, the part of that since the last checkpoint or roster change.
+        study_rho: By study index, the part of that which the study has caused.
+        number_limits: By study name, a bound on the numbers of all trials that the site has seen.
         has_format_4_sync: False for as long as the entries are those of formats 1 to 3.
     """
 
@@ -65,6 +66,7 @@ class LedgerState:
         self.exposure_units: Counter[str] = Counter()
         self.accounts: defaultdict[str, Counter[int]] = defaultdict(Counter)
         self.study_rho: dict[int, float] = {}
+        self.number_limits: dict[str, int] = {}
         self.has_format_4_sync = False
         self.reported_scores: dict[int, list[float]] = {}
         self.highest_plan_round_id = 0
@@ -168,6 +170,7 @@ class LedgerState:
         for name, stored in (entry.accounts or {}).items():
             self.accounts[name] = _parse_units(stored)
         self.has_format_4_sync = entry.has_format_4_sync
+        self.study_rho, self.number_limits = dict(entry.study_rho), dict(entry.number_limits)
         self.highest_plan_round_id = entry.highest_plan_round_id
         self.reported_scores = dict(entry.reported_scores)
         trials.cost[:] = entry.costs
@@ -231,6 +234,7 @@ class LedgerState:
     def _restore_accounts(self, entry: entries.AccountsRestored) -> None:
         """Take the union of the ledger's charges and the log's."""
         trials, self.has_format_4_sync = self.trials, True
+        self.study_rho |= entry.study_rho
         rows = trials.find_rows(entry.evaluation_ids)
         is_kept = self.select_permanent(rows)
         kept_units = self._sum_charges(trials.cost, rows[is_kept])
@@ -264,6 +268,30 @@ class LedgerState:
         trials.flags[rows] |= PLANNED
         trials.flags[trials.find_open_rows(entry.locked_ids)] |= LOCKED
 
+    def _add_studies(self, update: Update) -> None:
+        """Under a new roster version, the studies can be those of a restored log."""
+        earlier_digests = self.catalog.digests
+        if is_new_roster := update.position.roster_version != self.position.roster_version:
+            self.catalog = StudyCatalog()
+        for terms in update.studies:
+            self.catalog.add_study(terms)
+        if is_new_roster:
+            self.study_rho = {
+                index: rho
+                for index, rho in self.study_rho.items()
+                if earlier_digests[index : index + 1] == self.catalog.digests[index : index + 1]
+            }
+            if not self.has_format_4_sync:  # A restored log of formats 1 to 3 used numbers again.
+                self.number_limits = {}
+
+    def _raise_number_limits(self, added_count: int) -> None:
+        rows = slice(len(self.trials) - added_count, None)
+        limits = np.zeros(len(self.catalog.terms), np.int64)
+        np.maximum.at(limits, self.trials.study_indices[rows], self.trials.trial_number[rows] + 1)
+        for index in np.flatnonzero(limits).tolist():
+            name = self.catalog.terms[index].name
+            self.number_limits[name] = max(int(limits[index]), self.number_limits.get(name, 0))
+
     def _apply_update(self, update: Update) -> None:
         trials = self.trials
         # The site never again contributes to a closed or waiting evaluation.
@@ -275,10 +303,7 @@ class LedgerState:
         if self.reported_scores:
             for evaluation_id in self.reported_scores.keys() & update.closed_ids.tolist():
                 del self.reported_scores[evaluation_id]
-        if update.position.roster_version != self.position.roster_version:
-            self.catalog, self.study_rho = StudyCatalog(), {}
-        for terms in update.studies:
-            self.catalog.add_study(terms)
+        self._add_studies(update)
         promoted_count = len(update.opened_ids) - len(update.study_indices)
         trials.close_evaluations(update.closed_ids, update.opened_ids[:promoted_count])
         trials.add_trials(
@@ -290,6 +315,7 @@ class LedgerState:
         # A number that a trainer may have received never changes.
         numbers = trials.trial_number[len(trials) - len(update.trial_numbers) :]
         np.copyto(numbers, update.trial_numbers, where=numbers < 0)
+        self._raise_number_limits(len(numbers))
         trials.trial_limit = update.trial_limit
         self.position = update.position
         if len(update.waiting_ids):
@@ -333,6 +359,8 @@ class LedgerState:
                 name: _format_units(units) for name, units in self.accounts.items() if +units
             },
             has_format_4_sync=self.has_format_4_sync,
+            study_rho=dict(self.study_rho),
+            number_limits=dict(self.number_limits),
         )
 
 
