@@ -16,9 +16,11 @@ behavior). Each member then evaluated transactions on different keys, and a repl
 
 Requiring a majority of replicas to confirm every append was rejected: with an external etcd, one replica may serve alone.
 
+The first version required two members' answers. A candidate that was cut from the Raft leader reached only one, and never led.
+
 ## Cost
 
-One more linearizable read per election, and a candidate must reach a second member's client port. A leader that keeps its term through a
+One more linearizable read per election, and a candidate must reach another member's client port. A leader that keeps its term through a
 whole rollback, which must then take under 5 s, can acknowledge until the next comparison.
 
 ## Tests

@@ -10,7 +10,7 @@ equal in both, so they must act alike. In the second, P4 requires that this majo
 
 | Attempt | Result |
 |---|---|
-| Resume only once every replica has answered | Run. Nothing is lost, but A and B then never elect a leader while C is down |
+| Resume only once every replica has answered | Run on the second history: A and B elect no leader while C is down |
 | Record the state file's inode, to recognize a copy | Not built. A disk or VM snapshot keeps it, and that is the usual rollback |
 | Ask the sites before the first append | Not built. The only site that saw a decision can be offline, and no site sees a `pause` |
 | A counter outside the disk, in a TPM or a service | It would work, but is a new requirement on every host |

@@ -135,3 +135,17 @@ async def test_an_outage_counts_as_running_time_once_most_clocks_confirm_it(tmp_
         assert await get_running_seconds(replica) < 600
         connections += await connect_sites(running)
         assert await get_running_seconds(replica) == pytest.approx(DAY, abs=600)
+
+
+async def test_the_log_time_includes_a_suspension_of_the_machine(tmp_path, monkeypatch):
+    async with RunningReplicas(tmp_path) as running:
+        replica = await start_leader(running, monkeypatch, 0)
+        connections = await connect_sites(running)
+        read_clock = time.clock_gettime
+        monkeypatch.setattr(time, "clock_gettime", lambda clock: read_clock(clock) + DAY)
+        monkeypatch.setattr(leader_clock.time, "time", lambda: time.time() + DAY)
+        await replica.execute_command(CreateStudy(build_study_spec()))
+        async with replica.read_state() as state:
+            assert state.time == pytest.approx(time.time() + DAY, abs=600)
+        assert replica.gateway.list_site_times() == pytest.approx([state.time] * 2, abs=600)
+        assert not any(connection.closed for connection in connections)

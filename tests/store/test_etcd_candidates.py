@@ -96,6 +96,14 @@ async def test_a_candidate_keeps_its_term_during_a_slow_confirmation(cluster, mo
     assert cluster.stores[1].get_leader_name() == "r0"
 
 
+async def test_a_candidate_that_reaches_only_one_other_member_leads(cluster, monkeypatch):
+    for endpoint in cluster.stores[0].store.client.endpoints[:2]:
+        monkeypatch.setattr(endpoint, "send_request", mock.AsyncMock(side_effect=EtcdRequestError))
+    term, _ = await cluster.acquire_leadership(0)
+    await cluster.stores[0].append(term, 1, [b"a"])
+    assert await read_payloads(cluster.stores[1], 1) == [b"a"]
+
+
 async def test_a_leader_whose_disk_hangs_is_replaced(cluster, monkeypatch):
     store, has_recovered = cluster.stores[0], threading.Event()
     term, _ = await cluster.acquire_leadership(0)
@@ -216,6 +224,7 @@ async def test_a_member_that_answers_probes_but_no_write_is_avoided(external, mo
     monkeypatch.setattr(endpoint, "send_request", send_to_hung_member)
     term, _ = await external.acquire_leadership(0)
     await external.stores[0].append(term, 2, [b"b"])
+    assert await read_payloads(external.stores[1], 2) == [b"a", b"b"]
 
 
 async def test_replicas_exit_if_etcd_continues_a_log_that_none_has(external):

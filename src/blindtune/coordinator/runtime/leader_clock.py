@@ -4,6 +4,7 @@ import logging
 import time
 from collections.abc import Callable
 
+from blindtune.clocks import read_boot_time
 from blindtune.coordinator.leader.clock import (
     CLOCK_TOLERANCE_SECONDS,
     TermClock,
@@ -34,7 +35,7 @@ class LeaderClock:
 
     def start_term(self, state: CampaignState) -> tuple[float, ClockCorrected | None]:
         """Return the term's first time, and the event that must be logged at that time, if any."""
-        local_time, monotonic_time = time.time(), time.monotonic()
+        local_time, monotonic_time = time.time(), read_boot_time()
         agreed_time = self._find_agreed_time(local_time, self._list_remote_times())
         self._clock = clock = TermClock(state.time, local_time, agreed_time, monotonic_time)
         now = clock.get_time(monotonic_time)
@@ -46,15 +47,15 @@ class LeaderClock:
 
     def get_time(self) -> float:
         """Return a Unix time that never decreases within a term."""
-        return self._clock.get_time(time.monotonic())
+        return self._clock.get_time(read_boot_time())
 
     def convert_time(self, monotonic_time: float) -> float:
         """Return the term's time at an earlier `time.monotonic()` of any local process."""
-        return self._clock.get_time(monotonic_time)
+        return self.get_time() - (time.monotonic() - monotonic_time)
 
     def adjust_time(self, state: CampaignState, has_commands: bool) -> ClockCorrected | None:
         """Compare the clocks again. Return the event that must be logged first, if any."""
-        clock, local_time, monotonic_time = self._clock, time.time(), time.monotonic()
+        clock, local_time, monotonic_time = self._clock, time.time(), read_boot_time()
         if clock.is_confirmed and monotonic_time < self._next_check_time:
             return self._create_event(state, 0.0)
         self._next_check_time = monotonic_time + _CHECK_INTERVAL_SECONDS

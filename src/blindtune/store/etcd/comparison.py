@@ -62,7 +62,10 @@ class MemberComparison:
         self._quorum_size = quorum_size
 
     async def confirm_term(self, record: LeaderRecord) -> bool:
-        """Return whether a majority of members has `record`, or else two and all that answer."""
+        """Return whether a majority of members has `record`.
+
+        It also suffices if all that answer have it, unless that is only the local one.
+        """
 
         async def query_member(endpoint: Endpoint) -> bool | None:
             with suppress(EtcdRequestError):
@@ -79,7 +82,7 @@ class MemberComparison:
         finally:
             for task in tasks:
                 task.cancel()
-        return results.count(True) >= 2 and False not in results
+        return any(task.result() for task in tasks[1:]) and False not in results
 
     async def is_local_member_diverged(self) -> bool:
         """Return whether a majority has other values while the local ones do not change."""

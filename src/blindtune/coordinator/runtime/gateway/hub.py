@@ -10,13 +10,13 @@ import logging
 import multiprocessing
 import os
 import socket
-import time
 from collections.abc import Callable
 from typing import NamedTuple, Protocol, TypeAlias
 
 import msgspec
 import numpy as np
 
+from blindtune.clocks import read_boot_time
 from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.runtime.gateway import channel
 from blindtune.coordinator.runtime.gateway.silence import Silence
@@ -125,7 +125,7 @@ class SiteGateway:
 
     def list_site_times(self) -> list[float]:
         """Return the Unix time on each connected site's clock."""
-        return [time.monotonic() + offset for offset in self._clock_offsets.values()]
+        return [read_boot_time() + offset for offset in self._clock_offsets.values()]
 
     def encode_messages(
         self, addressed: list[tuple[list[int], messages.CoordinatorMessage]]
@@ -268,7 +268,7 @@ class SiteGateway:
             )
         self._connections[site_index], self._is_responsive[site_index] = connection, True
         if site_time is not None:
-            self._clock_offsets[site_index] = site_time - time.monotonic()
+            self._clock_offsets[site_index] = site_time - read_boot_time()
         self._listener.handle_connect(site_index)
 
     def _close_connection(self, site_index: int) -> None:
