@@ -235,3 +235,21 @@ def test_a_float_is_no_choice_among_integers():
 def test_a_policy_that_the_coordinator_would_refuse_is_invalid(patterns):
     with pytest.raises(InputError, match="allowed_studies; the limit is"):
         SitePolicy(epsilon=1, validation_records=100, allowed_studies=patterns)
+
+
+def test_allow_none_adds_the_choice_that_toml_lacks(tmp_path):
+    path, terms = tmp_path / "policy.toml", create_terms(**create_choices("weight", "auto", None))
+
+    def find_violation(definition):
+        path.write_text(
+            f"epsilon = 1\nvalidation_records = 100\n[trainers.{terms.trainer}]\n"
+            f"function = 'a:b'\nsettings.weight = {{ {definition} }}"
+        )
+        return load_policy(path).find_violation(terms)
+
+    choices = "type = 'categorical', choices = ['auto']"
+    assert find_violation(f"{choices}, allow_none = true") is None
+    assert "None must be one of" in find_violation(f"{choices}, allow_none = false")
+    for invalid in (f"{choices}, allow_none = 'no'", "type = 'int', allow_none = true"):
+        with pytest.raises(InputError, match="allow_none"):
+            find_violation(invalid)

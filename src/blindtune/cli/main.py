@@ -1,5 +1,6 @@
 """The `blindtune` entry point."""
 
+import contextlib
 import gc
 import importlib
 import io
@@ -85,14 +86,33 @@ def _configure_process(command: str) -> None:
         del os.environ[_BLAS_THREADS_VARIABLE]
 
 
+def _run_with_checked_output() -> None:
+    """Run the command. Raise OSError unless standard output has taken all that it printed."""
+    if not isinstance(output := sys.stdout, io.TextIOWrapper):
+        app()
+        return
+    if isinstance(output.buffer, io.FileIO) and output is sys.__stdout__:
+        # With PYTHONUNBUFFERED, a short write would drop the remaining bytes without an error.
+        buffer = io.BufferedWriter(io.FileIO(output.fileno(), "w", closefd=False))
+        sys.stdout = output = io.TextIOWrapper(buffer, output.encoding, line_buffering=True)
+    output.reconfigure(errors="backslashreplace")  # Names need not fit the locale.
+    try:
+        app()
+    finally:
+        try:
+            sys.stdout.flush()
+        except OSError:
+            with contextlib.suppress(OSError):
+                output.close()  # Otherwise the interpreter flushes again, and exits with 120.
+            raise
+
+
 def main() -> None:
     """Run the command line, and report expected failures without a traceback."""
-    if isinstance(sys.stdout, io.TextIOWrapper):
-        sys.stdout.reconfigure(errors="backslashreplace")  # Names need not fit the locale.
     if sys.argv[1:]:
         _configure_process(sys.argv[1])
     try:
-        app()
+        _run_with_checked_output()
     except (BlindtuneError, OSError) as error:
         lines = map(escape_control_characters, f"error: {error}".split("\n"))
         print(*lines, sep="\n", file=sys.stderr)

@@ -52,6 +52,8 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
             raise InputError(f"score_range = {list(self.score_range)} must have low < high")
         try:
             msgspec.structs.force_setattr(self, "settings", normalize_definitions(self.settings))
+            for name, definition in self.settings.items():
+                _expand_allow_none(name, definition)
             SearchSpace(self.settings)
         except InputError as error:
             raise InputError(str(error).replace("search_space", "settings")) from error
@@ -59,3 +61,16 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     def get_limits(self) -> TrainerLimits:
         """Return the public fields, without the command and its environment."""
         return TrainerLimits(self.settings, self.metrics, self.score_range, self.max_epochs)
+
+
+def _expand_allow_none(name: str, definition: Any) -> None:
+    """Replace `allow_none = true` with the choice None, which TOML cannot express."""
+    if not isinstance(definition, dict) or "allow_none" not in definition:
+        return
+    allows_none, choices = definition.pop("allow_none"), definition.get("choices")
+    if not isinstance(allows_none, bool) or not isinstance(choices, list):
+        raise InputError(
+            f"settings.{name}.allow_none = {allows_none!r} must be true or false, and needs choices"
+        )
+    if allows_none:
+        choices.append(None)
