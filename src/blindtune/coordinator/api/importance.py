@@ -86,9 +86,9 @@ def _assign_bins(coordinates: FloatArray, choice_counts: IntArray, sample_size: 
 def _compute_weights(bins: IntArray, active_masks: BoolArray) -> FloatArray:
     """Return inverse-density weights that sum to 1. An inactive setting has the uniform density."""
     log_densities = np.zeros(bins.shape)
-    for row, is_active, values in zip(bins, active_masks, log_densities, strict=True):
-        counts = np.bincount(row[is_active])
-        values[is_active] = np.log(counts[row[is_active]] * np.count_nonzero(counts) / counts.sum())
+    for index, is_active in enumerate(active_masks):
+        counts = np.bincount(row := bins[index, is_active])
+        log_densities[index, is_active] = np.log(counts[row] * np.count_nonzero(counts) / len(row))
     weights = np.exp(-min(EFFECTIVE_SETTING_COUNT, len(bins)) * log_densities.mean(axis=0))
     return np.asarray(weights / weights.sum())
 
