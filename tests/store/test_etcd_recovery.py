@@ -11,6 +11,7 @@ import pytest
 
 from blindtune.store.archive import iterate_log_entries
 from blindtune.store.etcd import store as etcd_store
+from blindtune.store.etcd.peers import Peer
 from blindtune.store.etcd.threaded_store import run_in_store_loop
 from blindtune.store.factory import repair_log_file
 from blindtune.store.interface import DamagedLogError
@@ -243,3 +244,18 @@ async def test_a_majority_resumes_with_every_committed_entry(cluster, tmp_path, 
         shutil.move(tmp_path / "copy", cluster.configs[0].data_directory)
     await cluster.start(0, 1)
     assert (await cluster.acquire_leadership(0)).last_index == len(PAYLOADS) * is_rolled_back
+
+
+async def test_a_replica_catches_up_although_a_full_page_times_out(cluster, monkeypatch):
+    await archive_and_trim_payloads(cluster)
+    await cluster.stop(2)
+    cluster.configs[2].log_path.unlink()
+    call_method = Peer._call_method
+
+    async def call_over_slow_link(peer, method, *arguments):
+        response = await call_method(peer, method, *arguments)
+        return None if method == "ReadArchive" and len(response or ()) > 4 else response
+
+    monkeypatch.setattr(Peer, "_call_method", call_over_slow_link)
+    await cluster.start(2)
+    assert await read_payloads(cluster.stores[2], len(PAYLOADS)) == PAYLOADS

@@ -7,7 +7,7 @@ from blindtune.store.change_signal import ChangeSignal
 from blindtune.store.etcd.tail import Head
 from blindtune.store.interface import DamagedLogError, LogEntry, StorageError
 from blindtune.store.local_log import LocalLog
-from blindtune.store.log_file import TERM_COUNTER, take_page
+from blindtune.store.log_file import PAGE_ENTRY_LIMIT, TERM_COUNTER, take_page
 
 _QUEUE_BYTE_LIMIT = 32 * 2**20
 
@@ -53,9 +53,11 @@ class CommittedLog:
             return take_page(self._queue[offset:])
         return await self.read_archived_page(after_index)
 
-    async def read_archived_page(self, after_index: int) -> list[LogEntry]:
+    async def read_archived_page(
+        self, after_index: int, entry_limit: int = PAGE_ENTRY_LIMIT
+    ) -> list[LogEntry]:
         with self._record_damage():
-            return await self.archive.read_page(after_index)
+            return await self.archive.read_page(after_index, entry_limit)
 
     async def find_entry_hash(self, index: int) -> bytes | None:
         """Return the hash of an entry, or None above `head`."""

@@ -16,7 +16,7 @@ from blindtune.store.etcd.committed_log import CommittedLog
 from blindtune.store.etcd.member_state import MemberState
 from blindtune.store.etcd.tail import Head
 from blindtune.store.interface import DamagedLogError, LogEntry, StorageError
-from blindtune.store.log_file import continues_chain
+from blindtune.store.log_file import PAGE_ENTRY_LIMIT, continues_chain
 
 _SERVICE_NAME = "blindtune.store.v1.Replica"
 _STATUS_INTERVAL_SECONDS, _RELAXED_INTERVAL_COUNT = 0.08, 3
@@ -75,9 +75,9 @@ async def start_peer_server(
     async def send_status(request: None, context: object) -> ReplicaStatus:
         return get_status()
 
-    async def send_entries(after_index: int, context: object) -> list[LogEntry]:
+    async def send_entries(request: tuple[int, int], context: object) -> list[LogEntry]:
         with suppress(DamagedLogError):  # `log.damage` has it.
-            return await log.read_archived_page(after_index)
+            return await log.read_archived_page(*request)
         return []
 
     async def send_entry_hash(index: int, context: object) -> bytes:
@@ -98,7 +98,7 @@ async def start_peer_server(
             send_entry_hash, msgspec.msgpack.Decoder(int).decode, encode
         ),
         "ReadArchive": grpc.unary_unary_rpc_method_handler(
-            send_entries, msgspec.msgpack.Decoder(int).decode, encode
+            send_entries, msgspec.msgpack.Decoder(tuple[int, int]).decode, encode
         ),
     }
     server = grpc.aio.server(
@@ -132,6 +132,7 @@ class Peer:
         self.status: ReplicaStatus | None = None
         self.status_time = 0.0
         self.last_error = "not contacted yet"
+        self._entry_limit = PAGE_ENTRY_LIMIT
 
     @property
     def is_responsive(self) -> bool:
@@ -171,9 +172,15 @@ class Peer:
 
     async def fetch_entries(self, after_index: int) -> list[LogEntry]:
         """Return a page of its archive, or an empty list on failure."""
+        start_time, request = time.monotonic(), (after_index, self._entry_limit)
         page = await self._call_method(
-            "ReadArchive", after_index, list[LogEntry], _ARCHIVE_TIMEOUT_SECONDS
+            "ReadArchive", request, list[LogEntry], _ARCHIVE_TIMEOUT_SECONDS
         )
+        # On a slow link, a full page would exceed the timeout at every attempt.
+        if page is None:
+            self._entry_limit = 1
+        elif time.monotonic() - start_time < _ARCHIVE_TIMEOUT_SECONDS / 8:
+            self._entry_limit = min(2 * self._entry_limit, PAGE_ENTRY_LIMIT)
         return page or []
 
     async def fetch_entry_hash(self, index: int) -> bytes | None:
