@@ -23,3 +23,6 @@ other than NaN or the worst for every rung up to it under the current roster. Ot
 **Test:** `tests/site/test_checkpoint_interruptions.py` continues from a copy of the data directory before each file operation,
 also with every unflushed file truncated. `tests/deployment/test_random_site_faults.py` compares real releases and models with
 plaintext.
+
+**Time:** A resumed rung that only writes 2,000 small files took 1.27, 1.27 and 1.94 s before, and 1.47, 1.74 and 3.02 s after. With one file it
+took 22 to 33 ms, and 33 to 45 ms. These are medians of 5, from three alternating runs on a loaded machine.

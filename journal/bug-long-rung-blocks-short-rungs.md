@@ -12,3 +12,6 @@ of `max_epochs`.
 **Cost:** Up to 4 more trainings in idle slots per such failure.
 
 **Test:** `test_failure_of_a_long_rung_blocks_no_shorter_rung`.
+
+**Same mistake:** A timeout of only the confirmation also blocked the last rung. If resumed trainings of those epochs have worked, the
+region now holds only calls from epoch 0 (`test_failure_of_only_a_confirmation_blocks_no_resumed_rung`).

@@ -109,6 +109,19 @@ async def test_modules_that_a_training_imports_are_preloaded_too(
     assert await driver.train_trial() == expected
 
 
+async def test_variable_that_is_set_only_around_an_import_prevents_preloading(open_backend):
+    driver = await open_backend("""
+        import os, sys
+        is_preloaded = "numpy" in sys.modules
+        os.environ["THREADS"] = "2"
+        import numpy
+        del os.environ["THREADS"]
+        def train(**_):
+            return is_preloaded
+    """)
+    assert await driver.train_trial() == 0
+
+
 async def test_every_new_directory_above_a_checkpoint_or_model_is_synced(
     open_backend, tmp_path, monkeypatch
 ):

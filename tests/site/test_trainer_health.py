@@ -42,6 +42,28 @@ PROBE_VALUES = list_probe_values(
 )
 
 
+@pytest.fixture
+def open_auc_backend(tmp_path, exit_stack):
+    async def open_with(row, positive_records):
+        (tmp_path / "trainer.py").write_text(
+            "def train(params, **_):\n"
+            "    x = params['x']\n"
+            f"    return dict(predictions=[{row}] * 100, labels=[0, 1] * 50)"
+        )
+        trainer = TrainerPolicy(
+            function="trainer:train", settings={"x": UNIT_RANGE}, metrics=("auc",)
+        )
+        policy = replace(
+            create_policy(tmp_path), positive_records=positive_records, trainers={"model": trainer}
+        )
+        driver = BackendDriver(policy, tmp_path)
+        await driver.backend.open(driver)
+        exit_stack.push_async_callback(driver.backend.close)
+        return driver
+
+    return open_with
+
+
 def get_problems(driver):
     return " ".join(driver.health.list_problems())
 
@@ -138,6 +160,27 @@ async def test_failure_of_a_long_rung_blocks_no_shorter_rung(
         await driver.train_trial({"x": 0.5}, trial_id, rung=1)
     await driver.wait_for_checks()
     assert get_problems(driver) == f"not served with epochs >= {expected}"
+
+
+async def test_failure_of_only_a_confirmation_blocks_no_resumed_rung(open_backend):
+    source = (
+        "def train(epochs, completed_epochs, **_): return 0.5 / (epochs - completed_epochs < 9)"
+    )
+    driver = await open_backend(source)
+    assert await driver.train_trial(rung=2) == 0.5
+    for trial_id in (1, 2):
+        assert await driver.train_trial(trial_id=trial_id, rung=2, is_confirmation=True) == FAILURE
+        await driver.wait_for_checks()
+    assert len(driver.charged_failures) == 1
+    assert get_problems(driver) == "not served with epochs >= 8 and completed_epochs = 0"
+    assert await driver.train_trial(trial_id=3, rung=2) == 0.5
+
+
+def test_logarithms_of_zero_probabilities_are_no_divergence(tmp_path):
+    predictions = [[0, -math.inf, -math.inf]] * 10
+    np.savez(tmp_path / "score.npz", predictions=predictions, labels=np.zeros(10))
+    scores = read_scores(tmp_path / "score.npz", ("accuracy",), SiteBudget(1, 10, 0.2), (0, 1))
+    assert (scores.values, scores.has_diverged) == ((1,), False)
 
 
 async def test_outage_during_the_first_check_blocks_nothing(open_backend, tmp_path):
@@ -316,20 +359,18 @@ async def test_changed_entry_is_checked_again_and_keeps_its_regions(open_backend
     ],
 )
 async def test_two_columns_within_the_unit_range_need_logits_at_some_setting(
-    tmp_path, exit_stack, row, is_offered
+    open_auc_backend, row, is_offered
 ):
-    (tmp_path / "trainer.py").write_text(
-        "def train(params, **_):\n"
-        "    x = params['x']\n"
-        f"    return dict(predictions=[{row}] * 100, labels=[0, 1] * 50)"
-    )
-    trainer = TrainerPolicy(function="trainer:train", settings={"x": UNIT_RANGE}, metrics=("auc",))
-    policy = replace(create_policy(tmp_path), positive_records=50, trainers={"model": trainer})
-    driver = BackendDriver(policy, tmp_path)
-    await driver.backend.open(driver)
-    exit_stack.push_async_callback(driver.backend.close)
+    driver = await open_auc_backend(row, positive_records=50)
     assert driver.health.is_offered == is_offered
     assert ("do not sum to 1" in get_problems(driver)) != is_offered
+
+
+async def test_too_high_a_class_count_is_a_warning_and_no_refusal(open_auc_backend):
+    driver = await open_auc_backend("x", positive_records=60)
+    driver.terms = replace(driver.terms, metric="auc")
+    assert await driver.train_trial({"x": 0.5}) == 0.5
+    assert get_problems(driver).startswith("positive_records = 60 is too high")
 
 
 async def test_later_score_outside_the_range_is_served_and_shown_locally(open_backend):

@@ -39,7 +39,10 @@ class EvaluationRunner:
         could give the sites of a group different values of `completed_epochs`.
         """
         training, rung_epochs = self.evaluation.training, self.evaluation.rung_epochs
-        if self.health.is_blocked(training.params, training.epochs):
+        if any(
+            self.health.is_blocked(training.params, epochs, is_resumed=index > 0)
+            for index, epochs in enumerate(rung_epochs)
+        ):
             return None
         checkpoint = TrialCheckpoint(self.trial_directory, training, self.slot.policy)
         completed_epochs, scores = 0, None

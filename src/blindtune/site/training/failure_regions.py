@@ -31,16 +31,19 @@ class Region(msgspec.Struct, frozen=True):
         values: The value of each categorical setting.
         intervals: The exclusive bounds of each numeric setting. None stands for no bound.
         omitted: Settings that the study leaves to the trainer's defaults.
+        excludes_resumed: Only calls from epoch 0 fail, as when a confirmation exceeds the timeout.
     """
 
     min_epochs: int = 1
     values: Params = {}
     intervals: dict[str, tuple[float | None, float | None]] = {}
     omitted: tuple[str, ...] = ()
+    excludes_resumed: bool = False
 
-    def contains_training(self, params: Params, epochs: int) -> bool:
+    def contains_training(self, params: Params, epochs: int, is_resumed: bool = False) -> bool:
         return (
             epochs >= self.min_epochs
+            and not (is_resumed and self.excludes_resumed)
             and params.keys().isdisjoint(self.omitted)
             and all(name in params and params[name] == self.values[name] for name in self.values)
             and all(
@@ -62,6 +65,8 @@ class Region(msgspec.Struct, frozen=True):
         conditions += [f"no {name}" for name in self.omitted]
         if self.min_epochs > 1:
             conditions.append(f"epochs >= {self.min_epochs}")
+        if self.excludes_resumed:
+            conditions.append("completed_epochs = 0")
         return " and ".join(conditions) or "any settings"
 
 

@@ -99,6 +99,8 @@ async def _check_predictions(
     Valid values at other settings prove nothing, as small logits look like probabilities.
     """
     problem = await confirm_problem(executor, trainer_id, scores)
+    if problem == scores.padding_problem:  # A refusal would tell the coordinator a class's size.
+        return None
     if problem and executor.policy.get_trainer(*trainer_id).metrics:
         raise TrainingError(f"with {params}: {problem}")
     return problem

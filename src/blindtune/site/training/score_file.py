@@ -113,7 +113,10 @@ def _compute_metrics(
         )
     values = tuple(float(metric.compute_score(predictions, counts)) for metric in metrics)
     # The coordinator sees the delay of a diverged run, so a few records must not cause it.
-    finite_fraction = float(np.isfinite(predictions.values).mean())
+    is_finite = np.isfinite(predictions.values)
+    if is_finite.ndim == 2:  # Beside a finite value, -inf is the logarithm of a probability of 0.
+        is_finite |= (predictions.values == -np.inf) & is_finite.any(axis=1, keepdims=True)
+    finite_fraction = float(is_finite.mean())
     problem = _find_problem(predictions, metrics, counts)
     as_logits = dataclasses.replace(predictions, are_logits=True)
     return Scores(
@@ -123,6 +126,7 @@ def _compute_metrics(
         has_lost_model=not finite_fraction,
         has_logits=predictions.values.ndim == 2 and predictions.has_logits(),
         problem_if_logits=problem and _find_problem(as_logits, metrics, counts),
+        padding_problem=_find_padding_problem(predictions, metrics, counts),
     )
 
 
@@ -132,6 +136,12 @@ def _find_problem(
     for metric in metrics:
         if problem := metric.find_problem(predictions):
             return problem
+    return _find_padding_problem(predictions, metrics, counts)
+
+
+def _find_padding_problem(
+    predictions: Predictions, metrics: list[Metric], counts: RecordCounts
+) -> str | None:
     if any(metric.needs_class_counts for metric in metrics):
         is_positive = predictions.select_positives()
         for name, declared_count, is_member in (

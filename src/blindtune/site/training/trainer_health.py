@@ -129,8 +129,12 @@ class TrainerHealth:
             self.save_record()
         return self._record.regions
 
-    def is_blocked(self, params: dict[str, Any], epochs: int) -> bool:
-        return any(item.contains_training(params, epochs) for item in self.list_blocked_regions())
+    def is_blocked(self, params: dict[str, Any], epochs: int, is_resumed: bool = False) -> bool:
+        regions = self.list_blocked_regions()
+        return any(item.contains_training(params, epochs, is_resumed) for item in regions)
+
+    def _is_failure_blocked(self, failure: Observation) -> bool:
+        return self.is_blocked(failure.params, failure.epochs, failure.completed_epochs > 0)
 
     def is_deferred(self, params: Params) -> bool:
         """Return whether `params` must wait until an idle slot has diagnosed some failures.
@@ -206,7 +210,7 @@ class TrainerHealth:
                 record.failures = [
                     item
                     for item in record.failures
-                    if item != failure and not self.is_blocked(item.params, item.epochs)
+                    if item != failure and not self._is_failure_blocked(item)
                 ]
         except TrainingError as error:
             logger.error("trainer %s fails its health check %s", self.trainer_id, error)
@@ -256,10 +260,10 @@ class TrainerHealth:
                 queue, self.trainer_id, replace(training, params=params)
             )
 
-        is_new = not self.is_blocked(failure.params, failure.epochs)
+        is_new = not self._is_failure_blocked(failure)
         if not is_new or not await reproduces_failure(failure, failure.params):
             return
-        region = Region()
+        region, is_from_start = Region(), not failure.completed_epochs
         if may_add_region:
             # Few trainings are long, so the successes nearest to a long failure are far from it.
             shortest = Observation(failure.params, completed_epochs=0, epochs=1)
@@ -273,6 +277,13 @@ class TrainerHealth:
                     queue, self.trainer_id, failure, region.min_epochs - 1
                 )
                 region = Region(epochs + 1)
+            if is_from_start and any(
+                item.completed_epochs
+                and item.epochs >= failure.epochs
+                and region.contains_training(item.params, item.epochs)
+                for item in successes
+            ):
+                region = replace(region, excludes_resumed=True)
         # During an outage, every probe fails.
         await run_local_training(queue, self.trainer_id, reference)
         self._record.regions = [*self.list_blocked_regions(), region]

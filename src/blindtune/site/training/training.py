@@ -80,6 +80,7 @@ class Scores(NamedTuple):
             so its checkpoint is invalid, and the trial has these scores at every later rung.
         has_logits: Some of the predictions are no probabilities.
         problem_if_logits: What remains of `problem` if the predictions are small logits.
+        padding_problem: A class has fewer records than declared. `problem` ranks it last.
     """
 
     values: tuple[float, ...]
@@ -89,6 +90,7 @@ class Scores(NamedTuple):
     has_lost_model: bool = False
     has_logits: bool = False
     problem_if_logits: str | None = None
+    padding_problem: str | None = None
 
 
 class Evaluation(NamedTuple):

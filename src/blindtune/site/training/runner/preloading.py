@@ -33,13 +33,22 @@ def import_trainer(module_name: str, request: dict[str, Any]) -> Iterator[Module
     """Yield the trainer in the child, and list the modules that the runner may import for it."""
     earlier_names, configuration = set(sys.modules), _get_import_configuration()
 
+    configurations_by_library: dict[str, object] = {}
+
+    def record_library_import(event: str, arguments: tuple[Any, ...]) -> None:
+        library = arguments[0].partition(".")[0] if event == "import" else ""
+        if library in FORK_SAFE_LIBRARIES and library not in configurations_by_library:
+            configurations_by_library[library] = _get_import_configuration()
+
     def list_new_modules() -> list[str]:
         # A trainer that sets OMP_NUM_THREADS, for example, must do so before a library's import.
-        if _get_import_configuration() != configuration:
+        observed = (_get_import_configuration(), *configurations_by_library.values())
+        if any(item != configuration for item in observed):
             return []
         new_names = sorted(set(sys.modules) - earlier_names)
         return [name for name in new_names if name.partition(".")[0] in FORK_SAFE_LIBRARIES]
 
+    sys.addaudithook(record_library_import)
     may_preload = request["preload"] and _import_and_check_sharing(module_name)
     module = importlib.import_module(module_name)
     names = [module_name] if may_preload else list_new_modules()
