@@ -1,7 +1,9 @@
 import msgspec
 import pytest
 
+from blindtune.deployment.names import format_fingerprint
 from blindtune.protocol.roster import build_roster
+from blindtune.protocol.roster_changes import change_roster
 from blindtune.schema.errors import InputError
 from blindtune.site.policy import SitePolicy, load_policy
 from blindtune.site.trainer_policy import TrainerPolicy
@@ -215,6 +217,18 @@ def test_a_required_mate_must_be_in_exactly_the_sites_groups(load_text):
     for name in ("a", "unknown"):
         with pytest.raises(InputError, match="no other site of the roster"):
             msgspec.structs.replace(policy, required_mates=(name,)).check_roster(roster, "a")
+
+
+def test_a_required_mate_is_bound_to_its_key(load_text):
+    first = build_roster("c", list("abcdefgh"), [bytes([index]) * 32 for index in range(8)])
+    rekeyed = change_roster(first, added_keys={"b": b"\xff" * 32}, revoked_indices=[1])
+    by_name = msgspec.structs.replace(load_text(), required_mates=("b",))
+    fingerprint = format_fingerprint(b"\xff" * 32).upper().replace("-", " ")
+    by_key = load_text(f'required_mates = {{ b = "{fingerprint}" }}\n{POLICY_TEXT}')
+    by_key.check_roster(rekeyed, "a")
+    for policy, roster in ((by_name, rekeyed), (by_key, first)):
+        with pytest.raises(InputError, match="the roster gives that name another key"):
+            policy.check_roster(roster, "a")
 
 
 def test_a_name_in_another_letter_case_does_not_replace_a_required_mate(load_text):

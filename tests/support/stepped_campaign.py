@@ -90,7 +90,9 @@ class Agent:
         for entry in effects.entries:
             if isinstance(entry, entries.PlanAccepted) and entry.has_submitted:
                 for row in trials.find_rows(entry.cohort_evaluation_ids):
-                    self._reveal_evaluation(int(trials.evaluation_ids[row]), 1 / trials.score[row])
+                    self._reveal_evaluation(
+                        int(trials.evaluation_ids[row]), 1 / trials.score.item(row)
+                    )
         for batch in effects.trainings:
             self.running |= dict.fromkeys(batch.evaluation_ids.tolist(), batch.terms.index)
         encoded = (messages.encode_message(message) for _, message in effects.messages)
@@ -100,8 +102,15 @@ class Agent:
 class SteppedCampaign:
     """Sites in pairs. `agents` has the connected ones by site index, and `sites` all."""
 
-    def __init__(self, site_count=6, minimum_cohort_size=4):
-        self.roster, self.keys = create_roster(site_count, minimum_cohort_size, 0, group_size=2)
+    def __init__(self, site_count=6, minimum_cohort_size=4, dataset_names=()):
+        pairs = [[index, index + 1] for index in range(0, site_count, 2)]
+        self.roster, self.keys = create_roster(
+            site_count,
+            minimum_cohort_size,
+            0,
+            group_size=2,
+            dataset_groups=dict.fromkeys(dataset_names, pairs) or None,
+        )
         self.rng, self.now, self.term, self.payloads = random.Random(0), 1.0, 0, []
         self.sites = [Agent(self, index) for index in range(site_count)]
         self.agents = dict(enumerate(self.sites))

@@ -42,13 +42,16 @@ def test_a_lost_ledger_is_not_repriced_with_the_current_policy(campaign, record_
 
 
 def test_a_lost_ledger_is_not_repriced_with_the_current_roster():
-    campaign = SteppedCampaign(8)
+    campaign = SteppedCampaign(8, dataset_names=("default", "other"))
     agent = campaign.sites[0]
     campaign.restart_agent(campaign.sites[1], record_count=RECORD_COUNT // 5)
     campaign.run_steps(3)
     campaign.create_study(record_cap=RECORD_COUNT, allow_high_noise=True)
     campaign.run_to_end()
-    campaign.change_roster(revoked_indices=[1, 3], allow_isolation=True)
+    campaign.change_roster(
+        dataset_members={"default": [f"site-{index}" for index in range(8) if index != 1]}
+    )
+    assert not campaign.roster.get_dataset("default").active_mask[0]
     campaign.restart_agent(agent, payloads=[])
     assert_spending(campaign, agent, campaign.state.release_count * compute_rho() / 5**2)
 

@@ -9,6 +9,7 @@ import msgspec
 from msgspec import Meta
 from msgspec.structs import force_setattr
 
+from blindtune.deployment.names import format_fingerprint, match_fingerprint
 from blindtune.metrics.catalog import parse_metric
 from blindtune.privacy.accounting import MAX_EPSILON, compute_rho_budget
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
@@ -99,7 +100,9 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
     Attributes:
         consented_cohort_size: The lowest K that the site accepts below the safe default.
         consented_group_size: The lowest effective group size that the site accepts.
-        required_mates: The names of sites that must be in exactly this site's groups.
+        required_mates: Sites that must be in exactly this site's groups, by name. A table also has
+            each one's key fingerprint. A name alone stands for the only key that it has had.
+        max_failed_trainings: Per trainer, until the administrator clears the alarms.
         allowed_studies: Shell-style patterns of study names.
         allowed_record_caps: Has no effect. Stored policies can have it.
     """
@@ -108,7 +111,8 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
     minimum_total_noise: Annotated[float, Meta(ge=0, le=MAX_TOTAL_NOISE)] = 0.2
     consented_cohort_size: Annotated[int, Meta(ge=2)] | None = None
     consented_group_size: Annotated[int, Meta(ge=1, le=DEFAULT_GROUP_SIZE)] = DEFAULT_GROUP_SIZE
-    required_mates: tuple[str, ...] = ()
+    required_mates: tuple[str, ...] | dict[str, str] = ()
+    max_failed_trainings: PositiveInt = 200
     training_slots: Annotated[int, Meta(ge=1, le=1024)] = 1
     allowed_studies: tuple[str, ...] = ("*",)
     allowed_record_caps: tuple[PositiveInt, ...] = ()
@@ -208,6 +212,22 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
                         f"required_mates has {mate!r}, but the group {sorted(group)} separates it "
                         "from this site; ask the operator to give both the same group"
                     )
+            self._check_mate_key(
+                mate, [site.identity_key for site in roster.sites if site.name in names]
+            )
+
+    def _check_mate_key(self, mate: str, keys: list[bytes]) -> None:
+        """The roster's signer can give a name to a key of its own. `keys` has the latest last."""
+        if isinstance(self.required_mates, dict):
+            is_trusted = match_fingerprint(self.required_mates[mate], format_fingerprint(keys[-1]))
+        else:
+            is_trusted = len(set(keys)) == 1
+        if not is_trusted:
+            raise InputError(
+                f"required_mates has {mate!r}, but the roster gives that name another key; ask "
+                "that site for the key fingerprint that `blindtune kit request` printed there, and "
+                f'set required_mates = {{ "{mate}" = "FINGERPRINT" }}'
+            )
 
     def _check_group_size(self, roster: Roster) -> None:
         # Every site checks all groups, which also protects the sites that have left.

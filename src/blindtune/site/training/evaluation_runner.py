@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -74,16 +75,24 @@ class EvaluationRunner:
                     raise TrainingCancelledError
 
         for attempt in range(ATTEMPT_COUNT):
+            start_time = time.monotonic()
             try:
                 scores = await self.slot.run_training(
                     training, self.trial_directory, self.cancellation, delay_if_diverged
                 )
+            except TrainingCancelledError:
+                # Otherwise a coordinator could observe a hang for free, by closing the evaluation.
+                if not attempt and health.has_hung(request, time.monotonic() - start_time):
+                    self.on_first_failure(self.evaluation)
+                    health.count_failure()
+                raise
             except TrainingError as error:
                 logger.warning(
                     "study %r, trial %d: %s", training.study_name, training.trial_number, error
                 )
                 if not attempt:
                     self.on_first_failure(self.evaluation)
+                    health.count_failure()
                     health.record_failure(request)
             else:
                 health.record_scores(request, scores)

@@ -50,6 +50,8 @@ KEPT_SUCCESS_COUNT = 256
 CHECK_INTERVAL_SECONDS = 24 * 3600.0
 MIN_SUSPENSION_SECONDS = 5.0
 MAX_SUSPENSION_SECONDS = 3600.0
+# A cancelled training has hung if it ran this many times as long as any success, plus the margin.
+HANG_FACTOR, HANG_MARGIN_SECONDS = 3.0, 5.0
 
 
 class HealthRecord(msgspec.Struct):
@@ -62,6 +64,7 @@ class HealthRecord(msgspec.Struct):
         check_version: The first check is repeated if it was that of an earlier release.
         policy_key: Covers the trainer's entry and the record counts. Another one repeats the first
             check, and keeps the regions.
+        failure_count: The failures and hangs of evaluations since the regions were last cleared.
         returns_logits: A training has shown that predictions within [0, 1] can be small logits.
     """
 
@@ -73,6 +76,7 @@ class HealthRecord(msgspec.Struct):
     check_version: int = 2
     policy_key: str | None = None
     returns_logits: bool = False
+    failure_count: int = 0
 
 
 class TrainerHealth:
@@ -97,6 +101,7 @@ class TrainerHealth:
         # Up to 0.3.0, the file had the name of `policy_key`.
         self._format_3_path = self._path.with_stem(policy_key)
         self._raise_alarm = raise_alarm
+        self._failure_limit = policy.max_failed_trainings
         self._record = _read_record(self._path if self._path.exists() else self._format_3_path)
         if not self._path.exists() and self._format_3_path.with_suffix(".cleared").exists():
             self._record.regions, self._record.initial_region_count = [], 0
@@ -126,6 +131,7 @@ class TrainerHealth:
             return [Region()]
         if self._record.regions and self._path.with_suffix(".cleared").exists():
             self._record.regions, self._record.initial_region_count = [], 0
+            self._record.failure_count = 0
             self.save_record()
         return self._record.regions
 
@@ -177,6 +183,33 @@ class TrainerHealth:
             self._record.failures.append(failure)
             self.save_record()
             self._has_new_failure.set()
+
+    def has_hung(self, request: Observation, seconds: float) -> bool:
+        """Return whether a training that was cancelled after `seconds` was long overdue."""
+        epochs = request.epochs - request.completed_epochs
+        scaled_seconds = [
+            item.seconds * max(epochs / max(item.epochs - item.completed_epochs, 1), 1)
+            for item in self._list_successes()
+        ]
+        return (
+            any(scaled_seconds)
+            and seconds > HANG_FACTOR * max(scaled_seconds) + HANG_MARGIN_SECONDS
+        )
+
+    def count_failure(self) -> None:
+        """Limit all failures that the coordinator can see, also those that no region explains."""
+        regions, record, limit = self.list_blocked_regions(), self._record, self._failure_limit
+        record.failure_count += 1
+        summary = (
+            f"trainer {self.trainer_id} has failed or hung in {record.failure_count} trainings"
+        )
+        if record.failure_count >= limit and Region() not in regions:
+            record.regions = [*regions, Region()]
+            self._path.with_suffix(".cleared").unlink(missing_ok=True)
+            self._raise_alarm(f"{summary}, so the site no longer serves it")
+        elif record.failure_count == limit // 10:
+            self._raise_alarm(f"{summary}; the site blocks it at max_failed_trainings = {limit}")
+        self.save_record()
 
     def sample_delay(self, diverged: Observation) -> float:
         """Return the seconds by which to delay the end of a diverged training."""
@@ -311,6 +344,7 @@ def _reset_checks(record: HealthRecord, trainer_id: TrainerId, policy: SitePolic
         failures=list(filter(is_allowed, record.failures)),
         regions=record.regions,
         initial_region_count=record.initial_region_count,
+        failure_count=record.failure_count,
     )
 
 

@@ -1,0 +1,71 @@
+"""Every failure and hang that the coordinator can see is charged, and their number is limited."""
+
+import textwrap
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from blindtune.site.training import trainer_health
+from tests.site.backend_driver import FAILURE, BackendDriver
+from tests.site.builders import create_policy
+from tests.support.waiting import wait_until
+
+TRAINER = """
+    import pathlib, time
+    def train(params, study_name, trial_number, **_):
+        marker = pathlib.Path(f"started-{trial_number}")
+        if study_name and not marker.exists():
+            marker.touch()
+            if params["behavior"] == "hang":
+                time.sleep(300)
+            raise ValueError
+        return 0.5
+"""
+
+
+async def cancel_hanging_training(driver, directory):
+    driver.start_trial("hang")
+    await wait_until((directory / "started-0").exists)
+    driver.backend.end_trials(np.array([0]))
+    await wait_until(lambda: not driver.backend._running)
+
+
+async def test_failures_that_no_retry_reproduces_block_the_trainer(tmp_path):
+    (tmp_path / "trainer.py").write_text(textwrap.dedent(TRAINER))
+    policy = replace(create_policy(tmp_path, function="trainer:train"), max_failed_trainings=2)
+    results, alarms = [], []
+    for number in range(4):
+        if number == 3:
+            trainer_health.clear_blocked_regions(tmp_path / "data")
+        driver = BackendDriver(policy, tmp_path)
+        await driver.backend.open(driver)
+        try:
+            results.append(await driver.train_trial(trial_id=number, trial_numbers=number))
+        finally:
+            await driver.backend.close()
+        alarms += driver.alarms
+    assert results == [0.5, 0.5, FAILURE, 0.5]
+    assert alarms == [
+        "trainer model has failed or hung in 2 trainings, so the site no longer serves it"
+    ]
+
+
+async def test_an_overdue_training_is_charged_although_it_is_cancelled(
+    open_backend, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(trainer_health, "HANG_FACTOR", 0)
+    monkeypatch.setattr(trainer_health, "HANG_MARGIN_SECONDS", 0)
+    await cancel_hanging_training(driver := await open_backend(TRAINER), tmp_path)
+    assert len(driver.charged_failures) == driver.health._record.failure_count == 1
+
+
+@pytest.mark.xfail(
+    strict=True,
+    raises=AssertionError,
+    reason="a training's duration is visible, and is not charged",
+)
+async def test_a_hang_is_charged_however_early_it_is_cancelled(open_backend, tmp_path, monkeypatch):
+    monkeypatch.setattr(trainer_health, "HANG_MARGIN_SECONDS", 300)  # Also on a loaded machine.
+    await cancel_hanging_training(driver := await open_backend(TRAINER), tmp_path)
+    assert driver.charged_failures

@@ -1,0 +1,31 @@
+"""After the upgrade, a ledger and a log of format 3 both have the site's true spending."""
+
+import lzma
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from tests.stored_formats.create_spending_samples import CASES
+from tests.support.stepped_campaign import SteppedCampaign
+from tests.virtual.test_spending import assert_spending
+
+
+@pytest.mark.parametrize("case", CASES)
+def test_spending_is_exact_after_the_upgrade(case, tmp_path):
+    content = (Path(__file__).parent / "version_3/spending.msgpack.xz").read_bytes()
+    sample, campaign = msgspec.msgpack.decode(lzma.decompress(content))[case], SteppedCampaign()
+    if case == "restored log":
+        campaign.change_roster()
+    campaign.payloads, campaign.now = sample["log"], 60.0
+    for agent in campaign.sites:
+        campaign.restart_agent(agent, payloads=[])
+    agent = campaign.sites[0]
+    campaign.restart_agent(agent, payloads=sample["ledger"], revealed_rho=sample["revealed_rho"])
+    campaign.elect_leader()
+    campaign.run_to_end()
+
+    assert_spending(campaign, agent, true_rho := sum(agent.revealed_rho.values()))
+    assert campaign.run_audit(agent, tmp_path).findings == []
+    campaign.restart_agent(agent, payloads=[])
+    assert_spending(campaign, agent, true_rho)
