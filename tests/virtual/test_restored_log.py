@@ -4,6 +4,7 @@ import pytest
 from typer.testing import CliRunner
 
 from blindtune.cli.main import app
+from blindtune.client.optuna_export import build_optuna_study
 from blindtune.coordinator.api.analysis import build_analysis
 from blindtune.coordinator.api.views import build_study, capture_evaluations
 from blindtune.coordinator.leader import core
@@ -59,6 +60,12 @@ def test_a_restored_study_continues_with_new_numbers_and_settings(
     view = build_study(None, campaign.state, study)
     assert view.recommendation.trial == study.create_end().winner_number > 20_000_000
     assert current[view.recommendation.trial, 2].params == view.recommendation.params
+    rows = capture_evaluations(campaign.state, study)().build_records(study.spec)
+    exported = build_optuna_study(view, rows, None)
+    assert (
+        exported.trials[exported.user_attrs["recommended_trial"]].params
+        == view.recommendation.params
+    )
     curves = build_analysis(view, capture_evaluations(campaign.state, study)(), []).trials
     assert [row.trial for row in curves if row.is_recommended] == [
         view.recommendation.original_trial

@@ -1,9 +1,11 @@
 """Each charge is priced once and counted once, whatever the ledger or the log loses."""
 
 import random
+from types import SimpleNamespace
 
 import pytest
 
+from blindtune.coordinator.api.notices import build_notice
 from blindtune.coordinator.leader.commands import ExtendStudy
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol.messages import SiteProfile
@@ -152,6 +154,22 @@ def test_a_site_declines_a_weight_that_was_planned_without_its_records(
     assert campaign.state.studies[0].progress.finished_count == 6
 
 
+def test_a_study_that_waits_for_refunds_has_a_notice(campaign):
+    for agent in campaign.sites:
+        campaign.restart_agent(agent, rho_budget=4.5 * compute_rho())
+    start_trainings(campaign, agent, "slow")
+    campaign.create_study("waiting")
+    campaign.run_steps(20, is_training=False)
+    replica = SimpleNamespace(
+        kit=campaign,
+        is_leader=True,
+        get_connected_mask=campaign.leader.get_synchronized_mask,
+        get_awaited_sites=lambda study: [],
+    )
+    slow, waiting = (build_notice(replica, study, 0) for study in campaign.state.studies)
+    assert slow is None and "Waiting for other evaluations to close" in waiting
+
+
 def test_an_extension_raises_the_share_and_an_outlier_has_none(campaign):
     outlier, regular = campaign.sites[0], campaign.sites[5]
     campaign.restart_agent(outlier, rho_budget=0.05)
@@ -270,5 +288,8 @@ def test_random_histories_neither_forget_nor_repeat_a_charge(seed, tmp_path):
     history.exchange_charges()
 
     assert 0 < history.sum_revealed_rho() <= history.rho_budget
-    assert_spending(campaign, agent, history.sum_revealed_rho())
+    assert_spending(campaign, agent, agent.spent_rho)
+    # If both agents have revealed a training of one evaluation, each of the two may be charged.
+    upper_rho = sum(sum(item.revealed_rho.values()) for item in history.agents)
+    assert history.sum_revealed_rho() <= agent.spent_rho <= upper_rho * 1.001
     assert campaign.run_audit(agent, tmp_path).findings == []

@@ -60,8 +60,15 @@ def build_optuna_study(
     )
     result.add_trials(_iterate_trials(SearchSpace(study.spec.search_space), evaluations))
     if study.recommendation is not None:
-        result.set_user_attr("recommended_trial", study.recommendation.trial)
+        result.set_user_attr(
+            "recommended_trial", _find_optuna_number(study.recommendation.trial, evaluations)
+        )
     return result
+
+
+def _find_optuna_number(trial: int, evaluations: Sequence[Evaluation]) -> int:
+    """Optuna numbers trials consecutively, and a log restore leaves a gap in blindtune's."""
+    return len({row.trial for row in evaluations if row.trial < trial})
 
 
 def encode_optuna_journal(study: Study, evaluations: Sequence[Evaluation]) -> bytes:
@@ -83,7 +90,9 @@ def encode_optuna_journal(study: Study, evaluations: Sequence[Evaluation]) -> by
     direction = optuna.study.StudyDirection[study.spec.direction.upper()]
     append_record(_CREATE_STUDY, study_name=study.name, directions=[direction])
     if study.recommendation is not None:
-        attribute = {"recommended_trial": study.recommendation.trial}
+        attribute = {
+            "recommended_trial": _find_optuna_number(study.recommendation.trial, evaluations)
+        }
         append_record(_SET_STUDY_USER_ATTRIBUTE, study_id=0, user_attr=attribute)
     for trial in _iterate_trials(space, evaluations):
         times = {

@@ -105,6 +105,11 @@ def _describe_stall(replica: ReplicaInterface, study: Study, abandoned_count: in
             f"Trainer {study.spec.trainer!r} is suspended at {join_names(suspended)} until it "
             f"passes a health check. {_SITE_STATUS}"
         )
+    if study.awaits_refunds and replica.is_leader and not study.progress.open_count:
+        return (
+            "Waiting for other evaluations to close: sites have reserved the rest of their budgets "
+            "for them. See `blindtune status --sites`."
+        )
     if study.search_error:
         return f"The search fails and is being retried: {study.search_error}"
     if abandoned_count > study.progress.release_count:

@@ -25,7 +25,8 @@ def shows_unrecorded_restore(state: CampaignState, hellos: Iterable[Hello]) -> b
 
 def _shows_lost_entry(state: CampaignState, hello: Hello) -> bool:
     locked_ids = convert_evaluation_ids(hello.locked_ids, state.roster.version)
-    lacks_commit = len(state.evaluations.find_open_rows(locked_ids)) > 0
+    # Before format 3, every roster version gave the same id offsets to other trials.
+    lacks_commit = hello.has_trial_numbers and len(state.evaluations.find_open_rows(locked_ids)) > 0
     return lacks_commit or hello.entry_hash != state.get_entry_hash(hello.log_index)
 
 

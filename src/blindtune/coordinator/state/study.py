@@ -148,6 +148,7 @@ class Study:
         precision_budget: The sum of 1 / noise**2 over the values that the study may release.
         search_error: Why the leader's latest request to the search failed. It is not replicated.
         suspended_sites: Those that have suspended its trainer. Only the leader knows them.
+        awaits_refunds: The sites' budgets are reserved for open evaluations. Also not replicated.
         archived: Set while the study's tables are in the archive. It differs between replicas.
     """
 
@@ -159,6 +160,7 @@ class Study:
         self.spec = spec = definition.spec
         self.progress = progress
         self.search_error: str | None = None
+        self.awaits_refunds = False
         self.suspended_sites: list[int] = []
         self.space = SearchSpace(spec.search_space)
         self.terms = definition.create_terms(index)

@@ -1,0 +1,21 @@
+# A lying coordinator could repeat a release under the next roster
+
+**Found by** the [privacy review](privacy-review.md) (a model).
+
+**Cause.** Locks were by evaluation id, and each roster version has new ids. Nothing tied an id to a study and a trial number, even
+within one version.
+
+**Fix.** A ledger keeps, by study name, a bound on the numbers that it has seen. A trial with a new id needs a higher number. The
+exception is the first update of a roster version, which may continue a trial that the ledger has unfinished, at a rung without a lock.
+Any other update is refused with an alarm. Logs of formats 1 to 3 reused numbers after a restore, so their entries count only within
+their last roster version; otherwise an upgraded site would refuse its honest coordinator.
+
+**What remains.** A second release needs K sites of which none confirmed the first. With quorums of K1 and K2 among the m sites of
+both rosters, that is impossible if K1 + K2 > m + c. When 4 sites grow to 12, the 8 new ones are a quorum. All that they know of the
+past comes from the coordinator, so a history with the first release and one without look the same to them, and no rule of theirs can
+refuse only the former. Such a repeat has disjoint confirmers, and is charged.
+
+**Cost.** One integer per study in the ledger (format 4).
+
+**Tests.** `test_a_trial_is_not_released_again_under_the_next_roster`, whose case with 8 new sites is expected to fail, and
+`test_sites_and_audit_catch_a_leader_that_conceals_the_restore`.

@@ -1,0 +1,25 @@
+# Failures and hangs were free and unlimited
+
+**Found by** the reviews of [failures](trainer-failures.md) and of [exposure](exposure-review.md) (models).
+
+**Cause.** Only failures that the site could reproduce counted towards a block. A cancelled training was refunded however long it had run.
+
+**Fix.** A training that is cancelled after 3 times the longest recent success, scaled to its epochs, plus 5 s is charged as a failure.
+Every failure counts towards the policy's `max_failed_trainings`, with an alarm at a tenth, and a block at the limit. The default of 200
+is a judgment: a study of 100 trials with 15% random failures has about 36, and a long campaign on flaky hardware must raise it.
+
+**What remains, and why.** The coordinator sees whether a training has finished by a time of its choice. Hiding that needs a report at a
+time that no record influences, also when there is no score yet.
+
+| The site then sends | Consequence |
+|---|---|
+| Nothing, or a decline | That is the signal. |
+| A substitute score | One record then moves the score across its range, which only the noise for `validation_records = 1` covers. |
+| Its score, always after `timeout_seconds` | Every training takes an hour, and one that hangs for longer is still visible. |
+
+So no agent can hide a duration that depends on a record at the charged noise. Limiting early cancellations would not help either:
+successful trainings show their times too. Only the trainer can close this.
+
+**Cost.** A flaky trainer stops until `site clear-alarms`. A stalled training that is cancelled keeps its charge.
+
+**Tests.** `tests/site/test_failure_limit.py`, where the early cancellation is expected to fail.
