@@ -168,22 +168,6 @@ async def test_a_third_replica_relays_a_higher_priority(cluster, monkeypatch):
     await wait_until(store.is_outranked)
 
 
-async def test_a_member_without_a_leader_stops_while_it_blocks_a_rejoin(cluster, monkeypatch):
-    supervisor, store = cluster.get_supervisor(0), cluster.stores[0].store
-    process, probe_member = supervisor.process, store.client.endpoints[0].probe_member
-
-    async def probe_cut_off_member():
-        await probe_member()
-        if status := store.client.endpoints[0].status:
-            status.leader = 0
-
-    with monkeypatch.context() as patch:
-        patch.setattr(store.client.endpoints[0], "probe_member", probe_cut_off_member)
-        patch.setattr(type(supervisor), "is_rejoin_blocked", True)
-        await wait_until(lambda: not process.is_running)
-    await wait_until(lambda: supervisor.process is not process)
-
-
 @pytest.fixture
 async def external(cluster, tmp_path):
     async with cluster.create_external_client(tmp_path / "external", 3) as external:

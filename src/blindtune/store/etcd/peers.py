@@ -45,7 +45,6 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
         has_archive_problem: Its archive is damaged, or its disk does not respond.
         tail_id: The etcd cluster and the key prefix that it uses, while that cluster is available.
         peer_priorities: The priorities, unless stale, of the replicas that it reaches.
-        is_rejoin_blocked: Its new member gets an outdated member list from one without a leader.
     """
 
     archive_head: Head
@@ -60,7 +59,6 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     has_archive_problem: bool = False
     tail_id: str | None = None
     peer_priorities: dict[str, int] = {}
-    is_rejoin_blocked: bool = False
 
 
 async def start_peer_server(

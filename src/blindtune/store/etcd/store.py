@@ -231,7 +231,6 @@ class EtcdStore:
             has_archive_problem=bool(self.log.damage or self.log.archive.describe_stall()),
             tail_id=self._get_tail_id(),
             peer_priorities=self.election.get_peer_priorities(),
-            is_rejoin_blocked=bool(self.supervisor and self.supervisor.is_rejoin_blocked),
         )
 
     async def _answer_request(self, request: bytes) -> bytes:

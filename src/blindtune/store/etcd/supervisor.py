@@ -49,7 +49,6 @@ _FATAL_MESSAGES = (
     "is lower than determined cluster version",
 )
 _STALE_DATA_MESSAGES = ("Was the raft log corrupted, truncated, or lost", "permanently removed")
-_OUTDATED_LIST_MESSAGES = ("error validating peerURLs",)
 
 
 def _find_line(lines: list[str], messages: tuple[str, ...]) -> str | None:
@@ -72,19 +71,11 @@ class MemberSupervisor:
         self._peer_url = format_url(config.local_replica.host, config.local_replica.etcd_peer_port)
         self._membership = Membership(client, format_member_name(self._name), self._peer_url)
         self._failure_count = 0
-        self._is_data_corrupt = self._is_discarded = self._has_outdated_list = False
+        self._is_data_corrupt = self._is_discarded = False
         self._voter_id: int | None = None
         self.state_file = MemberStateFile(config.data_directory / ETCD_DIRECTORY_NAME)
         self.process: EtcdProcess | None = None
         self.wait_reason: str | None = None
-
-    @property
-    def is_rejoin_blocked(self) -> bool:
-        """A new member asks only the first member that answers, even one that is cut off."""
-        return self._has_outdated_list and self._client.is_available
-
-    def _has_blocked_peer(self) -> bool:
-        return any(peer.status and peer.status.is_rejoin_blocked for peer in self._peers)
 
     async def supervise_member(self) -> None:
         """Run the member until this is cancelled. Raises StorageError if it cannot run."""
@@ -95,23 +86,15 @@ class MemberSupervisor:
             )
             start_time = time.monotonic()
             self.process = EtcdProcess(command)
-            is_blocking = False
             try:
-                while self.process.is_running and not (self._is_discarded or is_blocking):
+                while self.process.is_running and not self._is_discarded:
                     await self._advance_generation()
                     await asyncio.sleep(_GENERATION_INTERVAL_SECONDS)
-                    if status := self._client.endpoints[0].status:
-                        self._has_outdated_list = False
-                        is_blocking = not status.leader and self._has_blocked_peer()
             finally:
                 exit_status, lines = await self.process.stop()
             if self._is_discarded:
                 await self.state_file.mark_stale()
                 self._is_discarded = False
-                continue
-            if is_blocking:
-                while self._has_blocked_peer():
-                    await asyncio.sleep(_POLL_INTERVAL_SECONDS)
                 continue
             if time.monotonic() - start_time > _STABLE_RUN_SECONDS:
                 self._failure_count = 0
@@ -231,10 +214,6 @@ class MemberSupervisor:
             raise StorageError(f"The etcd member of {self._name} cannot run: {fatal_line}")
         if exit_status < 0:
             logger.warning("Signal %d ended the etcd member of %s", -exit_status, self._name)
-            return
-        self._has_outdated_list = bool(_find_line(lines, _OUTDATED_LIST_MESSAGES))
-        if self._has_outdated_list:
-            logger.warning("The etcd member of %s was given an outdated member list", self._name)
             return
         self._failure_count += 1
         stale_line = _find_line(lines, _STALE_DATA_MESSAGES)
