@@ -1,0 +1,15 @@
+# The baseline won a comparison that was never made
+
+**Found by:** an independent tester of the results (a model).
+
+**How it showed:** All candidates' confirmations timed out. The study said that no trial beat the baseline of 0.425, although its last-rung
+releases reached 0.900.
+
+**Cause:** The best of no candidates was the baseline itself, and the difference of 0 counted as a result.
+
+**Fix:** A gain needs confirmations of both. A trial whose release is clearly better than the confirmed winner is recommended unconfirmed.
+The notice counts the failed confirmations.
+
+**Cost:** `gain` can be null although `is_baseline` is true.
+
+**Test:** `test_a_baseline_without_a_confirmed_rival_has_no_gain`.
