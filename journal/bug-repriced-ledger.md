@@ -24,5 +24,6 @@ One that was priced too high keeps that, because nothing may lower a ledger.
 the promise checker compare sums there. A score that is not yet planned is discarded when its record count rises.
 
 **Tests.** `test_a_lost_ledger_is_not_repriced_with_the_current_policy`, `test_random_histories_neither_forget_nor_repeat_a_charge` and
-`test_spending_is_exact_after_the_upgrade`. The random test first required one charge per evaluation. Among 300 further seeds it met
-3 with evaluations that failed at one agent, and that the other released. Those are two answers, so its upper bound counts both.
+`test_spending_is_exact_after_the_upgrade`. The random test first required one charge per evaluation. In 5 of 300 further seeds the sums
+were higher, and never lower. An evaluation that fails at one agent and is released by the other gives two answers, and a stored score is
+raised to the price of a lowered record count. The test counts both.

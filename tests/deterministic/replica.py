@@ -3,9 +3,13 @@
 import contextlib
 from collections.abc import Callable, Iterator
 from typing import Any
+from unittest import mock
+
+from msgspec.structs import replace
 
 from blindtune.coordinator.effects import LeaderEffects
-from blindtune.coordinator.leader.commands import Command
+from blindtune.coordinator.leader import free_budget
+from blindtune.coordinator.leader.commands import Command, CreateStudy
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.leader.resignation import ResignationPolicy
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
@@ -28,6 +32,15 @@ _PROPOSAL_SECONDS = 0.01
 # Steps without an effect cost processor time and test nothing, so their interval doubles.
 _MIN_IDLE_SECONDS, _MAX_IDLE_SECONDS = 0.08, 0.5
 _SNAPSHOT_PROBABILITY = 0.05
+
+
+def _execute_command(core: LeaderCore, command: Command, now: float) -> None:
+    """Schedules create studies before any site connects, and beyond what the sites can pay."""
+    state = core.state
+    if isinstance(command, CreateStudy) and command.spec.total_noise and not any(state.profiles):
+        command = CreateStudy(replace(command.spec, record_cap=None), command.owner)
+    with mock.patch.object(free_budget, "_compute_unclaimed_fraction", lambda *_: 1.0):
+        core.execute_command(command, now)
 
 
 class VirtualReplica:
@@ -187,7 +200,7 @@ class VirtualReplica:
         with contextlib.suppress(UnavailableError, NotFoundError):
             for command in self._commands:
                 with contextlib.suppress(StudyConflictError):
-                    core.execute_command(command, now)
+                    _execute_command(core, command, now)
                 executed.append(command)
         effects = core.run_step(now)
         is_idle = not (effects.payloads or effects.messages or effects.proposal_requests)

@@ -2,6 +2,7 @@ import pytest
 from msgspec.structs import replace
 
 from blindtune.protocol.messages import DatasetProfile
+from blindtune.schema.api import UnavailableError
 from blindtune.schema.errors import InputError
 from blindtune.site.policy import SitePolicy
 from blindtune.site.trainer_policy import TrainerPolicy
@@ -64,3 +65,10 @@ def test_a_study_that_is_created_again_on_the_same_log_has_other_terms():
     restored.now += 1
     assert lost.create_study().terms.creation_id != restored.create_study().terms.creation_id
     assert lost.state.catalog.digests != restored.state.catalog.digests
+
+
+def test_record_cap_needs_the_record_counts_even_with_total_noise():
+    campaign = ScriptedCampaign()
+    campaign.state.profiles[:] = [None] * 8
+    with pytest.raises(UnavailableError, match="0 sites have connected"):
+        campaign.create_study(total_noise=0.2, record_cap=1000)

@@ -77,8 +77,11 @@ class Agent:
             self._reveal_evaluation(evaluation_id, self.record_count)
 
     def _reveal_evaluation(self, evaluation_id, record_count):
+        """A score from before a policy edit costs at least what the current policy declares."""
         earlier_rho = self.revealed_rho.get(evaluation_id, 0)
-        self.revealed_rho[evaluation_id] = max(earlier_rho, compute_rho(record_count))
+        self.revealed_rho[evaluation_id] = max(
+            earlier_rho, compute_rho(min(record_count, self.record_count))
+        )
 
     def collect_messages(self):
         for evaluation_id in self.core.collect_cancelled_ids().tolist():

@@ -47,10 +47,11 @@ def create_study(
         profile.datasets[dataset.name].budget if profile and is_serving else None
         for profile, is_serving in zip(state.profiles, may_serve, strict=True)
     ]
-    if spec.total_noise is None and (count := len(budgets) - budgets.count(None)) < cohort_size:
+    needs_budgets = spec.total_noise is None or spec.record_cap is not None
+    if needs_budgets and (count := len(budgets) - budgets.count(None)) < cohort_size:
         raise UnavailableError(
             f"{count} sites have connected and declared their budgets; "
-            f"planning a study's noise needs at least K = {cohort_size}"
+            f"planning a study's noise or weights needs at least K = {cohort_size}"
         )
     plan = plan_study(spec, budgets, dataset.group_indices, cohort_size)
     if spec.total_noise is None:

@@ -46,7 +46,8 @@ def find_site_shortage(
         # The declines that arrive first end the study, so more policies may decline it.
         causes = f"the policies of {policy_count} sites and the budgets of {budget_count}"
     else:
-        detail = f"{budget_count} sites have spent their budgets or its share of them, {shortage}"
+        share = "" if study.spec.total_noise else " or the study's share of them"
+        detail = f"{budget_count} sites have spent their budgets{share}, {shortage}"
         return Ending(EndReason.SITE_BUDGETS, detail)
     return Ending(EndReason.SITE_POLICIES, f"{causes} decline the study, {shortage}")
 
