@@ -20,6 +20,9 @@ reports those whose charge still suffices. A coordinator that calls an evaluatio
 Format 3 needs no conversion: both sides replay their entries into accounts. A ledger that was repriced too low regains the log's sums.
 One that was priced too high keeps that, because nothing may lower a ledger.
 
+The first version checked a batch's datasets before it charged any, so two that share a budget could reserve too much. The check of
+each plan withheld their scores, and a deterministic seed showed the abandonments.
+
 **Cost.** Ledger format 4, whose first start replays all entries. A restored ledger has sums in place of closed evaluations, so `audit` and
 the promise checker compare sums there. A score that is not yet planned is discarded when its record count rises.
 

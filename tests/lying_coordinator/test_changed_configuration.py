@@ -87,3 +87,14 @@ def test_settings_that_are_repeated_as_a_new_trial_are_charged_again():
             site.restart()
         coordinator.synchronize(update=coordinator.create_update(studies=[create_terms(0)]))
     assert np.divide(spending[1], spending[0]).tolist() == [2, 2]
+
+
+def test_one_batch_of_two_datasets_is_charged_within_their_shared_budget():
+    groups = {name: [[index] for index in range(7)] for name in ("ct", "mri")}
+    coordinator = LyingCoordinator(dataset_groups=groups, rho_budget=2e-5)
+    site = coordinator.sites[0]
+    coordinator.start_trials(assignments=[])
+    coordinator.start_trials(1, 1, studies=[create_terms(1, dataset="mri")], assignments=[])
+    site.budget_names = {"ct": "ct", "mri": "ct"}
+    coordinator.restart_sites([0])
+    assert len(site.trainings) == 1

@@ -178,12 +178,16 @@ class SiteBudgets:
         for name, indices in ledger.catalog.group_by_dataset(study_indices):
             indices, units = indices[may_serve[indices]], self._count_remaining_units(name)
             may_serve[indices] = _select_affordable(increases[indices], units)
-        if (is_changed := may_serve & (costs != paid)).any():
-            ids = trials.evaluation_ids[rows[is_changed]]
-            self._persist(entries.EvaluationsCharged(ids, costs[is_changed], self._account))
-            if len(raised_ids := ids[ledger.select_permanent(rows[is_changed])]):
-                self._queue_report(raised_ids)
+            # The next dataset can share this budget, so it must see these charges.
+            if len(indices := indices[(may_serve & (costs != paid))[indices]]):
+                self._persist_costs(rows[indices], costs[indices])
         return may_serve
+
+    def _persist_costs(self, rows: IntArray, costs: FloatArray) -> None:
+        ids = self._ledger.trials.evaluation_ids[rows]
+        self._persist(entries.EvaluationsCharged(ids, costs, self._account))
+        if len(raised_ids := ids[self._ledger.select_permanent(rows)]):
+            self._queue_report(raised_ids)
 
     def _describe_reached_share(self, study_index: int) -> list[str]:
         if study_index in self._limited_study_indices:
