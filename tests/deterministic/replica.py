@@ -197,9 +197,10 @@ class VirtualReplica:
         self._is_stepping = True
         now, executed = self._get_time(), []
         # A deposed leader can lack a study, so the command waits for the next one.
+        refusals = [StudyConflictError] + [NotFoundError] * (core.term == self._log.term)
         with contextlib.suppress(UnavailableError, NotFoundError):
             for command in self._commands:
-                with contextlib.suppress(StudyConflictError):
+                with contextlib.suppress(*refusals):
                     _execute_command(core, command, now)
                 executed.append(command)
         effects = core.run_step(now)

@@ -324,7 +324,9 @@ def _check_studies(state: CampaignState, counts: Counter[str]) -> list[str]:
             trials.outcomes[~trials.is_confirmation],
             trials.codes[~trials.is_confirmation],
         )
-        finished_count = np.isin(outcomes, [Outcome.PRUNED.value, Outcome.COMPLETED.value]).sum()
+        finished_count = np.isin(
+            outcomes, [Outcome.PRUNED, Outcome.STOPPED, Outcome.COMPLETED]
+        ).sum()
         failed_count = trials.has_failed[~trials.is_confirmation].sum()
         if study.progress.state == StudyState.COMPLETED:
             if not finished_count <= study.spec.trial_count <= finished_count + failed_count:

@@ -172,7 +172,7 @@ class LogRules:
     def _decide_trials(self, event: records.TrialsDecided) -> None:
         ids, outcomes = event.evaluation_ids, event.outcomes
         self._find_open_rows(ids, is_waiting=True)
-        if not np.isin(outcomes, (Outcome.PROMOTED, Outcome.PRUNED)).all():
+        if not np.isin(outcomes, (Outcome.PROMOTED, Outcome.PRUNED, Outcome.STOPPED)).all():
             raise RecordError("P3", "a waiting trial is neither promoted nor pruned")
         self.trials.close_evaluations(ids, ids[outcomes == Outcome.PROMOTED.value] + 1)
 

@@ -44,17 +44,18 @@ def build_study_list(studies: Sequence[Study]) -> Table:
 
 
 def build_study_view(study: Study) -> RenderableType:
+    outcomes = _OUTCOMES + ("stopped",) * any(rung.stopped_count for rung in study.rungs)
     rung_rows = (
         [
             rung.epochs,
-            *(f"{getattr(rung, f'{outcome}_count'):,}" for outcome in _OUTCOMES),
+            *(f"{getattr(rung, f'{outcome}_count'):,}" for outcome in outcomes),
             f"{rung.total_noise:.3g}",
         ]
         for rung in study.rungs
     )
     summary_table = build_table(["", ""], [], _iterate_summary_rows(study))
     summary_table.show_header = False
-    rung_headers = ["Epochs", *map(str.title, _OUTCOMES), "Total noise"]
+    rung_headers = ["Epochs", *map(str.title, outcomes), "Total noise"]
     notice: list[RenderableType] = ["", format_text(study.notice, "yellow")] if study.notice else []
     return Group(summary_table, "", build_table([], rung_headers, rung_rows), *notice)
 

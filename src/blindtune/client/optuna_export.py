@@ -27,6 +27,7 @@ _STATES_BY_OUTCOME = {
     "waiting": TrialState.RUNNING,
     "promoted": TrialState.RUNNING,
     "pruned": TrialState.PRUNED,
+    "stopped": TrialState.PRUNED,  # Optuna has no other state for a score of fewer epochs.
     "completed": TrialState.COMPLETE,
     "abandoned": TrialState.FAIL,
     "cancelled": TrialState.FAIL,

@@ -1,7 +1,9 @@
 """The fixed durations on which P3 and P4 rest, in seconds. None of them is an estimate."""
 
-# A site starts a queued training only this long after it requested a lease that was granted.
+# A site calls a trainer for an evaluation only this long after a granted request for a lease.
 LEASE_SECONDS = 15.0
+# A leader counts a lease as expired after this time, because the site's clock may run slower.
+LEASE_EXPIRY_SECONDS = LEASE_SECONDS + 0.5
 # The longest interval of barriers. Their answers carry the requests.
 HEARTBEAT_SECONDS = 2.0
 # Detecting a silently cut leader, an election, and the new leader's first steps.

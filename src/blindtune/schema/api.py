@@ -155,13 +155,14 @@ class RungSummary(msgspec.Struct, frozen=True, kw_only=True):
     abandoned_count: int
     cancelled_count: int
     waiting_count: int = 0
+    stopped_count: int = 0
 
 
 class Study(msgspec.Struct, frozen=True, kw_only=True):
     """A study's definition and progress.
 
     `progress` is the fraction of the study's work that is done. It is 1 only in state `completed`.
-    `finished_trial_count` counts pruned and completed trials, and ends at `spec.trial_count`.
+    `finished_trial_count` counts pruned, stopped and completed trials, up to `spec.trial_count`.
     `notice` says why the study makes no progress or ended early, and `result_summary` how well the
     recommendation is confirmed. A waiting trial has a release, and is not yet promoted or pruned.
     `revision` counts the accepted requests to pause, resume, cancel, extend or confirm the study.

@@ -25,7 +25,9 @@ class Evaluation(msgspec.Struct, frozen=True, kw_only=True):
     study: str
     trial: int
     epochs: int
-    outcome: Literal["open", "waiting", "promoted", "pruned", "completed", "abandoned", "cancelled"]
+    outcome: Literal[
+        "open", "waiting", "promoted", "pruned", "stopped", "completed", "abandoned", "cancelled"
+    ]
     mean: float | None
     noise_sd: float | None
     cohort_size: int

@@ -37,6 +37,7 @@ class Outcome(enum.IntEnum):
     ABANDONED = 5
     CANCELLED = 6
     WAITING = 7  # Released. The trial holds no slot until it is promoted or pruned.
+    STOPPED = 8  # Released. The trial waited when its study ended, and the study recommended it.
 
 
 class StudyState(enum.StrEnum):

@@ -19,7 +19,7 @@ from blindtune.schema.study import StudyState
 
 METRICS_MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
-_CLOSED_OUTCOMES = ("promoted", "pruned", "completed", "abandoned", "cancelled")
+_CLOSED_OUTCOMES = ("promoted", "pruned", "stopped", "completed", "abandoned", "cancelled")
 
 
 async def get_metrics(context: ApiContext) -> bytes:

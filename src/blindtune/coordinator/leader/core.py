@@ -14,6 +14,7 @@ from blindtune.coordinator.rounds.context import SECURE_COLLECTORS, RoundCollect
 from blindtune.coordinator.rounds.engine import RoundEngine
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.coordinator.scheduling.context import SchedulerContext
+from blindtune.coordinator.scheduling.leases import Leases
 from blindtune.coordinator.scheduling.scheduler import Scheduler
 from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.campaign import CampaignState
@@ -66,7 +67,8 @@ class LeaderCore:
         for site_index in self._connected_indices:
             sites.set_connected(site_index, True)
         self._engine = RoundEngine(state, sites, outbox, now, self._collectors)
-        self._drivers = StudyDrivers(state, outbox)
+        self._leases = Leases(state, sites.barriers, now)
+        self._drivers = StudyDrivers(state, outbox, self._leases.select_prunable)
         self._context = context = SchedulerContext(
             state, sites, self._engine, outbox, Serving(state)
         )
@@ -145,6 +147,8 @@ class LeaderCore:
         """Log the events of a command or of the clock."""
         for event in events:
             self._outbox.log_event(event, now)
+            if isinstance(event, records.ClockCorrected):
+                self._leases.shift_times(max(event.seconds, 0.0), now)
         if events:
             self.scheduler.cancel_evaluations(now)
 
@@ -169,7 +173,7 @@ class LeaderCore:
         if self._is_update_due(now):
             self._announce_changes(now)
             self._synchronize_sites(now)
-            self._grant_leases()
+            self._grant_leases(now)
         # Plans follow the update, so that a site at an update's position has every earlier plan.
         self.scheduler.plan_rounds(now)
         return self._outbox.collect_effects()
@@ -199,11 +203,12 @@ class LeaderCore:
             )
             self._engine.handle_handshakes(sites)
 
-    def _grant_leases(self) -> None:
+    def _grant_leases(self, now: float) -> None:
         """A grant follows every decision that preceded its request (P3)."""
         requests = self.sites.lease_requests
         for barrier_index in sorted(set(requests.tolist()) - {0}):
             self._outbox.broadcast_message(requests == barrier_index, messages.Lease(barrier_index))
+        self._leases.record_grants(requests > 0, now)
         requests[:] = 0
 
     def _is_update_due(self, now: float) -> bool:
@@ -222,6 +227,7 @@ class LeaderCore:
             if update.ended_round_ids:
                 self._next_update_time = now + min(1.2 * self._context.round_interval, 1.0)
             self._outbox.broadcast_message(self.sites.is_synchronized, update)
+            self._leases.record_announcement(now)
 
     def _announce_shares(self, events: list[records.LogEvent]) -> None:
         state = self.state
@@ -264,6 +270,8 @@ class LeaderCore:
         self._outbox.send_messages(
             (index, builder.build_sync(index, hello)) for index, hello in hellos.items()
         )
+        self._leases.record_new_sessions(restarted)
+        self._leases.record_grants(joined, now)
         self.scheduler.reset_sites(joined)
         sites.is_synchronized |= joined
         self._engine.handle_synchronized(joined, restarted)

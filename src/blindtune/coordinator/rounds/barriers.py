@@ -36,7 +36,7 @@ class Barriers:
         self.lags: FloatArray = np.zeros(site_count)
         self.overdue_times: FloatArray = np.full(site_count, np.inf)
         self.handshake_seconds: FloatArray = np.full(site_count, np.inf)
-        self._answered_indices = np.zeros(site_count, np.int64)
+        self.answered_indices = np.zeros(site_count, np.int64)
         self._sent_times: dict[int, float] = {}
         self._quorum_times: dict[int, float] = {}
 
@@ -66,19 +66,19 @@ class Barriers:
 
     def record_answer(self, site_index: int, index: int, now: float) -> None:
         """Record that the site has answered all barriers up to `index`."""
-        if self._answered_indices[site_index] < index <= self.sent_index:
-            self._answered_indices[site_index] = index
+        if self.answered_indices[site_index] < index <= self.sent_index:
+            self.answered_indices[site_index] = index
             self.lags[site_index] = max(now - self._quorum_times.get(index, now), 0.0)
             self.overdue_times[site_index] = self._quorum_times.get(index + 1, math.inf)
 
     def select_answered(self, index: int) -> BoolArray:
         """Return the sites that have sent every response to the requests before a barrier."""
-        return self._answered_indices >= index
+        return self.answered_indices >= index
 
     def advance_quorum(self, joined_times: FloatArray, now: float) -> None:
         """Apply the answers since the last call."""
         size = self._minimum_cohort_size
-        index = int(np.sort(self._answered_indices)[-size])
+        index = int(np.sort(self.answered_indices)[-size])
         if index <= self.quorum_index:
             return
         # A barrier from before the quorum's connections would measure their outage, not a queue.
@@ -98,4 +98,4 @@ class Barriers:
             self._quorum_times[answered_index] = now
             self._quorum_times.pop(answered_index - _KEPT_BARRIER_COUNT, None)
         self.quorum_index = index
-        self.overdue_times[(self._answered_indices < index) & (self.overdue_times > now)] = now
+        self.overdue_times[(self.answered_indices < index) & (self.overdue_times > now)] = now

@@ -37,8 +37,9 @@ def _select_awaiting_roster(
     evaluations = context.state.evaluations
     is_awaiting, study_indices = evaluations.is_renumbered[rows], evaluations.study_indices[rows]
     for index in np.unique(study_indices[is_awaiting]).tolist():
-        sites = context.sites.is_synchronized & (progress.get_study_declines(index) == 0)
-        if context.serving.can_serve(context.state.studies[index], sites):
+        study, serving = context.state.studies[index], progress.get_study_declines(index) == 0
+        can_serve, present = context.serving.can_serve, context.sites.is_synchronized
+        if can_serve(study, serving & present) or not can_serve(study, serving):
             is_awaiting &= study_indices != index
     return is_awaiting
 

@@ -279,7 +279,8 @@ class Study:
         if winner := self.recommendation:
             codes = self.archived.winner_codes if self.archived else self.trials.codes[winner.trial]
             number = int(self.get_public_numbers(np.array([winner.trial]))[0])
-            return StudyEnd(self.index, number, codes, self.progress.winner_trial_id)
+            is_confirmed = winner.confirmation_count > 0
+            return StudyEnd(self.index, number, codes, self.progress.winner_trial_id, is_confirmed)
         return StudyEnd(self.index)
 
     def count_epochs(self, rungs: IntArray, is_confirmation: BoolArray) -> IntArray:

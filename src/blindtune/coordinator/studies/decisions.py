@@ -1,11 +1,15 @@
 """Logs the prunes of waiting trials."""
 
+from collections.abc import Callable
+from dataclasses import dataclass
+
 import numpy as np
 
 from blindtune.coordinator.effects import Outbox
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.protocol import records
-from blindtune.schema.arrays import IntArray
+from blindtune.schema.arrays import BoolArray, IntArray
 from blindtune.schema.study import Outcome
 
 
@@ -23,7 +27,29 @@ def prune_trials(outbox: Outbox, ids: IntArray, now: float) -> None:
         outbox.log_event(records.TrialsDecided(ids, outcomes), now)
 
 
-def prune_waiting_trials(outbox: Outbox, study: Study, now: float) -> None:
-    """Prune every waiting trial of the study."""
-    if study.progress.waiting_count:
-        prune_trials(outbox, find_waiting_ids(study, np.arange(len(study.trials))), now)
+@dataclass(frozen=True)
+class Pruner:
+    """Ends only the trials that `Leases.select_prunable` allows. Callers retry the others."""
+
+    state: CampaignState
+    outbox: Outbox
+    select_prunable: Callable[[IntArray, float], BoolArray]
+
+    def try_prunes(self, ids: IntArray, now: float) -> None:
+        """Prune the trials of the evaluations `ids`, as far as those still wait."""
+        rows = self.state.waiting.find_open_rows(np.sort(ids))
+        rows = rows[self.select_prunable(rows, now)]
+        prune_trials(self.outbox, self.state.waiting.evaluation_ids[rows], now)
+
+    def end_waiting_trials(self, study: Study, now: float) -> None:
+        """Stop the trial of the study's final recommendation, and prune the others."""
+        if not study.progress.waiting_count:
+            return
+        waiting, recommendation = self.state.waiting, study.recommendation
+        rows = np.flatnonzero(waiting.study_indices == study.index)
+        if len(rows := rows[self.select_prunable(rows, now)]):
+            outcomes = np.full(len(rows), Outcome.PRUNED, np.uint8)
+            if recommendation:
+                outcomes[waiting.trial_number[rows] == recommendation.trial] = Outcome.STOPPED
+            event = records.TrialsDecided(waiting.evaluation_ids[rows], outcomes)
+            self.outbox.log_event(event, now)

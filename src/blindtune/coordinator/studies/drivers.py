@@ -1,17 +1,18 @@
 """The drivers of the active studies. Studies that only wait for their turn cost nothing."""
 
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 
 from blindtune.coordinator.effects import Outbox, ProposalResult
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.coordinator.studies.decisions import prune_trials, prune_waiting_trials
+from blindtune.coordinator.state.study import Study
+from blindtune.coordinator.studies.decisions import Pruner
 from blindtune.coordinator.studies.failures import StudyFailures
 from blindtune.coordinator.studies.study_driver import StudyDriver
 from blindtune.protocol import records
-from blindtune.schema.arrays import IntArray, UInt8Array
+from blindtune.schema.arrays import BoolArray, IntArray, UInt8Array
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, StudyState
 from blindtune.search.advice import NEW_TRIAL, Steps
 
@@ -35,10 +36,17 @@ def _get_kinds(steps: Steps) -> UInt8Array:
 class StudyDrivers:
     """Creates and removes drivers as studies change state, and logs the steps that they open."""
 
-    def __init__(self, state: CampaignState, outbox: Outbox) -> None:
+    def __init__(
+        self,
+        state: CampaignState,
+        outbox: Outbox,
+        select_prunable: Callable[[IntArray, float], BoolArray] = lambda rows, now: rows >= 0,
+    ) -> None:
         self._state = state
         self._outbox = outbox
+        self._pruner = Pruner(state, outbox, select_prunable)
         self._drivers: dict[int, StudyDriver] = {}
+        self._ended_studies: list[Study] = []
         self._study_change_index = -1
         self.failures = StudyFailures(state, outbox)
 
@@ -53,17 +61,17 @@ class StudyDrivers:
         if self._study_change_index != self._state.study_change_index:
             self._study_change_index = self._state.study_change_index
             self._add_drivers(now)
-        pruned_ids = []
         for driver in self._drivers.values():
             with self.failures.confine_errors(driver.study):
-                pruned_ids.append(driver.apply_result(now))
-        if pruned_ids:
-            prune_trials(self._outbox, np.sort(np.concatenate(pruned_ids)), now)
+                driver.apply_result(now)
+        if pruned_ids := [driver.pruned_ids for driver in self._drivers.values()]:
+            self._pruner.try_prunes(np.concatenate(pruned_ids), now)
         self._end_failed_studies(now)
+        for study in self._ended_studies:
+            if study.progress.is_final:
+                self._pruner.end_waiting_trials(study, now)
         for index, driver in list(self._drivers.items()):
             progress = driver.study.progress
-            if progress.state.is_terminal:
-                prune_waiting_trials(self._outbox, driver.study, now)
             is_busy = progress.open_count or driver.is_requesting or progress.is_result_pending
             if progress.state != StudyState.RUNNING and not is_busy:
                 del self._drivers[index]
@@ -89,14 +97,16 @@ class StudyDrivers:
         ).tolist()
         unfinished += [study.index for study in state.studies if study.progress.is_result_pending]
         studies = (state.studies[index] for index in {*state.running_studies, *unfinished})
+        self._ended_studies = []
         for study in sorted(studies, key=lambda study: (-study.spec.priority, study.index)):
             progress, dataset = study.progress, study.terms.dataset
             may_run = progress.state == StudyState.RUNNING
             may_run &= counts[dataset] < limit
-            must_prune = progress.waiting_count and progress.state.is_terminal
+            if progress.state.is_terminal:
+                self._ended_studies.append(study)
             is_busy = progress.open_count or progress.is_result_pending
-            if study.index not in drivers and (may_run or is_busy or must_prune):
-                drivers[study.index] = StudyDriver(self._state, study, self._outbox)
+            if study.index not in drivers and (may_run or is_busy):
+                drivers[study.index] = StudyDriver(self._state, study, self._outbox, self._pruner)
                 counts[dataset] += may_run
             is_queued = progress.state == StudyState.RUNNING and study.index not in drivers
             if is_queued != progress.is_queued:

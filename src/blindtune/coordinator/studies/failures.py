@@ -8,7 +8,6 @@ from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.state.archive import LocalStateError
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
-from blindtune.coordinator.studies.decisions import prune_trials
 from blindtune.protocol import records
 from blindtune.schema.study import EndReason
 
@@ -47,8 +46,7 @@ class StudyFailures:
         """End each with the result that it has."""
         state, reason = self._state, EndReason.INTERNAL_ERROR
         for index, detail in self.details.items():
-            progress, waiting = state.studies[index].progress, state.waiting
-            prune_trials(self._outbox, waiting.evaluation_ids[waiting.study_indices == index], now)
+            progress = state.studies[index].progress
             if not progress.state.is_terminal:
                 event = records.StudyStateChanged(index, reason.state, detail, reason)
                 self._outbox.log_event(event, now)

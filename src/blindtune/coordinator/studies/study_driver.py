@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from blindtune.coordinator.effects import Outbox, ProposalRequest, ProposalResult, SearchSetup
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
-from blindtune.coordinator.studies.decisions import find_waiting_ids, prune_waiting_trials
+from blindtune.coordinator.studies.decisions import Pruner, find_waiting_ids
 from blindtune.coordinator.studies.enqueued import find_pending_indices
 from blindtune.coordinator.studies.study_end import Ending, find_short_deadline, find_trainer_fault
 from blindtune.protocol import records
@@ -36,9 +36,14 @@ def _select_regular_starts(steps: Steps) -> BoolArray:
 
 
 class StudyDriver:
-    """The leader's volatile state for one study. It has one request to the search at a time."""
+    """The leader's volatile state for one study. It has one request to the search at a time.
 
-    def __init__(self, state: CampaignState, study: Study, outbox: Outbox) -> None:
+    Attributes:
+        pruned_ids: The evaluations that the latest advice prunes. Some may await a site's lease.
+    """
+
+    def __init__(self, state: CampaignState, study: Study, outbox: Outbox, pruner: Pruner) -> None:
+        self._pruner, self.pruned_ids = pruner, NO_IDS
         self._state = state
         self.study = study
         self._outbox = outbox
@@ -128,11 +133,13 @@ class StudyDriver:
     def is_requesting(self) -> bool:
         return self._request is not None
 
-    def apply_result(self, now: float) -> IntArray:
-        """Queue the steps of an answer that has arrived. Return the evaluations to prune."""
+    def apply_result(self, now: float) -> None:
+        """Take the steps and the prunes of an answer that has arrived."""
         request, result = self._request, self._result
+        if self.study.progress.state.is_terminal:
+            self.pruned_ids = NO_IDS
         if request is None or result is None:
-            return NO_IDS
+            return
         self._discard_outdated_steps()
         is_outdated, self._is_request_outdated = self._is_request_outdated, False
         self._request = self._result = None
@@ -144,14 +151,14 @@ class StudyDriver:
             self._retry_time = now + (_RETRY_SECONDS if result.error else 0)
             if self._exception_count >= _MAX_RESULT_ERROR_COUNT and not self._needs_result():
                 raise SearchError(result.error)
-            return NO_IDS
+            return
         self._recommendation = result.advice.recommendation
         self._search_end_reason = result.advice.end_reason
         self._has_all_steps = len(result.advice.steps) < request.limits.step_count
         if self.study.progress.state.is_terminal or is_outdated:
-            return NO_IDS
+            return
         self._queue_steps(result.advice, request.limits)
-        return find_waiting_ids(self.study, result.advice.pruned_trials)
+        self.pruned_ids = find_waiting_ids(self.study, result.advice.pruned_trials)
 
     def _queue_steps(self, advice: Advice, limits: SearchLimits) -> None:
         is_affordable = np.cumsum(self._get_precisions(advice.steps)) <= limits.precision
@@ -201,7 +208,9 @@ class StudyDriver:
         ending = self._find_ending(now) if is_settled and not study.progress.open_count else None
         self.log_recommendation(now, is_final=ending is not None)
         if ending:
-            prune_waiting_trials(self._outbox, study, now)
+            self._pruner.end_waiting_trials(study, now)
+            if study.progress.waiting_count:
+                return
             reason, detail = ending
             event = records.StudyStateChanged(study.index, reason.state, detail, reason)
             self._outbox.log_event(event, now)
@@ -219,6 +228,8 @@ class StudyDriver:
         self.log_recommendation(now, is_final)
         if is_final:
             self._outbox.log_event(records.ResultUpdated(study.index), now)
+            if study.progress.is_final:
+                self._pruner.end_waiting_trials(study, now)
         elif not is_current and now >= self._retry_time:
             self._send_request(self._compute_limits(0, NO_IDS, now), now)
 

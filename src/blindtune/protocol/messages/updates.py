@@ -117,6 +117,7 @@ class StudyEnd(msgspec.Struct, frozen=True, eq=False):
     winner_number: Index | None = None
     winner_codes: FloatArray = NO_FLOATS
     winner_trial_id: Index = 0
+    is_winner_confirmed: bool = True
 
 
 class ExposureStatement(msgspec.Struct, frozen=True, eq=False):

@@ -25,6 +25,7 @@ NO_LOG_INDEX = np.iinfo(np.int64).max
 RELEASED_OUTCOMES = [
     Outcome.PROMOTED.value,
     Outcome.PRUNED.value,
+    Outcome.STOPPED.value,
     Outcome.COMPLETED.value,
     Outcome.WAITING.value,
 ]

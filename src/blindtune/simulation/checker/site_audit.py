@@ -25,7 +25,13 @@ from blindtune.simulation.checker.site_history import SiteHistory
 from blindtune.simulation.checker.stalls import SiteStalls, StallCheck
 from blindtune.simulation.trace import events
 
-_TRIAL_ENDS = [Outcome.PRUNED, Outcome.COMPLETED, Outcome.ABANDONED, Outcome.CANCELLED]
+_TRIAL_ENDS = [
+    Outcome.PRUNED,
+    Outcome.STOPPED,
+    Outcome.COMPLETED,
+    Outcome.ABANDONED,
+    Outcome.CANCELLED,
+]
 
 
 @dataclass
@@ -145,15 +151,16 @@ class SiteAuditor:
             is_repeated |= counts > decisions.assignments.counts
         had_ended = self._ends_trial[rows] & (decisions.decided_indices[rows] <= known_indices)
         delays = activity.training_start_times[is_known] - decisions.trial_end_times[rows]
+        is_pruned = np.isin(decisions.outcomes[rows], [Outcome.PRUNED, Outcome.STOPPED])
+        is_after_lease = delays > LEASE_SECONDS + self._evidence.clock_tolerance
+        is_after_prune = is_pruned & (delays > self._evidence.clock_tolerance) & ~is_after_lease
         violations: list[str] = []
         for description, violated_ids in (
             ("an evaluation that never opened", activity.training_ids[~is_known]),
             ("more often than it was assigned", decisions.ids[is_repeated]),
             ("a trial whose end it had seen", decisions.ids[rows[had_ended]]),
-            (
-                "a trial more than one lease after its end",
-                decisions.ids[rows[delays > LEASE_SECONDS + self._evidence.clock_tolerance]],
-            ),
+            ("a trial after its prune", decisions.ids[rows[is_after_prune]]),
+            ("a trial more than one lease after its end", decisions.ids[rows[is_after_lease]]),
         ):
             violations += describe_evaluations(
                 "P3", f"site {site_index} trained {description}", violated_ids

@@ -9,6 +9,7 @@ from typing import NamedTuple
 
 import numpy as np
 
+from blindtune.protocol.deadlines import LEASE_EXPIRY_SECONDS
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.simulation.checker.availability import IntervalSet, SiteActivity
 from blindtune.simulation.checker.budgets import BudgetCheck
@@ -29,6 +30,7 @@ class SiteStalls(NamedTuple):
         is_idle: Per window without an offer, it could have trained for the study throughout.
         is_ready: Per delayed deadline, it had long been ready. So for `has_started`.
         is_awaited: It was assigned, might have seemed to respond, and had not started.
+        may_hold_lease: Per window without an offer, it was unreachable within the last lease.
     """
 
     unstarted_rows: IntArray
@@ -36,6 +38,7 @@ class SiteStalls(NamedTuple):
     is_ready: BoolArray
     has_started: BoolArray
     is_awaited: BoolArray
+    may_hold_lease: BoolArray
 
 
 class StallCheck:
@@ -96,6 +99,26 @@ class StallCheck:
                 windows.append(times[open_counts < np.where(has_trials, spec.concurrent_trials, 1)])
         return concatenate_arrays(windows)
 
+    def _select_ending(self) -> BoolArray:
+        """Return in which windows a study had only prunes left, which a lease can delay (P3)."""
+        decisions, evidence, times = self._decisions, self._evidence, self._window_times
+        term_times = [*evidence.leader_fault_times, *sorted(decisions.roster_times.values())[1:]]
+        grant_times = IntervalSet(
+            (time, time + evidence.closing_seconds) for time in term_times
+        ).find_last_ends(times + self._seconds)
+        is_ending = np.zeros(len(times), np.bool_)
+        for index in np.unique(self._window_studies).tolist():
+            rows = decisions.study_indices == index
+            closed_time = decisions.closed_times[rows].max(initial=-np.inf)
+            end_times = np.minimum(
+                grant_times.clip(closed_time) + LEASE_EXPIRY_SECONDS,
+                decisions.decided_times[rows].max(initial=-np.inf),
+            )
+            is_ending |= (
+                (self._window_studies == index) & (times >= closed_time) & (times < end_times)
+            )
+        return is_ending
+
     def examine_site(
         self, site_index: int, activity: SiteActivity, budgets: BudgetCheck
     ) -> SiteStalls:
@@ -127,10 +150,14 @@ class StallCheck:
             is_idle &= budgets.select_affordable(studies)
             for bounds in times, times + seconds:
                 is_idle &= ~activity.select_declining(studies, bounds)
+        silences = activity.list_silences(evidence.closing_seconds / 2) if len(times) else []
+        outages = IntervalSet(pair for pair in activity.absences + silences if pair[0] > -np.inf)
+        may_hold_lease = outages.find_last_ends(times + seconds) > times - LEASE_EXPIRY_SECONDS
 
         rows, times = self._delayed_rows, self._due_times
         if not len(rows):
-            return SiteStalls(unstarted_rows, is_idle, *np.zeros((3, 0), np.bool_))
+            empty = np.zeros(0, np.bool_)
+            return SiteStalls(unstarted_rows, is_idle, empty, empty, empty, may_hold_lease)
         responds = (
             IntervalSet([*activity.absences, *failovers]).find_last_ends(times + seconds) < times
         )
@@ -144,12 +171,14 @@ class StallCheck:
         # Only the last assignment is known, so any site may be in an earlier one.
         is_awaited = is_assigned[rows] | (decisions.assignments.last_times[rows] > times)
         is_awaited &= ~is_gone & ~has_started & ~has_refused
-        return SiteStalls(unstarted_rows, is_idle, is_ready, has_started, is_awaited)
+        return SiteStalls(
+            unstarted_rows, is_idle, is_ready, has_started, is_awaited, may_hold_lease
+        )
 
     def list_stalls(self, sites: Sequence[SiteStalls]) -> list[str]:
         """Combine the results of `examine_site`, in the order of the sites."""
         evidence, decisions, rows = self._evidence, self._decisions, self._delayed_rows
-        is_idle, is_ready, has_started, is_awaited = (
+        is_idle, is_ready, has_started, is_awaited, may_hold_lease = (
             np.array(arrays) for arrays in list(zip(*sites, strict=True))[1:]
         )
         keys = decisions.roster_versions[rows], decisions.study_indices[rows]
@@ -169,6 +198,7 @@ class StallCheck:
         for version, time in sorted(decisions.roster_times.items()):
             versions[times >= time] = version
         is_stalled = self._select_useful(versions, studies, is_idle)
+        is_stalled &= ~(self._select_ending() & may_hold_lease.any(axis=0))
         for index in np.unique(studies[is_stalled]).tolist():
             starts = times[is_stalled & (studies == index)]
             seconds = self._seconds + np.diff(starts).clip(max=self._seconds).sum()

@@ -1,4 +1,4 @@
-"""Rule 2: a site starts a queued training only while it knows of all but the latest prunes (P3)."""
+"""Rule 2: a site calls a trainer only while the leader waits for it before a prune (P3)."""
 
 import math
 from collections.abc import Callable

@@ -15,7 +15,7 @@ from blindtune.protocol.rho_accounts import derive_session_account
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.sessions import SiteSession
 from blindtune.protocol.share_holder import InvalidMacError, RuleViolationError
-from blindtune.protocol.trial_table import find_sorted, get_stable_trial_ids
+from blindtune.protocol.trial_table import convert_evaluation_ids, find_sorted, get_stable_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import MAX_STUDY_COUNT
@@ -182,6 +182,14 @@ class SiteCore:
         """Return the evaluations whose training must stop. That waits for no ledger write."""
         cancelled_ids, self._cancelled_ids = self._cancelled_ids, messages.NO_IDS
         return cancelled_ids
+
+    def may_call_trainer(self, evaluation_id: int) -> bool:
+        """Return whether the trial is certain not to be pruned. Ask before every call (P3)."""
+        if not (self.is_synchronized and self._lease.is_valid):
+            return False
+        ids = convert_evaluation_ids(np.array([evaluation_id]), self._roster.version)
+        rows = self.ledger.trials.find_trial_rows(ids)
+        return bool(rows[0] >= 0 and not self.ledger.select_flag(rows, LOCKED)[0])
 
     def count_queued_trainings(self) -> int:
         """Return how many charged evaluations wait for a slot or a leader."""

@@ -1,7 +1,6 @@
 """The site agent: connects the protocol core to the replicas, the ledger and the trainers."""
 
 import asyncio
-import functools
 import logging
 import math
 import random
@@ -11,6 +10,7 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TypeAlias
 
+from blindtune.clocks import ElapsedClock
 from blindtune.concurrency import run_until_first_exit
 from blindtune.crypto.keys import IdentityKey
 from blindtune.deployment.kits import SiteKit
@@ -49,7 +49,12 @@ QUIET_PING_COUNT = 5
 NEWCOMER_SECONDS = 5.0
 
 CoreFactory: TypeAlias = Callable[[Roster, int, IdentityKey, SiteRules, LedgerState], SiteCore]
-_create_core: CoreFactory = functools.partial(SiteCore, get_time=time.monotonic)
+
+
+def create_site_core(
+    roster: Roster, site_index: int, key: IdentityKey, rules: SiteRules, ledger: LedgerState
+) -> SiteCore:
+    return SiteCore(roster, site_index, key, rules, ledger, get_time=ElapsedClock().get_time)
 
 
 class SiteAgent:
@@ -57,6 +62,7 @@ class SiteAgent:
 
     `on_synchronized` is called whenever the site has caught up with a leader's log.
     `on_study_end` is called before the ledger moves past that end, so a crash cannot lose one.
+    `on_effects` is called after every event that can change `SiteCore.may_call_trainer`.
 
     Attributes:
         ledger: Exists once `has_opened_ledger` is set.
@@ -75,9 +81,10 @@ class SiteAgent:
         rules: SiteRules,
         backend: TrainerBackend,
         *,
-        create_core: CoreFactory = _create_core,
+        create_core: CoreFactory = create_site_core,
         on_synchronized: Callable[[SiteCore], None] = lambda core: None,
         on_study_end: Callable[[StudyTerms, StudyEnd], None] = lambda terms, end: None,
+        on_effects: Callable[[], None] = lambda: None,
         endpoints: Sequence[Endpoint] | None = None,
         settings: ConnectionSettings | None = None,
     ) -> None:
@@ -92,6 +99,7 @@ class SiteAgent:
         self._create_core = create_core
         self._on_synchronized = on_synchronized
         self._on_study_end = on_study_end
+        self._on_effects = on_effects
         self._has_new_sync = False
         self._alarms: list[str] = []
         self._errors_since_sync: dict[int, str | None] = {}
@@ -242,3 +250,4 @@ class SiteAgent:
             self._has_new_sync = False
             self._errors_since_sync.clear()
             self._on_synchronized(self.core)
+        self._on_effects()

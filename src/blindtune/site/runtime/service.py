@@ -5,7 +5,6 @@ import contextlib
 import dataclasses
 import logging
 import signal
-import time
 from collections.abc import Coroutine
 from pathlib import Path
 from typing import Any
@@ -23,7 +22,7 @@ from blindtune.site.core.effects import SiteRules
 from blindtune.site.core.state_machine import SiteCore
 from blindtune.site.ledger.state import LedgerState
 from blindtune.site.policy import SitePolicy
-from blindtune.site.runtime.agent import SiteAgent
+from blindtune.site.runtime.agent import SiteAgent, create_site_core
 from blindtune.site.runtime.connection import ConnectionSettings
 from blindtune.site.training.subprocess_backend import SubprocessBackend
 from blindtune.site.training.training import (
@@ -46,7 +45,6 @@ def create_agent_with_backend(
         backend.migrate_checkpoints(core.ledger)
         trial_ids = backend.get_checkpointed_trial_ids()
         backend.end_trials(trial_ids[core.select_ended_trials(trial_ids)])
-        backend.wake_slots()
 
     def charge_failed_attempt(evaluation: Evaluation) -> None:
         """It bypasses the report batching, during which a close would free the charge."""
@@ -70,7 +68,7 @@ def create_agent_with_backend(
     ) -> SiteCore:
         backend.migrate_checkpoints(ledger)
         rules = _omit_unchecked_trainers(rules, backend)
-        return SiteCore(roster, site_index, key, rules, ledger, get_time=time.monotonic)
+        return create_site_core(roster, site_index, key, rules, ledger)
 
     policy.check_roster(kit.roster, kit.name)
     backend = SubprocessBackend(
@@ -79,7 +77,7 @@ def create_agent_with_backend(
         data_directory,
         raise_alarm=lambda message: agent.raise_alarm(message),
         on_change=lambda: agent.request_effects(),
-        has_leader=lambda: agent.core.is_synchronized,
+        may_start=lambda evaluation: agent.core.may_call_trainer(evaluation.evaluation_id),
         on_first_failure=charge_failed_attempt,
     )
     rules = SiteRules(
@@ -100,6 +98,7 @@ def create_agent_with_backend(
         create_core=create_core,
         on_synchronized=handle_synchronization,
         on_study_end=handle_study_end,
+        on_effects=backend.review_queue,
         settings=ConnectionSettings(proxy_url=policy.proxy),
     )
     return agent, backend
@@ -128,9 +127,10 @@ def _find_winner(terms: StudyTerms, end: StudyEnd) -> Training | None:
     if not space.validate_codes(codes)[0]:
         return None
     params, epochs = space.decode_params(codes)[0], terms.rung_epochs[-1]
-    return create_training(
+    training = create_training(
         terms, params, epochs, end.winner_number, is_confirmation=True, trial_id=end.winner_trial_id
     )
+    return replace(training, is_unconfirmed_winner=not end.is_winner_confirmed)
 
 
 async def run_until_signal(*coroutines: Coroutine[Any, Any, None]) -> None:

@@ -32,9 +32,12 @@ class EvaluationRunner:
     trial_directory: Path
     cancellation: asyncio.Event
     on_first_failure: Callable[[Evaluation], None]
+    may_start: Callable[[], bool]
 
     async def run_evaluation(self) -> Scores | None:
         """Return the scores, or None after a failure. Raises TrainingCancelledError.
+
+        After a TrainingDeferredError, a new runner can continue with `self.evaluation`.
 
         The trainer is called once for each rung that the site has missed. Otherwise the coordinator
         could give the sites of a group different values of `completed_epochs`.
@@ -74,11 +77,15 @@ class EvaluationRunner:
                         await self.cancellation.wait()
                     raise TrainingCancelledError
 
-        for attempt in range(ATTEMPT_COUNT):
+        for attempt in range(self.evaluation.failed_epochs == request.epochs, ATTEMPT_COUNT):
             start_time = time.monotonic()
             try:
                 scores = await self.slot.run_training(
-                    training, self.trial_directory, self.cancellation, delay_if_diverged
+                    training,
+                    self.trial_directory,
+                    self.cancellation,
+                    delay_if_diverged,
+                    self.may_start,
                 )
             except TrainingCancelledError:
                 # Otherwise a coordinator could observe a hang for free, by closing the evaluation.
@@ -91,6 +98,7 @@ class EvaluationRunner:
                     "study %r, trial %d: %s", training.study_name, training.trial_number, error
                 )
                 if not attempt:
+                    self.evaluation = self.evaluation._replace(failed_epochs=request.epochs)
                     self.on_first_failure(self.evaluation)
                     health.count_failure()
                     health.record_failure(request)

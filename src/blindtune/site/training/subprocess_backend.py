@@ -1,6 +1,7 @@
 """The back end that runs a site's real trainers in subprocesses."""
 
 import asyncio
+import functools
 import logging
 import time
 from collections.abc import Callable, Coroutine, Mapping
@@ -26,7 +27,7 @@ from blindtune.site.training.model_keeper import ModelKeeper
 from blindtune.site.training.process_cleanup import stop_runner_processes
 from blindtune.site.training.study_store import StudyStore
 from blindtune.site.training.trainer_health import TrainerHealth
-from blindtune.site.training.trainer_process import TrainingCancelledError
+from blindtune.site.training.trainer_process import TrainingCancelledError, TrainingDeferredError
 from blindtune.site.training.training import (
     Evaluation,
     StudyId,
@@ -63,7 +64,7 @@ class SubprocessBackend:
         data_directory: Path,
         raise_alarm: Callable[[str], None],
         on_change: Callable[[], None] = lambda: None,
-        has_leader: Callable[[], bool] = lambda: True,
+        may_start: Callable[[Evaluation], bool] = lambda evaluation: True,
         on_first_failure: Callable[[Evaluation], None] = lambda evaluation: None,
     ) -> None:
         self._policy = policy
@@ -71,7 +72,7 @@ class SubprocessBackend:
         self._data_directory = data_directory
         self._raise_alarm = raise_alarm
         self._on_change = on_change
-        self._has_leader = has_leader
+        self._may_start = may_start
         self._on_first_failure = on_first_failure
         self.health = {
             trainer_id: TrainerHealth(trainer_id, policy, data_directory, raise_alarm)
@@ -148,8 +149,13 @@ class SubprocessBackend:
         self._queue += list_evaluations(batch)
         self.wake_slots()
 
+    def review_queue(self) -> None:
+        """Call it whenever `may_start` can have become true."""
+        if self._list_startable():
+            self.wake_slots()
+
     def wake_slots(self) -> None:
-        """Give a slot to each evaluation that can start. Call it once `has_leader` is true."""
+        """Give a slot to each evaluation that can start."""
         self._has_work.set()
         needed_count = len(self._list_startable()) + len(self._running)
         self._local_queue.preempt_trainings(kept_count=len(self._slots) - needed_count)
@@ -230,7 +236,7 @@ class SubprocessBackend:
         return [
             evaluation
             for evaluation in self._queue
-            if self._has_leader()
+            if self._may_start(evaluation)
             and evaluation.trial_id not in running_ids
             and not self.health[evaluation.training.trainer_id].is_deferred(
                 evaluation.training.params
@@ -278,10 +284,15 @@ class SubprocessBackend:
         health, ids = self.health[training.trainer_id], np.array([evaluation.evaluation_id])
         directory = self._checkpoints.register_trial(evaluation.trial_id)
         self._running[cancellation] = evaluation
+        may_start = functools.partial(self._may_start, evaluation)
+        runner = EvaluationRunner(
+            slot, health, evaluation, directory, cancellation, self._on_first_failure, may_start
+        )
         try:
-            scores = await EvaluationRunner(
-                slot, health, evaluation, directory, cancellation, self._on_first_failure
-            ).run_evaluation()
+            scores = await runner.run_evaluation()
+        except TrainingDeferredError:
+            if not cancellation.is_set():
+                self._queue.insert(0, runner.evaluation)
         except TrainingCancelledError:
             self._counts["cancelled"] += 1
         else:

@@ -8,7 +8,7 @@ import signal
 import socket
 import sys
 import uuid
-from collections.abc import Mapping
+from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
@@ -29,6 +29,10 @@ class TrainingCancelledError(Exception):
     """A training was stopped because its result is no longer needed."""
 
 
+class TrainingDeferredError(Exception):
+    """The trainer was not called, because the site cannot rule out that the trial is pruned."""
+
+
 class TrainerProcess:
     """Runs one training at a time. It starts a runner on first use, and after one has ended."""
 
@@ -43,10 +47,12 @@ class TrainerProcess:
         self._process: asyncio.subprocess.Process | None = None
         self._is_training = False
 
-    async def run_request(self, request: Mapping[str, Any], cancellation: asyncio.Event) -> None:
+    async def run_request(
+        self, request: Mapping[str, Any], cancellation: asyncio.Event, may_start: Callable[[], bool]
+    ) -> None:
         """Return once the training has succeeded, and all its processes have ended.
 
-        Raises TrainingError, TrainingCancelledError or OSError otherwise.
+        Raises TrainingError, TrainingCancelledError, TrainingDeferredError or OSError otherwise.
         """
         trainer = self._trainer
         if self._streams is None or self._streams[0].at_eof():
@@ -54,6 +60,8 @@ class TrainerProcess:
             self._streams = await self._start_runner(request["output_file"])
         if cancellation.is_set():
             raise TrainingCancelledError
+        if not may_start():
+            raise TrainingDeferredError
         reader, writer = self._streams
         names = ("function", "command", "preload", "stop_grace_seconds")
         fields = {**request, **{name: getattr(trainer, name) for name in names}}

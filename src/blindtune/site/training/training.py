@@ -7,6 +7,7 @@ import msgspec
 
 from blindtune.protocol.messages import StudyTerms
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
+from blindtune.protocol.trial_table import NUMBERS_PER_ROSTER_VERSION
 from blindtune.schema.errors import InputError
 from blindtune.schema.space import SearchSpace
 from blindtune.site.core.effects import TrainingBatch
@@ -14,6 +15,8 @@ from blindtune.site.policy import SitePolicy
 from blindtune.site.training.directories import compute_path_key
 
 SEED_LIMIT = 2**31
+# No study has as many trials under one roster version.
+WINNER_NUMBER_OFFSET = NUMBERS_PER_ROSTER_VERSION // 2
 
 
 class TrainerId(NamedTuple):
@@ -47,6 +50,12 @@ class Training(msgspec.Struct, frozen=True, kw_only=True):
     trial_id: int = 0
     study_creation_id: bytes = b""
     is_confirmation: bool = False
+    is_unconfirmed_winner: bool = False
+
+    @property
+    def trainer_trial_number(self) -> int:
+        """An unconfirmed winner's trial has ended early, so its settings run as a new one (P3)."""
+        return self.trial_number + WINNER_NUMBER_OFFSET * self.is_unconfirmed_winner
 
     @property
     def study_id(self) -> StudyId:
@@ -94,7 +103,11 @@ class Scores(NamedTuple):
 
 
 class Evaluation(NamedTuple):
-    """`rung_epochs` has the `epochs` of each call of the trainer since the trial's start."""
+    """`rung_epochs` has the `epochs` of each call of the trainer since the trial's start.
+
+    Attributes:
+        failed_epochs: The `epochs` of the latest call that has failed once, or 0.
+    """
 
     evaluation_id: int
     trial_id: int
@@ -102,6 +115,7 @@ class Evaluation(NamedTuple):
     training: Training
     study_index: int
     rung_epochs: tuple[int, ...]
+    failed_epochs: int = 0
 
 
 def create_training(

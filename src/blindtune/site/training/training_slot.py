@@ -17,6 +17,7 @@ from blindtune.site.training.score_file import read_scores
 from blindtune.site.training.trainer_process import (
     TrainerProcess,
     TrainingCancelledError,
+    TrainingDeferredError,
     TrainingError,
 )
 from blindtune.site.training.training import Scores, TrainerId, Training
@@ -48,8 +49,9 @@ class TrainingSlot:
         trial_directory: Path,
         cancellation: asyncio.Event | None = None,
         before_commit: Callable[[Scores], Awaitable[None]] | None = None,
+        may_start: Callable[[], bool] = lambda: True,
     ) -> Scores:
-        """Raises TrainingError, or TrainingCancelledError once `cancellation` is set."""
+        """Raises the errors of `TrainerProcess.run_request`, but no OSError."""
         checkpoint = TrialCheckpoint(trial_directory, training, self.policy)
         with self.checkpoints.open_scratch_directory() as directory:
             try:
@@ -57,9 +59,14 @@ class TrainingSlot:
                     await asyncio.to_thread(create_private_directory, path)
                 directory.mkdir(mode=0o700)
                 return await self._advance_checkpoint(
-                    directory, training, checkpoint, cancellation or asyncio.Event(), before_commit
+                    directory,
+                    training,
+                    checkpoint,
+                    cancellation or asyncio.Event(),
+                    before_commit,
+                    may_start,
                 )
-            except TrainingCancelledError:
+            except (TrainingCancelledError, TrainingDeferredError):
                 raise
             except asyncio.CancelledError:
                 await self.stop_processes()
@@ -84,6 +91,7 @@ class TrainingSlot:
         checkpoint: TrialCheckpoint,
         cancellation: asyncio.Event,
         before_commit: Callable[[Scores], Awaitable[None]] | None,
+        may_start: Callable[[], bool],
     ) -> Scores:
         grace_seconds = self.policy.get_trainer(*training.trainer_id).stop_grace_seconds
         lock_path = checkpoint.lock_path
@@ -97,7 +105,12 @@ class TrainingSlot:
             scores = manifest.scores
         else:
             scores = await self._compute_scores(
-                directory, training, content.epochs if content else 0, checkpoint, cancellation
+                directory,
+                training,
+                content.epochs if content else 0,
+                checkpoint,
+                cancellation,
+                may_start,
             )
         scores = scores._replace(seconds=time.monotonic() - start_time)
         if before_commit:
@@ -120,6 +133,7 @@ class TrainingSlot:
         completed_epochs: int,
         checkpoint: TrialCheckpoint,
         cancellation: asyncio.Event,
+        may_start: Callable[[], bool],
     ) -> Scores:
         trainer_id = training.trainer_id
         trainer = self.policy.get_trainer(*trainer_id)
@@ -128,7 +142,7 @@ class TrainingSlot:
             "epochs": training.epochs,
             "completed_epochs": completed_epochs,
             "study_name": training.study_name,
-            "trial_number": training.trial_number,
+            "trial_number": training.trainer_trial_number,
             "seed": training.seed,
             "checkpoint_directory": checkpoint.working_path,
             "lock_file": checkpoint.lock_path,
@@ -143,7 +157,7 @@ class TrainingSlot:
                 trainer, self._working_directory, self._index, self.checkpoints.directory_id
             ),
         )
-        await process.run_request(request, cancellation)
+        await process.run_request(request, cancellation, may_start)
         counts = self.policy.get_datasets()[trainer_id.dataset].get_record_counts()
         return await asyncio.to_thread(
             read_scores, directory / "score", training.metrics, counts, trainer.score_range

@@ -24,6 +24,7 @@ const OUTCOME_COLORS = {
   promoted: "var(--accent)",
   completed: "var(--good)",
   pruned: "var(--ramp-low)",
+  stopped: "var(--good)",
   waiting: "var(--warning)",
   open: "var(--highlight)",
   abandoned: "var(--bad)",

@@ -1,0 +1,63 @@
+"""P3: no site starts a trial after its prune, even if the site cannot learn of it."""
+
+import numpy as np
+import pytest
+
+from blindtune.protocol import records
+from blindtune.schema.study import Outcome
+from blindtune.simulation import scenario_faults as faults
+from blindtune.simulation.trace.events import Trained
+from tests.deterministic.faults import PauseStudy
+from tests.virtual.support import build_cluster, list_events, list_times, run_without_failures
+
+CANCELLATION = faults.CancelStudy(at_seconds=4.0, study="study")
+
+
+def list_prune_times(cluster):
+    events = list_events(cluster, records.TrialsDecided)
+    has_prunes = [Outcome.PRUNED in event.outcomes for event in events]
+    return list_times(cluster, records.TrialsDecided)[has_prunes]
+
+
+@pytest.mark.parametrize("leader_faults", [(), (faults.PauseLeader(at_seconds=7.5),)])
+def test_a_prune_awaits_the_lease_of_a_disconnected_site(leader_faults):
+    cluster = build_cluster(
+        {"trial_count": 100},
+        training_slots=(1, 1, 1, 1),
+        training_seconds=(12.0,),
+        faults=(
+            faults.DisconnectSites(at_seconds=1.0, duration_seconds=100.0, sites=(0, 1)),
+            faults.CancelStudy(at_seconds=7.0, study="study"),
+            *leader_faults,
+        ),
+    )
+    cluster.run_campaign()
+    cluster.loop.run_until(cluster.loop.now + 15)
+    start_times = [event.time for event in cluster.traces.events[0] if isinstance(event, Trained)]
+    assert len(start_times) == 2
+    assert start_times[1] < list_prune_times(cluster).min()
+
+
+def test_a_prune_awaits_no_lease_of_a_site_that_has_seen_the_release():
+    cluster = build_cluster({"trial_count": 100}, faults=(CANCELLATION,))
+    run_without_failures(cluster)
+    cancellation_time = list_times(cluster, records.StudyStateChanged)[0]
+    assert list_prune_times(cluster).max() < cancellation_time + 1
+
+
+def test_a_prune_awaits_the_lease_of_a_replaced_process():
+    restart = faults.RestartSites(at_seconds=0.7, duration_seconds=0.1, sites=(0, 1))
+    cluster = build_cluster({"trial_count": 100}, faults=(restart, CANCELLATION))
+    run_without_failures(cluster)
+    assert list_prune_times(cluster).min() > list_times(cluster, records.SitesJoined)[0] + 15
+
+
+def test_the_end_of_a_study_does_not_prune_its_recommendation():
+    cluster = build_cluster(
+        {"trial_count": 100},
+        faults=(PauseStudy(at_seconds=0.5, duration_seconds=100.0), CANCELLATION),
+    )
+    study = run_without_failures(cluster).state.studies[0]
+    is_stopped = (study.trials.outcomes == Outcome.STOPPED).any(axis=1)
+    assert np.flatnonzero(is_stopped).tolist() == [study.recommendation.trial]
+    assert not study.create_end().is_winner_confirmed
