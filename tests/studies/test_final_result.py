@@ -145,14 +145,17 @@ def test_the_baseline_is_confirmed_although_the_best_trial_changes(trial_count):
     assert study.recommendation.is_baseline
 
 
-def test_an_extension_uses_only_the_confirmations_of_the_present_sites():
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+def test_an_extension_uses_only_the_confirmations_of_the_present_sites(sampler):
     def compute_scores(codes):
         return 0.6 - 0.2 * (codes[:, 0] - 0.3) ** 2 + 0.1 * (campaign.state.roster.version == 1)
 
     campaign = ScriptedCampaign(site_count=12)
     campaign.compute_scores = compute_scores
     fields = {"baseline": {"x": 0.9}, "enqueued": ({"x": 0.6}, {"x": 0.8}), "total_noise": 0.01}
-    study = campaign.create_study(search_space=LINE, trial_count=2, rung_epochs=(3,), **fields)
+    study = campaign.create_study(
+        search_space=LINE, trial_count=2, rung_epochs=(3,), sampler=sampler, **fields
+    )
     campaign.run_to_end()
     roster = change_roster(campaign.state.roster, revoked_indices=[11])
     campaign.log_event(records.RosterAdopted(roster))
@@ -161,5 +164,6 @@ def test_an_extension_uses_only_the_confirmations_of_the_present_sites():
 
     result = study.recommendation
     score, baseline_score = compute_scores(np.array([[get_recommended_x(study)], [0.9]]))
+    assert abs(get_recommended_x(study) - 0.3) < 0.2
     assert result.lower_bound < score < result.upper_bound < score + 0.01
     assert result.gain.lower_bound < score - baseline_score < result.gain.upper_bound

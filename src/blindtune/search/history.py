@@ -81,6 +81,11 @@ class History:
         has_succeeded = match_codes(self.codes, self.codes[is_confirmed & ~has_diverged])
         return match_codes(self.codes, self.codes[has_diverged]) & ~has_succeeded
 
+    @cached_property
+    def is_former(self) -> BoolArray:
+        """Marks the trials of a search that had confirmed its result before the sites changed."""
+        return np.arange(len(self.codes)) <= max(self.results.outdated_trials, default=-1)
+
     def find_original_trials(self, codes: FloatArray) -> IntArray:
         """Return, per row of `codes`, the trial of that configuration with the most releases."""
         return np.array([self._trials_by_code[row.tobytes()] for row in codes], np.int64)

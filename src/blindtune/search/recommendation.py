@@ -39,12 +39,17 @@ MIN_LEAD_SDS = 0.25
 def rank_candidates(
     spec: StudySpec, history: History, model: TrialModel, ranking: Ranking
 ) -> Ranking:
-    """Return `ranking` without the trials that are likely to diverge, unless no other is left."""
-    if not history.has_diverged[:, -1].any():
+    """Return `ranking` without the trials that are likely to diverge, unless no other is left.
+
+    It has the best trials from before a change of the sites, and the best from after it.
+    """
+    if not (history.has_diverged[:, -1] | history.is_former).any():
         return ranking
     is_stable = ~select_unstable(SearchSpace(spec.search_space), history)
     trials = np.flatnonzero(is_stable & (history.release_counts > 0) & ~select_failed(history))
-    trials = trials[np.argsort(-ranking.scores[trials], kind="stable")[:UPDATED_TRIAL_COUNT]]
+    trials = trials[np.argsort(-ranking.scores[trials], kind="stable")]
+    is_former, count = history.is_former[trials], UPDATED_TRIAL_COUNT
+    trials = np.r_[trials[is_former][:count], trials[~is_former][:count]]
     if not len(trials):
         return ranking
     return build_ranking(history, model, trials, ranking.scores.copy())

@@ -7,7 +7,7 @@ import numpy as np
 
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.enqueued import find_missing_indices, find_pending_indices
-from blindtune.schema.study import StudyState
+from blindtune.schema.study import EndReason, StudyState
 from blindtune.search.finalists import count_missing_repeats
 from blindtune.search.history import History
 
@@ -35,6 +35,8 @@ def _describe_enqueued(study: Study) -> Iterator[str]:
     yield f"Enqueued configurations without a release ({len(indices)}): {listed}."
     if not state.is_terminal:
         yield "Enqueue them again to run them."
+    elif study.progress.end_reason in (EndReason.MAX_SECONDS, EndReason.MAX_EPOCHS):
+        yield "An extension runs them first."
     elif state != StudyState.CANCELLED:
         count = max(study.progress.started_count + len(indices), study.spec.trial_count) + 1
         yield f"`blindtune study extend NAME --trial-count {count}` runs them."
