@@ -16,6 +16,9 @@ quorum of the others commits it first.
 A damaged log is rebuilt from its own intact pages and the other archives. Discarding it was rejected: it can be the only reachable copy of
 most entries.
 
+A tester (a model) found two changed bits that SQLite accepts at first: in the schema's text, and in the header's write version. Both count as damage.
+A changed format version cannot be told from a later release's, and still stops the replica.
+
 ## Cost
 
 An unknown failure of the `etcd` program removes its member before the replica exits. A replica has no vote during a repair, and needs space

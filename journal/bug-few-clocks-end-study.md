@@ -16,10 +16,12 @@ logged, and count as running time only as their sum between two confirmed times.
 Holding the log's time back until it is confirmed was rejected: with K below half of the sites, rounds would be released after their real
 deadlines.
 
+The first version started an unconfirmed term at the local time. A tester (a model) showed that one wrong replica then abandoned open evaluations,
+although every clock that it read contradicted it. An unconfirmed time now never passes the median of those clocks.
+
 ## Cost
 
-While at most half of the machines are connected, an outage of the coordinator of over 60 s does not count towards `max_seconds`. A wrong
-local clock can still abandon open evaluations then.
+While at most half of the machines are connected, an outage of the coordinator of over 60 s does not count towards `max_seconds`.
 
 ## Tests
 

@@ -16,6 +16,9 @@ digest, so a retry whose first copy was executed succeeds without a second effec
 A client id with a sequence number was rejected: separate calls of the CLI share neither. Enqueueing only adds, so it takes no part, and
 concurrent callers do not conflict.
 
+The first version let the client read the revision again after a conflict, and resend. A tester (a model) showed that a slow call then undoes the one
+that overtook it. The client now raises, and only commands on the same state or limit conflict.
+
 ## Cost
 
 One more round trip and one more record per change.

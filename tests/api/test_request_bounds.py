@@ -31,3 +31,11 @@ def test_a_logged_budget_fraction_above_1_is_listed(cluster, client):
     fraction = math.nextafter(1, 2)
     cluster.append_event(records.StudyExtended(0, 400, fraction, 1500.0, 1e-310, None, None))
     assert [study.spec.budget_fraction for study in client.list_studies()] == [1]
+
+
+def test_a_limit_that_json_cannot_carry_is_refused(client):
+    for fields in ({"max_seconds": math.nan}, {"total_noise": math.inf}):
+        with pytest.raises(InputError, match=next(iter(fields))):
+            build_spec(**fields)
+    with pytest.raises(InputError, match="max_seconds = nan"):
+        client.extend_study("chest", trial_count=900, max_seconds=math.nan)

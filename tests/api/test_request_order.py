@@ -64,7 +64,23 @@ async def test_a_request_that_timed_out_is_refused_after_a_later_one(client, fir
     assert await client.get_study("chest") == expected
 
 
-async def test_concurrent_changes_all_take_effect(client):
+@pytest.mark.parametrize(("first", "second"), [("resume", "pause"), ("600", "900")])
+async def test_a_call_that_another_overtakes_is_not_sent_again(client, monkeypatch, first, second):
+    send_request, results = client._transport.send_request, []
+
+    async def send_late(method, *arguments):
+        if method == "POST":
+            monkeypatch.undo()
+            results.append(await REQUESTS[second](client))
+        return await send_request(method, *arguments)
+
+    monkeypatch.setattr(client._transport, "send_request", send_late)
+    with pytest.raises(RevisionConflictError):
+        await REQUESTS[first](client)
+    assert [await client.get_study("chest")] == results
+
+
+async def test_independent_concurrent_changes_all_take_effect(client):
     limits = {"trial_count": 600, "max_seconds": 1e6, "max_epochs": 10**6}
     calls = (client.extend_study("chest", **{name: value}) for name, value in limits.items())
     await asyncio.gather(client.pause_study("chest"), *calls)

@@ -149,3 +149,11 @@ async def test_the_log_time_includes_a_suspension_of_the_machine(tmp_path, monke
             assert state.time == pytest.approx(time.time() + DAY, abs=600)
         assert replica.gateway.list_site_times() == pytest.approx([state.time] * 2, abs=600)
         assert not any(connection.closed for connection in connections)
+
+
+@pytest.mark.parametrize("remote_count", [0, 1, 3])
+def test_a_term_does_not_start_at_a_local_time_that_no_other_clock_supports(remote_count):
+    true_time = time.time() - 1800
+    clock = leader_clock.LeaderClock(lambda: [true_time] * remote_count, machine_count=7)
+    state = SimpleNamespace(time=true_time, log_index=1, is_time_confirmed=True)
+    assert clock.start_term(state)[0] == true_time

@@ -111,3 +111,11 @@ async def test_the_awaited_sites_share_their_estimates_until_the_log_grows(runni
         connections.append(await running.join(site_index))
         assert [replica.get_awaited_sites(study).tolist() for _ in range(3)] == [expected] * 3
         assert create_serving.call_count == site_index + 1
+
+
+async def test_slow_commands_are_spread_over_steps(running, monkeypatch):
+    monkeypatch.setattr("blindtune.coordinator.runtime.replica._COMMAND_SECONDS_PER_STEP", 0)
+    replica = running.replicas[0]
+    commands = [CreateStudy(build_study_spec(name)) for name in "abc"]
+    await asyncio.gather(*map(replica.execute_command, commands))
+    assert len({study.progress.created_time for study in replica._loader.state.studies}) == 3

@@ -1,9 +1,12 @@
 """`blindtune log`: back up and restore a replica's log."""
 
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import Annotated
 
 import typer
+
+from blindtune.schema.errors import InputError
 
 app = typer.Typer(no_args_is_help=True, help="Back up and restore a replica's log.")
 
@@ -14,9 +17,18 @@ BackupFile = Annotated[Path, typer.Argument(help="The backup, an SQLite file.")]
 @app.command("backup")
 def back_up_log(data_directory: DataDirectory, backup_file: BackupFile) -> None:
     """Copy the log to a new file and verify its hash chain. The replica may be running."""
+    from blindtune.protocol import records
     from blindtune.store import archive
 
-    print(f"Wrote {archive.back_up_log(data_directory, backup_file)} entries to {backup_file}.")
+    if not (entry_count := archive.back_up_log(data_directory, backup_file)):
+        backup_file.unlink()
+        raise InputError(f"The log in {data_directory} is empty. Back up a replica that is ready.")
+    (last_entry,) = archive.iterate_log_entries(backup_file, entry_count - 1)
+    last_time = datetime.fromtimestamp(records.decode_record(last_entry.payload).time, UTC)
+    print(f"Wrote {entry_count} entries to {backup_file}.")
+    print(
+        f"The last is from {last_time:%F %T} UTC. A replica that is not ready can lack later ones."
+    )
 
 
 @app.command("restore")

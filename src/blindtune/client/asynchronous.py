@@ -2,7 +2,6 @@
 
 import asyncio
 import os
-import time
 from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -22,7 +21,6 @@ from blindtune.schema.api import (
     RecommendedTrial,
     ReplicaHealth,
     ReplicaStatus,
-    RevisionConflictError,
     SiteStatus,
     Study,
     StudyAnalysis,
@@ -43,7 +41,7 @@ class AsyncClient:
     """A connection to a consortium's coordinator.
 
     A read reflects every write that completed before it, whichever replica serves it. A delayed
-    request never undoes a later one.
+    request never undoes a later one: it raises `RevisionConflictError` instead.
 
     Args:
         kit: A user kit, or the directory that holds it.
@@ -192,17 +190,11 @@ class AsyncClient:
         return ReplicaHealth(name=name, address=address, status=status, error=None)
 
     async def _change_study(self, name: str, action: str, request: object = None) -> Study:
-        """Send a change that is valid only until the study's next one."""
+        """Send a change that is valid only until a conflicting one is accepted."""
         path, deadline_time = _build_study_path(name), self._transport.compute_deadline_time()
-        while True:
-            study = await self._request_json("GET", path, Study, None, deadline_time)
-            action_path = f"{path}/{action}?expected_revision={study.revision}"
-            try:
-                return await self._request_json("POST", action_path, Study, request, deadline_time)
-            except RevisionConflictError:
-                # A concurrent change came first, so no copy of this request can take effect.
-                if time.monotonic() >= deadline_time:
-                    raise
+        study = await self._request_json("GET", path, Study, None, deadline_time)
+        action_path = f"{path}/{action}?expected_revision={study.revision}"
+        return await self._request_json("POST", action_path, Study, request, deadline_time)
 
     async def _request_json(
         self,

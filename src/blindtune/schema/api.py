@@ -3,6 +3,7 @@
 Times are Unix times in seconds. Scores are in the units of the study's `score_range`.
 """
 
+import math
 from typing import Annotated, Any
 
 import msgspec
@@ -107,6 +108,8 @@ class ExtendRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def __post_init__(self) -> None:
         if self.trial_count is None and self.max_seconds is None and self.max_epochs is None:
             raise InputError("give at least one of trial_count, max_seconds and max_epochs")
+        if isinstance(self.max_seconds, float) and not math.isfinite(self.max_seconds):
+            raise InputError(f"max_seconds = {self.max_seconds} must be finite")
 
 
 class ConfirmRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

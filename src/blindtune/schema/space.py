@@ -221,16 +221,17 @@ class SearchSpace:
     ) -> None:
         """Set each omitted ancestor of a given setting to a value that activates it, in place."""
         is_required = is_given.copy()
-        allowed_by_parent: dict[int, dict[int, set[float]]] = {}
+        allowed_by_parent: dict[int, dict[int, FloatArray]] = {}
         for child, requirements in reversed(self._conditions.items()):
             for parent, allowed_codes in requirements.items():
                 is_required[:, parent] |= is_required[:, child]
-                allowed_by_parent.setdefault(parent, {})[child] = set(allowed_codes.tolist())
-        for row, parent in np.argwhere(is_required & ~is_given).tolist():
-            children = allowed_by_parent[parent]
-            sets = [allowed for child, allowed in children.items() if is_required[row, child]]
-            if candidates := sorted(set.intersection(*sets)):
-                codes[row, parent] = candidates[int(points[row, parent] * len(candidates))]
+                allowed_by_parent.setdefault(parent, {})[child] = allowed_codes
+        for parent, children in allowed_by_parent.items():
+            rows = np.flatnonzero(is_required[:, parent] & ~is_given[:, parent])
+            if len(rows):
+                applies = is_required[rows][:, [*children]]
+                selected = _select_common_codes([*children.values()], applies, points[rows, parent])
+                codes[rows, parent] = np.where(np.isnan(selected), codes[rows, parent], selected)
 
     def _apply_log(self, codes: FloatArray) -> FloatArray:
         scaled = np.array(codes, dtype=np.float64)
@@ -286,6 +287,25 @@ class SearchSpace:
                 raise InputError(f"{path}: {error}") from None
             requirements[parent] = np.sort(codes)
         return requirements
+
+
+def _select_common_codes(
+    code_lists: list[FloatArray], applies: BoolArray, points: FloatArray
+) -> FloatArray:
+    """Return, per row, the quantile `points` of the codes in all lists that apply to it, or NaN."""
+    values = np.unique(np.concatenate(code_lists))
+    is_excluded = np.ones((len(code_lists), len(values)), np.float32)
+    for index, codes in enumerate(code_lists):
+        is_excluded[index, values.searchsorted(codes)] = 0
+    selected, first_indices = np.full(len(points), np.nan), applies.argmax(axis=1)
+    for index in np.unique(first_indices):  # One list bounds the number of candidates.
+        rows, columns = np.flatnonzero(first_indices == index), is_excluded[index] == 0
+        is_common = applies[rows] @ is_excluded[:, columns] == 0
+        counts = np.count_nonzero(is_common, axis=1)
+        offsets = np.cumsum(counts) - counts + (points[rows] * counts).astype(np.int64)
+        positions = np.flatnonzero(is_common)[offsets[counts > 0]] % is_common.shape[1]
+        selected[rows[counts > 0]] = values[columns][positions]
+    return selected
 
 
 def _derive_unit_points(codes: FloatArray, seed: int) -> FloatArray:

@@ -1,6 +1,7 @@
 """The definition of a study, and the states of its evaluations."""
 
 import enum
+import math
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -149,6 +150,11 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         force_setattr(self, "search_space", normalize_definitions(self.search_space))
         force_setattr(self, "enqueued", tuple(map(convert_to_builtins, self.enqueued)))
         force_setattr(self, "baseline", convert_to_builtins(self.baseline))
+        # JSON would turn these into null, which is valid.
+        if isinstance(self.max_seconds, float) and not self.max_seconds > 0:
+            raise InputError(f"max_seconds = {self.max_seconds} must be above 0")
+        if isinstance(self.total_noise, float) and not math.isfinite(self.total_noise):
+            raise InputError(f"total_noise = {self.total_noise} must be finite")
         self._apply_metric()
         epochs = list(self.rung_epochs)
         if not 1 <= len(epochs) <= MAX_RUNG_COUNT or epochs != sorted(set(epochs)):

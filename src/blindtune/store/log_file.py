@@ -1,5 +1,6 @@
 """The SQLite file that holds a whole log. All calls block."""
 
+import os
 import sqlite3
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import closing, contextmanager
@@ -178,6 +179,11 @@ class LogFile:
                 f"but this release supports only version {FORMAT_VERSION}"
             )
         if is_writable:
+            with closing(sqlite3.connect(":memory:")) as reference:
+                reference.executescript(_SCHEMA)
+                query = "SELECT sql FROM sqlite_master WHERE type = 'table' ORDER BY name"
+                if execute(query).fetchall() != reference.execute(query).fetchall():
+                    raise DamagedLogError(f"The schema of {self.path} is damaged")
             execute("PRAGMA journal_mode = WAL")
             execute("PRAGMA synchronous = FULL")
             execute("PRAGMA fullfsync = ON")
@@ -190,5 +196,10 @@ class LogFile:
         except (sqlite3.Error, UnicodeDecodeError) as error:
             # Without a code, Python has failed to decode a stored text.
             code = getattr(error, "sqlite_errorcode", sqlite3.SQLITE_CORRUPT) & 0xFF
-            error_type = DamagedLogError if code in _DAMAGE_CODES else StorageError
+            # SQLite treats a file whose header has an unknown write version as read-only.
+            is_damaged = code in _DAMAGE_CODES or (
+                code == sqlite3.SQLITE_READONLY
+                and all(os.access(path, os.W_OK) for path in (self.path, self.path.parent))
+            )
+            error_type = DamagedLogError if is_damaged else StorageError
             raise error_type(f"Cannot use the log file {self.path}: {error}") from error

@@ -10,7 +10,6 @@ from collections.abc import Sequence
 
 # A site reads its clock before a handshake that may take 20 s.
 CLOCK_TOLERANCE_SECONDS = 60.0
-MAX_UNCONFIRMED_JUMP_SECONDS = 3600.0
 
 
 def find_agreed_time(
@@ -40,15 +39,15 @@ class TermClock:
     """
 
     def __init__(
-        self, log_time: float, local_time: float, agreed_time: float | None, monotonic_time: float
+        self,
+        log_time: float,
+        provisional_time: float,
+        agreed_time: float | None,
+        monotonic_time: float,
     ) -> None:
-        """Start at `log_time` or later, unless `agreed_time` shows that time to be in the future.
-
-        Without `agreed_time`, a `local_time` far ahead of the log is ignored.
-        """
+        """Start at `log_time` or later, unless `agreed_time` shows it to be in the future."""
         if agreed_time is None:
-            is_plausible = not log_time or local_time <= log_time + MAX_UNCONFIRMED_JUMP_SECONDS
-            start_time = max(local_time, log_time) if is_plausible else log_time
+            start_time = max(provisional_time, log_time)
         elif agreed_time < log_time - CLOCK_TOLERANCE_SECONDS:
             start_time = agreed_time
         else:

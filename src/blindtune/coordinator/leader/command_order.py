@@ -1,7 +1,8 @@
 """Keeps a delayed copy of a command from undoing a later command.
 
 Every accepted `OrderedCommand` raises its study's revision, even if it changes nothing else: a
-`resume` of a running study must also invalidate a `pause` that is still in transit.
+`resume` of a running study must also invalidate a `pause` that is still in transit. A
+command is refused only if a later one concerns the same part of the study.
 """
 
 import hashlib
@@ -23,7 +24,10 @@ from blindtune.protocol import records
 from blindtune.schema.api import RevisionConflictError
 from blindtune.schema.study import StudyState
 
-_DIGEST_SIZE = 16
+_HASH_SIZE = 15
+# The first byte of a command's digest has a bit for each part of the study that it concerns.
+_STATE, _TRIAL_COUNT, _MAX_SECONDS, _MAX_EPOCHS = 1, 2, 4, 8
+_LIMITS = _TRIAL_COUNT | _MAX_SECONDS | _MAX_EPOCHS
 
 StudyChange: TypeAlias = SetStudyState | ExtendStudy | ConfirmStudy
 
@@ -48,20 +52,35 @@ def convert_to_events(
     return [event]
 
 
+def _compute_digest(command: StudyChange) -> bytes:
+    parts = _LIMITS
+    if isinstance(command, SetStudyState):
+        parts = _STATE | _LIMITS * (command.state == StudyState.CANCELLED)
+    elif isinstance(command, ExtendStudy):
+        parts = _TRIAL_COUNT * bool(command.trial_count) | _MAX_SECONDS * bool(command.max_seconds)
+        parts |= _MAX_EPOCHS * bool(command.max_epochs)
+    encoded = msgspec.json.encode([type(command).__name__, *astuple(command)])
+    return bytes([parts]) + hashlib.sha256(encoded).digest()[:_HASH_SIZE]
+
+
 def _convert_ordered_command(
     state: CampaignState, ordered: OrderedCommand, now: float
 ) -> list[records.LogEvent]:
     command, expected_revision = ordered.command, ordered.expected_revision
     study = find_study(state, command.name)
-    encoded = msgspec.json.encode([type(command).__name__, *astuple(command)])
-    digest, progress = hashlib.sha256(encoded).digest()[:_DIGEST_SIZE], study.progress
-    if expected_revision is not None and expected_revision != progress.revision:
-        if progress.command_revisions.get(digest, 0) > expected_revision:
+    digest, progress = _compute_digest(command), study.progress
+    if expected_revision is not None:
+        revisions = progress.command_revisions
+        later_digests = [other for other in revisions if revisions[other] > expected_revision]
+        if digest in later_digests:
             return []  # Another copy has been executed.
-        raise RevisionConflictError(
-            f"expected_revision = {expected_revision}, but study {command.name!r} has "
-            f"revision = {progress.revision}; the request has changed nothing"
-        )
+        has_conflict = any(other[0] & digest[0] for other in later_digests)
+        if has_conflict or expected_revision > progress.revision:
+            raise RevisionConflictError(
+                f"expected_revision = {expected_revision}, but another request has changed study "
+                f"{command.name!r} to revision = {progress.revision}. This one has changed "
+                "nothing; check the study, and repeat it if it still applies"
+            )
     events = convert_to_events(state, command, now)
     if progress.state == StudyState.CANCELLED:  # Nothing can undo that.
         return events

@@ -36,8 +36,13 @@ class LeaderClock:
     def start_term(self, state: CampaignState) -> tuple[float, ClockCorrected | None]:
         """Return the term's first time, and the event that must be logged at that time, if any."""
         local_time, monotonic_time = time.time(), read_boot_time()
-        agreed_time = self._find_agreed_time(local_time, self._list_remote_times())
-        self._clock = clock = TermClock(state.time, local_time, agreed_time, monotonic_time)
+        remote_times = self._list_remote_times()
+        agreed_time = self._find_agreed_time(local_time, remote_times)
+        # Without another clock nothing is released, so the time waits for one, or for a command.
+        provisional_time = find_provisional_time(
+            local_time, remote_times or [state.time or local_time]
+        )
+        self._clock = clock = TermClock(state.time, provisional_time, agreed_time, monotonic_time)
         now = clock.get_time(monotonic_time)
         seconds = now - state.time
         has_elapsed = clock.is_confirmed and state.is_time_confirmed

@@ -47,6 +47,8 @@ _PRIORITY_INTERVAL_SECONDS = 0.1
 # After an error in its term, a replica leaves the next election to the others.
 _ERROR_BACKOFF_SECONDS = 1.0
 _STEP_TIMEOUT_SECONDS = 5.0
+# Further commands wait for the next step, so that a burst of large ones cannot end the term.
+_COMMAND_SECONDS_PER_STEP = 0.1
 
 
 class Replica:
@@ -353,7 +355,12 @@ class Replica:
         """Run the core. Its messages and requests leave when all records so far are durable."""
         self._adjust_clock(core)
         now = self._clock.get_time()
-        errors = [self._try_command(core, *pending, now) for pending in self._commands]
+        errors, end_time = [], time.monotonic() + _COMMAND_SECONDS_PER_STEP
+        for pending in self._commands:
+            errors.append(self._try_command(core, *pending, now))
+            if time.monotonic() >= end_time:
+                self._has_events.set()
+                break
         effects = core.run_step(now)
         # A command that logs nothing may have been judged on a deposed leader's state.
         # Its `Lead` would look like a shortened log, and its `Lease` could follow a prune.

@@ -97,7 +97,9 @@ class MemberSupervisor:
                 self._is_discarded = False
                 continue
             if time.monotonic() - start_time > _STABLE_RUN_SECONDS:
+                # The output can have old warnings. A lasting cause recurs at the next start.
                 self._failure_count = 0
+                lines = [line for line in lines if not _find_line([line], _FATAL_MESSAGES)]
             await self._handle_exit(exit_status, lines)
 
     async def discard_member(self) -> None:
