@@ -90,10 +90,16 @@ def check_releases(live):
 
 
 def check_model(live, run_cli, name, recommendation, output_directory):
+    numbers = {recommendation.trial} | {
+        row.trial
+        for row in live.client.export_study("study").evaluations
+        if row.is_confirmation and row.cohort and row.params == recommendation.params
+    }
+
     def has_outcome():
         return any(
             summary.winner
-            and summary.winner["trial_number"] == recommendation.trial
+            and summary.winner["trial_number"] in numbers
             and (summary.model_path or "diverged" in (summary.problem or ""))
             for summary in StudyStore(Path(name, "data")).summarize_studies()
         )
@@ -108,7 +114,9 @@ def check_model(live, run_cli, name, recommendation, output_directory):
     assert [path.stat().st_size for path in parts] == [3 * FILE_BYTES] * 16
     for path in parts:
         path.unlink()
-    return json.loads((output_directory / "checkpoint/model").read_text())
+    model = json.loads((output_directory / "checkpoint/model").read_text())
+    assert model[0] in numbers
+    return model
 
 
 @pytest.mark.parametrize("seed", SEEDS)
@@ -128,15 +136,14 @@ def test_releases_and_models_are_right_under_random_site_faults(run_cli, monkeyp
             live.restart_members("d")
             check_releases(live)
             winner = live.client.get_study("study").recommendation
-            seeds = set()
+            seeds = {}
             for name in SITE_NAMES:
                 if model := check_model(live, run_cli, name, winner, Path(f"{name}-{index}")):
                     number, model_seed, epochs, is_local = model
-                    seeds.add(model_seed)
-                    assert (number, epochs) == (winner.trial, 3)
+                    assert seeds.setdefault(number, model_seed) == model_seed
+                    assert epochs == 3
                     if winner.confirmation_count and winner.trial not in former_losers:
                         assert not is_local or name in winner.missing_sites
-            assert len(seeds) == 1
             evaluations = live.client.export_study("study").evaluations
             former_losers |= {row.trial for row in evaluations} - {winner.trial}
         assert [live.read_site_status(name).alarms for name in SITE_NAMES] == [[]] * 4

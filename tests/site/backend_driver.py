@@ -45,10 +45,10 @@ class BackendDriver:
         self.backend.start_trainings(batch)
         return trial_id * 8 + rung
 
-    def end_study(self, behavior="succeed", trial_id=0, trial_number=0):
+    def end_study(self, behavior="succeed", trial_id=0, trial_number=0, confirmation_numbers=()):
         params, epochs = {"behavior": behavior}, self.terms.rung_epochs[-1]
         winner = create_training(self.terms, params, epochs, trial_number, True, trial_id)
-        self.backend.end_study(winner.study_id, winner)
+        self.backend.end_study(winner.study_id, winner, confirmation_numbers)
 
     async def wait_for_checks(self):
         await wait_until(lambda: not self.health._record.failures)

@@ -111,6 +111,19 @@ async def test_a_late_former_winner_deletes_no_confirmation_of_an_extension(open
     assert export_model() == model
 
 
+@pytest.mark.parametrize("has_trained_late", [False, True])
+async def test_a_released_repeat_replaces_a_confirmation_that_the_site_lacks(
+    open_backend, has_trained_late
+):
+    driver = await open_backend(SOURCE)
+    if has_trained_late:
+        driver.end_study("succeed", 1, 1, confirmation_numbers=[1])
+        await wait_for_model()
+    _, released_model, _ = [await confirm_trial(driver, number) for number in (2, 3, 4)]
+    driver.end_study("succeed", 1, 1, confirmation_numbers=[1, 3, 4])
+    assert export_model() == released_model
+
+
 async def test_an_end_without_a_winner_deletes_and_exports_nothing(open_backend):
     driver = await open_backend(SOURCE)
     model = await confirm_trial(driver, 1)

@@ -108,6 +108,9 @@ def test_repeats_overturn_a_lucky_confirmation_of_the_baseline():
     gain = study.recommendation.gain
     assert 0 < gain.lower_bound < gain.estimate == pytest.approx(0.085, abs=1e-4)
     assert study.create_end().winner_number == study.repeat_request.trial
+    numbers = study.create_end().confirmation_numbers
+    assert len(set(numbers)) == study.recommendation.confirmation_count == 10
+    assert (study.trials.codes[numbers] == study.create_end().winner_codes).all()
 
 
 def test_abandoned_repeats_are_replaced():

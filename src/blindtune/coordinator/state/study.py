@@ -88,6 +88,7 @@ class StudyProgress(msgspec.Struct):
     population_index: int = 0
     unfinished_sites: dict[int, list[int]] = {}
     winner_trial_id: int = 0
+    winner_confirmation_rows: list[int] = []
     unconfirmed_seconds: float | None = None
     revision: int = 0
     command_revisions: dict[bytes, int] = {}
@@ -278,9 +279,10 @@ class Study:
         """Return the message that names the recommendation, which an end makes final."""
         if winner := self.recommendation:
             codes = self.archived.winner_codes if self.archived else self.trials.codes[winner.trial]
-            number = int(self.get_public_numbers(np.array([winner.trial]))[0])
-            is_confirmed = winner.confirmation_count > 0
-            return StudyEnd(self.index, number, codes, self.progress.winner_trial_id, is_confirmed)
+            rows = np.array([winner.trial, *self.progress.winner_confirmation_rows])
+            numbers, is_confirmed = self.get_public_numbers(rows), winner.confirmation_count > 0
+            trial_id = self.progress.winner_trial_id
+            return StudyEnd(self.index, int(numbers[0]), codes, trial_id, is_confirmed, numbers[1:])
         return StudyEnd(self.index)
 
     def count_epochs(self, rungs: IntArray, is_confirmation: BoolArray) -> IntArray:
@@ -370,6 +372,12 @@ class Study:
             return
         trial_id = int(self.trials.trial_id[recommendation.trial])
         self.progress.winner_trial_id = convert_trial_ids(trial_id, 1)
+        trials = self.trials
+        released_rows = np.flatnonzero(trials.is_confirmation & ~np.isnan(trials.means[:, -1]))
+        key = trials.codes[recommendation.trial].tobytes()
+        self.progress.winner_confirmation_rows = [
+            row for row in released_rows.tolist() if trials.codes[row].tobytes() == key
+        ]
         history = self.progress.recommendations
         if history and history[-1][1].trial == recommendation.trial:
             history[-1] = history[-1][0], recommendation

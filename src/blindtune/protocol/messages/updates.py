@@ -111,6 +111,8 @@ class StudyEnd(msgspec.Struct, frozen=True, eq=False):
 
     Attributes:
         winner_trial_id: Its stable id, which gives a site that trains it later the trial's seed.
+        confirmation_numbers: The released confirmations of its settings. A site that lacks the
+            winner's confirmed model keeps one of theirs.
     """
 
     study_index: Index
@@ -118,6 +120,7 @@ class StudyEnd(msgspec.Struct, frozen=True, eq=False):
     winner_codes: FloatArray = NO_FLOATS
     winner_trial_id: Index = 0
     is_winner_confirmed: bool = True
+    confirmation_numbers: IntArray = NO_IDS
 
 
 class ExposureStatement(msgspec.Struct, frozen=True, eq=False):

@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Callable, Mapping
+from collections.abc import Callable, Mapping, Sequence
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -91,10 +91,12 @@ class ModelKeeper:
             backoff.record_failure()
             await asyncio.sleep(backoff.interval_seconds)
 
-    def end_study(self, study_id: StudyId, winner: Training | None) -> None:
+    def end_study(
+        self, study_id: StudyId, winner: Training | None, confirmation_numbers: Sequence[int]
+    ) -> None:
         """Durably keep only the winner's model, and train it if the site lacks it."""
         try:
-            missing_winner = self._studies.end_study(study_id, winner)
+            missing_winner = self._studies.end_study(study_id, winner, confirmation_numbers)
         except OSError as error:  # The agent exits, and receives the end again at its next start.
             message = f"cannot record the end of study {study_id.name!r}: {error}"
             raise BlindtuneError(message) from error

@@ -25,6 +25,17 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
     listing_digest: str | None = None
     migrated_number: int | None = None
 
+    def is_confirmation_of(self, winner: Training) -> bool:
+        """Return whether a confirmation of the same settings and epochs has left this model."""
+        own = self.training
+        # In format 3, only a winner that was trained after its study has no trial id.
+        is_confirmation = own.is_confirmation if self.migrated_number is None else own.trial_id > 0
+        own = msgspec.structs.replace(
+            own, trial_number=winner.trial_number, trial_id=winner.trial_id
+        )
+        has_settings = (own.trial_key, own.epochs) == (winner.trial_key, winner.epochs)
+        return is_confirmation and has_settings and self.directory_name is not None
+
     def is_of(self, training: Training) -> bool:
         """Return whether this is a model of the same trial, seed and epochs as `training`."""
         own = self.training
@@ -41,6 +52,7 @@ class StudyRecord(msgspec.Struct):
     Attributes:
         models: The winner at the study's latest end, and every confirmation since.
         discarded_names: The directories of former `models`. No others are ever deleted.
+        confirmation_numbers: The released confirmations of the winner's settings.
         winner_problem: Why the site has not trained a missing winner.
     """
 
@@ -52,6 +64,7 @@ class StudyRecord(msgspec.Struct):
     models: list[KeptModel] = []
     discarded_names: list[str] = []
     winner: Training | None = None
+    confirmation_numbers: list[int] = []
     winner_problem: str | None = None
     format_version: int = FORMAT_VERSION
 
@@ -60,7 +73,17 @@ class StudyRecord(msgspec.Struct):
         return StudyId(self.name, self.creation_id)
 
     def find_winning_model(self) -> KeptModel | None:
-        return next((item for item in self.models if self.winner and item.is_of(self.winner)), None)
+        """Prefer a released confirmation, and then the winner's own trial."""
+        if (winner := self.winner) is None:
+            return None
+        released = [
+            model
+            for model in self.models
+            if model.training.trial_number in self.confirmation_numbers
+            and model.is_confirmation_of(winner)
+        ]
+        own = [model for model in released or self.models if model.is_of(winner)]
+        return next(iter(own + released), None)
 
     def find_missing_winner(self) -> Training | None:
         return None if self.find_winning_model() else self.winner

@@ -4,7 +4,7 @@ import contextlib
 import threading
 import time
 import uuid
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -124,10 +124,13 @@ class StudyStore:
                 record.discard_models([model])
         self.delete_discarded_models(training.study_id)
 
-    def end_study(self, study_id: StudyId, winner: Training | None) -> Training | None:
+    def end_study(
+        self, study_id: StudyId, winner: Training | None, confirmation_numbers: Sequence[int]
+    ) -> Training | None:
         """Discard all models but that of `winner`, if any. Return it if its model is missing."""
         with self._update_record(study_id) as record:
             record.winner, record.winner_problem = winner, None
+            record.confirmation_numbers = list(confirmation_numbers)
             if winner:
                 model = record.find_winning_model()
                 record.discard_models([item for item in record.models if item is not model])

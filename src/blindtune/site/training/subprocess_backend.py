@@ -4,7 +4,7 @@ import asyncio
 import functools
 import logging
 import time
-from collections.abc import Callable, Coroutine, Mapping
+from collections.abc import Callable, Coroutine, Mapping, Sequence
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -169,9 +169,11 @@ class SubprocessBackend:
         self._cancel_where(lambda evaluation: evaluation.trial_id in self._ended_trial_ids)
         self._delete_ended_trials()
 
-    def end_study(self, study_id: StudyId, winner: Training | None) -> None:
+    def end_study(
+        self, study_id: StudyId, winner: Training | None, confirmation_numbers: Sequence[int] = ()
+    ) -> None:
         """Durably keep only the winner's model, and train it if the site lacks it."""
-        self._models.end_study(study_id, winner)
+        self._models.end_study(study_id, winner, confirmation_numbers)
 
     def migrate_checkpoints(self, ledger: LedgerState) -> None:
         """Call it before any evaluation runs. A ledger of format 1 or 2 first needs a `Sync`."""
