@@ -16,7 +16,7 @@ find "$BLINDTUNE_CHECKPOINT_DIRECTORY" -type l -exec sh -ec 'for link; do
     case $(readlink "$link")/ in
     "$BLINDTUNE_CHECKPOINT_DIRECTORY"/*)
         chmod u+w "${link%/*}"
-        ln -sfrT "$(readlink "$link")" "$link"
+        ln -sfT -- "$(realpath -ms --relative-to="${link%/*}" "$(readlink "$link")")" "$link"
         ;;
     esac
 done' sh {} +

@@ -60,9 +60,12 @@ def test_rehearsal_without_a_confirmation_leaves_a_model(tmp_path, run_cli):
     study_text = 'name = "study"\ntrainer = "model"\nrung_epochs = [1, 3, 9]\nmax_epochs = 10\n'
     study_text += f"[search_space]{SETTINGS_TEXT}"
     trainer_text = (
-        "import time\n"
+        "import os, time\n"
         "def train(params, epochs, **_):\n"
         "    time.sleep(2 * (epochs == 9))\n"
+        "    if epochs == 9 and not os.path.exists('failed'):\n"
+        "        os.mkdir('failed')\n"
+        "        raise ConnectionError\n"
         "    return params['x']"
     )
     result = run_rehearsal(tmp_path, study_text, trainer_text)

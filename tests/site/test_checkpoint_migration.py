@@ -5,10 +5,14 @@ import math
 import numpy as np
 import pytest
 
+from blindtune.metrics.catalog import parse_metric
+from blindtune.metrics.predictions import Predictions
 from blindtune.protocol.messages import NO_BYTES, NO_IDS, LogPosition, Update
 from blindtune.protocol.trial_table import convert_trial_ids
 from blindtune.site.ledger.entries import ScoresStored, UpdateReceived
 from blindtune.site.ledger.store import create_ledger_owner, open_ledger
+from blindtune.site.policy import DeclaredCounts
+from blindtune.site.training.checkpoint_migration import _excludes_divergence
 from tests.site.builders import BEHAVIOR_SPACE, create_terms, read_trainer_events
 
 # What 0.3.0 computes for the trainer "model" with the behavior "succeed".
@@ -56,3 +60,15 @@ async def test_only_a_whole_checkpoint_is_migrated(
     stable_id = convert_trial_ids(trial_id, 1)
     assert await driver.train_trial(trial_id=stable_id, rung=2, trial_numbers=5) == 0.09
     assert [event["saved_epochs"] for event in read_trainer_events(tmp_path)] == expected
+
+
+@pytest.mark.parametrize(
+    "name", ["accuracy", "log_loss", "auc", "balanced_accuracy", "sensitivity"]
+)
+@pytest.mark.parametrize("nan_count", [0, 60, 100])
+def test_a_padded_score_of_nan_predictions_is_doubtful(name, nan_count):
+    labels, metric = np.arange(100) % 2, parse_metric(name)
+    predictions = Predictions(np.where(np.arange(100) < nan_count, np.nan, labels), labels)
+    score = metric.compute_score(predictions, DeclaredCounts(100, 51, 49))
+    terms = create_terms(metric=name, score_range=metric.score_range, maximize=metric.maximize)
+    assert _excludes_divergence(terms, score) == (not nan_count)

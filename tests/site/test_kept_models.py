@@ -11,14 +11,19 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from blindtune.protocol.messages import StudyEnd
+from blindtune.protocol.messages import NO_BYTES, NO_IDS, LogPosition, StudyEnd, Update
+from blindtune.protocol.trial_table import convert_trial_ids
 from blindtune.schema.errors import InputError
+from blindtune.site.ledger.entries import ScoresStored, UpdateReceived
+from blindtune.site.ledger.store import create_ledger_owner, open_ledger
 from blindtune.site.runtime.service import create_agent_with_backend
 from blindtune.site.training import model_keeper
 from blindtune.site.training.study_store import StudyStore
+from blindtune.site.training.training import create_training
 from tests.site.builders import BEHAVIOR_SPACE, create_policy, create_terms
 from tests.support.waiting import wait_until
 
+FORMAT_3_SAMPLE = Path(__file__).parents[1] / "stored_formats/version_3/site"
 # Each training writes a model of its own, as a training on a GPU does.
 SOURCE = """
     import json, time, uuid
@@ -247,6 +252,13 @@ async def test_a_failed_training_of_the_winner_is_shown_and_retried(open_backend
 NARROWER_POLICIES = {
     "allowed_studies": lambda policy: replace(policy, allowed_studies=("other",)),
     "not in the policy": lambda policy: replace(policy, trainers={}),
+    "`when` condition": lambda policy: edit_trainer(
+        policy,
+        settings={
+            "kind": {"type": "categorical", "choices": ["a"]},
+            "behavior": BEHAVIOR_SPACE["behavior"] | {"when": {"kind": ["a"]}},
+        },
+    ),
     "max_epochs": lambda policy: edit_trainer(policy, max_epochs=3),
     "behavior": lambda policy: edit_trainer(
         policy, settings={"behavior": {"type": "categorical", "choices": ["hang"]}}
@@ -308,7 +320,7 @@ async def test_a_site_that_missed_the_whole_study_trains_the_winner(open_backend
 
 
 async def test_models_and_blocked_settings_of_format_3_survive_the_upgrade(open_backend):
-    shutil.copytree(Path(__file__).parents[1] / "stored_formats/version_3/site", "data")
+    shutil.copytree(FORMAT_3_SAMPLE, "data")
     expected = json.loads(Path("data/models.json").read_text())
     assert [export_model(name) for name in ("ended", "late")] == [
         expected["ended"],
@@ -325,3 +337,37 @@ async def test_models_and_blocked_settings_of_format_3_survive_the_upgrade(open_
     store = StudyStore(Path("data"))
     await wait_until(lambda: all(summary.model_path for summary in store.summarize_studies()))
     assert [export_model("pending")] == list_calls()
+
+
+async def test_the_upgrade_takes_seeds_and_divergences_from_the_ledger(open_backend, site_kit):
+    shutil.copytree(FORMAT_3_SAMPLE, "data")
+    trial_id, terms = convert_trial_ids(7, 1), create_terms(name="pending")
+    trials, position = (
+        (np.array([trial_id * 8]), np.array([0]), np.zeros(1)),
+        LogPosition(1, bytes(32), 1),
+    )
+    update = Update(
+        position, trial_id + 1, [terms], NO_IDS, NO_BYTES, *trials, [], trial_numbers=np.array([1])
+    )
+    divergence = ScoresStored(np.array([convert_trial_ids(1, 1) * 8 + 2]), np.array([np.nan]))
+    async with open_ledger(Path("data"), create_ledger_owner(site_kit.roster, 0)) as ledger:
+        await ledger.append_entries([divergence, UpdateReceived(update)], True)
+
+    await open_backend(SOURCE)
+
+    with pytest.raises(InputError, match="diverged at this site"):
+        export_model("ended")
+    await wait_until(
+        lambda: StudyStore(Path("data")).list_records("pending")[0].find_winning_model()
+    )
+    assert (
+        json.loads(export_model("pending"))[1]
+        == create_training(terms, {}, 9, 1, True, trial_id).seed
+    )
+
+
+def test_a_damaged_ledger_does_not_prevent_an_export(run_cli):
+    shutil.copytree(FORMAT_3_SAMPLE, "data")
+    Path("data/ledger.sqlite").write_text("damaged" * 100)
+    run_cli("site", "export-model", "ended", "output", "--data-directory=data")
+    assert json.loads(Path("output/checkpoint/model").read_text())[-1] == "ended"

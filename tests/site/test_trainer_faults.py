@@ -197,6 +197,7 @@ async def test_only_the_tail_of_the_output_reaches_the_disk(open_backend, tmp_pa
             "os.read(reader, 1)",
             False,
         ),
+        ("import multiprocessing; lock = multiprocessing.Lock()", "lock.acquire(False)", False),
         ("directory = tempfile.TemporaryDirectory()", "os.path.exists(directory.name)", False),
     ],
 )
@@ -249,6 +250,20 @@ async def test_deleted_working_directory_fails_no_training(open_backend, tmp_pat
     await driver.train_trial()
     shutil.rmtree((tmp_path / "data" / name).rename(tmp_path / name), ignore_errors=True)
     assert (await driver.train_trial(rung=1), driver.charged_failures) == (0.03, [])
+
+
+async def test_checkpoint_that_is_deleted_during_its_training_is_not_committed(open_backend):
+    driver = await open_backend("""
+        import os, shutil
+        def train(epochs, completed_epochs, checkpoint_directory, study_name, **_):
+            for epoch in range(completed_epochs, epochs):
+                if study_name and epoch == 2 and not os.path.exists("deleted"):
+                    os.mkdir("deleted")
+                    shutil.rmtree("data/checkpoints")
+                (checkpoint_directory / str(epoch)).mkdir(parents=True)
+            return len(os.listdir(checkpoint_directory)) / 10
+    """)
+    assert [await driver.train_trial(rung=rung) for rung in (1, 2)] == [0.3, 0.9]
 
 
 async def test_read_only_directory_is_deleted_and_does_not_fail_the_retry(

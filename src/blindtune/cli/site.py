@@ -98,13 +98,18 @@ def export_model(
 
 
 def _open_study_store(data_directory: Path) -> "StudyStore":
+    from blindtune.schema.errors import BlindtuneError
     from blindtune.site.ledger.file import LedgerFile
     from blindtune.site.ledger.store import restore_ledger_state
     from blindtune.site.runtime.status import get_ledger_path
     from blindtune.site.training.study_store import StudyStore
 
-    with LedgerFile(get_ledger_path(data_directory)) as file:
-        studies = restore_ledger_state(file)[0].catalog.terms
+    path, studies = get_ledger_path(data_directory), []
+    try:
+        with LedgerFile(path) as file:
+            studies = restore_ledger_state(file)[0].catalog.terms
+    except BlindtuneError as error:  # The ledger only tells which of two studies has a name.
+        typer.echo(f"warning: {error}; a name stands for its latest study in studies/", err=True)
     return StudyStore(data_directory, {terms.name: terms.creation_id for terms in studies})
 
 

@@ -28,7 +28,7 @@ from blindtune.site.policy import SitePolicy
 from blindtune.site.runtime.agent import SiteAgent
 from blindtune.site.runtime.service import create_agent_with_backend
 from blindtune.site.training.study_store import StudyStore
-from blindtune.site.training.trainer_health import TrainerHealth
+from blindtune.site.training.subprocess_backend import SubprocessBackend
 
 SITE_NAMES = ("trainer", "mirror-1", "mirror-2")
 TOTAL_NOISE = 0.001
@@ -56,10 +56,9 @@ async def run_rehearsal(
             SiteAgent(kit, directory / kit.name, agent.rules, MirroredBackend(mirror))
             for kit in other_kits
         ]
-        (health,) = backend.health.values()
         async with AsyncClient(consortium.user_kit_directories["researcher"]) as client:
             await run_until_first_exit(
-                _follow_study(client, spec, agent, health, on_progress),
+                _follow_study(client, spec, agent, backend, on_progress),
                 *(agent.run() for agent in agents),
             )
 
@@ -68,10 +67,11 @@ async def _follow_study(
     client: AsyncClient,
     spec: StudySpec,
     agent: SiteAgent,
-    health: TrainerHealth,
+    backend: SubprocessBackend,
     on_progress: Callable[[Study], None],
 ) -> None:
     await agent.has_started.wait()
+    (health,) = backend.health.values()
     if not health.is_offered:
         raise InputError(f"trainer {spec.trainer!r} fails its health check {health.error}")
     while not all(site.is_connected for site in await client.list_sites()):
@@ -84,8 +84,8 @@ async def _follow_study(
             raise InputError(f"the site {agent.notices[0]}")
     # Without a confirmation, the site trains the winner only now.
     store = StudyStore(agent.data_directory)
-    while study.recommendation and not any(
-        summary.model_path or summary.problem for summary in store.summarize_studies()
+    while backend.is_training_winner() or (
+        study.recommendation and not any(record.winner for record in store.list_records())
     ):
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
 

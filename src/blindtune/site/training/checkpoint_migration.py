@@ -11,6 +11,7 @@ from pathlib import Path
 
 import numpy as np
 
+from blindtune.protocol.messages import StudyTerms
 from blindtune.protocol.trial_table import get_rungs, get_stable_trial_ids, get_trial_ids
 from blindtune.schema.space import SearchSpace
 from blindtune.site.ledger.entries import ScoresStored, decode_entry
@@ -69,12 +70,18 @@ def _verify_checkpoint(
         return None
     if policy.find_violation(terms) or not any(path.iterdir()):
         return None
-    first_id, worst_score = int((ids - get_rungs(ids))[0]), terms.score_range[not terms.maximize]
+    first_id = int((ids - get_rungs(ids))[0])
     for rung in range(terms.rung_epochs.index(int(epochs)) + 1):
-        if math.isnan(score := scores.get(first_id + rung, math.nan)) or score == worst_score:
+        if not _excludes_divergence(terms, scores.get(first_id + rung, math.nan)):
             return None
     space = SearchSpace(terms.search_space)
     (params,) = space.decode_params(trials.codes[[row], : len(space.names)])
     number, trial_id = int(trials.trial_number[row]), int(get_stable_trial_ids(ids)[0])
     training = create_training(terms, params, int(epochs), number, False, trial_id)
     return training if training.configuration_key == key else None
+
+
+def _excludes_divergence(terms: StudyTerms, score: float) -> bool:
+    """Mostly NaN predictions score in the worse half of a metric's range, also with padding."""
+    limit = sum(terms.score_range) / 2 if terms.metric else terms.score_range[not terms.maximize]
+    return score > limit if terms.maximize else score < limit

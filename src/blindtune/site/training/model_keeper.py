@@ -28,8 +28,10 @@ MAX_RETRY_SECONDS = 3600.0
 class _Backoff:
     interval_seconds: float = 0.0
     due_time: float = 0.0
+    failure_count: int = 0
 
     def record_failure(self) -> None:
+        self.failure_count += 1
         seconds = max(2 * self.interval_seconds, MIN_RETRY_SECONDS)
         self.interval_seconds = min(seconds, MAX_RETRY_SECONDS)
         self.due_time = time.monotonic() + self.interval_seconds
@@ -107,6 +109,10 @@ class ModelKeeper:
             self._missing_winners[study_id] = missing_winner, _Backoff()
             self._has_new_winner.set()
 
+    def is_training_winner(self) -> bool:
+        """Return whether the first attempt or the first retry of some winner has yet to end."""
+        return any(backoff.failure_count < 2 for _, backoff in self._missing_winners.values())
+
     async def train_missing_winners(self) -> None:
         while True:
             self._has_new_winner.clear()
@@ -119,7 +125,7 @@ class ModelKeeper:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(seconds):
                         await self._has_new_winner.wait()
-            elif not await self._obtain_winner(winner, is_retry=backoff.interval_seconds > 0):
+            elif not await self._obtain_winner(winner, is_retry=backoff.failure_count > 0):
                 backoff.record_failure()
             elif self._missing_winners.get(winner.study_id) is entry:
                 del self._missing_winners[winner.study_id]

@@ -54,6 +54,7 @@ class StudyRecord(msgspec.Struct):
         discarded_names: The directories of former `models`. No others are ever deleted.
         confirmation_numbers: The released confirmations of the winner's settings.
         winner_problem: Why the site has not trained a missing winner.
+        needs_ledger_check: It is from format 3, and `complete_migrated_records` has not run.
     """
 
     name: str
@@ -66,6 +67,7 @@ class StudyRecord(msgspec.Struct):
     winner: Training | None = None
     confirmation_numbers: list[int] = []
     winner_problem: str | None = None
+    needs_ledger_check: bool = False
     format_version: int = FORMAT_VERSION
 
     @property
@@ -142,4 +144,5 @@ def _migrate_record(record: _Format3Record) -> StudyRecord:
         training_seconds=record.training_seconds,
         models=models,
         winner=winner,
+        needs_ledger_check=True,
     )

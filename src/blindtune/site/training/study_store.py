@@ -88,7 +88,7 @@ class StudyStore:
         return summaries
 
     def add_training_time(self, study_id: StudyId, seconds: float) -> None:
-        with self._update_record(study_id) as record:
+        with self.update_record(study_id) as record:
             record.training_count += 1
             record.training_seconds += seconds
 
@@ -115,7 +115,7 @@ class StudyStore:
             except OSError:
                 delete_tree(path)
                 raise
-        with self._update_record(training.study_id) as record:
+        with self.update_record(training.study_id) as record:
             if training.is_confirmation:
                 record.discard_models([item for item in record.models if item.is_of(training)])
             is_missing = (winner := record.find_missing_winner()) and model.is_of(winner)
@@ -128,7 +128,7 @@ class StudyStore:
         self, study_id: StudyId, winner: Training | None, confirmation_numbers: Sequence[int]
     ) -> Training | None:
         """Discard all models but that of `winner`, if any. Return it if its model is missing."""
-        with self._update_record(study_id) as record:
+        with self.update_record(study_id) as record:
             record.winner, record.winner_problem = winner, None
             record.confirmation_numbers = list(confirmation_numbers)
             if winner:
@@ -138,7 +138,7 @@ class StudyStore:
 
     def set_winner_problem(self, winner: Training, problem: str | None) -> None:
         """Record why the site has not trained `winner`, unless the study has another by now."""
-        with self._update_record(winner.study_id) as record:
+        with self.update_record(winner.study_id) as record:
             if record.winner and record.winner.trial_key == winner.trial_key:
                 record.winner_problem = problem
 
@@ -191,7 +191,7 @@ class StudyStore:
         return self._get_directory(model.training.study_id) / name if name else None
 
     @contextlib.contextmanager
-    def _update_record(self, study_id: StudyId) -> Iterator[StudyRecord]:
+    def update_record(self, study_id: StudyId) -> Iterator[StudyRecord]:
         with self._record_lock:
             record = self.find_record(study_id) or StudyRecord(*study_id, created_time=time.time())
             yield record

@@ -24,6 +24,7 @@ from blindtune.site.training.checkpoints import CheckpointStore
 from blindtune.site.training.evaluation_runner import EvaluationRunner
 from blindtune.site.training.local_queue import LocalQueue
 from blindtune.site.training.model_keeper import ModelKeeper
+from blindtune.site.training.model_migration import complete_migrated_records
 from blindtune.site.training.process_cleanup import stop_runner_processes
 from blindtune.site.training.study_store import StudyStore
 from blindtune.site.training.trainer_health import TrainerHealth
@@ -99,6 +100,7 @@ class SubprocessBackend:
             TrainingSlot(index, *arguments) for index in range(self._policy.training_slots)
         ]
         self._local_queue = LocalQueue(self._policy, checkpoints, self._has_work.set)
+        complete_migrated_records(self._studies, self._data_directory / LEDGER_FILE_NAME)
         self._models = ModelKeeper(self._studies, self._local_queue, self.health, self._raise_alarm)
         self._start_worker(self._stop_orphans())
         for slot in self._slots:
@@ -181,6 +183,9 @@ class SubprocessBackend:
             ledger_path = self._data_directory / LEDGER_FILE_NAME
             migrate_checkpoints(self._checkpoints, self._policy, ledger, ledger_path)
             self._has_migrated = True
+
+    def is_training_winner(self) -> bool:
+        return self._models.is_training_winner()
 
     def has_trained_for(self, study_id: StudyId) -> bool:
         unkept_ids = [item.study_id for item in self._models.unkept_confirmations.values()]

@@ -150,14 +150,19 @@ def find_policy_violation(policy: SitePolicy, training: Training) -> str | None:
     trainer = policy.get_trainer(*trainer_id)
     if training.epochs > trainer.max_epochs:
         return f"epochs = {training.epochs} is above max_epochs = {trainer.max_epochs}"
-    settings = {setting.name: setting for setting in SearchSpace(trainer.settings).settings}
+    space, codes = SearchSpace(trainer.settings), {}
     for setting_name, value in training.params.items():
-        if setting_name not in settings:
+        if setting_name not in space.names:
             return f"setting {setting_name!r} is not among the settings of trainer {trainer_id}"
+        index = space.names.index(setting_name)
         try:
-            settings[setting_name].encode_value(value)
+            codes[index] = space.settings[index].encode_value(value)
         except InputError as error:
             return str(error)
+    for index in codes:
+        for parent, allowed_codes in space.collect_requirements(index).items():
+            if codes.get(parent) not in allowed_codes.tolist():
+                return f"the `when` condition of {space.names[index]} is false"
     return None
 
 

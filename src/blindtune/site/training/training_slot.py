@@ -2,9 +2,10 @@
 
 import asyncio
 import contextlib
+import os
 import shutil
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 
 from blindtune.concurrency import run_thread_to_completion
@@ -104,14 +105,15 @@ class TrainingSlot:
         if manifest and manifest.scores.has_lost_model:
             scores = manifest.scores
         else:
-            scores = await self._compute_scores(
-                directory,
-                training,
-                content.epochs if content else 0,
-                checkpoint,
-                cancellation,
-                may_start,
-            )
+            with _detect_deletion(checkpoint.working_path.parent):
+                scores = await self._compute_scores(
+                    directory,
+                    training,
+                    content.epochs if content else 0,
+                    checkpoint,
+                    cancellation,
+                    may_start,
+                )
         scores = scores._replace(seconds=time.monotonic() - start_time)
         if before_commit:
             await before_commit(scores)
@@ -173,3 +175,15 @@ class TrainingSlot:
                 old_path.unlink()
             shutil.move(output_file, path)
         return path
+
+
+@contextlib.contextmanager
+def _detect_deletion(directory: Path) -> Iterator[None]:
+    """A trainer that creates a deleted directory again would leave only a part of a checkpoint."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        yield
+        if not os.path.samestat(os.fstat(descriptor), directory.stat()):
+            raise TrainingError(f"{directory} was deleted during the training")
+    finally:
+        os.close(descriptor)

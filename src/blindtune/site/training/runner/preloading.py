@@ -67,12 +67,13 @@ def import_trainer(module_name: str, request: dict[str, Any]) -> Iterator[Module
 def _import_and_check_sharing(module_name: str) -> bool:
     """Import a module, and return whether forked trainings can share what that leaves open.
 
-    One training would consume a pipe or a socket, overwrite a writable file, and delete a temporary
-    file or directory at its exit.
+    One training would consume a pipe or a socket, overwrite a writable file, leave a lock in shared
+    memory held, and delete a temporary file or directory at its exit.
     """
     if module_name in sys.modules:
         return True
     earlier_descriptors, temporary_paths = _list_descriptors(), []
+    earlier_mappings = _list_shared_mappings()
 
     def record_temporary_path(event: str, arguments: tuple[Any, ...]) -> None:
         if event in ("tempfile.mkdtemp", "tempfile.mkstemp"):
@@ -81,7 +82,14 @@ def _import_and_check_sharing(module_name: str) -> bool:
     sys.addaudithook(record_temporary_path)
     importlib.import_module(module_name)
     is_shareable = all(map(_is_shareable, _list_descriptors() - earlier_descriptors))
+    is_shareable &= _list_shared_mappings() <= earlier_mappings
     return is_shareable and not any(map(os.path.lexists, temporary_paths))
+
+
+def _list_shared_mappings() -> set[bytes]:
+    """Return the writable memory that a forked child would share."""
+    lines = Path("/proc/self/maps").read_bytes().splitlines()
+    return {line for line in lines if line.split()[1] in (b"rw-s", b"rwxs")}
 
 
 def _list_descriptors() -> set[int]:

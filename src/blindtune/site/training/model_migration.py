@@ -1,0 +1,84 @@
+"""Completes the study records of 0.3.0 or earlier with what only the ledger has.
+
+Those releases kept the checkpoint of a diverged confirmation, and no trial id of a missing winner.
+"""
+
+import math
+from pathlib import Path
+
+from msgspec.structs import replace
+
+from blindtune.protocol.messages import StudyTerms
+from blindtune.protocol.trial_table import convert_trial_ids, get_stable_trial_ids
+from blindtune.site.ledger.entries import ScoresStored, UpdateReceived, decode_entry
+from blindtune.site.ledger.file import LedgerFile
+from blindtune.site.training.study_record import StudyRecord
+from blindtune.site.training.study_store import StudyStore
+
+
+def complete_migrated_records(store: StudyStore, ledger_path: Path) -> None:
+    records = [record for record in store.list_records() if record.needs_ledger_check]
+    if not records or not ledger_path.exists():
+        return
+    winner_ids, diverged_ids = _scan_ledger(ledger_path, records)
+    for study_id in (record.study_id for record in records):
+        with store.update_record(study_id) as record:
+            if record.winner and record.name in winner_ids:
+                record.winner = replace(record.winner, trial_id=winner_ids[record.name])
+            # The directory stays on the disk, but is not exported.
+            record.models = [
+                replace(model, directory_name=None)
+                if convert_trial_ids(model.training.trial_id, 1) in diverged_ids
+                and model.training.trial_id
+                else model
+                for model in record.models
+            ]
+            record.needs_ledger_check = False
+
+
+def _scan_ledger(path: Path, records: list[StudyRecord]) -> tuple[dict[str, int], set[int]]:
+    """Return the stable trial ids of the winners by study name, and of the diverged models."""
+    winner_numbers = {item.name: item.winner.trial_number for item in records if item.winner}
+    names_by_model_id = {
+        convert_trial_ids(model.training.trial_id, 1): record.name
+        for record in records
+        for model in record.models
+        if model.training.trial_id
+    }
+    studies: dict[int, StudyTerms] = {}
+    winner_ids, scores = {}, {}
+    is_own_trial = dict.fromkeys(names_by_model_id, True)  # A restored log reuses ids.
+    with LedgerFile(path) as file:
+        for entry in map(decode_entry, file.read_entries()):
+            if isinstance(entry, ScoresStored):
+                trial_ids = get_stable_trial_ids(entry.evaluation_ids).tolist()
+                for trial_id, score in zip(trial_ids, entry.scores.tolist(), strict=True):
+                    if is_own_trial.get(trial_id):
+                        scores[trial_id] = score
+            elif isinstance(entry, UpdateReceived):
+                update = entry.update
+                studies |= {terms.index: terms for terms in update.studies}
+                # The new trials are the last ones in each of these columns.
+                columns = (
+                    get_stable_trial_ids(update.opened_ids),
+                    update.study_indices,
+                    update.trial_numbers,
+                )
+                for trial_id, index, number in zip(
+                    *(item[::-1].tolist() for item in columns), strict=False
+                ):
+                    if trial_id in names_by_model_id:
+                        is_own_trial[trial_id] = names_by_model_id[trial_id] == studies[index].name
+                    if winner_numbers.get(studies[index].name) == number:
+                        winner_ids[studies[index].name] = trial_id
+    worst_scores = {
+        terms.name: terms.score_range[not terms.maximize]
+        for terms in studies.values()
+        if terms.metric
+    }
+    diverged_ids = {
+        trial_id
+        for trial_id, score in scores.items()
+        if math.isnan(score) or score == worst_scores.get(names_by_model_id[trial_id])
+    }
+    return winner_ids, diverged_ids
