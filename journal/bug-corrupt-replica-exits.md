@@ -19,6 +19,9 @@ most entries.
 A tester (a model) found two changed bits that SQLite accepts at first: in the schema's text, and in the header's write version. Both count as damage.
 A changed format version cannot be told from a later release's, and still stops the replica.
 
+The same tester showed that replicas which had only lost `log.sqlite-shm` waited for each other. A log that verifies to its end needs no peer. Replicas
+with damaged entries still need one that is not itself under repair.
+
 ## Cost
 
 An unknown failure of the `etcd` program removes its member before the replica exits. A replica has no vote during a repair, and needs space

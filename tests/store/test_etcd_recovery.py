@@ -259,3 +259,10 @@ async def test_a_replica_catches_up_although_a_full_page_times_out(cluster, monk
     monkeypatch.setattr(Peer, "_call_method", call_over_slow_link)
     await cluster.start(2)
     assert await read_payloads(cluster.stores[2], len(PAYLOADS)) == PAYLOADS
+
+
+async def test_a_repair_of_intact_entries_needs_no_other_replica(cluster):
+    await archive_and_trim_payloads(cluster)
+    await cluster.stop(0, 1, 2)
+    await asyncio.wait_for(repair_log_file(cluster.configs[0]), TIMEOUT_SECONDS)
+    assert [entry.payload for entry in iterate_log_entries(cluster.configs[0].log_path)] == PAYLOADS

@@ -54,6 +54,12 @@ def read_last_index(path: Path) -> int:
         return log_file.read_verified_head()[0]
 
 
+def read_term(path: Path) -> int:
+    """Return the highest term that the log's replica has seen."""
+    with _open_log_file(path) as log_file:
+        return log_file.read_counter(TERM_COUNTER)
+
+
 def read_verified_page(path: Path, after_index: int) -> list[LogEntry]:
     """Return a page of the entries above `after_index`, or raise `DamagedLogError`."""
     with _open_log_file(path) as log_file:

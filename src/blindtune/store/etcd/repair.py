@@ -8,7 +8,7 @@ from pathlib import Path
 
 from blindtune.schema.errors import BlindtuneError
 from blindtune.schema.files import sync_path
-from blindtune.store.archive import read_last_index, read_verified_page
+from blindtune.store.archive import read_last_index, read_term, read_verified_page
 from blindtune.store.config import LOG_FILE_NAME, StoreConfig
 from blindtune.store.etcd.channels import TlsIdentity
 from blindtune.store.etcd.peers import Peer, create_peers, fetch_next_page, fetch_statuses
@@ -44,17 +44,19 @@ async def repair_log(config: StoreConfig) -> None:
 
 
 async def _copy_entries(path: Path, peers: list[Peer], target: LocalLog) -> None:
-    # An empty result could start a new log in a restored cluster.
-    required_index = 1
+    last_index = term = 0
     with suppress(BlindtuneError):
-        required_index = max(await asyncio.to_thread(read_last_index, path), 1)
+        last_index = await asyncio.to_thread(read_last_index, path)
+        term = await asyncio.to_thread(read_term, path)
     while True:
         statuses = await fetch_statuses(peers)
         while page := await _find_page(path, peers, Head(target.last_index, target.last_hash)):
             await target.insert_entries(page)
+        # Without a known end or another copy, a restored cluster could start a shorter log.
         has_other_copy = any(status.archive_head.index for status in statuses)
-        if has_other_copy and target.last_index >= required_index:
-            return await target.write_counter(TERM_COUNTER, max(status.term for status in statuses))
+        if (has_other_copy or (last_index and term)) and target.last_index >= max(last_index, 1):
+            terms = [term, *(status.term for status in statuses)]
+            return await target.write_counter(TERM_COUNTER, max(terms))
         logger.warning(
             "Waiting for another replica's log to repair %s after index %d", path, target.last_index
         )
