@@ -4,9 +4,12 @@
 
 **Cause.** Only failures that the site could reproduce counted towards a block. A cancelled training was refunded however long it had run.
 
-**Fix.** A training that is cancelled after 3 times the longest recent success, scaled to its epochs, plus 5 s is charged as a failure.
-Every failure counts towards the policy's `max_failed_trainings`, with an alarm at a tenth, and a block at the limit. The default of 200
+**Fix.** Every failure counts towards the policy's `max_failed_trainings`, with an alarm at a tenth, and a block at the limit. The default of 200
 is a judgment: a study of 100 trials with 15% random failures has about 36, and a long campaign on flaky hardware must raise it.
+
+**Failed attempt.** A training that was cancelled after 3 times the longest recent success, plus 5 s, was charged and counted as hung. A
+tester of the fix (a model) showed that slow settings under a short deadline look the same: with no fault, a study spent 47% of every
+budget, and blocked a healthy trainer. A coordinator could also evade the rule by closing earlier, so it was removed.
 
 **What remains, and why.** The coordinator sees whether a training has finished by a time of its choice. Hiding that needs a report at a
 time that no record influences, also when there is no score yet.
@@ -20,6 +23,6 @@ time that no record influences, also when there is no score yet.
 So no agent can hide a duration that depends on a record at the charged noise. Limiting early cancellations would not help either:
 successful trainings show their times too. Only the trainer can close this.
 
-**Cost.** A flaky trainer stops until `site clear-alarms`. A stalled training that is cancelled keeps its charge.
+**Cost.** A flaky trainer stops until `site clear-alarms`.
 
 **Tests.** `tests/site/test_failure_limit.py`, where the early cancellation is expected to fail.

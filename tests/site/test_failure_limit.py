@@ -46,18 +46,7 @@ async def test_failures_that_no_retry_reproduces_block_the_trainer(tmp_path):
             await driver.backend.close()
         alarms += driver.alarms
     assert results == [0.5, 0.5, FAILURE, 0.5]
-    assert alarms == [
-        "trainer model has failed or hung in 2 trainings, so the site no longer serves it"
-    ]
-
-
-async def test_an_overdue_training_is_charged_although_it_is_cancelled(
-    open_backend, tmp_path, monkeypatch
-):
-    monkeypatch.setattr(trainer_health, "HANG_FACTOR", 0)
-    monkeypatch.setattr(trainer_health, "HANG_MARGIN_SECONDS", 0)
-    await cancel_hanging_training(driver := await open_backend(TRAINER), tmp_path)
-    assert len(driver.charged_failures) == driver.health._record.failure_count == 1
+    assert alarms == ["trainer model has failed in 2 trainings, so the site no longer serves it"]
 
 
 @pytest.mark.xfail(
@@ -65,7 +54,6 @@ async def test_an_overdue_training_is_charged_although_it_is_cancelled(
     raises=AssertionError,
     reason="a training's duration is visible, and is not charged",
 )
-async def test_a_hang_is_charged_however_early_it_is_cancelled(open_backend, tmp_path, monkeypatch):
-    monkeypatch.setattr(trainer_health, "HANG_MARGIN_SECONDS", 300)  # Also on a loaded machine.
+async def test_a_hang_is_charged_however_early_it_is_cancelled(open_backend, tmp_path):
     await cancel_hanging_training(driver := await open_backend(TRAINER), tmp_path)
     assert driver.charged_failures

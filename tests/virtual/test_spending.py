@@ -170,6 +170,17 @@ def test_a_study_that_waits_for_refunds_has_a_notice(campaign):
     assert slow is None and "Waiting for other evaluations to close" in waiting
 
 
+def test_failures_after_a_close_count_towards_the_share(campaign):
+    agent = campaign.sites[0]
+    start_trainings(campaign, agent, budget_fraction=0.1, trial_count=60, **PLANNED)
+    closed_id = min(agent.running)
+    campaign.run_until(lambda: campaign.state.release_count >= 8)
+    for _ in range(30):
+        agent.core.handle_failed_attempt(0, closed_id, False)
+    campaign.run_to_end()
+    assert 0.09 < agent.spent_rho <= 0.1
+
+
 def test_an_extension_raises_the_share_and_an_outlier_has_none(campaign):
     outlier, regular = campaign.sites[0], campaign.sites[5]
     campaign.restart_agent(outlier, rho_budget=0.05)

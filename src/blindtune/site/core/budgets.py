@@ -244,7 +244,9 @@ class SiteBudgets:
         costs = self._compute_costs(np.array([study_index]), ids, np.array([is_confirmation]))
         name = ledger.catalog.terms[study_index].dataset
         if count_rho_units(costs) <= self._count_remaining_units(name):
-            self._persist(entries.TrainingsFailed(NO_IDS, {name: float(costs[0])}, self._account))
+            self._persist(
+                entries.TrainingsFailed(NO_IDS, {name: float(costs[0])}, self._account, study_index)
+            )
             self._queue_report(NO_IDS)
 
     def _get_accounts(self) -> dict[str, dict[int, float]]:

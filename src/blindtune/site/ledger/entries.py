@@ -89,11 +89,13 @@ class TrainingsFailed(Entry, frozen=True):
 
     Attributes:
         closed_costs: By dataset, the cost of a training that failed after its charge was freed.
+        study_index: That training's study.
     """
 
     evaluation_ids: IntArray
     closed_costs: dict[str, float] = {}
     account: int = FORMER_FAILURE_ACCOUNT
+    study_index: int | None = None
 
 
 class FailureChargesRestored(Entry, frozen=True):

@@ -140,6 +140,8 @@ class LedgerState:
                 for name, cost in entry.closed_costs.items():
                     self.rho_units[name] += (units := count_rho_units(np.array([cost])))
                     self.accounts[name][entry.account] += units
+                    if (index := entry.study_index) is not None:
+                        self.study_rho[index] = self.study_rho.get(index, 0.0) + cost
             case entries.FailureChargesRestored():
                 for name, amount in entry.failure_rho.items():
                     self._raise_accounts(name, {FORMER_FAILURE_ACCOUNT: amount})

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import time
 from collections.abc import Callable
 from dataclasses import dataclass
 from pathlib import Path
@@ -78,7 +77,6 @@ class EvaluationRunner:
                     raise TrainingCancelledError
 
         for attempt in range(self.evaluation.failed_epochs == request.epochs, ATTEMPT_COUNT):
-            start_time = time.monotonic()
             try:
                 scores = await self.slot.run_training(
                     training,
@@ -87,12 +85,6 @@ class EvaluationRunner:
                     delay_if_diverged,
                     self.may_start,
                 )
-            except TrainingCancelledError:
-                # Otherwise a coordinator could observe a hang for free, by closing the evaluation.
-                if not attempt and health.has_hung(request, time.monotonic() - start_time):
-                    self.on_first_failure(self.evaluation)
-                    health.count_failure()
-                raise
             except TrainingError as error:
                 logger.warning(
                     "study %r, trial %d: %s", training.study_name, training.trial_number, error

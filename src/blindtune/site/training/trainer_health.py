@@ -50,8 +50,6 @@ KEPT_SUCCESS_COUNT = 256
 CHECK_INTERVAL_SECONDS = 24 * 3600.0
 MIN_SUSPENSION_SECONDS = 5.0
 MAX_SUSPENSION_SECONDS = 3600.0
-# A cancelled training has hung if it ran this many times as long as any success, plus the margin.
-HANG_FACTOR, HANG_MARGIN_SECONDS = 3.0, 5.0
 
 
 class HealthRecord(msgspec.Struct):
@@ -64,7 +62,7 @@ class HealthRecord(msgspec.Struct):
         check_version: The first check is repeated if it was that of an earlier release.
         policy_key: Covers the trainer's entry and the record counts. Another one repeats the first
             check, and keeps the regions.
-        failure_count: The failures and hangs of evaluations since the regions were last cleared.
+        failure_count: The failed evaluations since the regions were last cleared.
         returns_logits: A training has shown that predictions within [0, 1] can be small logits.
     """
 
@@ -184,25 +182,11 @@ class TrainerHealth:
             self.save_record()
             self._has_new_failure.set()
 
-    def has_hung(self, request: Observation, seconds: float) -> bool:
-        """Return whether a training that was cancelled after `seconds` was long overdue."""
-        epochs = request.epochs - request.completed_epochs
-        scaled_seconds = [
-            item.seconds * max(epochs / max(item.epochs - item.completed_epochs, 1), 1)
-            for item in self._list_successes()
-        ]
-        return (
-            any(scaled_seconds)
-            and seconds > HANG_FACTOR * max(scaled_seconds) + HANG_MARGIN_SECONDS
-        )
-
     def count_failure(self) -> None:
         """Limit all failures that the coordinator can see, also those that no region explains."""
         regions, record, limit = self.list_blocked_regions(), self._record, self._failure_limit
         record.failure_count += 1
-        summary = (
-            f"trainer {self.trainer_id} has failed or hung in {record.failure_count} trainings"
-        )
+        summary = f"trainer {self.trainer_id} has failed in {record.failure_count} trainings"
         if record.failure_count >= limit and Region() not in regions:
             record.regions = [*regions, Region()]
             self._path.with_suffix(".cleared").unlink(missing_ok=True)
