@@ -49,7 +49,7 @@ def _corrupt_struct(struct, rng):
     name = rng.choice(struct.__struct_fields__)
     try:
         return msgspec.structs.replace(struct, **{name: corrupt_value(getattr(struct, name), rng)})
-    except ValueError:
+    except (ValueError, IndexError):  # The codec refuses these before `__post_init__`, or in it.
         return struct
 
 

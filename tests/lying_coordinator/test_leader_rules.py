@@ -55,9 +55,13 @@ def check_new_leader_aborts_an_uncommitted_round():
     campaign = Campaign()
     campaign.run_until_event(records.RoundPlanned)
     plan = campaign.get_events(records.RoundPlanned)[0].plan
+    round_ids = set(campaign.leader.state.rounds)
     campaign.elect_leader()
     campaign.run_until_event(records.RoundReleased)
-    return plan.evaluation_ids[0] in campaign.get_events(records.RoundReleased)[0].evaluation_ids
+    released_ids = campaign.get_events(records.RoundReleased)[0].evaluation_ids
+    return plan.evaluation_ids[0] in released_ids and round_ids.isdisjoint(
+        campaign.leader.state.rounds
+    )
 
 
 def check_short_cohort_aborts_the_round():

@@ -32,10 +32,11 @@ SEPARATE_STEP_TYPES = (messages.Confirm, messages.RejectMacs, messages.Reveal, m
 
 @functools.cache
 def record_honest_site():
-    """Return site 0 after a campaign with a failover, so that one `Sync` has open evaluations."""
+    """Return site 0 after a campaign with failovers, so that a `Sync` has open evaluations."""
     campaign = Campaign()
-    campaign.run_until_event(records.RoundCommitted)
-    campaign.elect_leader()
+    for event_type in (records.RoundPlanned, records.RoundCommitted):
+        campaign.run_until_event(event_type)
+        campaign.elect_leader()
     campaign.run_until_event(records.StudyStateChanged)
     planned = replace(STUDY, name="planned", total_noise=None, allow_high_noise=True)
     campaign.leader.execute_command(CreateStudy(planned), campaign.now)

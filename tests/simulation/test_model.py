@@ -137,7 +137,13 @@ def test_the_next_leader_releases_a_committed_round(tmp_path, kind, min_seconds,
     )
     release_time = result.release_times[result.release_times > fault_time].min()
     assert min_seconds < release_time - fault_time < max_seconds
-    assert release_time < commit_times[commit_times > fault_time].min()
+    logged = [record.event for record in map(records.decode_record, result.payloads)]
+    committed_ids, released_ids = (
+        np.array([event.round_id for event in logged if isinstance(event, event_type)])
+        for event_type in (records.RoundCommitted, records.RoundReleased)
+    )
+    is_later = list_event_times(result, records.RoundReleased) > fault_time
+    assert released_ids[is_later][0] in committed_ids[commit_times <= fault_time]
 
 
 @pytest.mark.parametrize("kind", ["disconnect_sites", "restart_sites"])

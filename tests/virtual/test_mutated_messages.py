@@ -61,6 +61,10 @@ SUBSTITUTES = {
             sent.evaluation_ids,
         ),
     ),
+    messages.HeldRounds: (
+        messages.Acknowledge,
+        lambda sent: messages.HeldRounds(1, [sent.round_id]),
+    ),
     messages.Abstain: (messages.Submit, lambda sent: messages.Abstain(sent.round_id, np.arange(1))),
     messages.RejectMacs: (messages.Reveal, lambda sent: messages.RejectMacs(sent.round_id, b"\2")),
     messages.Seeds: (messages.Reveal, lambda sent: messages.Seeds(sent.round_id, b"\1", bytes(16))),

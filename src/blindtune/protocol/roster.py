@@ -135,7 +135,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
 
     @cached_property
     def digest(self) -> bytes:
-        return hashlib.sha256(b"blindtune roster\0" + encode_signed_fields(self)).digest()
+        return compute_roster_digest(encode_signed_fields(self))
 
     @cached_property
     def active_mask(self) -> BoolArray:
@@ -179,6 +179,10 @@ def set_format_version(roster: Roster) -> Roster:
     is_extended = roster.named_datasets or any(site.region for site in roster.sites)
     version = 3 if roster.non_splitting_sites else 2 if is_extended else 1
     return msgspec.structs.replace(roster, format_version=version)
+
+
+def compute_roster_digest(signed_fields: bytes) -> bytes:
+    return hashlib.sha256(b"blindtune roster\0" + signed_fields).digest()
 
 
 def encode_signed_fields(roster: Roster) -> bytes:

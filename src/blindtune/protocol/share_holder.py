@@ -92,7 +92,7 @@ class ShareHolder:
 
     def encode_secrets(self) -> bytes:
         """Return the input of `restore_share_holder`."""
-        return self.table_digest + self._rows.tobytes()
+        return self.table_digest + self._rows.tobytes() + self._roster.digest
 
     @property
     def _pair_seeds(self) -> dict[int, bytes]:
@@ -249,6 +249,9 @@ def compute_confirmation_statement(commit: messages.Commit) -> bytes:
 def restore_share_holder(
     roster: Roster, site_index: int, round_id: int, secrets: bytes
 ) -> ShareHolder:
-    """Return a round of an earlier session, without its plan."""
-    rows = np.frombuffer(secrets, PEER_SECRETS_TYPE, offset=DIGEST_SIZE)
+    """Return a round of an earlier session, without its plan.
+
+    From ledger format 4 on, `secrets` end with the digest of `roster`.
+    """
+    rows = np.frombuffer(secrets, PEER_SECRETS_TYPE, roster.site_count, offset=DIGEST_SIZE)
     return ShareHolder(roster, site_index, round_id, secrets[:DIGEST_SIZE], rows)

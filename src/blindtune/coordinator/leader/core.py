@@ -55,7 +55,7 @@ class LeaderCore:
         end_restored_trials(state, self._outbox, now)
         self._adoption: RosterAdoption | None = None
         if state.adopted_roster is None or state.roster.digest != roster.digest:
-            adoption = RosterAdoption(state, self._outbox, roster, now)
+            adoption = RosterAdoption(state, self._outbox, roster)
             self._adoption = None if adoption.try_adoption(now) else adoption
         self._start_roster(now)
 
@@ -98,26 +98,31 @@ class LeaderCore:
         self._connected_indices.add(site_index)
         if site_index < self.state.roster.site_count:
             self.sites.set_connected(site_index, True)
+        elif self._adoption:
+            self._adoption.record_new_roster(site_index, [])
 
     def handle_disconnect(self, site_index: int) -> None:
         """End the site's connection."""
         self._connected_indices.discard(site_index)
         if site_index < self.state.roster.site_count:
-            if self._adoption and not self.sites.is_synchronized[site_index]:
-                self._adoption.record_handshake(site_index, is_accepted=False)
             self.sites.set_connected(site_index, False)
 
     def handle_message(self, site_index: int, message: messages.SiteMessage, now: float) -> None:
         """Process a message. On `RemoteProtocolError` the caller closes that site's connection."""
         sites = self.sites
-        if self._adoption:
-            if site_index >= self.state.roster.site_count:
-                return
-            self._adoption.record_handshake(site_index, is_accepted=True)
+        if site_index >= self.state.roster.site_count:  # Only the pending roster has this site.
+            return
         sites.last_message_times[site_index] = now
         if isinstance(message, messages.Hello):
             if message.term == self.term:
                 sites.accept_hello(site_index, message, now)
+        elif isinstance(message, messages.HeldRounds):
+            if (
+                self._adoption
+                and message.term == self.term
+                and sites.end_handshake(site_index, message, now)
+            ):
+                self._adoption.record_new_roster(site_index, message.held_round_ids)
         elif not isinstance(message, messages.Ready | messages.Decline | messages.BarrierAnswer):
             self._engine.handle_response(site_index, message)
         if not sites.is_synchronized[site_index]:
@@ -127,6 +132,7 @@ class LeaderCore:
             sites.barriers.record_answer(site_index, message.barrier_index, now)
             if message.requests_lease:
                 sites.lease_requests[site_index] = message.barrier_index
+                sites.request_times[site_index] = now
         elif isinstance(message, messages.Decline):
             self._charge_reports.add_report(site_index, message)
 
@@ -182,6 +188,7 @@ class LeaderCore:
         self._start_handshakes(now)
         adoption.abandon_overdue_evaluations(now)
         self._engine.abort_closed_rounds(now)
+        self._engine.send_committed_plans(adoption.collect_share_holders())
         self._engine.advance_rounds(now)
         self._announce_changes(now)
         self._synchronize_sites(now)
@@ -193,6 +200,8 @@ class LeaderCore:
         if self.sites.needs_lead.any():
             sites, roster = self.sites.start_handshakes(now), self.state.roster
             lead = messages.Lead(self.term, self.state.log_index, roster.version, roster.digest)
+            if self._adoption:
+                lead = replace(lead, former_roster=self._adoption.former_roster)
             pages, self._study_pages = self._study_pages, {}
             has_page = np.isin(np.arange(len(sites)), list(pages))
             self._outbox.broadcast_message(sites & ~has_page, lead)
@@ -207,7 +216,9 @@ class LeaderCore:
         """A grant follows every decision that preceded its request (P3)."""
         requests = self.sites.lease_requests
         for barrier_index in sorted(set(requests.tolist()) - {0}):
-            self._outbox.broadcast_message(requests == barrier_index, messages.Lease(barrier_index))
+            sites = requests == barrier_index
+            grant = messages.Lease(barrier_index, float(self.sites.request_times[sites].max()))
+            self._outbox.broadcast_message(sites, grant)
         self._leases.record_grants(requests > 0, now)
         requests[:] = 0
 
@@ -267,8 +278,10 @@ class LeaderCore:
                 [hello.profile for hello in changed.values()],
             )
             self._outbox.log_event(event, now)
+        times = sites.hello_times.tolist()
         self._outbox.send_messages(
-            (index, builder.build_sync(index, hello)) for index, hello in hellos.items()
+            (index, replace(builder.build_sync(index, hello), hello_time=times[index]))
+            for index, hello in hellos.items()
         )
         self._leases.record_new_sessions(restarted)
         self._leases.record_grants(joined, now)

@@ -1,13 +1,17 @@
 """Which trials continue under a new roster version. See journal/trials-across-rosters.md."""
 
+import math
+
+import numpy as np
+
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol import records
-from blindtune.protocol.roster import Roster
+from blindtune.protocol.roster import Roster, encode_signed_fields
 from blindtune.schema.arrays import BoolArray
 from blindtune.schema.study import Outcome
 
-# Sites reconnect within 3 s, and reveal their shares within three round trips.
+# Once K sites run the new roster, all studies wait at most this long for further share holders.
 _REVEAL_TIMEOUT_SECONDS = 10.0
 
 
@@ -15,17 +19,30 @@ class RosterAdoption:
     """A roster that comes into force once the committed rounds of the logged one have ended.
 
     A coordinator may already be able to compute the totals of such a round, so its evaluations
-    can never be planned again (P1). Only sites that still run the logged roster can finish it.
+    can never be planned again (P1). Sites finish it under either roster.
+
+    Attributes:
+        former_roster: That of `Lead`.
     """
 
-    def __init__(self, state: CampaignState, outbox: Outbox, roster: Roster, now: float) -> None:
-        self._state, self._outbox, self._roster, self._start_time = state, outbox, roster, now
+    def __init__(self, state: CampaignState, outbox: Outbox, roster: Roster) -> None:
+        self._state, self._outbox, self._roster = state, outbox, roster
+        self.former_roster = encode_signed_fields(state.adopted_roster or roster)
         self._has_left = ~roster.active_mask
+        self._has_new_roster, self._needs_plans = np.zeros((2, roster.site_count), np.bool_)
+        self._quorum_time = math.inf
         self._unmasked_round_ids: set[int] = set()
 
-    def record_handshake(self, site_index: int, is_accepted: bool) -> None:
-        """A site that runs another roster disconnects instead of answering `Lead`."""
-        self._has_left[site_index] = not is_accepted
+    def record_new_roster(self, site_index: int, held_round_ids: list[int]) -> None:
+        """Record that a site runs the new roster, and has the shares of these former rounds."""
+        has_shares = not self._state.rounds.keys().isdisjoint(held_round_ids)
+        self._has_new_roster[site_index], self._needs_plans[site_index] = True, has_shares
+        self._has_left[site_index] = not has_shares
+
+    def collect_share_holders(self) -> BoolArray:
+        """Return the sites that have reported shares since the last call."""
+        sites, self._needs_plans = self._needs_plans, np.zeros_like(self._needs_plans)
+        return np.asarray(sites[: self._state.roster.site_count])
 
     def abandon_overdue_evaluations(self, now: float) -> None:
         """Committed evaluations keep their deadlines. The others will be offered again."""
@@ -49,7 +66,9 @@ class RosterAdoption:
             return True
         roster = self._state.roster
         site_count = int((roster.active_mask & ~self._has_left[: roster.site_count]).sum())
-        has_time = now < self._start_time + _REVEAL_TIMEOUT_SECONDS
+        if self._has_new_roster.sum() >= self._roster.minimum_cohort_size:
+            self._quorum_time = min(self._quorum_time, now)
+        has_time = now < self._quorum_time + _REVEAL_TIMEOUT_SECONDS
         return has_time and site_count >= roster.minimum_cohort_size
 
 

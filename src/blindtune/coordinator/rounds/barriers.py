@@ -15,6 +15,7 @@ from blindtune.schema.arrays import BoolArray, FloatArray
 QUEUE_SECONDS = 0.5
 _KEPT_BARRIER_COUNT = 256
 _SMOOTHING = 0.3
+_RETRY_ROUND_TRIPS, _RETRY_SECONDS = 6, 1.5
 
 
 class Barriers:
@@ -44,6 +45,11 @@ class Barriers:
     def hard_timeout(self) -> float:
         """The longest wait for a site that sends nothing."""
         return 2.0 + 3 * self.round_trip
+
+    @property
+    def retry_seconds(self) -> float:
+        """What an aborted attempt, a preparation and another round take."""
+        return _RETRY_SECONDS + _RETRY_ROUND_TRIPS * self.base_round_trip
 
     @property
     def queueing_delay(self) -> float:

@@ -11,6 +11,7 @@ from blindtune.coordinator.rounds.phase_handler import RoundData
 from blindtune.coordinator.rounds.phases import (
     COMMITTED_PHASES,
     PREPARING_PHASES,
+    SUBMITTING_PHASES,
     UNPLANNED_PHASES,
     Phase,
     RoundEvent,
@@ -28,6 +29,8 @@ from blindtune.protocol.sessions import compute_table_digest
 from blindtune.schema.arrays import BoolArray, IntArray, UInt64Array
 
 _UNCOMMITTED_RESPONSES = (messages.Escrow, messages.Acknowledge, messages.Submit, messages.Abstain)
+# With more participants one is usually absent, and the repeated messages would delay the retry.
+_MAX_RESUBMITTING_COUNT = 64
 
 
 class PreparedRound(NamedTuple):
@@ -53,7 +56,7 @@ class FailedPlan(NamedTuple):
 class RoundEngine:
     """Prepares rounds, and runs each plan to `RoundReleased` or `RoundsAborted`.
 
-    A new engine takes over the committed rounds of the log, and aborts all its other rounds.
+    A new engine takes over the committed and the small planned rounds, and aborts the others.
     """
 
     def __init__(
@@ -78,6 +81,8 @@ class RoundEngine:
                 self._has_table |= decode_bitmap(logged.plan.participants, state.roster.site_count)
             if logged.plan and logged.commit:
                 self._resume_round(logged.plan, logged.commit, now)
+            elif logged.plan:
+                self._resume_submission(logged.plan, now)
         self._log_aborts([index for index in state.rounds if index not in self._rounds], now)
 
     @property
@@ -121,9 +126,7 @@ class RoundEngine:
         data.plan = add_plan_digests(plan, digest, state.evaluations, rows, state.catalog)
         self._outbox.log_event(records.RoundPlanned(data.plan), now)
         data.max_lag = max_lag
-        data.commit_time = (
-            state.evaluations.deadline_time[rows].min() - self._sites.barriers.hard_timeout
-        )
+        data.commit_time = self._compute_commit_time(rows)
         prepared.apply_event(RoundEvent.COMPLETED, now)
         self._pool_policy.record_plan(now)
 
@@ -154,6 +157,11 @@ class RoundEngine:
         for round_ in self._rounds.values():
             round_.handler.handle_synchronized(sites, restarted)
 
+    def send_committed_plans(self, sites: BoolArray) -> None:
+        """Ask `sites`, which have answered `Lead` with `HeldRounds`, for their shares."""
+        for round_ in self._list_rounds(Phase.REVEAL, Phase.REPAIR):
+            round_.data.exchange.send_plan(sites)
+
     def advance_rounds(self, now: float) -> list[FailedPlan]:
         """End each phase that is complete or has timed out."""
         # An invalid escrow in a committed round must keep its owner out of this step's commits.
@@ -165,7 +173,7 @@ class RoundEngine:
                     data.invalid_escrows & data.exchange.select_table_members(), now
                 )
         self._reject_suspended_sessions()
-        submitting = self._list_rounds(Phase.SUBMISSION)
+        submitting = self._list_rounds(*SUBMITTING_PHASES)
         for uncommitted in submitting + self._list_rounds(*PREPARING_PHASES):
             uncommitted.advance_phases(now)
         prepared = self._list_rounds(Phase.PREPARED)
@@ -195,9 +203,9 @@ class RoundEngine:
 
     def abort_closed_rounds(self, now: float) -> None:
         """After evaluations closed without a release, end the rounds that must not release."""
-        for planned in self._list_rounds(Phase.SUBMISSION, *COMMITTED_PHASES):
+        for planned in self._list_rounds(*SUBMITTING_PHASES, *COMMITTED_PHASES):
             is_closed = self._state.evaluations.find_rows(planned.data.plan.evaluation_ids) < 0
-            if planned.phase is Phase.SUBMISSION and is_closed.any():
+            if planned.phase in SUBMITTING_PHASES and is_closed.any():
                 planned.apply_event(RoundEvent.FAILED, now)
             elif is_closed.all():
                 planned.apply_event(RoundEvent.ALL_EVALUATIONS_CLOSED, now)
@@ -229,6 +237,20 @@ class RoundEngine:
         data.plan, data.exchange = plan, RevealExchange(self._context, plan, commit)
         self._rounds[plan.round_id] = Round(self._context, data, Phase.REVEAL, now)
 
+    def _resume_submission(self, plan: messages.Plan, now: float) -> None:
+        state, data = self._state, RoundData(plan.round_id)
+        rows = state.evaluations.find_rows(plan.evaluation_ids)
+        participants = decode_bitmap(plan.participants, state.roster.site_count)
+        if participants.sum() <= _MAX_RESUBMITTING_COUNT and (rows >= 0).all():
+            data.plan, data.opened_time, data.max_lag = plan, now, self._sites.max_lag
+            data.commit_time = self._compute_commit_time(rows)
+            data.preparation = RoundPreparation(state.roster, plan.round_id, b"")
+            self._rounds[plan.round_id] = Round(self._context, data, Phase.RESUBMISSION, now)
+
+    def _compute_commit_time(self, rows: IntArray) -> float:
+        deadline_time = float(self._state.evaluations.deadline_time[rows].min())
+        return deadline_time - self._sites.barriers.hard_timeout
+
     def _fail_rounds(self, uncommitted: Iterable[Round], now: float) -> None:
         for round_ in uncommitted:
             round_.apply_event(RoundEvent.FAILED, now)
@@ -251,7 +273,7 @@ class RoundEngine:
         self._fail_rounds(
             (
                 round_
-                for round_ in self._list_rounds(Phase.SUBMISSION)
+                for round_ in self._list_rounds(*SUBMITTING_PHASES)
                 if (round_.data.submissions.cohorts.participants & sites).any()
             ),
             now,

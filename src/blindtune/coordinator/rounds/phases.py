@@ -15,6 +15,7 @@ class Phase(enum.Enum):
     ACKNOWLEDGEMENT = enum.auto()
     PREPARED = enum.auto()
     SUBMISSION = enum.auto()
+    RESUBMISSION = enum.auto()
     SEALED_SHARES = enum.auto()
     REVEAL = enum.auto()
     REPAIR = enum.auto()
@@ -50,6 +51,10 @@ TRANSITIONS: dict[Phase, dict[RoundEvent, Phase]] = {
         RoundEvent.COMPLETED: Phase.SEALED_SHARES,
         RoundEvent.FAILED: Phase.ABORTED,
     },
+    Phase.RESUBMISSION: {
+        RoundEvent.COMPLETED: Phase.SEALED_SHARES,
+        RoundEvent.FAILED: Phase.ABORTED,
+    },
     Phase.SEALED_SHARES: {
         RoundEvent.COMPLETED: Phase.MASK_REMOVAL,
         RoundEvent.FAILED: Phase.REVEAL,
@@ -79,6 +84,7 @@ TRANSITIONS: dict[Phase, dict[RoundEvent, Phase]] = {
 
 PREPARING_PHASES = (Phase.ESCROW, Phase.ACKNOWLEDGEMENT)
 UNPLANNED_PHASES = (*PREPARING_PHASES, Phase.PREPARED)
+SUBMITTING_PHASES = (Phase.SUBMISSION, Phase.RESUBMISSION)
 COMMITTED_PHASES = tuple(
     phase for phase, events in TRANSITIONS.items() if RoundEvent.ALL_EVALUATIONS_CLOSED in events
 )

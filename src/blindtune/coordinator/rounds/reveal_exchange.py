@@ -7,6 +7,7 @@ plan when the others are too few.
 import math
 
 import numpy as np
+from msgspec.structs import replace
 
 from blindtune.coordinator.rounds.context import RoundContext
 from blindtune.protocol import messages
@@ -43,6 +44,11 @@ class RevealExchange:
     ) -> None:
         """Only the leader that prepared the round has `preparation`."""
         self.unmasking = context.collectors.create_unmasking(context.state.roster, plan, commit)
+        evaluations = context.state.evaluations
+        deadline_times = evaluations.deadline_time[evaluations.find_open_rows(plan.evaluation_ids)]
+        self.unmasking.request = replace(
+            self.unmasking.request, deadline_time=float(deadline_times.max(initial=0))
+        )
         self.is_retransmitting = self.lacks_participants = False
         self._context = context
         self._logged_round = context.state.rounds[plan.round_id]
@@ -79,6 +85,12 @@ class RevealExchange:
     def handle_synchronized(self, sites: BoolArray) -> None:
         """A site stores its shares across a restart, but not the plan."""
         self.has_plan &= ~sites | self.select_table_members()
+
+    def send_plan(self, sites: BoolArray) -> None:
+        """Include `sites`, which have restarted with a newer roster, and so get no `Sync`."""
+        self.has_plan |= sites
+        for request in (messages.LatePlan(self.unmasking.plan, None, None), self.unmasking.request):
+            self._context.outbox.broadcast_message(sites, request)
 
     def select_table_members(self) -> BoolArray:
         """Return the sites whose current session is in the round's session table."""
@@ -154,7 +166,10 @@ class RevealExchange:
                 )
             )
             self._has_reveal_request[list(requests)] = True
-            self._context.outbox.send_messages(requests.items())
+            self._context.outbox.send_messages(
+                (index, replace(request, hello_time=float(sites.hello_times[index])))
+                for index, request in requests.items()
+            )
 
     def _is_overdue(self, now: float) -> bool:
         """Return whether the sites that have the plan appear to be too few to finish the round."""

@@ -4,7 +4,7 @@ from blindtune.coordinator.rounds import preparation_phases, unmasking_phases
 from blindtune.coordinator.rounds.context import RoundContext
 from blindtune.coordinator.rounds.phase_handler import PhaseHandler, RoundData
 from blindtune.coordinator.rounds.phases import TRANSITIONS, Phase, RoundEvent
-from blindtune.coordinator.rounds.submission_phase import SubmissionPhase
+from blindtune.coordinator.rounds.submission_phase import ResubmissionPhase, SubmissionPhase
 from blindtune.schema.errors import BlindtuneError
 
 _HANDLER_TYPES: dict[Phase, type[PhaseHandler]] = {
@@ -12,6 +12,7 @@ _HANDLER_TYPES: dict[Phase, type[PhaseHandler]] = {
     Phase.ACKNOWLEDGEMENT: preparation_phases.AcknowledgementPhase,
     Phase.PREPARED: preparation_phases.PreparedPhase,
     Phase.SUBMISSION: SubmissionPhase,
+    Phase.RESUBMISSION: ResubmissionPhase,
     Phase.SEALED_SHARES: unmasking_phases.SealedSharesPhase,
     Phase.REVEAL: unmasking_phases.RevealPhase,
     Phase.REPAIR: unmasking_phases.RepairPhase,

@@ -7,7 +7,7 @@ import numpy as np
 from blindtune.coordinator.rounds.barriers import QUEUE_SECONDS, Barriers
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.deadlines import HEARTBEAT_SECONDS
-from blindtune.protocol.messages import Hello, Session
+from blindtune.protocol.messages import HeldRounds, Hello, Session
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.sessions import verify_session
 from blindtune.schema.arrays import BoolArray
@@ -38,6 +38,7 @@ class SiteDirectory:
         has_wrong_pads: The site's `Submit.pads` probably spoiled the shares of its self mask.
         rejected_macs: By receiver, the senders whose confirmations it could not verify.
         lease_requests: The barrier index of each request that awaits its grant, or 0.
+        request_times: When each site's latest such request arrived. So for `hello_times`.
         pending_hellos: The handshakes that the next step answers with `Sync`.
     """
 
@@ -59,6 +60,7 @@ class SiteDirectory:
         self.rejected_macs: dict[int, BoolArray] = {}
         self.needs_lead = np.zeros(site_count, np.bool_)
         self.lease_requests = np.zeros(site_count, np.int64)
+        self.request_times, self.hello_times = np.full((2, site_count), np.inf)
         self.pending_hellos: dict[int, Hello] = {}
         self._rejected_sessions: dict[int, Session | None] = {}
         self._held_round_ids: dict[int, frozenset[int]] = {}
@@ -144,9 +146,17 @@ class SiteDirectory:
                 and 0 <= budget.minimum_total_noise <= MAX_TOTAL_NOISE
             ):
                 raise RemoteProtocolError(f"the site declared an invalid budget: {budget}")
-        self.barriers.handshake_seconds[site_index] = now - self._lead_times.pop(site_index)
         self.pending_hellos[site_index] = hello
-        self._held_round_ids[site_index] = frozenset(hello.held_round_ids)
+        self.end_handshake(site_index, hello, now)
+
+    def end_handshake(self, site_index: int, answer: Hello | HeldRounds, now: float) -> bool:
+        """Record an answer to `Lead`, and return whether it is the first one."""
+        if site_index not in self._lead_times:
+            return False
+        self.barriers.handshake_seconds[site_index] = now - self._lead_times.pop(site_index)
+        self.hello_times[site_index] = now
+        self._held_round_ids[site_index] = frozenset(answer.held_round_ids)
+        return True
 
     def has_lost_shares(self, site_index: int, round_id: int) -> bool:
         """Return whether a site that restarted during a round has reported that it lacks it."""

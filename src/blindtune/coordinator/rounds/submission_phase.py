@@ -18,8 +18,9 @@ class SubmissionPhase(PhaseHandler):
         data.submissions = context.collectors.create_submissions(
             context.state.roster, data.preparation, data.plan
         )
-        participants = data.submissions.cohorts.participants
-        context.outbox.broadcast_message(participants, data.plan)
+        self._participants = data.submissions.cohorts.participants
+        recipients = self._participants & context.sites.is_synchronized
+        context.outbox.broadcast_message(recipients, data.plan)
         self._members = data.submissions.cohorts.select_any_members()
         self._quorum_time = self._progress_time = math.inf
         self._answer_count = 0
@@ -65,6 +66,9 @@ class SubmissionPhase(PhaseHandler):
         missing = self._members & ~has_submitted
         if cohorts.meets_floors(survivors := cohorts.select_survivors(has_submitted)):
             context.record_dropouts(int((missing & ~awaited).sum()), answer_count)
+            if self._should_await_share_holders(now):
+                self._data.missing_members = missing
+                return RoundEvent.FAILED
             self._log_commit(survivors, now)
             return RoundEvent.COMPLETED
         # Late submissions are cheaper than a retry, so the round waits while they keep arriving.
@@ -76,6 +80,22 @@ class SubmissionPhase(PhaseHandler):
         self._data.missing_members = missing
         return RoundEvent.FAILED
 
+    def _should_await_share_holders(self, now: float) -> bool:
+        """Return whether one dropout would lose the round, and a retry can have more holders."""
+        context, sites, data = self._context, self._context.sites, self._data
+        restarted_indices = list(context.state.rounds[data.round_id].restarted_indices)
+        is_excluded = (
+            sites.is_responding[restarted_indices] & ~self._participants[restarted_indices]
+        )
+        if (
+            not is_excluded.any()
+            or sites.is_responding.sum() - is_excluded.sum() > context.threshold
+        ):
+            return False
+        evaluations = context.state.evaluations
+        deadline_time = evaluations.deadline_time[evaluations.round_id == data.round_id].min()
+        return bool(now + sites.barriers.retry_seconds < deadline_time)
+
     def _log_commit(self, survivors: BoolArray, now: float) -> None:
         context, data = self._context, self._data
         commit = data.submissions.create_commit(survivors)
@@ -84,3 +104,35 @@ class SubmissionPhase(PhaseHandler):
         has_connection = context.sites.joined_times <= self._start_time
         has_connection &= context.sites.is_synchronized
         data.exchange.has_plan |= data.submissions.cohorts.participants & has_connection
+
+
+class ResubmissionPhase(SubmissionPhase):
+    """Continues an earlier leader's plan, which saves the two round trips of a preparation.
+
+    The commit needs the escrow of every participant, and the log has none.
+    """
+
+    _handshake_time = math.inf
+
+    def handle_handshakes(self, sites: BoolArray) -> None:
+        request = messages.RepeatSubmission(self._data.round_id)
+        self._context.outbox.broadcast_message(sites & self._participants, request)
+
+    def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
+        if isinstance(message, messages.Escrow):
+            self._data.preparation.add_escrow(site_index, message)
+        else:
+            super().handle_response(site_index, message)
+
+    def advance_phase(self, now: float) -> RoundEvent | None:
+        sites = self._context.sites
+        missing = self._participants & ~(
+            self._data.preparation.has_escrowed & sites.is_synchronized
+        )
+        if not missing.any():
+            return super().advance_phase(now)
+        if sites.is_synchronized.sum() >= self._context.threshold:
+            self._handshake_time = min(self._handshake_time, now)
+        # By then, a new round has been prepared.
+        is_overdue = now > 2 * self._handshake_time - self._start_time
+        return RoundEvent.FAILED if is_overdue or not sites.is_connected[missing].all() else None

@@ -12,8 +12,6 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 # After this many aborted rounds, an evaluation stops waiting for optional sites; after one more,
 # every attempt is planned like a last one.
 RETRY_COUNT = 2
-# An aborted attempt, a preparation and another round take these round trips and seconds.
-_RETRY_ROUND_TRIPS, _RETRY_SECONDS = 6, 1.5
 
 
 @dataclass(frozen=True)
@@ -67,7 +65,7 @@ def choose_cohorts(
     slack, safe_size, first_size = groups.compute_margins(int(usable.sum()), dropout_probability)
     remaining, plan_counts = evaluations.deadline_time[rows] - now, evaluations.plan_count[rows]
     is_urgent = is_closing | (plan_counts >= RETRY_COUNT)
-    retry_seconds = _RETRY_SECONDS + _RETRY_ROUND_TRIPS * context.sites.barriers.base_round_trip
+    retry_seconds = context.sites.barriers.retry_seconds
     is_last_attempt = (remaining < retry_seconds) | (plan_counts > RETRY_COUNT)
 
     statuses = progress.get_statuses(rows)

@@ -91,7 +91,8 @@ class Scheduler:
     def close_evaluations(self, now: float) -> None:
         """Close the evaluations that can get no release, and advance the rounds."""
         self.admission.window.apply_answers(now)
-        if now >= self._scan_time + SCAN_SECONDS:
+        deadline_time = self._context.state.evaluations.deadline_time.min(initial=np.inf)
+        if now >= min(self._scan_time + SCAN_SECONDS, deadline_time):
             self._scan_time = now
             self._abandon_late(now)
         if self._has_declines and now >= self._planner.next_plan_time:
@@ -110,6 +111,7 @@ class Scheduler:
         margins = (
             np.where(evaluations.round_id, 0, self._compute_idle_interval()) + 1.5 * SCAN_SECONDS
         )
+        margins[context.state.select_committed()] = 0  # Its shares count until the last moment.
         is_late = evaluations.deadline_time <= now + margins
         if len(rows := np.flatnonzero(is_late)):
             rows = rows[select_overdue(context, progress, rows, self.slots.has_limit, now)]

@@ -26,12 +26,20 @@ from blindtune.protocol.messages.base import (
     Message,
     Weight,
 )
-from blindtune.protocol.messages.handshake import DatasetProfile, Hello, Lead, Session, SiteProfile
+from blindtune.protocol.messages.handshake import (
+    DatasetProfile,
+    HeldRounds,
+    Hello,
+    Lead,
+    Session,
+    SiteProfile,
+)
 from blindtune.protocol.messages.round_requests import (
     Commit,
     LatePlan,
     Open,
     Plan,
+    RepeatSubmission,
     RevealRequest,
     SeedRequest,
     Shares,
@@ -88,6 +96,7 @@ __all__ = [
     "Escrow",
     "Exposure",
     "ExposureStatement",
+    "HeldRounds",
     "Hello",
     "LatePlan",
     "Lead",
@@ -98,6 +107,7 @@ __all__ = [
     "Plan",
     "Ready",
     "RejectMacs",
+    "RepeatSubmission",
     "Reveal",
     "RevealRequest",
     "RoundRequest",
@@ -121,14 +131,16 @@ __all__ = [
     "encode_message",
 ]
 
-RoundRequest: TypeAlias = Shares | Plan | LatePlan | Commit | RevealRequest | SeedRequest
+RoundRequest: TypeAlias = (
+    Shares | Plan | LatePlan | RepeatSubmission | Commit | RevealRequest | SeedRequest
+)
 RoundResponse: TypeAlias = (
     Escrow | Acknowledge | Submit | Abstain | SealedShares | Confirm | RejectMacs | Reveal | Seeds
 )
 CoordinatorMessage: TypeAlias = (
     Lead | Sync | StudyShares | Update | Barrier | Lease | Open | RoundRequest
 )
-SiteMessage: TypeAlias = Hello | Ready | Decline | BarrierAnswer | RoundResponse
+SiteMessage: TypeAlias = Hello | HeldRounds | Ready | Decline | BarrierAnswer | RoundResponse
 
 encode_message = encode_struct
 decode_coordinator_message = StructDecoder[CoordinatorMessage](

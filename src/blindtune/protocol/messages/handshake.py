@@ -86,6 +86,8 @@ class Lead(Message, frozen=True):
     Attributes:
         studies: The next page of the terms that the last `Hello` lacked, if they are too large for
             one `Sync`.
+        former_roster: `encode_signed_fields` of the roster in force, while the leader finishes its
+            committed rounds before it adopts a newer one.
     """
 
     term: Index
@@ -93,6 +95,14 @@ class Lead(Message, frozen=True):
     roster_version: Index
     roster_digest: Digest
     studies: list[StudyTerms] = msgspec.field(default_factory=list)
+    former_roster: bytes = b""
+
+
+class HeldRounds(Message, frozen=True):
+    """Replaces `Hello` if the site runs a newer roster than `Lead.former_roster`."""
+
+    term: Index
+    held_round_ids: list[Index]
 
 
 class Hello(Message, frozen=True):

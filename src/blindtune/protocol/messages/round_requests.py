@@ -1,5 +1,6 @@
 """The leader's requests in a round."""
 
+import math
 from typing import Annotated
 
 import numpy as np
@@ -112,23 +113,39 @@ class LatePlan(Message, frozen=True):
         return self.plan.round_id
 
 
+class RepeatSubmission(Message, frozen=True):
+    """A new leader requests the `Submit` and the `Escrow` that its predecessor has received."""
+
+    round_id: Index
+
+
 class Commit(Message, frozen=True):
-    """The logged survivors of a round. It requests `SealedShares` if `is_sealed`, or `Confirm`."""
+    """The logged survivors of a round. It requests `SealedShares` if `is_sealed`, or `Confirm`.
+
+    Attributes:
+        deadline_time: The latest of the round's deadlines, on the leader's clock. A site reveals no
+            shares after it.
+    """
 
     round_id: Index
     plan_digest: Digest
     survivors: bytes
     is_sealed: bool = False
+    deadline_time: float = math.inf
 
 
 class RevealRequest(Message, frozen=True):
-    """The MAC of each of `confirmers` for this site, and the signature of each of `signers`."""
+    """The MAC of each of `confirmers` for this site, and the signature of each of `signers`.
+
+    It can precede `Sync`, and so repeats `Sync.hello_time`.
+    """
 
     round_id: Index
     confirmers: bytes
     macs: bytes
     signers: bytes
     signatures: bytes
+    hello_time: float = math.inf
 
 
 class SeedRequest(Message, frozen=True):

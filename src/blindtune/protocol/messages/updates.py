@@ -203,6 +203,7 @@ class Sync(Message, frozen=True):
         charged_ids: Open evaluations whose cost under `Hello.profile` is in `rho_accounts`.
         locked_ids: Open evaluations whose round is committed.
         rho_accounts: The site's permanent charges in the log.
+        hello_time: When `Hello` arrived, on the leader's clock.
     """
 
     update: Update
@@ -213,6 +214,7 @@ class Sync(Message, frozen=True):
     exposure: ExposureStatement = ExposureStatement()
     rho_accounts: RhoAccounts = msgspec.field(default_factory=dict)
     shares: StudyShares = StudyShares()
+    hello_time: float = math.inf
 
 
 class Ready(Message, frozen=True):
@@ -238,9 +240,14 @@ class BarrierAnswer(Message, frozen=True):
 
 
 class Lease(Message, frozen=True):
-    """Grants the request in the answer to a barrier. `Sync` does the same for `Hello`."""
+    """Grants the request in the answer to a barrier. `Sync` does the same for `Hello`.
+
+    Attributes:
+        request_time: The request had arrived by then, on the leader's clock.
+    """
 
     barrier_index: Index
+    request_time: float = math.inf
 
 
 class Decline(Message, frozen=True):

@@ -30,6 +30,7 @@ class _Round:
     revealers: set[int] = field(default_factory=set)
     silent_sites: list[set[int]] = field(default_factory=lambda: [set()] * ROUND_STEP_COUNT)
     shares: bytes = b""
+    plan: messages.Plan | None = None
 
 
 class ModelSiteRounds:
@@ -86,6 +87,15 @@ class ModelSiteRounds:
                 signature = bytes(SIGNATURE_SIZE)
                 submit = VerifiedSubmit(round_id, values, signature, round_.shares, request.digest)
                 return [(sites - round_.silent_sites[0], submit)]
+            case messages.RepeatSubmission():
+                sites = sites & round_.secret_holders
+                escrows = self._create_responses(round_, sites, messages.Open(round_id, None))
+                if round_.plan is None:
+                    return escrows
+                return (
+                    self._create_responses(round_, sites & round_.plan_holders, round_.plan)
+                    + escrows
+                )
             case messages.LatePlan():
                 if request.sessions:
                     round_.secret_holders |= sites - round_.share_holders
@@ -109,6 +119,7 @@ class ModelSiteRounds:
         ]
 
     def _accept_plan(self, round_: _Round, sites: set[int], plan: messages.Plan) -> None:
+        round_.plan = plan
         round_.plan_holders |= sites
         if not round_.shares:
             round_.shares = bytes(int.from_bytes(plan.participants).bit_count() * SHARE_SIZE)

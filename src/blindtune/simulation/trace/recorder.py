@@ -54,8 +54,8 @@ class TraceRecorder:
         self, time: float, replica: int, message: messages.CoordinatorMessage, is_accepted: bool
     ) -> None:
         digest = b""
-        if isinstance(message, messages.Commit):  # Both forms of one commit get one digest.
-            message = msgspec.structs.replace(message, is_sealed=False)
+        if isinstance(message, messages.Commit):  # All forms of one commit get one digest.
+            message = msgspec.structs.replace(message, is_sealed=False, deadline_time=np.inf)
         stored = message.plan if isinstance(message, messages.LatePlan) else message
         if isinstance(stored, _STORED_TYPES):
             payload = messages.encode_message(stored)

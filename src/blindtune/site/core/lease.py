@@ -1,9 +1,13 @@
 """Rule 2: a site calls a trainer only while the leader waits for it before a prune (P3)."""
 
 import math
+from collections import deque
 from collections.abc import Callable
 
 from blindtune.protocol.deadlines import HEARTBEAT_SECONDS, LEASE_SECONDS
+
+# More samples bound the leader's clock more tightly, but follow its steps later.
+_CLOCK_SAMPLE_COUNT = 8
 
 
 class Lease:
@@ -13,6 +17,7 @@ class Lease:
         self._get_time = get_time
         self._start_time = -math.inf
         self._request_times: dict[int, float] = {}
+        self._clock_offsets: deque[float] = deque(maxlen=_CLOCK_SAMPLE_COUNT)
 
     @property
     def is_valid(self) -> bool:
@@ -21,6 +26,7 @@ class Lease:
     def start_connection(self) -> None:
         """Record `Hello` as the request with barrier index 0."""
         self._request_times = {0: self._get_time()}
+        self._clock_offsets.clear()
 
     def request_renewal(self, barrier_index: int) -> bool:
         """Record a request and return True, unless the last one is recent."""
@@ -33,3 +39,12 @@ class Lease:
 
     def accept_grant(self, barrier_index: int) -> None:
         self._start_time = max(self._start_time, self._request_times.get(barrier_index, -math.inf))
+
+    def record_arrival(self, barrier_index: int, leader_time: float) -> None:
+        """Bound the leader's clock by the time at which it had received a request."""
+        if (request_time := self._request_times.get(barrier_index)) is not None:
+            self._clock_offsets.append(leader_time - request_time)
+
+    def may_have_passed(self, leader_time: float) -> bool:
+        """Return whether a message that is as fast as the recent requests would arrive later."""
+        return self._get_time() + min(self._clock_offsets, default=math.inf) > leader_time

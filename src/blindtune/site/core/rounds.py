@@ -2,6 +2,7 @@
 
 from collections.abc import Callable, Iterable
 
+import msgspec
 import numpy as np
 
 from blindtune.crypto.fixed_point import encode_scores
@@ -11,7 +12,7 @@ from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.protocol.plan import PlanCohorts, compute_plan_digest, has_valid_digests
 from blindtune.protocol.plan_values import PlanValues, compute_exposures
-from blindtune.protocol.roster import Roster
+from blindtune.protocol.roster import Roster, compute_roster_digest
 from blindtune.protocol.sessions import SessionTable, SiteSession
 from blindtune.protocol.share_holder import RuleViolationError, ShareHolder, restore_share_holder
 from blindtune.protocol.site_round import SiteRound
@@ -79,6 +80,34 @@ class SiteRounds:
         for round_id in filter(self._history.covers_round, self._rounds):
             self._history.record_opening(round_id)
 
+    def restore_former_rounds(self, signed_fields: bytes) -> "SiteRounds | None":
+        """Return the stored rounds under an earlier roster, if the ledger has no later one yet."""
+        digest, ledger = compute_roster_digest(signed_fields), self._ledger
+        if not any(secrets.endswith(digest) for secrets in ledger.rounds.secrets.values()):
+            return None
+        roster = msgspec.json.decode(signed_fields, type=Roster)
+        if roster.version != ledger.position.roster_version:
+            return None
+        return SiteRounds(
+            roster,
+            self._site_index,
+            self._identity_key,
+            self.session,
+            self._budgets,
+            ledger,
+            self._assignments,
+            self._persist,
+            self._random_bytes,
+            self._noise_source,
+        )
+
+    def can_finish_unsynchronized(self, request: messages.RoundRequest) -> bool:
+        """Return whether `request` only helps to finish a stored round, and needs no `Sync`."""
+        if isinstance(request, messages.LatePlan):
+            is_known = self._ledger.select_assigned(request.plan.evaluation_ids).all()
+            return request.round_id in self._rounds and bool(is_known)
+        return isinstance(request, messages.Commit | messages.RevealRequest | messages.SeedRequest)
+
     def list_held_round_ids(self) -> list[int]:
         """Return the rounds that the site can help to finish."""
         stored = self._ledger.rounds
@@ -92,6 +121,10 @@ class SiteRounds:
         """The ledger has them for rounds that were open here, and the history for missed ones."""
         is_skipped = round_id in self._ledger.rounds.skipped and round_id in self._rounds
         return is_skipped or self._history.covers_round(round_id)
+
+    def find_commit(self, round_id: int) -> messages.Commit | None:
+        """Return the latest `Commit` of the round that this process has accepted."""
+        return self._rounds[round_id].commit if round_id in self._rounds else None
 
     def end_rounds(self, round_ids: Iterable[int]) -> None:
         """Erase the secrets and shares of rounds that have ended."""
@@ -154,6 +187,8 @@ class SiteRounds:
             case messages.Plan() if isinstance(held, SiteRound):
                 self._accept_plan(held, request)
                 responses = [held.submission]
+            case messages.RepeatSubmission() if isinstance(held, SiteRound) and not held.commit:
+                responses = [held.submission, held.escrow]
             case messages.Commit() if held.plan and not self._may_be_rolled_back(held, request):
                 self._confirm_round(held, held.plan, request)
                 responses = (

@@ -76,6 +76,8 @@ class SiteCore:
         self._term = 0
         self._lease = Lease(get_time)
         self._barrier: messages.Barrier | None = None
+        self._has_sent_hello = False
+        self._former_rounds: SiteRounds | None = None
         self._paged_studies: list[messages.StudyTerms] = []
         self._effects = SiteEffects()
         self._cancelled_ids = messages.NO_IDS
@@ -137,6 +139,8 @@ class SiteCore:
                 self._follow_leader(replica, message)
             elif replica != self.leader:
                 return
+            elif not self._has_sent_hello:
+                self._finish_former_round(replica, message)
             elif isinstance(message, messages.Sync):
                 self._synchronize(message)
             elif isinstance(message, messages.Update):
@@ -150,6 +154,7 @@ class SiteCore:
                 self._barrier = message
             elif isinstance(message, messages.Lease):
                 self._lease.accept_grant(message.barrier_index)
+                self._lease.record_arrival(message.barrier_index, message.request_time)
             else:
                 self._answer_round_request(replica, message)
         except RemoteProtocolError as error:
@@ -208,6 +213,9 @@ class SiteCore:
     def _follow_leader(self, replica: int, lead: messages.Lead) -> None:
         if self.leader not in (None, replica) and lead.term <= self._term:
             return
+        if lead.former_roster and lead.roster_version < self._roster.version:
+            self._follow_former_roster(replica, lead)
+            return
         if lead.roster_digest != self._roster.digest:
             is_upgrade = self.ledger.position.roster_version <= lead.roster_version
             is_upgrade &= lead.roster_version != self._roster.version
@@ -245,6 +253,25 @@ class SiteCore:
         )
         self._effects.messages.append((replica, hello))
         self._lease.start_connection()
+        self._has_sent_hello, self._former_rounds = True, None
+
+    def _follow_former_roster(self, replica: int, lead: messages.Lead) -> None:
+        """Help to finish committed rounds. Another `Lead` follows under the site's own roster."""
+        self.leader, self._term, self.is_synchronized = replica, lead.term, False
+        self._has_sent_hello = False
+        self._former_rounds = rounds = self._rounds.restore_former_rounds(lead.former_roster)
+        report = messages.HeldRounds(lead.term, rounds.list_held_round_ids() if rounds else [])
+        self._effects.messages.append((replica, report))
+        self._lease.start_connection()
+
+    def _finish_former_round(self, replica: int, message: messages.CoordinatorMessage) -> None:
+        rounds = self._former_rounds
+        if (
+            rounds
+            and isinstance(message, messages.RoundRequest)
+            and rounds.can_finish_unsynchronized(message)
+        ):
+            self._send_responses(replica, rounds, message)
 
     def _synchronize(self, sync: messages.Sync) -> None:
         if self.is_synchronized:
@@ -263,6 +290,7 @@ class SiteCore:
         self._rounds.retain_rounds(sync.active_round_ids)
         self._assignments.reset_reports()
         self._lease.accept_grant(0)
+        self._lease.record_arrival(0, sync.hello_time)
         self.is_synchronized = True
 
     def _check_log_history(self, sync: messages.Sync) -> None:
@@ -302,11 +330,30 @@ class SiteCore:
             self._require_synchronized()
         elif not self.is_synchronized and self._rounds.is_for_earlier_session(request):
             return
+        self._send_responses(replica, self._rounds, request)
+
+    def _is_after_deadline(
+        self, rounds: SiteRounds, request: messages.Open | messages.RoundRequest
+    ) -> bool:
+        """Return whether `request` asks for shares that the leader would have to discard (P4)."""
+        commit = None
+        if isinstance(request, messages.RevealRequest):
+            self._lease.record_arrival(0, request.hello_time)
+            commit = rounds.find_commit(request.round_id)
+        elif isinstance(request, messages.Commit) and request.is_sealed:
+            commit = request
+        return commit is not None and self._lease.may_have_passed(commit.deadline_time)
+
+    def _send_responses(
+        self, replica: int, rounds: SiteRounds, request: messages.Open | messages.RoundRequest
+    ) -> None:
+        if self._is_after_deadline(rounds, request):
+            return
         try:
             responses: list[messages.RoundResponse] = (
-                [self._rounds.open_round(request)]
+                [rounds.open_round(request)]
                 if isinstance(request, messages.Open)
-                else self._rounds.answer_request(request)
+                else rounds.answer_request(request)
             )
         except RemoteProtocolError as error:
             reports = self._effects.alarms
