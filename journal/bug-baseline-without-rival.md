@@ -13,3 +13,8 @@ The notice counts the failed confirmations.
 **Cost:** `gain` can be null although `is_baseline` is true.
 
 **Test:** `test_a_baseline_without_a_confirmed_rival_has_no_gain`.
+
+**Second round:** A tester of the fix (a model) found that it caused a new bug. A release from an outage or a lucky seed beat all
+confirmations, although each of those had fallen short of its own release. A complete evaluation had also counted as having every site.
+The bound now uses the cohort's weights, and must exceed the confirmed settings' own releases. Test:
+`test_releases_that_confirmations_do_not_reproduce_cannot_win`.

@@ -20,3 +20,6 @@ The settings count a ninth.
 30 trials ended at 0.26 to 0.61, and eight of 100 trials at 0.59 to 0.69.
 
 **Test:** `test_the_result_avoids_settings_that_diverge_at_the_last_rung`, `test_there_is_no_result_if_every_trial_diverged`.
+
+**Second round:** A tester of the fix (a model) showed that it missed a model at chance accuracy, and NaN at three of four sites. A last
+rung is now also compared with its own lower rungs. Test: `test_the_result_avoids_settings_that_collapse_to_chance`.

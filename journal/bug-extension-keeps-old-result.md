@@ -13,3 +13,6 @@ result stays until another confirmation, or a trial's own release, clearly beats
 **Cost:** Each advice after a study's first released confirmation computes the interval.
 
 **Test:** `test_an_extension_that_finds_better_settings_ends_with_them`.
+
+**Second round:** A tester of the fix (a model) showed that repeats still had their own rule, which kept a winner that diverged in two of
+three trainings. They now use `recommend_result`. Test: `test_another_confirmed_candidate_replaces_a_winner_whose_repeats_diverge`.

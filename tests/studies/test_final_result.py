@@ -167,3 +167,49 @@ def test_an_extension_uses_only_the_confirmations_of_the_present_sites(sampler):
     assert abs(get_recommended_x(study) - 0.3) < 0.2
     assert result.lower_bound < score < result.upper_bound < score + 0.01
     assert result.gain.lower_bound < score - baseline_score < result.gain.upper_bound
+
+
+@pytest.mark.parametrize("chance_score", [0.1, 0.5])
+def test_the_result_avoids_settings_that_collapse_to_chance(chance_score):
+    campaign = create_campaign(
+        lambda x, rungs: np.where((rungs == 3) & (x > 0.7), chance_score, 0.5 + 0.4 * x)
+    )
+    fields = {"rung_epochs": RUNG_EPOCHS, "concurrent_trials": 16, "total_noise": 0.01}
+    study = campaign.create_study(search_space=LINE, **fields)
+    campaign.run_to_end()
+    assert get_recommended_x(study) <= 0.7
+    assert "diverged" in campaign.get_notice(study)
+
+
+def test_releases_that_confirmations_do_not_reproduce_cannot_win():
+    def compute_scores(x, rungs):
+        return 0.65 + 0.15 * x + 0.15 * ~campaign.state.evaluations.is_confirmation
+
+    campaign = create_campaign(compute_scores)
+    fields = {"rung_epochs": (9, 27), "sampler": "random", "total_noise": 0.01}
+    study = campaign.create_study(search_space=LINE, baseline={"x": 1.0}, **fields)
+    campaign.run_to_end()
+    assert study.recommendation.is_baseline
+
+
+def test_another_confirmed_candidate_replaces_a_winner_whose_repeats_diverge():
+    campaign = ScriptedCampaign()
+    space = {"x": LINE["x"] | {"step": 0.1}}
+    campaign.compute_scores = lambda codes: 0.6 + 0.03 * codes[:, 0]
+    study = campaign.create_study(search_space=space, trial_count=100, total_noise=0.01)
+    campaign.run_to_end()
+    winner_x = get_recommended_x(study)
+    campaign.compute_scores = lambda codes: np.zeros(len(codes))
+    campaign.execute_command(ConfirmStudy("study", 2))
+    campaign.run_to_end()
+    assert get_recommended_x(study) != winner_x
+    assert study.recommendation.confirmation_count == 1
+
+
+def test_a_pause_that_an_earlier_release_logged_gets_its_result():
+    campaign = ScriptedCampaign()
+    study = campaign.create_study()
+    campaign.open_evaluations()
+    campaign.log_event(records.StudyStateChanged(study.index, StudyState.PAUSED))
+    campaign.run_steps(4)
+    assert study.recommendation

@@ -3,10 +3,11 @@
 import numpy as np
 from scipy.special import ndtri
 
-from blindtune.schema.arrays import BoolArray, FloatArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Recommendation, StudySpec
 from blindtune.search.confirmation import list_candidates, match_codes
+from blindtune.search.coverage import compute_weight_factors
 from blindtune.search.history import History
 from blindtune.search.intervals import QUANTILES
 from blindtune.search.model.forecast import TrialModel
@@ -28,12 +29,13 @@ def recommend_result(
     model: TrialModel,
     ranking: Ranking,
     current: Recommendation | None,
+    is_repeated: BoolArray | None = None,
 ) -> Recommendation | None:
     """Return the best confirmed configuration, unless an unconfirmed trial is clearly better.
 
     Without a confirmation that did not diverge, it is the best of `ranking`.
     """
-    if (winner := recommend_finalist(spec, history, model)) is None:
+    if (winner := _find_winner(spec, history, model, is_repeated)) is None:
         return recommend_provisional(spec, history, model, ranking, current)
     threshold = compute_best_bound(history, winner)
     if (trial := _find_better_trial(spec, history, threshold)) is not None:
@@ -61,11 +63,14 @@ def list_confirmed_codes(
     return history.codes[[trials[0] for trials in candidates]]
 
 
-def bound_scores_by_releases(spec: StudySpec, history: History) -> FloatArray:
+def bound_scores_by_releases(
+    spec: StudySpec, history: History, is_confirmable: bool = False
+) -> FloatArray:
     """Return a lower bound of each trial's true score, from its latest release alone.
 
     The bounds hold for all trials at once (Bonferroni). They give the worst score to the sites that
-    a partial cohort lacks, and the best to those that have left the population.
+    a cohort lacks, and the best to those that have left the population. If a confirmation will
+    check the trial, a complete evaluation counts as lacking none.
     """
     results, weights = history.results, history.results.population.weights
     is_excluded = select_failed(history) | select_unstable(SearchSpace(spec.search_space), history)
@@ -74,7 +79,8 @@ def bound_scores_by_releases(spec: StudySpec, history: History) -> FloatArray:
     margins = ndtri(QUANTILES[0] / max(len(trials), 1)) * history.noise_sds[trials, rungs]
     cohorts = results.unpack_cohorts(trials, rungs)
     cohort_weights, former_weights = cohorts @ weights, cohorts[:, weights == 0].sum(axis=1)
-    shares = np.where(results.is_complete[trials, rungs], 1, cohort_weights / weights.sum())
+    is_trusted = results.is_complete[trials, rungs] & is_confirmable
+    shares = np.where(is_trusted, 1, _compute_measured_shares(history, trials))
     scores = history.scores[trials, rungs] + margins - RELEASE_MARGIN
     scores -= (1 - scores).clip(0) * former_weights / cohort_weights.clip(1e-12)
     bounds = np.zeros(len(history.codes))
@@ -82,21 +88,49 @@ def bound_scores_by_releases(spec: StudySpec, history: History) -> FloatArray:
     return bounds
 
 
+def _compute_measured_shares(history: History, trials: IntArray) -> FloatArray:
+    """Return the share of the population that each trial's latest release has measured."""
+    results, rungs = history.results, history.release_counts[trials] - 1
+    weights = results.population.weights
+    return np.asarray(compute_weight_factors(results, trials, rungs) @ weights / weights.sum())
+
+
+def _find_winner(
+    spec: StudySpec, history: History, model: TrialModel, is_repeated: BoolArray | None
+) -> Recommendation | None:
+    """Prefer the repeated configurations, since another's one confirmation can be a lucky seed."""
+    winner = recommend_finalist(spec, history, model)
+    if winner is None or is_repeated is None:
+        return winner
+    repeated = recommend_finalist(spec, history, model, is_repeated)
+    if repeated is None or history.has_collapsed[is_repeated].any():
+        return winner
+    score = (winner.estimate - history.worst_score) / history.score_span
+    return winner if score - RELEASE_MARGIN > compute_best_bound(history, repeated) else repeated
+
+
 def _has_last_rung_failure(history: History) -> bool:
-    return bool((history.has_failed | history.has_diverged)[:, -1].any())
+    return bool((history.has_failed[:, -1] | history.has_collapsed).any())
 
 
 def _find_better_trial(spec: StudySpec, history: History, threshold: float) -> int | None:
     """Return the unconfirmed trial whose own release exceeds `threshold` by most, if any does.
 
-    Scores can fall after a lower rung. A release there must therefore also exceed all releases of
-    the configurations that have had a confirmation, which have shown how far.
+    A release can be too high, from a lucky seed or a lower rung. It must therefore also exceed the
+    releases of the confirmed configurations, and at a lower rung those of failed or collapsed ones.
     """
     results, scores = history.results, bound_scores_by_releases(spec, history).clip(max=1)
-    has_outcome = ~np.isnan(results.means[:, -1]) | history.has_failed[:, -1]
-    tried = history.find_original_trials(history.codes[results.is_confirmation & has_outcome])
-    best_score = np.fmax.reduce(history.scores[tried], axis=None)  # NaN for a baseline alone.
-    is_comparable = (history.release_counts == history.rung_count) | (scores > best_score)
+
+    def find_best_release(is_selected: BoolArray) -> float:
+        trials = history.find_original_trials(history.codes[results.is_confirmation & is_selected])
+        return float(np.fmax.reduce(history.scores[trials], axis=None, initial=np.nan))
+
+    is_released = ~np.isnan(results.means[:, -1])
+    is_comparable = np.where(
+        history.release_counts == history.rung_count,
+        scores > np.fmax(find_best_release(is_released & ~history.has_collapsed), 0),
+        scores > find_best_release(is_released | history.has_failed[:, -1]),  # A baseline has NaN.
+    )
     trials = np.flatnonzero((scores > threshold) & is_comparable)
     trials = trials[~match_codes(history.codes[trials], list_confirmed_codes(spec, history))]
     return int(trials[scores[trials].argmax()]) if len(trials) else None

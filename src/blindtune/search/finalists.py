@@ -74,7 +74,7 @@ class Finalists:
         is_baseline = match_codes(codes, self._baseline)
         is_valid = np.r_[is_valid[trials], is_queued]
         self._used_codes = codes[is_valid | np.r_[history.has_failed[trials, -1], is_queued]]
-        is_valid &= is_baseline | np.r_[~history.has_diverged[trials, -1], is_queued]
+        is_valid &= is_baseline | np.r_[~history.has_collapsed[trials], is_queued]
 
         # With only one confirmation, it is a candidate's.
         baseline_count = len(self._baseline) * (plan_confirmations(spec) > 1)
@@ -168,7 +168,7 @@ class Finalists:
         (winner_forecast,) = predict_prior(history, model, history.codes[[winner.trial]]).means
         shortfall = (winner_forecast - winner.estimate) / history.score_span
         expected = expected - np.clip(shortfall, 0, RELEASE_MARGIN / 2)
-        scores = bound_scores_by_releases(self._spec, history)
+        scores = bound_scores_by_releases(self._spec, history, is_confirmable)
         np.maximum.at(scores, ranking.trials, (1 - forecast.risks) * expected)
         trials = np.flatnonzero(scores.clip(max=1) > compute_best_bound(history, winner))
         used_codes = np.vstack([self._used_codes, list_confirmed_codes(self._spec, history)])
@@ -198,12 +198,7 @@ def plan_repeats(
     count = int(min(limits.step_count, limits.precision / limits.confirmation_precision))
     steps = _build_confirmations(history, codes[rows[:count]])
     is_repeated = match_codes(history.codes, codes)
-    if history.is_refuted[request.trial]:
-        result = recommend_result(spec, history, model, ranking, limits.recommendation)
-    elif match_codes(codes[:1], list_confirmed_codes(spec, history, is_repeated)).any():
-        result = recommend_finalist(spec, history, model, is_repeated)
-    else:
-        result = limits.recommendation
+    result = recommend_result(spec, history, model, ranking, limits.recommendation, is_repeated)
     return Advice(steps, rows[:0], result, request.end_reason)
 
 

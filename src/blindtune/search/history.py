@@ -15,6 +15,8 @@ DIVERGENCE_SDS = 3.0
 # A release is precise if it has at most this multiple of the first rung's lowest noise.
 MAX_NOISE_RATIO = 8.0
 MIN_OFFSET_RELEASE_COUNT = 3
+# A collapse loses this fraction of the range, and of the lead over this quantile of the first rung.
+MIN_COLLAPSE, COLLAPSE_LEAD_FRACTION, POOR_QUANTILE = 0.15, 0.75, 0.05
 
 
 class History:
@@ -22,6 +24,7 @@ class History:
 
     Attributes:
         scores: Shape (trials, rungs): means from 0, the worst of the range, to 1, or NaN.
+        all_scores: The same, with the confirmations.
         release_counts: Per trial. A trial's releases are those of its first rungs.
     """
 
@@ -32,7 +35,8 @@ class History:
             :: 1 if spec.direction == "maximize" else -1
         ]
         self.score_span = best_score - self.worst_score
-        self.scores: FloatArray = (results.means - self.worst_score) / self.score_span
+        self.all_scores: FloatArray = (results.means - self.worst_score) / self.score_span
+        self.scores = self.all_scores.copy()
         self.scores[results.is_confirmation] = np.nan
         self.noise_sds: FloatArray = results.noise_sds / abs(self.score_span)
         self.has_failed = results.has_failed
@@ -59,18 +63,48 @@ class History:
         """Marks the releases at the worst score, where their rung's others are clearly better.
 
         A first rung at chance level can be within the noise of the worst score, and still end well.
-        A confirmation needs less evidence, since its configuration was among the best.
+        A confirmation needs less evidence, since its configuration was among the best. A last rung
+        has also diverged if it has less than half the score of its lower rungs and of the others.
         """
         cutoffs = DIVERGENCE_SDS * self.noise_sds
-        is_worst = (self.results.means - self.worst_score) / self.score_span <= cutoffs
-        if not is_worst.any():
+        is_worst = self.all_scores <= cutoffs
+        is_halved = 2 * self._highest_last_scores < self._earlier_scores
+        if not is_worst.any() and not is_halved.any():
             return is_worst
         others = [
             scores[scores > low] for scores, low in zip(self.scores.T, cutoffs.T, strict=True)
         ]
         medians = np.maximum.accumulate([np.median(row) if len(row) else 0.0 for row in others])
         factors = np.where(self.results.is_confirmation, 2, 3)[:, None]
-        return np.asarray(is_worst & (factors * cutoffs < medians))
+        has_diverged: BoolArray = is_worst & (factors * cutoffs < medians)
+        has_diverged[:, -1] |= is_halved & (2 * self._highest_last_scores < medians[-1])
+        return has_diverged
+
+    @cached_property
+    def has_collapsed(self) -> BoolArray:
+        """Marks the trials whose last rung diverged, or lost most of the lead of its lower rungs.
+
+        A diverged model can score at chance level, which is not the worst score of the range.
+        """
+        scores = self.scores[self.is_precise[:, 0] & ~self.has_diverged[:, 0], 0]
+        leads = self._earlier_scores - (np.quantile(scores, POOR_QUANTILE) if len(scores) else 0)
+        limits = np.maximum(COLLAPSE_LEAD_FRACTION * leads, MIN_COLLAPSE)
+        has_fallen = self._earlier_scores - self._highest_last_scores > limits
+        return np.asarray(has_fallen | self.has_diverged[:, -1])
+
+    @cached_property
+    def _highest_last_scores(self) -> FloatArray:
+        return np.asarray(self.all_scores[:, -1] + DIVERGENCE_SDS * self.noise_sds[:, -1])
+
+    @cached_property
+    def _earlier_scores(self) -> FloatArray:
+        """Per trial, a lower bound of its configuration's best score before its last rung."""
+        bounds = self.scores - DIVERGENCE_SDS * self.noise_sds
+        scores = np.fmax.reduce(bounds[:, :-1], axis=1, initial=np.nan)
+        if (is_confirmation := self.results.is_confirmation).any():
+            trials = self.find_original_trials(self.codes[is_confirmation])
+            scores[is_confirmation] = np.fmax.reduce(bounds[trials], axis=1)
+        return np.asarray(scores)
 
     @cached_property
     def is_refuted(self) -> BoolArray:

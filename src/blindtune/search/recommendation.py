@@ -43,7 +43,7 @@ def rank_candidates(
 
     It has the best trials from before a change of the sites, and the best from after it.
     """
-    if not (history.has_diverged[:, -1] | history.is_former).any():
+    if not (history.has_collapsed | history.is_former).any():
         return ranking
     is_stable = ~select_unstable(SearchSpace(spec.search_space), history)
     trials = np.flatnonzero(is_stable & (history.release_counts > 0) & ~select_failed(history))

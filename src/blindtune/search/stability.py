@@ -20,7 +20,7 @@ SETTINGS_WEIGHT = 1 / 9
 
 def select_unstable(space: SearchSpace, history: History) -> BoolArray:
     """Return the trials that are near a last-rung divergence, and nearer than to any success."""
-    has_diverged = history.has_diverged[:, -1]
+    has_diverged = history.has_collapsed
     if not has_diverged.any():
         return has_diverged
     has_succeeded = ~np.isnan(history.results.means[:, -1]) & ~has_diverged

@@ -55,9 +55,9 @@ def _describe_confirmations(study: Study) -> Iterator[str]:
     results, result = study.get_results(), study.recommendation
     if result is None and study.progress.release_count:
         yield "No released trial can be recommended."
-    has_diverged = History(study.spec, results).has_diverged[results.is_confirmation, -1]
+    has_diverged = History(study.spec, results).has_collapsed[results.is_confirmation]
     if count := has_diverged.sum():
-        yield f"Confirmations that diverged: {count}. Settings near theirs may diverge too."
+        yield f"Confirmations that diverged or lost much of their score: {count}."
     lacks_gain = study.spec.baseline is not None and not (result and result.gain)
     is_confirmed = result is not None and result.confirmation_count and not lacks_gain
     if count := results.has_failed[results.is_confirmation, -1].sum():

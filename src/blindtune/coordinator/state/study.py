@@ -121,7 +121,7 @@ class StudyProgress(msgspec.Struct):
             self.start_clock(time)
         elif event.state == StudyState.PAUSED:
             self.stop_clock(time)
-        self.is_result_pending = event.is_result_pending
+        self.is_result_pending = event.is_result_pending or event.state == StudyState.PAUSED
         self.ended_time = time if event.state.is_terminal else None
         self.state, self.end_reason, self.end_detail = event.state, event.end_reason, event.detail
 
