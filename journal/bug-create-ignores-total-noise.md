@@ -6,7 +6,8 @@
 
 **Fix.** `create`, `extend` and `confirm` also require the share to be free at the sites: after their recorded spending, and what
 unfinished studies still need. A study with `total_noise` is estimated by successive halving, and is refused if it would take an
-unfinished study's share. As many sites as a plan can have outliers may fall short, since otherwise one site could block every study.
+unfinished study's share. A tester of the fix (a model) found that `confirm` and `extend --max-epochs` needed that check too.
+As many sites as a plan can have outliers may fall short, since otherwise one site could block every study.
 
 **Cost.** The estimate is no limit: the search may promote more trials than successive halving does.
 

@@ -35,7 +35,9 @@ def test_free_releases_of_two_datasets_isolate_no_site(has_common_groups, expect
     assert find_isolated_indices_by_rank(cohorts, 12) == expected
 
 
-@pytest.mark.parametrize(("record_count", "is_trained"), [(100, False), (999, True), (2000, True)])
+@pytest.mark.parametrize(
+    ("record_count", "is_trained"), [(100, False), (999, True), (1000, True), (2000, True)]
+)
 def test_earlier_charge_does_not_cover_a_training_with_fewer_records(
     record_count, is_trained, monkeypatch
 ):

@@ -4,13 +4,19 @@ import random
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from blindtune.coordinator.api.notices import build_notice
-from blindtune.coordinator.leader.commands import ExtendStudy
+from blindtune.coordinator.leader.announcements import ShareTable
+from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy
+from blindtune.coordinator.leader.study_creation import create_study
 from blindtune.privacy.planner import SiteBudget
+from blindtune.protocol import records
 from blindtune.protocol.messages import SiteProfile
+from blindtune.protocol.roster_changes import change_roster
 from blindtune.schema.api import StudyConflictError
 from blindtune.site.core.assignments import Assignments
+from tests.deterministic.scenario import build_study_spec
 from tests.support.stepped_campaign import RECORD_COUNT, Agent, SteppedCampaign, compute_rho
 
 PLANNED = {"total_noise": None, "allow_high_noise": True}
@@ -179,6 +185,59 @@ def test_failures_after_a_close_count_towards_the_share(campaign):
         agent.core.handle_failed_attempt(0, closed_id, False)
     campaign.run_to_end()
     assert 0.09 < agent.spent_rho <= 0.1
+
+
+@pytest.mark.parametrize(
+    "command", [ExtendStudy("study", trial_count=31), ConfirmStudy("study", 2)]
+)
+@pytest.mark.parametrize("is_restored", [False, True])
+def test_a_study_that_sites_stopped_at_its_share_can_be_finished(campaign, is_restored, command):
+    campaign.create_study(budget_fraction=0.1, trial_count=30, concurrent_trials=2, **PLANNED)
+    campaign.run_until(lambda: campaign.state.release_count >= 8)
+    if is_restored:
+        backup = list(campaign.payloads)
+        campaign.run_to_end()
+        campaign.restore_log(backup)
+    else:
+        for agent in campaign.sites[:4]:
+            campaign.restart_agent(agent, record_count=70)
+    campaign.run_to_end()
+    (study,) = campaign.state.studies
+    assert study.progress.state == "budget_exhausted"
+
+    campaign.execute_command(command)
+    campaign.run_to_end()
+
+    assert study.recommendation.confirmation_count
+    assert 0.1 < campaign.sites[0].spent_rho <= study.spec.budget_fraction < 0.25
+
+
+def test_an_outlier_has_no_share_in_an_earlier_format_or_with_a_new_key(campaign):
+    campaign.restart_agent(campaign.sites[0], rho_budget=0.05)
+    campaign.run_steps(3)
+    event = create_study(
+        campaign.state, build_study_spec(budget_fraction=0.01, **PLANNED), None, 9.0
+    )
+    roster = change_roster(campaign.roster, added_keys={"site-0": bytes(32)}, revoked_indices=[0])
+    for item in (
+        replace(event, creation_id=b"", outlier_indices=()),
+        records.RosterAdopted(roster),
+    ):
+        campaign.state.apply_payload(records.encode_record(9.0, item))
+    table = ShareTable(campaign.state, campaign.state.studies)
+    assert [len(table.build_shares(index).fractions) for index in range(7)] == [0, *[1] * 5, 0]
+
+
+@pytest.mark.parametrize(
+    "command", [ExtendStudy("manual", max_epochs=100), ConfirmStudy("manual", 60)]
+)
+def test_a_study_with_total_noise_does_not_run_again_on_a_reserved_share(campaign, command):
+    campaign.create_study("manual", total_noise=0.07, trial_count=70, max_epochs=5)
+    campaign.run_to_end()
+    campaign.create_study("planned", budget_fraction=0.8, **PLANNED)
+    with pytest.raises(StudyConflictError, match="such as 'planned' have left"):
+        campaign.execute_command(command)
+    campaign.execute_command(ConfirmStudy("manual", 2))
 
 
 def test_an_extension_raises_the_share_and_an_outlier_has_none(campaign):

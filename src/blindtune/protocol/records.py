@@ -78,6 +78,7 @@ class ChargesReported(Event, frozen=True):
     site_index: int
     rho_accounts: dict[str, dict[int, float]]
     charged_ids: IntArray
+    study_rho: dict[int, float] = {}
 
 
 class StudyCreated(Event, frozen=True):
@@ -90,7 +91,7 @@ class StudyCreated(Event, frozen=True):
         site_weights: None in format 1, where sites applied `spec.record_cap` themselves.
         owner: The user who created the study. Format 1 has none.
         creation_id: See `StudyTerms`.
-        outlier_indices: See `StudyPlan`. Formats 1 to 3 have none.
+        outlier_indices: See `StudyPlan`. For formats 1 to 3, the state derives them.
     """
 
     spec: StudySpec

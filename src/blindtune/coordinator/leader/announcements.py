@@ -157,9 +157,12 @@ class ShareTable:
         self._fractions = np.array([study.spec.budget_fraction for study in self.studies], float)
         self._spent = np.zeros((len(self.studies), state.roster.site_count))
         self._has_share = np.ones(self._spent.shape, np.bool_)
+        sites = state.roster.sites
         for row, study in enumerate(self.studies):
             self._spent[row] = state.rho.study_rho.get(study.index, 0)
-            self._has_share[row, list(study.definition.outlier_indices)] = False
+            # A site that has replaced its key has a later roster entry with the same name.
+            if names := {sites[index].name for index in study.definition.outlier_indices}:
+                self._has_share[row] = [site.name not in names for site in sites]
 
     def build_shares(self, site_index: int) -> StudyShares:
         rows = self._has_share[:, site_index]

@@ -32,4 +32,12 @@ class ChargeReports:
             rows = np.unique(evaluations.find_open_rows(ids))
             rows = rows[~evaluations.select_charged(rows, site_index)]
             if accounts or len(rows):
-                yield ChargesReported(site_index, accounts, evaluations.evaluation_ids[rows])
+                study_rho = {
+                    index: rho
+                    for report in reports
+                    for index, rho in report.study_rho.items()
+                    if index < len(self._state.studies)
+                }
+                yield ChargesReported(
+                    site_index, accounts, evaluations.evaluation_ids[rows], study_rho
+                )

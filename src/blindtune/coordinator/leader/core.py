@@ -243,6 +243,8 @@ class LeaderCore:
     def _announce_shares(self, events: list[records.LogEvent]) -> None:
         state = self.state
         indices = {item.study_index for item in events if isinstance(item, records.StudyExtended)}
+        for declines in map(self.scheduler.progress.get_study_declines, indices):
+            declines[declines == messages.DeclineReason.BUDGET] = 0  # The share may have risen.
         created_count = sum(isinstance(event, records.StudyCreated) for event in events)
         indices.update(range(len(state.studies) - created_count, len(state.studies)))
         if (

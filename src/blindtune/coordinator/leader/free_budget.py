@@ -2,23 +2,23 @@
 
 import functools
 import math
-from collections.abc import Callable, Sequence
+from collections.abc import Sequence
 
 import numpy as np
 
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.site_costs import compute_rho_per_precision, list_rho_budgets
 from blindtune.coordinator.state.study import Study
-from blindtune.crypto.fixed_point import SCALE
 from blindtune.metrics.catalog import count_effective_records
 from blindtune.privacy.planner import (
-    SiteBudget,
     compute_evaluation_counts,
     count_confirmations,
     count_regular_sites,
-    is_usable_budget,
 )
+from blindtune.protocol.bitmaps import unpack_rows
 from blindtune.protocol.messages import SiteProfile
 from blindtune.protocol.roster_datasets import Dataset
+from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema.api import StudyConflictError
 from blindtune.schema.arrays import FloatArray
 
@@ -52,6 +52,40 @@ def require_unreserved_cost(state: CampaignState, study: Study) -> None:
             f"total_noise = {study.spec.total_noise:g} costs {-free:.4g} of the sites' budgets "
             f"more than unfinished studies such as {holders[0].spec.name!r} have left"
         )
+
+
+def compute_extended_fraction(state: CampaignState, study: Study, precision_budget: float) -> float:
+    """Return the share with which K sites in whole groups can spend `precision_budget`.
+
+    That is the planned one, unless a restore has lost releases or a policy has changed.
+    """
+    planned = (
+        study.definition.spec.budget_fraction * precision_budget / study.initial_precision_budget
+    )
+    budgets = list_rho_budgets(state.profiles, study.terms.dataset)
+    rates = compute_rho_per_precision(study, state.profiles)
+    # The charges of open evaluations may not be permanent yet.
+    open_precision = _sum_open_precision(state, study)
+    rho = rates * (precision_budget - study.spent_precision + open_precision)
+    spent_rho = state.rho.study_rho.get(study.index, 0)
+    rho = (rho + spent_rho) * (spent_rho > 0)  # A site that declines the study raises no share.
+    fractions = np.divide(rho, budgets, out=np.full(len(rho), np.inf), where=budgets > 0)
+    fractions[list(study.definition.outlier_indices)] = 0
+    is_active, group_indices = study.dataset.active_mask, study.dataset.group_indices
+    group_fractions = np.zeros(len(fractions))
+    np.maximum.at(group_fractions, group_indices[is_active], fractions[is_active])
+    lowest = np.sort(group_fractions[group_indices[is_active]])[: state.roster.minimum_cohort_size]
+    required = float(lowest[np.isfinite(lowest)].max(initial=0)) * (1 + _TOLERANCE)
+    return max(planned, required)
+
+
+def _sum_open_precision(state: CampaignState, study: Study) -> FloatArray:
+    """Return, per site, that of the study's open evaluations which the log has not charged."""
+    evaluations = state.evaluations
+    rows = np.flatnonzero(evaluations.study_indices == study.index)
+    precisions = study.rung_precisions[get_rungs(evaluations.evaluation_ids[rows])]
+    precisions[evaluations.is_confirmation[rows]] = study.confirmation_precision
+    return np.asarray(precisions @ ~unpack_rows(evaluations.charged[rows], state.roster.site_count))
 
 
 def _is_unfinished(study: Study) -> bool:
@@ -89,11 +123,11 @@ def _compute_unclaimed_fraction(
 
 
 class _ClaimEstimator:
-    """Caches what the studies have in common. A site without a usable budget has zeros."""
+    """Caches what the studies have in common."""
 
-    def __init__(self, profiles: Sequence[SiteProfile | None]) -> None:
+    def __init__(self, profiles: list[SiteProfile | None]) -> None:
         self._profiles = profiles
-        self.get_budgets = functools.cache(self._list_budgets)
+        self.get_budgets = functools.cache(functools.partial(list_rho_budgets, profiles))
         self._get_unit_costs = functools.cache(self._compute_unit_costs)
 
     def estimate_rho(self, study: Study) -> FloatArray:
@@ -101,21 +135,21 @@ class _ClaimEstimator:
         spec, terms = study.spec, study.terms
         if spec.total_noise is None:
             return spec.budget_fraction * self.get_budgets(terms.dataset)
-        count = sum(compute_evaluation_counts(spec)) + count_confirmations(spec)
-        precisions = count * (study.population.weights / max(spec.total_noise, 1 / SCALE)) ** 2
+        precision = study.rung_precisions @ compute_evaluation_counts(spec)
+        confirmation_count = count_confirmations(spec)
+        if request := study.repeat_request:
+            precision = (
+                study.rung_precisions @ study.progress.charged_counts[: len(spec.rung_epochs)]
+            )
+            confirmation_count += request.count * (1 + (spec.baseline is not None))
+        precision += confirmation_count * study.confirmation_precision
+        precisions: FloatArray = precision * study.population.weights**2
         return precisions * self._get_unit_costs(terms.dataset, terms.metric)
 
-    def _map_budgets(self, name: str, convert: Callable[[SiteBudget], float]) -> FloatArray:
-        values = np.zeros(len(self._profiles))
-        for index, profile in enumerate(self._profiles):
-            dataset = profile.datasets.get(name) if profile else None
-            if dataset and is_usable_budget(dataset.budget):
-                values[index] = convert(dataset.budget)
-        return values
-
-    def _list_budgets(self, name: str) -> FloatArray:
-        return self._map_budgets(name, lambda budget: budget.rho_budget)
-
     def _compute_unit_costs(self, name: str, metric: str | None) -> FloatArray:
-        counts = self._map_budgets(name, functools.partial(count_effective_records, metric))
+        datasets = (profile.datasets.get(name) if profile else None for profile in self._profiles)
+        counts = np.array(
+            [count_effective_records(metric, item.budget) if item else 0 for item in datasets],
+            float,
+        )
         return np.asarray((counts > 0) / (2 * np.maximum(counts, 1) ** 2))

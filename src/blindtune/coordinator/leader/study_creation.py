@@ -7,7 +7,11 @@ from fnmatch import fnmatchcase
 import numpy as np
 from msgspec.structs import replace
 
-from blindtune.coordinator.leader.free_budget import require_free_fraction, require_unreserved_cost
+from blindtune.coordinator.leader.free_budget import (
+    compute_extended_fraction,
+    require_free_fraction,
+    require_unreserved_cost,
+)
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.crypto.keys import compute_digest
@@ -20,7 +24,7 @@ from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.schema.api import StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
-from blindtune.schema.study import MAX_STUDY_COUNT, RepeatRequest, StudySpec
+from blindtune.schema.study import MAX_STUDY_COUNT, RepeatRequest, StudySpec, StudyState
 
 
 def create_study(
@@ -168,11 +172,13 @@ def plan_extension(
                 0 if study.repeat_request else precision,
                 study.spent_precision + float(study.rung_precisions @ counts),
             )
-        fraction *= precision / study.precision_budget
+        fraction = compute_extended_fraction(state, study, precision)
         require_free_fraction(state, study.dataset, fraction - study.reserved_fraction)
-    elif spec.trial_count > study.spec.trial_count:
-        _require_unreserved_cost(state, study.index, replace(study.definition, spec=spec))
     limits = spec.max_seconds, spec.max_epochs, spec.plateau_trials
-    return records.StudyExtended(
+    event = records.StudyExtended(
         study.index, spec.trial_count, fraction, precision, *limits, repeat_request
     )
+    if spec.total_noise is not None:
+        progress = replace(study.progress, state=StudyState.RUNNING, extension=event)
+        require_unreserved_cost(state, Study(study.index, study.definition, progress, state.roster))
+    return event

@@ -11,7 +11,11 @@ from blindtune.coordinator.state.evaluations import EvaluationFold
 from blindtune.coordinator.state.exposure import ExposureMirror
 from blindtune.coordinator.state.release import Release, decode_release
 from blindtune.coordinator.state.rho import RhoMirror
-from blindtune.coordinator.state.site_costs import SiteCosts, get_record_counts
+from blindtune.coordinator.state.site_costs import (
+    SiteCosts,
+    derive_outlier_indices,
+    get_record_counts,
+)
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.coordinator.state.tables import EvaluationTable, History
 from blindtune.crypto.hash_chain import GENESIS_HASH, compute_entry_hash
@@ -232,7 +236,10 @@ class CampaignState:
                 self._add_reported_charges(event)
             case records.StudyCreated():
                 progress = StudyProgress(self.time)
-                self.add_study(Study(len(self.studies), event, progress, self.roster))
+                self.add_study(study := Study(len(self.studies), event, progress, self.roster))
+                if not event.creation_id and event.spec.total_noise is None:
+                    indices = derive_outlier_indices(study, self.profiles)
+                    study.definition = msgspec.structs.replace(event, outlier_indices=indices)
                 self.study_change_index = self.log_index
             case records.StudyStateChanged():
                 self._change_study_state(event)
@@ -359,6 +366,8 @@ class CampaignState:
                 self.rho.raise_account(event.site_index, name, account, amount)
         rows = self.evaluations.find_open_rows(event.charged_ids)
         self._mark_charged(rows, self._encode_site(event.site_index))
+        for study_index, amount in event.study_rho.items():
+            self.rho.raise_study_rho(event.site_index, study_index, amount)
 
     def _replace_profile(self, site_index: int, profile: SiteProfile) -> None:
         """A charge at other record counts may not cover a plan. The site reports those that do."""

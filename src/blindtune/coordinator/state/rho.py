@@ -4,6 +4,7 @@ import copy
 from collections.abc import Mapping
 
 import msgspec
+import numpy as np
 
 from blindtune.coordinator.state.exposure import extend_spending
 from blindtune.protocol.rho_accounts import MAX_ACCOUNT_COUNT, find_higher_accounts, sum_accounts
@@ -74,6 +75,11 @@ class RhoMirror(msgspec.Struct, eq=False):
             increase = max(amount - amounts.get(account, 0.0), 0.0)
             amounts[account] = max(amount, amounts.get(account, 0.0))
         _add_amount(self.spent, name, site_index, sum_accounts({account: increase}))
+
+    def raise_study_rho(self, site_index: int, study_index: int, amount: float) -> None:
+        rho = np.zeros(len(self.other_accounts))
+        rho[site_index] = amount
+        self.study_rho[study_index] = np.maximum(rho, self.study_rho.get(study_index, 0))
 
 
 def _add_amount(sums: dict[str, FloatArray], name: str, site_index: int, amount: float) -> None:

@@ -6,9 +6,13 @@ import itertools
 import numpy as np
 
 from blindtune.coordinator.state.study import Study
+from blindtune.privacy.planner import is_usable_budget
 from blindtune.protocol.costs import SURCHARGE_INDEX, compute_evaluation_costs
 from blindtune.protocol.messages import SiteProfile
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+
+# Above any rounding of the costs.
+_OUTLIER_RATIO = 1.01
 
 
 def get_record_counts(profile: SiteProfile | None) -> dict[str, tuple[int, int, int]]:
@@ -18,6 +22,32 @@ def get_record_counts(profile: SiteProfile | None) -> dict[str, tuple[int, int, 
         name: (budget.validation_records, budget.positive_records, budget.negative_records)
         for name, budget in budgets.items()
     }
+
+
+def list_rho_budgets(profiles: list[SiteProfile | None], dataset_name: str) -> FloatArray:
+    """Return each site's budget, or 0 if it has no usable one."""
+    datasets = (profile.datasets.get(dataset_name) if profile else None for profile in profiles)
+    return np.array(
+        [
+            item.budget.rho_budget if item and is_usable_budget(item.budget) else 0.0
+            for item in datasets
+        ]
+    )
+
+
+def compute_rho_per_precision(study: Study, profiles: list[SiteProfile | None]) -> FloatArray:
+    """Return the most that each site pays for one unit of `Study.precision_budget`."""
+    costs, rung_count = SiteCosts().get_costs(study, profiles), len(study.rung_precisions)
+    confirmation_costs = costs[:, rung_count - 1] + costs[:, SURCHARGE_INDEX]
+    rates = (costs[:, :rung_count] / study.rung_precisions).max(axis=1)
+    return np.asarray(np.maximum(rates, confirmation_costs / study.confirmation_precision))
+
+
+def derive_outlier_indices(study: Study, profiles: list[SiteProfile | None]) -> tuple[int, ...]:
+    """Return the sites that a new study's plan knew, and charges well above its share."""
+    planned_rho = study.precision_budget * compute_rho_per_precision(study, profiles)
+    shares = study.spec.budget_fraction * list_rho_budgets(profiles, study.terms.dataset)
+    return tuple(np.flatnonzero((shares > 0) & (planned_rho > _OUTLIER_RATIO * shares)).tolist())
 
 
 class SiteCosts:
@@ -41,9 +71,9 @@ class SiteCosts:
         # One row per evaluation selects its entries of `compute_evaluation_costs`.
         selectors = np.eye(SURCHARGE_INDEX + 1, dtype=np.float32)[rungs]
         selectors[:, SURCHARGE_INDEX] = is_confirmation
-        return np.asarray((is_charged.T @ selectors * self._get_costs(study, profiles)).sum(axis=1))
+        return np.asarray((is_charged.T @ selectors * self.get_costs(study, profiles)).sum(axis=1))
 
-    def _get_costs(self, study: Study, profiles: list[SiteProfile | None]) -> FloatArray:
+    def get_costs(self, study: Study, profiles: list[SiteProfile | None]) -> FloatArray:
         """Return the costs per site, recomputed where a profile has changed."""
         if study.index not in self._tables:
             self._tables[study.index] = [], np.zeros((len(profiles), SURCHARGE_INDEX + 1))

@@ -176,6 +176,7 @@ class Study:
         if definition.max_charged_trials is not None:
             counts = [definition.max_charged_trials, *compute_evaluation_counts(spec)[1:]]
             self.precision_budget = float(self.rung_precisions @ counts)
+        self.initial_precision_budget = self.precision_budget
         self.archived: ArchivedStudy | None = None
         self._trials: StudyTrials | _ArchivedTrials = StudyTrials(spec)
         self.adopt_roster(roster)

@@ -19,6 +19,7 @@ from blindtune.protocol.messages.base import (
     Exposure,
     Index,
     Message,
+    Rho,
     RhoAccounts,
     TotalNoise,
     Weight,
@@ -256,9 +257,13 @@ class Decline(Message, frozen=True):
     Attributes:
         rho_accounts: Those of its accounts that have charges which the log lacks.
         charged_ids: Open evaluations that its accounts have paid for, so that no plan charges them.
+        study_rho: By study index, its permanent charges, where the log may lack some.
     """
 
     evaluation_ids: IntArray
     reason: DeclineReason
     rho_accounts: RhoAccounts = msgspec.field(default_factory=dict)
     charged_ids: IntArray = NO_IDS
+    study_rho: Annotated[dict[Index, Rho], Meta(max_length=MAX_STUDY_COUNT)] = msgspec.field(
+        default_factory=dict
+    )

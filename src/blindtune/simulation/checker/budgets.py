@@ -6,6 +6,8 @@ import numpy as np
 
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.protocol.messages import DatasetProfile
+from blindtune.protocol.rho_accounts import MIN_SESSION_ACCOUNT
+from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, get_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.simulation.checker.decisions import DecisionTable
 from blindtune.simulation.checker.evidence import Evidence, describe_evaluations
@@ -55,6 +57,7 @@ class BudgetCheck:
                 self._exposures[rows] = np.maximum(self._exposures[rows], charges)
                 if log_index < ledger.log_index:
                     self._due_exposures[rows] = np.maximum(self._due_exposures[rows], charges)
+        self._log_indices = log_indices
         self.has_submitted: BoolArray = log_indices > 0
         # A ledger that has not caught up with a submission may be an old copy that awaits a Sync.
         self._is_due = self.has_submitted & (log_indices < ledger.log_index)
@@ -127,14 +130,29 @@ class BudgetCheck:
             is_below_floor = is_selected & (total_noise < budget.minimum_total_noise)
             self._report("P2", "with less than its minimum noise", is_below_floor)
             is_undercharged = self._ledger.costs < costs * (1 - _CHARGE_TOLERANCE)
-            # The log restores only the sums of closed evaluations that an old or empty disk lacks.
-            is_lost = self._is_due & (self._ledger.costs == 0)
-            restored = sum(self._ledger.restored_rho.get(name, {}).values()) * self._has_restarted
-            if costs[is_lost].sum() * (1 - _CHARGE_TOLERANCE) <= restored:
-                is_undercharged &= ~is_lost
+            is_undercharged &= ~self._select_restored(name, costs)
             self._report("P2", "without a sufficient charge", self._is_due & is_undercharged)
         self._check_total("P2", "rho", spent, budget.rho_budget)
         self._remaining_rho |= dict.fromkeys(datasets, budget.rho_budget - spent)
+
+    def _select_restored(self, name: str, costs: FloatArray) -> BoolArray:
+        """Return the evaluations that an old or empty disk lacks, but a restored sum covers.
+
+        A roster version's sum must cover all contributions before it, also those that the ledger
+        has. Only a retry of a failed training is in another account.
+        """
+        ledger, ids = self._ledger, self._decisions.ids
+        amounts, is_restored = ledger.restored_rho.get(name, {}), np.zeros(len(ids), np.bool_)
+        versions = get_trial_ids(ids) // IDS_PER_ROSTER_VERSION
+        failure_rho = sum(rho for key, rho in amounts.items() if key >= MIN_SESSION_ACCOUNT)
+        is_lost = self._is_due & (ledger.costs == 0)
+        for version in np.unique(versions[is_lost]).tolist():
+            is_earlier = self._log_indices < ledger.restored_indices.get((name, version), 0)
+            is_earlier &= ~np.isin(ids, list(ledger.failed_ids))
+            due_rho = costs[(versions == version) & (is_earlier | is_lost)].sum()
+            if due_rho * (1 - _CHARGE_TOLERANCE) <= amounts.get(version, 0) + failure_rho:
+                is_restored |= is_lost & (versions == version) & self._has_restarted
+        return is_restored
 
     def _check_exposure(self, names: list[str], budget: float) -> None:
         """The log restores only the sum of the charges that a crash or an old disk lost."""

@@ -18,11 +18,14 @@ class LedgerSummary:
     Attributes:
         exposures: The highest charge instead of the last.
         restored_rho: By dataset and account, the last sum of rho taken from the log.
+        restored_indices: The log index of each of those sums.
         restored_exposure: By dataset, the last sum of exposure charges taken from the log.
     """
 
     def __init__(self, evidence: Evidence, decisions: DecisionTable, site_index: int) -> None:
         self.log_index = 0
+        self.failed_ids: set[int] = set()
+        self.restored_indices: dict[tuple[str, int], int] = {}
         self.restored_rho: dict[str, dict[int, float]] = {}
         self.restored_exposure: dict[str, float] = {}
         charges, exposures, scores, rounds = _Pairs(), _Pairs(), _Pairs(), _Pairs()
@@ -38,6 +41,9 @@ class LedgerSummary:
                     charges.append((entry.evaluation_ids, entry.costs))
                     for name, amounts in entry.accounts.items():
                         self.restored_rho.setdefault(name, {}).update(amounts)
+                        self.restored_indices |= {(name, key): self.log_index for key in amounts}
+                case entries.TrainingsFailed():
+                    self.failed_ids.update(entry.evaluation_ids.tolist())
                 case entries.ExposureCharged():
                     exposures.append((entry.evaluation_ids, entry.charges))
                 case entries.ExposureRestored():

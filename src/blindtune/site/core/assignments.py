@@ -340,10 +340,10 @@ class Assignments:
         if not all(map(self._rules.is_suspended, self._suspended_studies.values())):
             self._suspended_studies.clear()
             reports.append(Decline(NO_IDS, DeclineReason.TRAINER_SUSPENDED))
-        accounts, charged_ids = self._budgets.collect_unreported_charges()
+        accounts, charged_ids, study_rho = self._budgets.collect_unreported_charges()
         if accounts or len(charged_ids) or len(failed_ids):
             reason = DeclineReason.TRAINER_FAILURE
-            reports.append(Decline(failed_ids, reason, accounts, charged_ids))
+            reports.append(Decline(failed_ids, reason, accounts, charged_ids, study_rho))
         if len(ready_ids) or not np.array_equal(running_ids, self._reported_running_ids):
             self._reported_running_ids = running_ids
             reports.append(Ready(ready_ids, running_ids))

@@ -82,6 +82,7 @@ class SiteBudgets:
         self._account = max(accounts) if is_full else session_account
         self._unreported_accounts: dict[str, dict[int, float]] = {}
         self._unreported_ids = NO_IDS
+        self._unreported_study_indices: set[int] = set()
         self._limited_study_indices: set[int] = set()
 
     def create_profile(self) -> SiteProfile:
@@ -248,6 +249,7 @@ class SiteBudgets:
                 entries.TrainingsFailed(NO_IDS, {name: float(costs[0])}, self._account, study_index)
             )
             self._queue_report(NO_IDS)
+            self._unreported_study_indices.add(study_index)
 
     def _get_accounts(self) -> dict[str, dict[int, float]]:
         return {
@@ -262,9 +264,13 @@ class SiteBudgets:
             if amount := convert_units_to_amount(accounts[self._account]):
                 self._unreported_accounts.setdefault(name, {})[self._account] = amount
 
-    def collect_unreported_charges(self) -> tuple[dict[str, dict[int, float]], IntArray]:
-        """Return `Decline.rho_accounts` and `Decline.charged_ids`."""
-        charges = self._unreported_accounts, self._unreported_ids
+    def collect_unreported_charges(
+        self,
+    ) -> tuple[dict[str, dict[int, float]], IntArray, dict[int, float]]:
+        """Return the `rho_accounts`, `charged_ids` and `study_rho` of a `Decline`."""
+        indices, self._unreported_study_indices = sorted(self._unreported_study_indices), set()
+        study_rho = {index: self._ledger.study_rho[index] for index in indices}
+        charges = self._unreported_accounts, self._unreported_ids, study_rho
         self._unreported_accounts, self._unreported_ids = {}, NO_IDS
         return charges
 
@@ -296,6 +302,8 @@ class SiteBudgets:
         costs = self._compute_row_costs(rows)
         self._persist(entries.AccountsRestored(missing, sync.charged_ids, costs))
         self._unreported_accounts = find_higher_accounts(self._get_accounts(), sync.rho_accounts)
+        study_indices = self._ledger.study_rho if self._unreported_accounts else ()
+        self._unreported_study_indices = set(study_indices)
         rows = np.delete(np.arange(len(trials)), rows)
         rows = rows[self._ledger.select_permanent(rows) & (trials.cost[rows] > 0)]
         is_covered = trials.cost[rows] >= (costs := self._compute_row_costs(rows))
