@@ -129,18 +129,18 @@ def run_studies(consortium, names):
 
 async def create_studies(consortium, client, changes, prefix):
     """Return the accepted ones of `changes`."""
-    accepted = []
-    for start in range(0, len(changes), BATCH_SIZE):
-        names = []
-        for index, change in enumerate(changes[start : start + BATCH_SIZE], start):
-            body = DEFINITION | {"name": f"{prefix}-{index}"} | change
-            if await send_request(client, "/studies", body, [*change, "x = ", "noise", "epochs"]):
-                names.append(body["name"])
-                accepted.append(change)
-        run_studies(consortium, names)
-        for name in names:
-            with suppress(StudyConflictError):  # It has ended.
-                await client.cancel_study(name)
+    accepted, names = [], []
+    for index, change in enumerate(changes):
+        body = DEFINITION | {"name": f"{prefix}-{index}"} | change
+        if await send_request(client, "/studies", body, [*change, "x = ", "noise", "epochs"]):
+            names.append(body["name"])
+            accepted.append(change)
+        # Until it ends, a study with little `total_noise` leaves no budget to later ones.
+        if len(names) == BATCH_SIZE or "total_noise" in change or change is changes[-1]:
+            run_studies(consortium, names)
+            while names:
+                with suppress(StudyConflictError):  # It has ended.
+                    await client.cancel_study(names.pop())
     return accepted
 
 
