@@ -11,4 +11,7 @@ version, side by side on shared cores. The values are a minute's mean resident s
 | With `malloc_trim` | 194 | 195 | 202 |
 
 Trimming returns an early peak, but the size still grows, by about 100 kB per study. In the unchanged run that peak probably hides the growth. The
-call was not kept. There is no test: the growth shows only in the resident size of a run of many minutes.
+call was not kept.
+
+`tracemalloc` shows 16.5 kB of live objects for an archived study of 30 trials and 12 settings. Its history of recommendations stays in memory too, so a
+long study keeps more. `test_an_ended_study_keeps_about_17_kilobytes` shows that part, and is expected to fail. It does not show fragmentation.

@@ -1,7 +1,9 @@
 """A state whose ended studies are archived answers like one that keeps everything in memory."""
 
 import contextlib
+import gc
 import shutil
+import tracemalloc
 
 import numpy as np
 import pytest
@@ -11,11 +13,13 @@ from blindtune.coordinator.leader.announcements import SyncBuilder
 from blindtune.coordinator.leader.commands import ExtendStudy, SetStudyState
 from blindtune.coordinator.runtime import state_loader
 from blindtune.coordinator.runtime.snapshot import SnapshotError
+from blindtune.coordinator.runtime.snapshot_archive import FileArchive, capture_ended_studies
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.protocol import messages, records
 from blindtune.protocol.codec import encode_struct
 from blindtune.protocol.roster_changes import change_roster
-from blindtune.schema.study import StudyState
+from blindtune.schema.study import Recommendation, StudyState
 from blindtune.store.log_file import LogFile, chain_payloads
 from tests.studies.support import PROFILE, ScriptedCampaign
 
@@ -123,3 +127,36 @@ async def test_a_reload_rebuilds_a_damaged_archive(log, load_state, tmp_path, is
     np.testing.assert_equal(describe_state(await load_state(50, loader)), describe_state(log[1]))
     assert not loader.has_damaged_archive
     np.testing.assert_equal(describe_state(await load_state(50)), describe_state(log[1]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-resident-memory.md")
+def test_an_ended_study_keeps_about_17_kilobytes(tmp_path):
+    campaign, state, study_count = ScriptedCampaign(), CampaignState(), 10
+    space = {f"x{index}": {"type": "float", "low": 0.0, "high": 1.0} for index in range(12)}
+    for payload in campaign.outbox.collect_effects().payloads:
+        state.apply_payload(payload)
+    for index in range(study_count):
+        campaign.create_study(f"study-{index}", search_space=space)
+        first_id, codes = campaign.state.evaluations.trial_limit, np.zeros(100 * len(space))
+        campaign.log_event(records.TrialsStarted(first_id, np.full(100, index), codes))
+        for trial in range(100):
+            recommendation = Recommendation(trial, 0.5, 0.4, 0.6)
+            campaign.log_event(records.RecommendationChanged(index, recommendation))
+        campaign.fail_evaluations(campaign.state.evaluations.evaluation_ids.copy())
+        campaign.log_event(records.StudyStateChanged(index, StudyState.COMPLETED))
+    state.archive = archive = FileArchive(tmp_path, tmp_path / "log")
+    tracemalloc.start()
+    try:
+        for payload in campaign.outbox.effects.payloads:
+            state.apply_payload(payload)
+        state.archive_studies(
+            dict(enumerate(map(archive.write_study, capture_ended_studies(state))))
+        )
+        state.archive_entry_hashes(state.log_index)
+        gc.collect()
+        retained_bytes, _ = tracemalloc.get_traced_memory()
+    finally:
+        tracemalloc.stop()
+    if not all(study.archived for study in state.studies):
+        pytest.fail("a study was not archived")
+    assert retained_bytes / study_count < 1.2 * 17_000

@@ -36,6 +36,24 @@ def test_only_most_of_all_clocks_confirm_a_time(local_time, remote_times, expect
     assert find_agreed_time(local_time, remote_times, machine_count=5) == expected
 
 
+@pytest.mark.parametrize(
+    ("local_time", "remote_times", "expected"),
+    [
+        (DAY, [0.0], None),
+        (DAY, [0.0, 1.0], 1.0),
+        (0.0, [DAY, DAY + 1], DAY),
+        (5.0, [0.0], 5.0),
+        (5.0, [0.0, DAY], 5.0),
+    ],
+)
+def test_most_clocks_outvote_one(local_time, remote_times, expected):
+    assert find_agreed_time(local_time, remote_times, machine_count=3) == expected
+
+
+def test_clocks_that_all_disagree_give_their_median():
+    assert find_provisional_time(9 * DAY, [0.0, DAY, 2 * DAY]) == DAY
+
+
 def test_the_first_sites_that_connect_do_not_outvote_a_replica():
     assert find_agreed_time(0.0, [DAY] * 6, machine_count=13) is None
     assert find_provisional_time(0.0, [DAY] * 6) == 0.0
@@ -84,13 +102,11 @@ async def test_a_log_time_in_the_future_is_corrected(tmp_path, monkeypatch):
 
         replica = await start_leader(running, monkeypatch, 0)
         connection = await running.connect_site(0, headers=create_clock_header(time.time()))
-        terms = [(await running.receive_message(connection)).term]
-        other = await running.connect_site(1, headers=create_clock_header(time.time()))
-        terms.append((await running.receive_message(connection)).term)
+        terms = [(await running.receive_message(connection)).term for _ in range(2)]
         await wait_until(lambda: replica.is_leader)
         await replica.execute_command(CreateStudy(build_study_spec("later")))
 
-        assert terms[1] > terms[0] and not other.closed
+        assert terms[1] > terms[0]
         async with replica.read_state() as state:
             for study in state.studies:
                 assert study.progress.created_time == pytest.approx(time.time(), abs=120)

@@ -61,7 +61,7 @@ def create_samples(target, scratch):
     run_command("simulate", scenario, "--output-directory", scratch / "out", expected_exit_code=1)
     run = scratch / "out" / "run"
     kit_directory = run / "consortium" / "kits" / "sites" / "site-0"
-    target.mkdir()
+    target.mkdir(exist_ok=True)  # It can have `records.json`.
     shutil.copy(kit_directory / "roster.json", target)
     back_up_log(run / "data" / "replica-0", target / "log.sqlite")
 

@@ -25,7 +25,9 @@ from tests.stored_formats.summaries import summarize_ledger, summarize_state
 from tests.support.ledgers import read_ledger_entries
 
 
-@pytest.fixture(params=["version_1", "version_2", "version_3"])
+@pytest.fixture(
+    params=sorted(path.parent.name for path in Path(__file__).parent.glob("*/expected.json"))
+)
 def samples(request, tmp_path):
     return shutil.copytree(Path(__file__).parent / request.param, tmp_path / "samples")
 
@@ -63,12 +65,20 @@ def test_log_restores_and_replays(samples, expected, tmp_path):
     assert replay_log(tmp_path / "restored", CampaignState()) == expected["state"]
 
 
-async def test_the_log_replaces_the_caches_of_an_earlier_release(samples, expected, caplog):
+async def test_only_a_current_snapshot_is_used_and_continues_with_the_log(
+    samples, expected, request, caplog
+):
     loader = StateLoader(samples, samples / "log.sqlite")
     await loader.reset_state()
-    assert loader.state.log_index == 0
-    assert "format_version" in caplog.text
+    is_current = request.node.callspec.params["samples"] == "version_4"
+    assert (loader.state.log_index > 0) == is_current
+    assert ("format_version" in caplog.text) != is_current
     assert replay_log(samples / "log.sqlite", loader.state) == expected["state"]
+    replay_log(samples / "log.sqlite", replayed := CampaignState())
+    assert loader.state.get_hash_prefixes(0) == replayed.get_hash_prefixes(0)
+    for study, expected_study in zip(loader.state.studies, replayed.studies, strict=True):
+        assert study.progress == expected_study.progress
+        np.testing.assert_equal(study.trials.cohorts, expected_study.trials.cohorts)
 
 
 async def test_ledger_opens_from_its_checkpoint_and_from_its_entries(samples, expected, roster):

@@ -30,12 +30,23 @@ def find_provisional_time(local_time: float, remote_times: Sequence[float]) -> f
     return median if median < local_time - CLOCK_TOLERANCE_SECONDS else local_time
 
 
+def find_earlier_time(
+    log_time: float, local_time: float, remote_times: Sequence[float]
+) -> float | None:
+    """Return a provisional time if this clock and most others show `log_time` to be in the future.
+
+    Going back ends no study, so it needs no majority of all machines.
+    """
+    latest_time = max(local_time, statistics.median_high(remote_times or [log_time]))
+    return latest_time if latest_time < log_time - CLOCK_TOLERANCE_SECONDS else None
+
+
 class TermClock:
     """A monotonic clock plus an offset. It never decreases.
 
     Attributes:
         is_confirmed: It has been set by an agreed time.
-        is_ahead: The agreed time is earlier. Only a new term can go back to it.
+        is_ahead: The agreed or provisional time is earlier. Only a new term can go back to it.
     """
 
     def __init__(

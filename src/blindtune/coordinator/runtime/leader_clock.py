@@ -9,6 +9,7 @@ from blindtune.coordinator.leader.clock import (
     CLOCK_TOLERANCE_SECONDS,
     TermClock,
     find_agreed_time,
+    find_earlier_time,
     find_provisional_time,
 )
 from blindtune.coordinator.state.campaign import CampaignState
@@ -42,7 +43,10 @@ class LeaderClock:
         provisional_time = find_provisional_time(
             local_time, remote_times or [state.time or local_time]
         )
-        self._clock = clock = TermClock(state.time, provisional_time, agreed_time, monotonic_time)
+        log_time = state.time
+        if agreed_time is None:
+            log_time = find_earlier_time(log_time, local_time, remote_times) or log_time
+        self._clock = clock = TermClock(log_time, provisional_time, agreed_time, monotonic_time)
         now = clock.get_time(monotonic_time)
         seconds = now - state.time
         has_elapsed = clock.is_confirmed and state.is_time_confirmed
@@ -68,6 +72,7 @@ class LeaderClock:
         if (agreed_time := self._find_agreed_time(local_time, remote_times)) is not None:
             clock.confirm_time(agreed_time, monotonic_time)
         elif not clock.is_confirmed and (remote_times or has_commands):
+            clock.is_ahead = bool(find_earlier_time(previous_time, local_time, remote_times))
             provisional_time = find_provisional_time(local_time, remote_times)
             if provisional_time > previous_time + CLOCK_TOLERANCE_SECONDS:
                 clock.advance_to(provisional_time, monotonic_time)
