@@ -9,6 +9,8 @@ import sys
 # A replica echoes it. A connection that has never carried this much would be in slow start when its
 # replica becomes the leader. BBR keeps its estimate of the bandwidth while a connection is idle.
 WARM_UP_FRAME = b"warm-up".ljust(100_000)
+# The payload of a site's ping that does not show that the replica's bytes reach the site.
+UNSOLICITED_PING = b"unsolicited"
 SOCKET_ERRORS = (OSError, ValueError)  # uvloop raises `ValueError` for a closed socket.
 _WARM_UP_ROUND_TRIP_MS = 100
 # Linux's `tcp_info`: unacked, last_data_recv, rtt, bytes_acked and, since 4.6, notsent_bytes.

@@ -330,3 +330,13 @@ def test_the_schedule_gives_the_times_without_a_majority():
     outages = list_majority_outages(scenario, record, update_times=[1300.5, 1306.0])
     assert set(outages) == {(1052, 1077), (1300, 1306)}
     assert list_site_outages(scenario, record) == {0: [(1600, math.inf)], 1: [(1400, math.inf)]}
+
+
+@pytest.mark.parametrize(("delay_seconds", "is_reported"), [(0.0, False), (2.0, True)])
+def test_an_abandonment_after_the_deadline_is_reported(delay_seconds, is_reported):
+    cluster = build_cluster(create_study(1), training_seconds=(99.0, 99.0), time_limit_seconds=40.0)
+    cluster.run_campaign()
+    results = publish_results(cluster, cluster.find_leader().core.state)
+    results = dataclasses.replace(results, closed_times=results.closed_times + delay_seconds)
+    violations = check_promises(build_evidence(cluster), lambda: results).violations
+    assert ("P4: abandoned late" in "".join(violations)) == is_reported

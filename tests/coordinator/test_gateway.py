@@ -215,3 +215,14 @@ async def test_a_silent_site_is_pinged_repeatedly():
         while connection.is_responsive:
             connection.advance_tick(0.0)
     assert enqueue_frame.mock_calls == [mock.call(b"", 0.0, aiohttp.WSMsgType.PING)] * 3
+
+
+async def test_a_site_that_sends_but_answers_nothing_is_unresponsive(running):
+    """Like a proxy, the kernel acknowledges the frames that this site does not read."""
+    connection, gateway = await running.join(0), running.replicas[0].gateway
+    async with asyncio.timeout(60):
+        while gateway.get_responsive_mask()[0]:
+            await connection.ping(tcp.UNSOLICITED_PING)
+            await connection.send_bytes(messages.encode_message(messages.Ready(messages.NO_IDS)))
+            await asyncio.sleep(0.1)
+    assert gateway.get_connected_mask()[0]

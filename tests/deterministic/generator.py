@@ -1,5 +1,6 @@
 """How a seed determines a scenario."""
 
+import math
 import random
 from collections.abc import Iterable
 from typing import Any
@@ -101,7 +102,18 @@ def generate_scenario(seed: int) -> VirtualScenario:
         scenario,
         studies=tuple(_add_metrics(spec) if rng.random() < 0.2 else spec for spec in studies),
         faults=tuple(scheduled),
+        time_limit_seconds=_compute_time_limit(scenario),
     )
+
+
+def _compute_time_limit(scenario: VirtualScenario) -> float:
+    """The usual limit allows four attempts per evaluation. With K near n, dropouts need more."""
+    count, probability = scenario.sites.count, scenario.sites.dropout_probability
+    success_probability = sum(
+        math.comb(count, size) * (1 - probability) ** size * probability ** (count - size)
+        for size in range(scenario.minimum_cohort_size, count + 1)
+    )
+    return scenario.time_limit_seconds * max(0.25 / success_probability, 1.0)
 
 
 def _repeat_fault(fault: faults.Fault, site_indices: Iterable[int]) -> list[faults.Fault]:

@@ -2,7 +2,7 @@
 
 import math
 import random
-from collections import deque
+from collections import defaultdict, deque
 from collections.abc import Callable
 from typing import Protocol
 
@@ -32,6 +32,7 @@ class VirtualNetwork:
     Attributes:
         scenario: Call `update_links` whenever one of its faults starts or ends.
         cut_replicas: The replicas under a `disconnect_leader` fault.
+        replay_times: By site, the intervals in which a replayed message affects it.
         added_delays: For tests: by site, seconds that add to the scenario's one-way delay.
         intercept_message: For tests: sees each message of a site, and may replace or drop it.
     """
@@ -42,6 +43,7 @@ class VirtualNetwork:
         self.scenario = scenario
         self.cut_replicas: set[int] = set()
         self.connections: list[Connection] = []
+        self.replay_times: defaultdict[int, list[tuple[float, float]]] = defaultdict(list)
         self.added_delays: dict[int, float] = {}
         self.intercept_message: Callable[[int, SiteMessage], SiteMessage | None] = (
             lambda site_index, message: message
@@ -138,8 +140,12 @@ class Connection:
             duplicate = rng.choice((payload, rng.choice(self._recent_payloads[receiver])))
             network.loop.call_at(time, self._deliver_payload, receiver, duplicate)
             # The site would await a `Sync` for ever. TLS ends a connection at its first replay.
-            if receiver == virtual_link.TO_SITE and _is_lead(duplicate):
-                network.loop.call_at(link.duplicated_until, self.close)
+            if receiver == virtual_link.TO_SITE:
+                end_time = time
+                if _is_lead(duplicate):
+                    network.loop.call_at(link.duplicated_until, self.close)
+                    end_time = link.duplicated_until + 1.5 * link.conditions.delay_seconds
+                network.replay_times[self.site_index].append((time, end_time))
 
     def _deliver_payload(self, receiver: int, payload: bytes) -> None:
         if self._network.loop.now < min(self._cut_times[receiver], self._silence_time):

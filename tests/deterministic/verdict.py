@@ -14,7 +14,6 @@ from blindtune.coordinator.runtime.snapshot import capture_snapshot
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.protocol import records
-from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.protocol.messages import Plan, StudyTerms
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
@@ -27,8 +26,7 @@ from blindtune.simulation.checker.evidence import (
     concatenate_arrays,
     unpack_bitmaps,
 )
-from blindtune.simulation.checker.liveness import LACKS_SHARES, UNEXCUSED
-from blindtune.simulation.checker.promises import CheckResult, check_promises
+from blindtune.simulation.checker.promises import check_promises
 from blindtune.simulation.checker.site_audit import compute_site_weight
 from blindtune.simulation.report.outages import compute_round_trip
 from blindtune.simulation.scenario_faults import DegradeLinks
@@ -39,9 +37,8 @@ from tests.deterministic.faults import DuplicateMessages
 
 # A leader of an earlier term is refused without having lied.
 _EXPECTED_ALARM = "its log ends at index"
-# A lower `deadline_base_seconds` does not cover a failover.
-MIN_FAILOVER_BASE_SECONDS = 10.0
-_CUT_HANDOVER_SECONDS = 4.5
+# A site traces an alarm with its next batch of effects.
+_ALARM_DELAY_SECONDS = 0.01
 
 
 @dataclass(frozen=True)
@@ -75,7 +72,7 @@ def verify_campaign(cluster: VirtualCluster) -> Verdict:
             failures.append("replay: the snapshot and the log's tail differ from the whole log")
     check = check_promises(build_evidence(cluster), lambda: publish_results(cluster, state))
     counts = Counter(cluster.fault_counts)
-    failures += _remove_known_gaps(cluster, state, check, counts) + check.stalls
+    failures += check.violations + check.stalls
     counts.update({f"excused_{name}": count for name, count in check.excused_abandonments.items()})
     failures += _check_totals(cluster, state, counts) + _check_studies(state, counts)
     counts["late_plan"] = sum(
@@ -83,74 +80,26 @@ def verify_campaign(cluster: VirtualCluster) -> Verdict:
         for site_events in cluster.traces.events.values()
         for event in site_events
     )
-    if not counts["duplicate_messages"]:
-        failures += [
-            f"alarm: site {site_index}: {event.text}"
-            for site_index, site_events in cluster.traces.events.items()
-            for event in site_events
-            if isinstance(event, Alarm) and _EXPECTED_ALARM not in event.text
-        ]
+    failures += _list_alarms(cluster)
     fingerprint = hashlib.sha256(digest + msgspec.msgpack.encode(cluster.traces.events))
     return Verdict(failures, state, fingerprint.hexdigest()[:16], counts)
 
 
-def _remove_known_gaps(
-    cluster: VirtualCluster, state: CampaignState, check: CheckResult, counts: Counter[str]
-) -> list[str]:
-    """Count the gaps of P4 that journal/p4-in-the-checker.md names, and return other violations.
-
-    Seeds include these cases because P0 to P3 must hold in them.
-    """
-    history, evidence = state.history, build_evidence(cluster)
-    delays = [(time, time + evidence.closing_seconds) for time in cluster.leader_fault_times]
-    delays += evidence.link_degradations
-    gaps: Counter[str] = Counter()
-    orphaned_ids = set(_iterate_orphaned_ids(cluster))
-    for row in np.flatnonzero(np.isin(history.evaluation_id, check.unexcused_ids)):
-        opened_time, closed_time = history.opened_time[row], history.closed_time[row]
-        is_delayed = any(
-            start < closed_time + evidence.clock_tolerance and opened_time < end
-            for start, end in delays
-        )
-        base_seconds = state.studies[history.study_index[row]].spec.deadline_base_seconds
-        if history.evaluation_id[row] in orphaned_ids:
-            gaps["gap_sites_left_committed_round"] += 1
-        elif base_seconds < (
-            MIN_FAILOVER_BASE_SECONDS if is_delayed else evidence.reaction_seconds
-        ):
-            gaps["gap_short_deadline"] += 1
-        else:
-            window_time = closed_time - evidence.closing_seconds - _CUT_HANDOVER_SECONDS
-            if sum(window_time < time < closed_time for time in cluster.leader_fault_times) > 1:
-                counts["failed_with_repeated_leader_faults"] = 1
-    counts.update(gaps, gap_lacks_shares=sum(LACKS_SHARES in text for text in check.violations))
-    known = [LACKS_SHARES] + [UNEXCUSED] * (gaps.total() == len(check.unexcused_ids))
-    return [text for text in check.violations if not any(gap in text for gap in known)]
-
-
-def _iterate_orphaned_ids(cluster: VirtualCluster) -> Iterator[int]:
-    """Yield the evaluations of committed rounds whose sites stopped during a roster change."""
-    plans, commits, aborted, roster = {}, {}, [], cluster.rosters[1]
-    skew = cluster.scenario.max_clock_skew
-    for record in map(records.decode_record, cluster.log.payloads):
-        match event := record.event:
-            case records.RoundPlanned():
-                plans[event.plan.round_id] = event.plan, record.time
-            case records.RoundCommitted():
-                commits[event.round_id] = decode_bitmap(event.survivors, roster.site_count)
-            case records.RosterAdopted():
-                for round_id in commits.keys() & aborted:
-                    plan, plan_time = plans[round_id]
-                    holders = commits[round_id] & event.roster.active_mask[: roster.site_count]
-                    for index in np.flatnonzero(holders):
-                        holders[index] = not any(
-                            plan_time - skew < stop_time < record.time + skew
-                            for stop_time, _ in cluster.sites[index].outages
-                        )
-                    if holders.sum() < roster.minimum_cohort_size:
-                        yield from plan.evaluation_ids.tolist()
-                roster = event.roster
-        aborted = event.round_ids if isinstance(event, records.RoundsAborted) else []
+def _list_alarms(cluster: VirtualCluster) -> list[str]:
+    """Only a site that has just received a replayed message may take its leader for a liar."""
+    alarms = []
+    for site_index, site_events in cluster.traces.events.items():
+        replay_times = cluster.network.replay_times[site_index]
+        alarms += [
+            f"alarm: site {site_index}: {event.text}"
+            for event in site_events
+            if isinstance(event, Alarm)
+            and _EXPECTED_ALARM not in event.text
+            and not any(
+                start <= event.time <= end + _ALARM_DELAY_SECONDS for start, end in replay_times
+            )
+        ]
+    return alarms
 
 
 def compute_state_digest(state: CampaignState) -> bytes:

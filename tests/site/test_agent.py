@@ -22,6 +22,7 @@ from blindtune.site.runtime.connection import ConnectionSettings
 from blindtune.site.runtime.service import create_agent_with_backend
 from blindtune.site.runtime.status import read_status
 from blindtune.site.training.trainer_health import TrainerHealth
+from blindtune.tcp import UNSOLICITED_PING
 from tests.site.builders import REPLICA_HOST, create_policy, read_trainer_events
 from tests.site.mock_leader import MockLeader
 from tests.site.network_mocks import LOOPBACK, MockLink, MockReplica
@@ -315,7 +316,7 @@ async def test_traffic_from_the_leader_makes_the_site_ping_every_replica(
 ):
     pinged_ports = []
 
-    async def record_ping(socket):
+    async def record_ping(socket, payload):
         pinged_ports.append(socket.get_extra_info("peername")[1])
 
     monkeypatch.setattr(aiohttp.ClientWebSocketResponse, "ping", record_ping)
@@ -381,10 +382,24 @@ async def test_a_site_stops_pinging_when_its_traffic_ends(connect_through_links,
     _, links = await connect_through_links()
     pinged_sockets, ping = [], aiohttp.ClientWebSocketResponse.ping
 
-    async def record_ping(socket):
+    async def record_ping(socket, payload):
         pinged_sockets.append(socket)
-        await ping(socket)
+        await ping(socket, payload)
 
     monkeypatch.setattr(aiohttp.ClientWebSocketResponse, "ping", record_ping)
     await asyncio.sleep(10 * QUIET_PING_COUNT * PING_INTERVAL_SECONDS)
     assert len(pinged_sockets) <= len(links) * (QUIET_PING_COUNT + 2)
+
+
+async def test_pings_to_a_leader_whose_bytes_do_not_arrive_say_so(
+    connect_through_links, monkeypatch
+):
+    payloads = []
+
+    async def record_ping(socket, payload):
+        payloads.append(payload)
+
+    monkeypatch.setattr("blindtune.site.runtime.agent.QUIET_PING_COUNT", 10**6)
+    monkeypatch.setattr(aiohttp.ClientWebSocketResponse, "ping", record_ping)
+    await connect_through_links()
+    await wait_until(lambda: UNSOLICITED_PING in payloads)

@@ -133,3 +133,29 @@ def test_an_evaluation_outlasts_a_leader_fault_after_every_plan():
     pause = faults.PauseLeader(at_seconds=0.05, duration_seconds=2.0)
     call_after_events(cluster, records.RoundPlanned, lambda: cluster.start_fault(pause), count=20)
     assert run_without_failures(cluster).counts["abandoned"] == 0
+
+
+def build_cluster_with_short_terms(seconds_per_epoch):
+    """One site is too slow. From the first plan on, 20 leaders in a row are paused at once."""
+    study = create_study(1, seconds_per_epoch=seconds_per_epoch)
+    cluster = build_cluster(study, latency=0.3, training_seconds=(1e4,), time_limit_seconds=2000.0)
+
+    def start_faults():
+        for index in range(20):
+            cluster.start_fault(faults.PauseLeader(at_seconds=index + 0.05, duration_seconds=0.95))
+
+    call_after_events(cluster, records.RoundPlanned, start_faults)
+    return cluster
+
+
+def test_a_long_deadline_has_room_for_several_failovers():
+    cluster = build_cluster_with_short_terms(seconds_per_epoch=250.0)
+    assert cluster.run_campaign() and cluster.log.term > 10
+    assert not list_events(cluster, records.EvaluationsClosed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no term lasts two round trips")
+def test_an_evaluation_outlasts_leader_faults_throughout_its_closing_window():
+    cluster = build_cluster_with_short_terms(seconds_per_epoch=0.5)
+    cluster.run_campaign()
+    assert not list_events(cluster, records.EvaluationsClosed)

@@ -98,6 +98,8 @@ class Barriers:
             handshake_seconds = np.sort(self.handshake_seconds)[size - 1]
             self.round_trip = self.base_round_trip = min(seconds, float(handshake_seconds))
         self.round_trip += _SMOOTHING * (seconds - self.round_trip)
+        # A high estimate makes barriers rare, so it would decay long after the congestion.
+        self.round_trip = min(self.round_trip, 2 * seconds + QUEUE_SECONDS)
         self.base_round_trip = min(self.base_round_trip, seconds)
         for answered_index in range(self.quorum_index + 1, index + 1):
             del self._sent_times[answered_index]

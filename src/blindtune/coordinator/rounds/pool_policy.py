@@ -70,6 +70,11 @@ class PoolPolicy:
             round_: int((round_.data.preparation.has_acknowledged & responding).sum())
             for round_ in prepared
         }
+        if (needed := self._context.sites.is_needed & responding).any():
+            complete = [
+                item for item in counts if item.data.preparation.has_acknowledged[needed].all()
+            ]
+            counts = {round_: counts[round_] for round_ in complete} or counts
         if not is_overdue:
             fresh = {key: count for key, count in counts.items() if key not in self._stale_rounds}
             counts = fresh or counts
@@ -113,6 +118,7 @@ class PoolPolicy:
         is_blocking = self._last_plan_time < expiry_time < self._last_demand_time
         return bool(
             joined_count > _STALE_SITE_FRACTION * responding.sum()
+            or (opened_time < expiry_time and sites.is_needed[missing].any())
             or (opened_time < expiry_time and (joined_count or is_blocking))
         )
 

@@ -29,6 +29,7 @@ class SiteDirectory:
         is_responding: It is synchronized, and has not been silent for longer than its link needs.
         may_be_cut: It has only just gone silent, and may still reach another replica.
         is_prompt: It responds, and at most `max_lag` later than the K-th site.
+        is_needed: An evaluation in its closing window lacks K sites in a round without it.
         joined_times: When each site was last synchronized.
         is_inherited: The site was connected when the term began, and awaits `Sync`. It can help
             to prepare rounds, unless its `Hello` shows a new session.
@@ -49,7 +50,7 @@ class SiteDirectory:
         self.is_connected = np.zeros(site_count, np.bool_)
         self.is_synchronized = np.zeros(site_count, np.bool_)
         self.is_expected, self.is_responding, self.is_prompt = np.zeros((3, site_count), np.bool_)
-        self.may_be_cut = np.zeros(site_count, np.bool_)
+        self.may_be_cut, self.is_needed = np.zeros((2, site_count), np.bool_)
         self.max_lag = QUEUE_SECONDS
         self.joined_times = np.full(site_count, -np.inf)
         self.is_inherited = np.zeros(site_count, np.bool_)
@@ -82,11 +83,15 @@ class SiteDirectory:
         lags = np.sort(barriers.lags[self.is_responding])
         self.max_lag = QUEUE_SECONDS + barriers.queueing_delay
         self.max_lag += float(lags[len(lags) // 2]) if len(lags) else 0.0
-        reconnect_seconds = _RECONNECT_SECONDS + barriers.base_round_trip
-        self.is_expected = silent_seconds <= reconnect_seconds + self.max_lag + barriers.lags
+        # A new connection has no queue, which `max_lag` includes.
+        reconnect_seconds = _RECONNECT_SECONDS + barriers.base_round_trip - barriers.queueing_delay
+        self.is_expected = (
+            silent_seconds <= max(reconnect_seconds, 0) + self.max_lag + barriers.lags
+        )
         self.is_responding = self.is_synchronized & (silent_seconds <= self.max_lag + barriers.lags)
         self.silence_times[self.is_synchronized & ~self.is_responding] = now
-        self.may_be_cut = self.is_connected & ~self.is_responding & (silent_seconds < _CUT_SECONDS)
+        has_joined = self.is_connected | np.isfinite(self.joined_times)
+        self.may_be_cut = has_joined & ~self.is_responding & (silent_seconds < _CUT_SECONDS)
         self.is_prompt = self.is_responding & (np.maximum(backlogs, barriers.lags) <= self.max_lag)
 
     def select_reachable(self) -> BoolArray:

@@ -23,7 +23,7 @@ def start_deadlines(
     awaits_sites = _select_awaiting_roster(context, progress, rows)
     progress.unserved_time[rows] = np.where(is_served | awaits_sites, np.inf, unserved_times)
     is_queued = (pending & has_queue & (statuses & STARTED == 0)).any(axis=1)
-    is_started = is_served & (~is_queued | (progress.ready_count[rows] >= size))
+    is_started = is_served & (~is_queued | ((serving & ~pending).sum(axis=1) >= size))
     rows = rows[is_started]
     if len(rows := np.sort(rows[np.argsort(evaluations.opened_time[rows], kind="stable")[:limit]])):
         event = records.DeadlinesStarted(evaluations.evaluation_ids[rows])

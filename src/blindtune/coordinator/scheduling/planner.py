@@ -9,7 +9,7 @@ from blindtune.coordinator.scheduling.cohorts import DueCohorts, choose_cohorts
 from blindtune.coordinator.scheduling.context import SCAN_SECONDS, SchedulerContext
 from blindtune.coordinator.scheduling.groups import Groups
 from blindtune.coordinator.scheduling.packing import pack_rounds
-from blindtune.coordinator.scheduling.progress import Progress
+from blindtune.coordinator.scheduling.progress import READY, Progress
 from blindtune.coordinator.scheduling.window import Capacity
 from blindtune.protocol import plan_builder
 from blindtune.protocol.bitmaps import pack_rows
@@ -27,6 +27,7 @@ class RoundPlanner:
         self._context, self._progress, self._capacity = context, progress, capacity
         self.closing = ClosingRule(context, progress)
         self.attempt_time = self.next_plan_time = self._retry_time = -np.inf
+        self._needed_sites = context.sites.is_needed
         self.lacks_round = len(context.state.evaluations) > 0
 
     def plan_rounds(self, now: float) -> bool:
@@ -38,12 +39,14 @@ class RoundPlanner:
             return False
         self.attempt_time, self.next_plan_time = now, now + SCAN_SECONDS
         # Congestion can pass at any time, so only the shortest round trip rules an attempt out.
-        has_time = evaluations.deadline_time > now + 2 * barriers.base_round_trip + 3 * SCAN_SECONDS
+        has_time = evaluations.deadline_time > now + 2 * barriers.base_round_trip
         has_sites = self._progress.ready_count >= context.state.roster.minimum_cohort_size
         is_open = (evaluations.round_id == 0) & np.isfinite(evaluations.deadline_time)
         datasets = context.split_by_dataset(np.flatnonzero(has_sites & has_time & is_open))
         datasets.sort(key=lambda pair: evaluations.deadline_time[pair[1]].min())
+        self._needed_sites = np.zeros_like(self._needed_sites)
         round_count = sum(self._plan_dataset(groups, rows, now) for groups, rows in datasets)
+        context.sites.is_needed = self._needed_sites
         if round_count:
             link_seconds = round_count * context.round_interval / 4
             self._retry_time = now + link_seconds
@@ -69,6 +72,7 @@ class RoundPlanner:
         usable = prepared.participants & sites.is_responding & groups.dataset.active_mask
         if (sites.is_responding > prepared.participants).any():
             engine.request_rounds(1, now)
+        self._record_needed_sites(groups, rows[self.closing.select_closing(rows, now)], usable)
         # A restarted or cut site never gets this round's shares, so it cannot replace a dropout.
         lacks_site = (
             prepared.opened_before < np.inf or (sites.may_be_cut > prepared.participants).any()
@@ -93,6 +97,13 @@ class RoundPlanner:
                 return count
         return len(rounds)
 
+    def _record_needed_sites(self, groups: Groups, rows: IntArray, usable: BoolArray) -> None:
+        """Note the ready sites of the closing `rows` that have K of them, but too few `usable`."""
+        ready = (self._progress.get_statuses(rows) & READY > 0) & self._context.sites.is_responding
+        is_short = (ready & usable).sum(axis=1) < groups.minimum_size
+        is_short &= ready.sum(axis=1) >= groups.minimum_size
+        self._needed_sites |= ready[is_short].any(axis=0)
+
     def _select_planned(self, groups: Groups, due: DueCohorts, now: float) -> BoolArray:
         """Extra rounds are costly, so a first attempt that needs one is batched for a fixed time.
 
@@ -108,7 +119,8 @@ class RoundPlanner:
         is_batched = ~due.is_safe & ((possible_counts > due.sites.sum(axis=1)) | due.is_safe.any())
         round_trip = context.sites.barriers.base_round_trip
         seconds = np.where(due.is_urgent, 1, 2) * round_trip + context.min_round_interval
-        has_waited = (now >= due_times + seconds) | (due.remaining_seconds < 3 * seconds)
+        remaining = due.remaining_seconds - context.round_interval  # At the next plan.
+        has_waited = (now >= due_times + seconds) | (remaining < 3 * seconds)
         return np.asarray(has_cohort & (~is_batched | (has_waited & is_batched & has_cohort).any()))
 
     def _start_round(

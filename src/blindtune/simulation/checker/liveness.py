@@ -26,7 +26,10 @@ from blindtune.simulation.checker.evidence import (
 from blindtune.simulation.checker.releases import ReleaseTable
 from blindtune.simulation.checker.site_history import SiteHistory
 
+# By then the sites have seen an abandonment, even after a failover.
 OVERDUE_SECONDS = 10.0
+# Without a failover, the leader logs it at its next step.
+_MAX_STEP_SECONDS = 1.0
 # Published times are rounded.
 _CANCELLATION_TOLERANCE_SECONDS = 0.01
 UNEXCUSED = "abandoned although K sites were ready and kept responding"
@@ -120,6 +123,13 @@ class LivenessCheck:
         is_abandoned = deadlines.is_abandoned & np.isfinite(decisions.deadline_seconds)
         self._rows = rows = np.flatnonzero(is_overdue | is_abandoned)
         self._is_overdue, self._is_abandoned = is_overdue[rows], is_abandoned[rows]
+        failovers = IntervalSet(
+            [*evidence.majority_outages, *((time, time) for time in evidence.leader_fault_times)]
+        )
+        due_times = latest_times[rows] + _MAX_STEP_SECONDS
+        self._is_closed_late = (deadlines.closed_times[rows] > due_times) & (
+            failovers.find_last_ends(due_times) + evidence.closing_seconds < deadlines.times[rows]
+        )
         self._is_withdrawn = deadlines.is_withdrawn[rows]
         self._is_offer = np.isinf(deadlines.times[rows])
         # An offer may be abandoned once it could not be served for the length of one deadline.
@@ -269,11 +279,14 @@ class LivenessCheck:
         )
         unexcused_ids = decisions.ids[rows[self._is_abandoned & has_shares]]
         committed_ids = decisions.ids[rows[self._is_abandoned & has_cohort & ~has_shares]]
-        is_overdue = self._is_overdue & (sees_closing.sum(axis=0) >= self._get_minimum_sizes())
+        has_quorum = sees_closing.sum(axis=0) >= self._get_minimum_sizes()
+        is_overdue = self._is_overdue & has_quorum
+        late_ids = decisions.ids[rows[self._is_closed_late & has_quorum & ~is_overdue]]
         violations = [
             *describe_evaluations("P4", "a total was released after its deadline", self._late_ids),
             *describe_evaluations("P4", UNEXCUSED, unexcused_ids),
             *describe_evaluations("P4", LACKS_SHARES, committed_ids),
+            *describe_evaluations("P4", "abandoned late without a failover", late_ids),
             *describe_evaluations(
                 "P4",
                 f"still open {OVERDUE_SECONDS:g} s after the deadline",

@@ -28,7 +28,14 @@ from blindtune.site.runtime.network_errors import (
     DisplacedError,
     describe_network_error,
 )
-from blindtune.tcp import SOCKET_ERRORS, WARM_UP_FRAME, configure_connection, needs_warm_up
+from blindtune.tcp import (
+    SOCKET_ERRORS,
+    UNSOLICITED_PING,
+    WARM_UP_FRAME,
+    configure_connection,
+    get_silent_seconds,
+    needs_warm_up,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -36,6 +43,8 @@ logger = logging.getLogger(__name__)
 # bytes makes a long upload on a slow link produce pongs, so it does not look like a dead link.
 PING_INTERVAL_BYTES = 128 * 1024
 CLOSE_TIMEOUT_SECONDS = 1.0
+# A ping to the leader confirms its link if one of its bytes has arrived within this time.
+RECEIVING_SECONDS = 1.0
 
 
 @dataclass(frozen=True)
@@ -182,6 +191,7 @@ class ReplicaConnection:
         self._settings = settings
         self._listener = listener
         self._pong_timeout: asyncio.Timeout | None = None
+        self._requires_pong = True
 
     @property
     def is_connected(self) -> bool:
@@ -197,6 +207,7 @@ class ReplicaConnection:
             return
         if timeout.when() is None:
             self.outbox.put_payload(b"")
+            self._requires_pong = requires_pong
             if requires_pong:
                 now = asyncio.get_running_loop().time()
                 timeout.reschedule(now + self._settings.stall_timeout_seconds)
@@ -314,4 +325,13 @@ class ReplicaConnection:
                 self.bytes_sent += len(payload)
             if not payload or self.bytes_sent >= next_ping_offset:
                 next_ping_offset = self.bytes_sent + PING_INTERVAL_BYTES
-                await websocket.ping()
+                is_unsolicited = not (payload or self._requires_pong or _is_receiving(websocket))
+                await websocket.ping(UNSOLICITED_PING if is_unsolicited else b"")
+
+
+def _is_receiving(websocket: aiohttp.ClientWebSocketResponse) -> bool:
+    """Without Linux's statistics, a long download cannot be ruled out."""
+    with contextlib.suppress(*SOCKET_ERRORS):
+        if sys.platform == "linux" and (tcp_socket := websocket.get_extra_info("socket")):
+            return get_silent_seconds(tcp_socket) < RECEIVING_SECONDS
+    return True

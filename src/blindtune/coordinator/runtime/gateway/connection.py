@@ -43,6 +43,7 @@ class SiteConnection:
         self._queued_bytes = 0
         self._has_frames = asyncio.Event()
         self._silent_ticks = self._round_trip_ticks = self._one_way_ticks = 0
+        self._unsolicited_ticks = 0
         self._is_frame_long = False
         self._long_frame_time = 0.0
         self._offset: int | None = None
@@ -66,13 +67,19 @@ class SiteConnection:
         asyncio.get_running_loop().call_later(_CLOSE_TIMEOUT_SECONDS, self.transport.abort)
 
     def record_frame(self) -> None:
-        """Any frame shows that the site is reachable. An outage at most doubles the timeout."""
+        """An answer shows that the site is reachable. An outage at most doubles the timeout."""
         if self._silent_ticks >= _IDLE_TICKS:
             self._round_trip_ticks = min(self._silent_ticks - _IDLE_TICKS, self._timeout_ticks)
         self._silent_ticks = 0
 
+    def record_unsolicited_frame(self) -> None:
+        """A proxy can forward these while it acknowledges and discards all of the gateway's."""
+        self._unsolicited_ticks = 2
+
     def has_recent_bytes(self) -> bool:
-        """Return whether any byte arrived within the last tick."""
+        """Return whether any byte that may be part of an answer arrived within the last tick."""
+        if self._unsolicited_ticks:
+            return False
         try:
             return get_silent_seconds(self._socket) < TICK_SECONDS
         except SOCKET_ERRORS:  # It has just been closed.
@@ -81,6 +88,7 @@ class SiteConnection:
     def advance_tick(self, now: float) -> bool:
         """Ping the site if it has been idle. Return whether `is_responsive` has changed."""
         self._silent_ticks += 1
+        self._unsolicited_ticks = max(self._unsolicited_ticks - 1, 0)
         # A site's own pings wait behind its long frame, so only these show it that the link works.
         is_receiving = self._silent_ticks >= _PING_TICKS.stop and self.has_recent_bytes()
         if self._silent_ticks in _PING_TICKS or is_receiving:

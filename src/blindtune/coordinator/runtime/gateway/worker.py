@@ -24,13 +24,14 @@ from blindtune.protocol import messages, version
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.handshake import declares_other_roster, parse_clock_header
 from blindtune.protocol.round_submissions import verify_submission
-from blindtune.tcp import WARM_UP_FRAME, configure_connection
+from blindtune.tcp import UNSOLICITED_PING, WARM_UP_FRAME, configure_connection
 
 logger = logging.getLogger(__name__)
 
 HEARTBEAT_SECONDS = 30.0
 LISTEN_BACKLOG = 4096
 _KEPT_PLAN_COUNT = 256
+_UNSOLICITED_TYPES = (messages.Ready, messages.Decline)
 
 
 class _Worker:
@@ -175,13 +176,18 @@ class _Worker:
             if frame.type not in (WSMsgType.BINARY, WSMsgType.PING, WSMsgType.PONG):
                 detail = frame.data if frame.type == WSMsgType.ERROR else frame.type.name
                 raise RemoteProtocolError(f"expected a binary frame, got {detail}")
-            connection.record_frame()
-            self._silence_detector.record_traffic(frame.type == WSMsgType.PONG)
             limits.frames.take_tokens(1)
+            message, byte_count = None, 0
+            if frame.type == WSMsgType.BINARY and frame.data != WARM_UP_FRAME:
+                message, byte_count = limits.decode_message(frame.data)
+            if frame.data == UNSOLICITED_PING or isinstance(message, _UNSOLICITED_TYPES):
+                connection.record_unsolicited_frame()
+            else:
+                connection.record_frame()
+                self._silence_detector.record_traffic(frame.type == WSMsgType.PONG)
             if frame.data == WARM_UP_FRAME:
                 connection.enqueue_frame(WARM_UP_FRAME, time.monotonic())
-            elif frame.type == WSMsgType.BINARY:
-                message, byte_count = limits.decode_message(frame.data)
+            elif message is not None:
                 message = self._verify_submission(site_index, message)
                 event = channel.Received(connection_id, message, time.monotonic())
                 self._hub.send_item(event, byte_count)

@@ -1,0 +1,73 @@
+"""Cases in which a promise is known to be broken. README.md lists them under "Known issues"."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
+from blindtune.protocol import messages
+from blindtune.simulation.scenario_faults import DisconnectSites
+from tests.deterministic.seeds import run_seed
+from tests.virtual.support import (
+    build_cluster,
+    corrupt_field,
+    create_study,
+    list_cohorts,
+    run_without_failures,
+)
+
+
+def expect_failure(reason):
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(20179804, marks=expect_failure("each partial cut of a leader costs 4.5 s")),
+        pytest.param(7011594, marks=expect_failure("two cuts leave less than four round trips")),
+        pytest.param(7005629, marks=expect_failure("the K-th site queues behind a slow training")),
+        pytest.param(7036577, marks=expect_failure("a deadline of 6 s meets degraded links")),
+        pytest.param(5005573, marks=expect_failure("only followers reach the K-th idle site")),
+    ],
+)
+def test_a_schedule_keeps_p4_without_a_stall(seed):
+    assert run_seed(seed).failures == []
+
+
+@expect_failure("releases of split groups would be useless, and spend the exposure budgets")
+def test_a_study_runs_on_k_sites_without_whole_groups():
+    cluster = build_cluster(
+        site_count=12,
+        minimum_cohort_size=8,
+        group_size=4,
+        exposure_budget=DEFAULT_EXPOSURE_BUDGET,
+        time_limit_seconds=40.0,
+    )
+    for group in cluster.roster.datasets[0].list_groups():
+        cluster.start_fault(DisconnectSites(at_seconds=0.3, sites=(group[0], group[0] + 1)))
+    assert cluster.run_campaign()
+
+
+@expect_failure("nothing can verify a masked value")
+def test_a_wrong_masked_value_changes_no_total():
+    def shift_values(site_index, message):
+        if site_index == 0 and isinstance(message, messages.Submit):
+            return replace(message, masked_values=message.masked_values + np.uint64(2**20))
+        return message
+
+    cluster = build_cluster(create_study(1))
+    cluster.network.intercept_message = shift_values
+    run_without_failures(cluster)
+
+
+@expect_failure("the leader cannot tell who has caused a share that does not decrypt")
+def test_a_corrupt_share_does_not_exclude_its_honest_receiver():
+    def corrupt_shares(site_index, message):
+        is_corrupt = site_index == 3 and isinstance(message, messages.Escrow)
+        return corrupt_field(message, "share_ciphertexts") if is_corrupt else message
+
+    cluster = build_cluster(create_study(1))
+    cluster.network.intercept_message = corrupt_shares
+    cluster.run_campaign()
+    assert {0, 1, 2} <= list_cohorts(cluster.find_leader().core.state)[0]
