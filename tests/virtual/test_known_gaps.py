@@ -6,6 +6,7 @@ from msgspec.structs import replace
 
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.protocol import messages
+from blindtune.simulation.report.schema import Report
 from blindtune.simulation.scenario_faults import DisconnectSites
 from tests.deterministic.seeds import run_seed
 from tests.virtual.support import (
@@ -71,3 +72,18 @@ def test_a_corrupt_share_does_not_exclude_its_honest_receiver():
     cluster.network.intercept_message = corrupt_shares
     cluster.run_campaign()
     assert {0, 1, 2} <= list_cohorts(cluster.find_leader().core.state)[0]
+
+
+def create_report(**fields):
+    defaults = dict.fromkeys(Report.__struct_fields__) | {"is_finished": True}
+    return Report(**defaults | fields)
+
+
+def test_a_process_failure_fails_a_simulation():
+    assert create_report().is_success
+    assert not create_report(process_failures=["replica-1 exited with code 1"]).is_success
+
+
+@expect_failure("the exit code is documented not to depend on stalls")
+def test_a_stall_fails_a_simulation():
+    assert not create_report(stalls=["stall: a deadline started late"]).is_success

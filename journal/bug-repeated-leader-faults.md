@@ -1,0 +1,19 @@
+# Leader faults in a row abandoned an evaluation
+
+Found by an independent tester of the core (a model), who froze each leader just after its plan. Each successor aborted that round and
+prepared another, so nothing was ever committed. A deadline of hours had no more room, since it awaited a slow site until its last 12 s.
+
+## Fix
+
+- A new leader asks a planned round's participants to repeat their escrow and submission, and commits after one round trip instead of three. Sites already repeated
+  both for a repeated `Open` and `Plan`, so it learns nothing new. One absent participant aborts the round, because the log lacks its escrow. With more than 64 participants that
+  is taken to be usual, and the leader does not try.
+- The closing window of a long deadline is a tenth of it, up to five windows. A site that needs over nine tenths of such a deadline is left out.
+
+## What cannot be met
+
+At a round trip of 0.6 s, replacing a frozen leader takes 0.7 s, its commit 0.6 s more, and a release after a further fault 1.2 s. If no term in the
+closing window lasts that long, nothing is released, although a majority responds at every instant.
+
+Tests: `test_an_evaluation_outlasts_a_leader_fault_after_every_plan`, `test_a_long_deadline_has_room_for_several_failovers`, and the expected failure
+`test_an_evaluation_outlasts_leader_faults_throughout_its_closing_window`.

@@ -1,0 +1,20 @@
+# A committed round was lost with 11 of 12 sites responding (open)
+
+Found by an independent tester of the core (a model). A group restarted and missed a round's preparation. The round was committed with
+exactly K = 8 share holders, and one of them died.
+
+The leader aborts such a round before its commit, if restarted sites respond by then and a retry fits before the deadline. That costs one attempt. The planner's
+guard against such rounds also counts a site whose connection has just closed.
+
+In the tester's run the group finishes its handshakes only after the commit, so that run still fails. Until then the leader sees exactly K sites,
+and P4 obliges it to use them.
+
+| Option | Verdict |
+|---|---|
+| Plan the evaluation again | The dead site may have sent its shares, and two totals would differ by a few sites. Breaks P1. |
+| Store the session key | A stolen disk and recorded traffic would open all of the session's rounds. Weakens P0. |
+| Defer such rounds to the closing window | The same faults then lose them there, and a consortium at exactly K waits a whole deadline per rung. |
+| One-time keys on disk, published ahead, and logged ciphertexts | Could work. It is a new key exchange, since K - 1 shares are derived from pair keys, and needs its own privacy review. Not built. |
+
+Tests: `test_a_round_with_exactly_k_share_holders_is_repeated_with_a_new_session`, and the expected failure
+`test_a_session_from_after_the_commit_replaces_a_dropout`.
