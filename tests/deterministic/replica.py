@@ -34,8 +34,11 @@ _MIN_IDLE_SECONDS, _MAX_IDLE_SECONDS = 0.08, 0.5
 _SNAPSHOT_PROBABILITY = 0.05
 
 
-def _execute_command(core: LeaderCore, command: Command, now: float) -> None:
-    """Schedules create studies before any site connects, and beyond what the sites can pay."""
+def execute_overcommitting_command(core: LeaderCore, command: Command, now: float) -> None:
+    """Schedules create studies before any site connects, and beyond what the sites can pay.
+
+    `test_promises_hold_with_the_checks_of_create` runs seeds without this.
+    """
     state = core.state
     if isinstance(command, CreateStudy) and command.spec.total_noise and not any(state.profiles):
         command = CreateStudy(replace(command.spec, record_cap=None), command.owner)
@@ -201,7 +204,7 @@ class VirtualReplica:
         with contextlib.suppress(UnavailableError, NotFoundError):
             for command in self._commands:
                 with contextlib.suppress(*refusals):
-                    _execute_command(core, command, now)
+                    execute_overcommitting_command(core, command, now)
                 executed.append(command)
         effects = core.run_step(now)
         is_idle = not (effects.payloads or effects.messages or effects.proposal_requests)

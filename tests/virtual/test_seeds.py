@@ -7,7 +7,9 @@ from collections import Counter
 
 import pytest
 
-from tests.deterministic.generator import FAULT_WEIGHTS
+from blindtune.schema.api import StudyConflictError
+from tests.deterministic import replica
+from tests.deterministic.generator import FAULT_WEIGHTS, generate_scenario
 from tests.deterministic.seeds import run_seed
 
 SEEDS_PER_TEST = 100
@@ -28,6 +30,26 @@ def test_promises_hold_under_seeded_faults(first_seed):
         "study_budget_exhausted",
     }
     assert expected - set(counts) == set()
+
+
+def test_promises_hold_with_the_checks_of_create(monkeypatch):
+    """Studies with `record_cap` wait for the sites' record counts, and get real weights."""
+    refusals = []
+
+    def execute_command(core, command, now):
+        try:
+            core.execute_command(command, now)
+        except StudyConflictError as error:
+            refusals.append(str(error))
+            raise
+
+    monkeypatch.setattr(replica, "execute_overcommitting_command", execute_command)
+    # The checks change only the schedules that have a study with `total_noise`.
+    scenarios = map(generate_scenario, range(5060, 5100))
+    seeds = [item.seed for item in scenarios if any(spec.total_noise for spec in item.studies)]
+    results = list(map(run_seed, seeds))
+    assert {result.seed: result.failures for result in results if result.failures} == {}
+    assert any("have left" in text for text in refusals)
 
 
 def test_seeds_replay_exactly_under_any_hash_seed():

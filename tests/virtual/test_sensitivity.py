@@ -32,7 +32,7 @@ def remove_fencing(monkeypatch):
 
 
 def ignore_restored_charges(monkeypatch):
-    monkeypatch.setattr(LedgerState, "_restore_charges", lambda self, entry: None)
+    monkeypatch.setattr(LedgerState, "_restore_accounts", lambda self, entry: None)
 
 
 def drop_checkpoint_spending(monkeypatch):
