@@ -19,6 +19,9 @@ SOURCE = """
             path.write_text(str(epoch + 1))
         return {result}
 """
+LAST_RECORD_ENDS_TRIAL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only NaN predictions end the trial"
+)
 
 
 @pytest.fixture
@@ -62,7 +65,7 @@ async def test_unsaved_training_with_some_finite_predictions_is_repeated(
     assert [await driver.train_trial(rung=rung) for rung in range(3)] == pytest.approx(expected)
 
 
-@pytest.mark.parametrize("nan_count", [50, 51, 99])
+@pytest.mark.parametrize("nan_count", [50, 51, 99, pytest.param(100, marks=LAST_RECORD_ENDS_TRIAL)])
 async def test_one_nan_prediction_costs_one_record_and_does_not_affect_later_rungs(
     open_with_metric, nan_count
 ):
