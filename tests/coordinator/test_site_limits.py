@@ -51,6 +51,7 @@ INVALID_PROFILES = {
     "type": create_profile(create_choices(encode_struct([msgspec.msgpack.Ext(1, b"")]))),
     "definition": create_profile({"x": {"type": "real"}}),
     "trainer count": create_profile(trainer_count=300),
+    "unclosed brackets": create_profile(patterns=["[" * 31_000]),
     "pattern count": create_profile(patterns=[f"*{index}*" for index in range(2000)]),
 }
 

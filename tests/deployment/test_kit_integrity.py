@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from blindtune.deployment import changes
+from blindtune.deployment.authority import load_authority, save_authority
 from blindtune.deployment.kit_install import compute_roster_fingerprint, install_kit
 from blindtune.deployment.kits import load_replica_kit, load_site_kit, load_user_kit
 from blindtune.deployment.provisioning import provision_consortium
@@ -16,7 +17,14 @@ from blindtune.schema.errors import InputError
 from tests.deployment.test_tls import complete_handshake
 
 KITS = ("sites/a", "replicas/replica-1", "users/researcher")
-SIGNED_FIELDS = ("roster_digest", "file_digests", "token_revisions", "signature")
+SIGNED_FIELDS = (
+    "roster_digest",
+    "file_digests",
+    "token_revisions",
+    "replica_revocation_revision",
+    "user_revocation_revision",
+    "signature",
+)
 
 
 def read_kit(directory):
@@ -175,7 +183,7 @@ def test_an_outdated_authority_reinstates_no_replica(consortium, tmp_path, kit):
     source, installed = consortium.directory / "kits" / kit, tmp_path / "installed"
     install_kit(source, installed, compute_roster_fingerprint(consortium.site_kit_directories[0]))
     changes.renew_certificates(outdated)
-    with pytest.raises(InputError, match="reinstates 1 replica certificates"):
+    with pytest.raises(InputError, match="reinstates revoked replica certificates"):
         install_kit(outdated / "kits" / kit, installed)
     changes.replace_replica(outdated, "replica-2")
     install_kit(outdated / "kits" / kit, installed)
@@ -197,3 +205,96 @@ def test_kit_show_prints_no_control_code(run_cli, consortium, field_name):
     manifest["replicas"][0][text if field_name == "unknown" else field_name] = text
     path.write_text(json.dumps(manifest))
     assert run_cli("kit", "show", path.parent, expected_exit_code=2).strip().isprintable()
+
+
+def restore_outdated_authority(consortium, backup):
+    shutil.rmtree(consortium.directory / "kits")
+    shutil.copy(backup, consortium.directory)
+
+
+def create_server_context(consortium, name="replica-1"):
+    return load_replica_kit(consortium.replica_kit_directories[name]).create_api_ssl_context()
+
+
+@pytest.mark.parametrize("repeated_count", [0, 1, 3])
+def test_a_replacement_revokes_the_certificates_of_lost_renewals(
+    consortium, tmp_path, repeated_count
+):
+    directory = consortium.directory
+    backup = shutil.copy(directory / "authority.json", tmp_path)
+    for _ in range(2):
+        changes.renew_certificates(directory)
+    replaced, other = (create_server_context(consortium, f"replica-{n}") for n in (1, 2))
+    restore_outdated_authority(consortium, backup)
+    for _ in range(repeated_count):
+        changes.renew_certificates(directory)
+
+    changes.replace_replica(directory, "replica-1")
+
+    client = load_user_kit(consortium.user_kit_directories["operator"]).create_ssl_context()
+    complete_handshake(client, create_server_context(consortium))
+    complete_handshake(client, other)
+    with pytest.raises(ssl.SSLCertVerificationError, match="revoked"):
+        complete_handshake(client, replaced)
+
+
+def test_repeated_changes_give_kits_that_members_accept(consortium, tmp_path):
+    directory, kit = consortium.directory, consortium.user_kit_directories["operator"]
+    backup = shutil.copy(directory / "authority.json", tmp_path)
+    changes.renew_certificates(directory)
+    changes.replace_replica(directory, "replica-1")
+    install_kit(kit, tmp_path / "installed")
+    restore_outdated_authority(consortium, backup)
+    changes.replace_replica(directory, "replica-1")
+    changes.renew_certificates(directory)
+
+    install_kit(kit, tmp_path / "installed")
+
+    client = load_user_kit(tmp_path / "installed").create_ssl_context()
+    complete_handshake(client, create_server_context(consortium))
+
+
+def test_a_member_returns_the_random_serial_numbers_of_format_1(consortium, tmp_path):
+    directory, kit = consortium.directory, consortium.user_kit_directories["operator"]
+    backup, installed = shutil.copy(directory / "authority.json", tmp_path), tmp_path / "installed"
+    authority = load_authority(directory)
+    authority.revoked_serial_numbers = [hex(2**150 + 1)]
+    save_authority(directory, authority)
+    changes.replace_replica(directory, "replica-2")
+    install_kit(kit, installed)
+    restore_outdated_authority(consortium, backup)
+    for _ in range(2):
+        changes.replace_replica(directory, "replica-1")
+    with pytest.raises(InputError, match=r"copy .*installed/revoked-replicas\.pem"):
+        install_kit(kit, installed)
+
+    shutil.copy(installed / "revoked-replicas.pem", directory)
+    changes.replace_replica(directory, "replica-1")
+
+    install_kit(kit, installed)
+    client = load_user_kit(installed).create_ssl_context()
+    for name in consortium.replica_kit_directories:
+        complete_handshake(client, create_server_context(consortium, name))
+
+
+@pytest.mark.parametrize(
+    ("kit", "revoke", "name"),
+    [
+        *((kit, changes.replace_replica, "replica-2") for kit in KITS),
+        ("replicas/replica-1", changes.revoke_user, "researcher"),
+    ],
+)
+def test_the_fingerprint_refuses_a_kit_from_before_a_revocation(
+    consortium, tmp_path, kit, revoke, name
+):
+    source = consortium.directory / "kits" / kit
+    older = shutil.copytree(source, tmp_path / "older")
+    revoke(consortium.directory, name)
+    fingerprint = compute_roster_fingerprint(source)
+    changes.renew_certificates(consortium.directory)
+
+    with pytest.raises(InputError, match="is revision 1, but the fingerprint requires revision 2"):
+        install_kit(older, tmp_path / "installed", fingerprint)
+    install_kit(source, tmp_path / "installed", f" {fingerprint.upper()}\n")
+    install_kit(source, tmp_path / "other", compute_roster_fingerprint(older))
+    assert compute_roster_fingerprint(source) == fingerprint

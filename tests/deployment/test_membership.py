@@ -95,3 +95,15 @@ def test_a_new_key_keeps_the_current_group(tmp_path, replicas, create_requests):
     change_membership(tmp_path, requests=create_requests("b"))
     before, after = change_membership(tmp_path, revoked_names=["a"], requests=create_requests("a"))
     assert list_active_names(after.roster) == list_active_names(before) == set("acdefghxyz")
+
+
+def test_a_replaced_key_is_never_added_again(tmp_path, replicas, create_requests):
+    kit = provision_consortium(tmp_path, list("abcdefgh"), replicas).site_kit_directories[0]
+    first_requests = [create_join_request("a", kit)[1]]
+    for _ in range(2):
+        with pytest.raises(InputError, match="request of 'a' has a key that is being revoked"):
+            change_membership(tmp_path, revoked_names=["a"], requests=first_requests)
+        change_membership(tmp_path, revoked_names=["a"], requests=create_requests("a"))
+    change_membership(tmp_path, revoked_names=["a"])
+    with pytest.raises(InputError, match="or has been replaced"):
+        change_membership(tmp_path, requests=first_requests)

@@ -30,6 +30,11 @@ def check_space(space):
     [
         SETTINGS,
         {"optimizer": None},
+        {
+            "layers": create_choices(1, 2),
+            "optimizer": create_choices("sgd", layers=[1]),
+            "momentum": create_choices(0.9, layers=[1]),
+        },
         {"optimizer": create_choices("lars", "sgd"), "momentum": create_choices(0.9)},
         {"momentum": create_choices(0.9, optimizer=["sgd"]), "optimizer": None, "nesterov": None},
         {"layers": {"type": "int", "low": 1, "high": 2}, "width": create_choices(8)},
@@ -51,6 +56,11 @@ def test_a_space_that_implies_the_conditions_is_accepted(space):
             "nesterov": create_choices(True),
         },
         {"layers": None, "width": create_choices(8)},
+        {
+            "layers": create_choices(1, 2),
+            "optimizer": create_choices("sgd", layers=[1]),
+            "momentum": create_choices(0.9),
+        },
     ],
 )
 def test_a_setting_that_can_be_active_outside_its_condition_is_refused(space):

@@ -7,7 +7,7 @@ write. No site's private key is in it.
 import fcntl
 import os
 import secrets
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
 from typing import Literal
@@ -26,6 +26,7 @@ from blindtune.deployment.certificates import (
     generate_ec_key,
 )
 from blindtune.deployment.names import normalize_name
+from blindtune.deployment.serial_numbers import compute_next_serial_number, compute_revoked_range
 from blindtune.deployment.users import User
 from blindtune.protocol.roster import Roster
 from blindtune.schema.errors import InputError
@@ -71,6 +72,8 @@ class Authority(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     Attributes:
         token_revisions: By token, the revision that issued it. For a token from format 1, the last
             revision in that format.
+        replica_revocation_revision: The last revision that replaced a replica, or 0.
+        user_revocation_revision: The last revision that revoked a user, or 0.
     """
 
     format_version: Literal[1, 2] = 2
@@ -84,6 +87,8 @@ class Authority(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     site_certificates: list[str] = msgspec.field(default_factory=list)
     users: dict[str, User] = msgspec.field(default_factory=dict)
     token_revisions: dict[str, int] = msgspec.field(default_factory=dict)
+    replica_revocation_revision: int = 0
+    user_revocation_revision: int = 0
 
     def update_token_revisions(self) -> None:
         """Assign the current revision to the tokens that have none."""
@@ -105,8 +110,9 @@ class Authority(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     def issue_replica_credentials(self, address: ReplicaAddress) -> None:
         """Give the replica new keys and certificates. Its previous ones stay valid."""
         server_key, peer_key = generate_ec_key(), generate_ec_key()
+        serial_number = compute_next_serial_number(address.name, self._list_used_serial_numbers())
         server_certificate = self.ca.decode_authority().issue_replica_certificate(
-            address, server_key.public_key(), is_peer=False
+            address, server_key.public_key(), is_peer=False, serial_number=serial_number
         )
         peer_certificate = self.peer_ca.decode_authority().issue_replica_certificate(
             address, peer_key.public_key(), is_peer=True
@@ -118,6 +124,17 @@ class Authority(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             Credential.encode_pem(peer_key, peer_certificate),
             (*(previous.serial_numbers if previous else ()), hex(server_certificate.serial_number)),
         )
+
+    def revoke_serial_numbers(self, numbers: Iterable[int]) -> None:
+        self.revoked_serial_numbers = sorted({*self.revoked_serial_numbers, *map(hex, numbers)})
+
+    def revoke_replica_certificates(self, name: str) -> None:
+        self.revoke_serial_numbers(compute_revoked_range(name, self._list_used_serial_numbers()))
+        self.revoke_serial_numbers(int(text, 16) for text in self.replicas[name].serial_numbers)
+
+    def _list_used_serial_numbers(self) -> list[int]:
+        issued = (text for record in self.replicas.values() for text in record.serial_numbers)
+        return [int(text, 16) for text in (*issued, *self.revoked_serial_numbers)]
 
     def add_user(self, user: User) -> User:
         """Register `user` with a new token, and return it with its name normalized."""

@@ -64,7 +64,12 @@ class CertificateAuthority:
         return builder.sign(self.key, hashes.SHA256())
 
     def issue_replica_certificate(
-        self, address: ReplicaAddress, public_key: ec.EllipticCurvePublicKey, *, is_peer: bool
+        self,
+        address: ReplicaAddress,
+        public_key: ec.EllipticCurvePublicKey,
+        *,
+        is_peer: bool,
+        serial_number: int | None = None,
     ) -> x509.Certificate:
         """A server certificate for the replica's host. A peer certificate is also a client's."""
         usages = [ExtendedKeyUsageOID.SERVER_AUTH]
@@ -73,7 +78,7 @@ class CertificateAuthority:
         ip_address = address.ip_address
         host = x509.DNSName(address.host) if ip_address is None else x509.IPAddress(ip_address)
         return (
-            _add_subject(self._build_leaf_template(usages), address.name, public_key)
+            _add_subject(self._build_leaf_template(usages), address.name, public_key, serial_number)
             .add_extension(x509.SubjectAlternativeName([host]), critical=False)
             .sign(self.key, hashes.SHA256())
         )
@@ -134,11 +139,12 @@ def _add_subject(
     template: x509.CertificateBuilder,
     common_name: str,
     public_key: ec.EllipticCurvePublicKey | Ed25519PublicKey,
+    serial_number: int | None = None,
 ) -> x509.CertificateBuilder:
     return (
         template.subject_name(_create_name(common_name))
         .public_key(public_key)
-        .serial_number(x509.random_serial_number())
+        .serial_number(serial_number or x509.random_serial_number())
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)
     )
 

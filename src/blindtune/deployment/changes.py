@@ -13,9 +13,10 @@ from blindtune.deployment.authority import (
     lock_directory,
     save_authority,
 )
+from blindtune.deployment.certificates import load_revocation_list
 from blindtune.deployment.join_requests import JoinRequest, require_listed_key
 from blindtune.deployment.kit_export import Consortium, export_kits, locate_kits
-from blindtune.deployment.kit_files import load_manifest
+from blindtune.deployment.kit_files import REVOCATION_LIST_FILE, load_manifest
 from blindtune.deployment.names import normalize_name
 from blindtune.deployment.site_list import SiteList
 from blindtune.deployment.users import User
@@ -87,6 +88,7 @@ def change_membership(
             name = spellings.setdefault(name.casefold(), name)
             if name.casefold() in member_indices or name in added_keys:
                 raise InputError(f"{name!r} is already a member; to replace its key, revoke it too")
+            _require_unreplaced_key(previous, name, request.identity_key)
             added_keys[name] = request.identity_key
         regions, dataset_members = None, None
         if site_list is not None:
@@ -116,6 +118,18 @@ def change_membership(
             _require_accepted_group_size(previous, authority.roster)
         authority.issue_missing_site_certificates()
     return previous, locate_kits(directory, authority)
+
+
+def _require_unreplaced_key(roster: Roster, name: str, key: bytes) -> None:
+    """Only a site that has left can reuse a key, and only its last one."""
+    entries = [site for site in roster.sites if site.name == name]
+    if any(site.identity_key == key for site in entries) and not (
+        entries[-1].revoked and entries[-1].identity_key == key
+    ):
+        raise InputError(
+            f"the request of {name!r} has a key that is being revoked or has been replaced; the "
+            "site must run `blindtune kit request` with a new directory, and send that request"
+        )
 
 
 def _require_accepted_cohort_size(previous: Roster, changed: Roster) -> None:
@@ -153,6 +167,7 @@ def revoke_user(directory: Path, name: str) -> None:
         authority.users = {
             token: user for token, user in authority.users.items() if user.name != name
         }
+        authority.user_revocation_revision = authority.revision + 1
 
 
 def renew_certificates(directory: Path) -> None:
@@ -178,9 +193,12 @@ def replace_replica(directory: Path, name: str, address: ReplicaAddress | None =
             for current in authority.get_addresses()
         ]
         validate_replicas(addresses)
-        authority.revoked_serial_numbers = sorted(
-            {*authority.revoked_serial_numbers, *authority.replicas[name].serial_numbers}
-        )
+        # A member can return the revocations that an outdated `authority.json` lacks.
+        if (path := directory / REVOCATION_LIST_FILE).exists():
+            entries = load_revocation_list(path, authority.ca.decode_authority().certificate)
+            authority.revoke_serial_numbers(entry.serial_number for entry in entries)
+        authority.revoke_replica_certificates(name)
+        authority.replica_revocation_revision = authority.revision + 1
         authority.peer_ca = create_ca_credential("peer CA")
         for current in addresses:
             authority.issue_replica_credentials(current)

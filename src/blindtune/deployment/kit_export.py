@@ -71,6 +71,8 @@ def export_kits(directory: Path, authority: Authority, *, include_sites: bool = 
             replicas=replicas,
             roster_digest=authority.roster.digest,
             token_revisions=token_revisions if kind == "replica" else {},
+            replica_revocation_revision=authority.replica_revocation_revision,
+            user_revocation_revision=authority.user_revocation_revision if kind == "replica" else 0,
         )
         files = common_files | files
         files[kit_files.MANIFEST_FILE] = format_json(sign_manifest(manifest, files, signing_key))

@@ -45,6 +45,8 @@ class KitManifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     Attributes:
         file_digests: By file name. `roster_digest` covers the roster, and thereby a site's key.
         token_revisions: In a replica's kit, the revision that issued each token, by token hash.
+        replica_revocation_revision: The last revision that replaced a replica, or 0.
+        user_revocation_revision: In a replica's kit, the last revision that revoked a user, or 0.
         signature: Of all other fields, by `roster_key`.
     """
 
@@ -57,6 +59,8 @@ class KitManifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     roster_digest: bytes = b""
     file_digests: dict[str, bytes] = {}
     token_revisions: dict[str, int] = {}
+    replica_revocation_revision: int = 0
+    user_revocation_revision: int = 0
     signature: bytes = b""
 
 

@@ -1,5 +1,6 @@
 """Installs a kit received from the operator, keeping the local key and the pinned trust roots."""
 
+import re
 from pathlib import Path
 
 from cryptography import x509
@@ -17,15 +18,44 @@ from blindtune.protocol.roster_changes import validate_successor
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import write_file_atomically
 
+_FINGERPRINT_PATTERN = re.compile(
+    r"(?P<digest>[^.]+)(\.r(?P<replica>[0-9]{1,18}))?(\.u(?P<user>[0-9]{1,18}))?"
+)
+
 
 def compute_roster_fingerprint(directory: Path) -> str:
     """Return the value that all sites must have in common. A signed kit is verified first."""
     manifest = kit_files.load_manifest(directory)
     if manifest.format_version >= SIGNED_FORMAT_VERSION:
-        return _compute_verified_fingerprint(verify_kit(directory))
+        kit = verify_kit(directory)
+        return _compute_verified_fingerprint(kit) + _format_revocation_suffix(kit.manifest)
     roster = kit_files.load_roster(directory, manifest.roster_key)
     ca = load_certificate(directory / kit_files.CA_FILE)
     return _compute_fingerprint(roster.digest, manifest.roster_key, ca)
+
+
+def _format_revocation_suffix(manifest: KitManifest) -> str:
+    revisions = {"r": manifest.replica_revocation_revision, "u": manifest.user_revocation_revision}
+    return "".join(f".{label}{revision}" for label, revision in revisions.items() if revision)
+
+
+def _validate_fingerprint(kit: VerifiedKit, fingerprint: str) -> None:
+    """The suffix is a lower bound on the revision, so an earlier fingerprint stays valid."""
+    match = _FINGERPRINT_PATTERN.fullmatch(fingerprint.strip().lower())
+    actual = _compute_verified_fingerprint(kit)
+    if not match or not match_fingerprint(match["digest"], actual):
+        raise InputError(
+            f"{kit.directory} has roster fingerprint {actual}"
+            f"{_format_revocation_suffix(kit.manifest)}; expected {fingerprint!r}"
+        )
+    # Revoking a user changes only the replicas' kits.
+    user_revision = match["user"] if kit.manifest.kind == "replica" else None
+    minimum_revision = max(int(match["replica"] or 0), int(user_revision or 0))
+    if kit.manifest.revision < minimum_revision:
+        raise InputError(
+            f"{kit.directory} is revision {kit.manifest.revision}, but the fingerprint requires "
+            f"revision {minimum_revision}, which has a revocation; ask the operator for that kit"
+        )
 
 
 def _compute_verified_fingerprint(kit: VerifiedKit) -> str:
@@ -73,9 +103,8 @@ def _collect_contents(
                 f"{source} has a roster that this site has not accepted; review it with `blindtune "
                 "kit show`, compare its fingerprint with the other sites, and pass --fingerprint"
             )
-    actual = _compute_verified_fingerprint(kit)
-    if fingerprint is not None and not match_fingerprint(fingerprint, actual):
-        raise InputError(f"{source} has roster fingerprint {actual}; expected {fingerprint!r}")
+    if fingerprint is not None:
+        _validate_fingerprint(kit, fingerprint)
     return key_file | kit.contents
 
 

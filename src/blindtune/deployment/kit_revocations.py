@@ -20,10 +20,11 @@ def validate_revocations(kit: VerifiedKit, destination: Path, installed: KitMani
     """Raise InputError if `kit` accepts a certificate or token that `destination` has revoked."""
     received = x509.load_pem_x509_crl(kit.contents[kit_files.REVOCATION_LIST_FILE])
     serial_numbers = _read_revoked_serial_numbers(destination)
-    if count := len(serial_numbers - {entry.serial_number for entry in received}):
+    if serial_numbers - {entry.serial_number for entry in received}:
         raise InputError(
-            f"{kit.directory} reinstates {count} replica certificates that {destination} has "
-            f"revoked: {_REMEDY}, or repeat `consortium replace-replica`"
+            f"{kit.directory} reinstates revoked replica certificates: {_REMEDY}, or copy "
+            f"{destination / kit_files.REVOCATION_LIST_FILE} next to it and repeat "
+            "`consortium replace-replica`"
         )
     if installed.kind == "replica" and (
         names := _find_reinstated_users(kit, destination, installed)

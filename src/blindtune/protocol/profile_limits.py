@@ -22,6 +22,8 @@ MAX_PATTERN_COUNT = 1000
 MAX_PATTERN_CHARACTERS = 32_000
 # `re` takes milliseconds to compile a character set that is not ASCII.
 MAX_UNICODE_SET_CHARACTERS = 256
+# `fnmatch` scans the rest of a pattern for each `[` that has no `]`.
+MAX_UNCLOSED_BRACKET_COUNT = 8
 _MAX_RECORD_COUNT = 10**12
 
 
@@ -71,6 +73,11 @@ def _require_count(description: str, count: int, limit: int) -> None:
 def _validate_patterns(patterns: Sequence[str]) -> None:
     _require_count("patterns in allowed_studies", len(patterns), MAX_PATTERN_COUNT)
     _require_count("characters in allowed_studies", sum(map(len, patterns)), MAX_PATTERN_CHARACTERS)
+    _require_count(
+        "unclosed [ in one pattern of allowed_studies",
+        max((pattern.rpartition("]")[2].count("[") for pattern in patterns), default=0),
+        MAX_UNCLOSED_BRACKET_COUNT,
+    )
     bracketed = (pattern.partition("[")[2].rpartition("]")[0] for pattern in patterns)
     _require_count(
         "characters in the non-ASCII [sets] of allowed_studies",

@@ -79,7 +79,7 @@ def _check_conditions(space: SearchSpace, bounds: SearchSpace) -> None:
         requirements = space.collect_requirements(index)
         for parent_index, codes in bounds.collect_requirements(bounds.names.index(name)).items():
             parent = bounds.settings[parent_index]
-            if parent.name in space.names:
+            if parent.name in space.names and _is_always_active(space, parent.name, requirements):
                 values = _list_values(space, space.names.index(parent.name), requirements)
                 if set(codes.tolist()).issuperset(map(parent.encode_value, values)):
                     continue
@@ -88,6 +88,16 @@ def _check_conditions(space: SearchSpace, bounds: SearchSpace) -> None:
                 f"{reprlib.repr(parent.decode_column(codes).tolist())}, so search_space needs "
                 f"{parent.name}, and that `when` condition"
             )
+
+
+def _is_always_active(space: SearchSpace, name: str, requirements: dict[int, FloatArray]) -> bool:
+    """Return whether `requirements` imply the conditions of the setting `name`."""
+    return all(
+        set(codes.tolist()).issuperset(
+            map(space.settings[index].encode_value, _list_values(space, index, requirements))
+        )
+        for index, codes in space.collect_requirements(space.names.index(name)).items()
+    )
 
 
 def _list_values(space: SearchSpace, index: int, requirements: dict[int, FloatArray]) -> list[Any]:
