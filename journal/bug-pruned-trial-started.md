@@ -16,18 +16,18 @@ queue. And the lease ran on the monotonic clock, which omits a suspension.
   was rejected: the wait would have counted as a hang, which is charged.
 - A grant follows the announcement of every earlier release. So a prune waits only for earlier grants: until their sites have answered a later
   barrier, or for 15.5 s. A new leader assumes a grant to every known site at its start, and compares no clocks of different machines.
-- A new session does not acknowledge for its predecessor, which can be a disconnected agent beside its standby.
+- A new session does not acknowledge for its predecessor, which can be a disconnected agent beside its standby. A new leader
+  finds the latest such change in the log.
 - The site's clock advances like the boot clock or the wall clock, whichever has advanced more.
 
 ## Cost
 
 A prune comes at least a round trip after its release. After a site's outage or restart, or a failover with an absent site, prunes and
 the ends of studies wait up to 15.5 s. The checker reports no stall for that wait: only after a study's last evaluation, while it
-has undecided trials, within one lease, and if a site was unreachable.
+has undecided trials, within one lease, and if a site was unreachable or had restarted.
 
 ## Not covered
 
-A standby's takeover followed by a failover within the same 15 s, because the new leader does not know of the replaced process. The prunes
-of a log restore, which are immediate. A virtual machine whose two clocks both stand still in a pause.
+The prunes of a log restore, which are immediate. A virtual machine whose two clocks both stand still in a pause.
 
 Tests: `tests/virtual/test_prunes.py` and `tests/site/test_trainer_lease.py`. The checker reports any start after a prune.

@@ -45,9 +45,10 @@ def test_a_prune_awaits_no_lease_of_a_site_that_has_seen_the_release():
     assert list_prune_times(cluster).max() < cancellation_time + 1
 
 
-def test_a_prune_awaits_the_lease_of_a_replaced_process():
+@pytest.mark.parametrize("leader_faults", [(), (faults.KillLeader(at_seconds=2.0),)])
+def test_a_prune_awaits_the_lease_of_a_replaced_process(leader_faults):
     restart = faults.RestartSites(at_seconds=0.7, duration_seconds=0.1, sites=(0, 1))
-    cluster = build_cluster({"trial_count": 100}, faults=(restart, CANCELLATION))
+    cluster = build_cluster({"trial_count": 100}, faults=(restart, CANCELLATION, *leader_faults))
     run_without_failures(cluster)
     assert list_prune_times(cluster).min() > list_times(cluster, records.SitesJoined)[0] + 15
 

@@ -57,6 +57,7 @@ class _Header(msgspec.Struct, kw_only=True):
     study_change_index: int = 0
     study_ends: list[tuple[int, int]] = []
     is_time_confirmed: bool
+    site_restart_time: float | None = None
 
 
 _STATE_FIELDS = _Header.__struct_fields__[4:]

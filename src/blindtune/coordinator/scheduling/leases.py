@@ -30,6 +30,8 @@ class Leases:
         self._grant_times = np.array([now if profile else -np.inf for profile in state.profiles])
         # By its last answered barrier, the latest grant to a process that another has replaced.
         self._replaced_grant_times: dict[int, float] = {}
+        if state.site_restart_time is not None:  # The time since the log's last entry is unknown.
+            self._replaced_grant_times[0] = now - max(state.time - state.site_restart_time, 0.0)
         self.record_announcement(now)
 
     def __getitem__(self, name: str) -> AnyArray:

@@ -72,6 +72,7 @@ class CampaignState:
         former_charges: The planned evaluations that a roster change renumbered, by their old ids.
         entry_hashes: Those from the log index `first_hash_index` on.
         is_time_confirmed: `ClockCorrected.is_confirmed` of the latest such record.
+        site_restart_time: When a site that had joined before last presented a new session.
         archive: The caller sets it before it archives anything.
     """
 
@@ -82,6 +83,7 @@ class CampaignState:
         self.first_hash_index = 0
         self.time = 0.0
         self.is_time_confirmed = False
+        self.site_restart_time: float | None = None
         self.adopted_roster: Roster | None = None
         self.roster_indices: list[tuple[int, int]] = []
         self.restored_version = 1
@@ -386,6 +388,8 @@ class CampaignState:
             for site_index, session in zip(event.site_indices, event.sessions, strict=True)
             if session != self.sessions[site_index]
         }
+        if any(self.profiles[site_index] for site_index in restarted):
+            self.site_restart_time = self.time
         for logged in self.rounds.values():
             logged.restarted_indices = tuple(sorted(restarted.union(logged.restarted_indices)))
 

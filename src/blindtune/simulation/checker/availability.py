@@ -149,6 +149,10 @@ class SiteActivity:
         last_start_times[self.training_rows[is_earlier]] = self.training_start_times[is_earlier]
         return np.asarray(last_start_times[rows] > process_starts.find_last_ends(times))
 
+    def find_first_restart_time(self) -> float:
+        times = [event.time for event in self._events if isinstance(event, events.Started)]
+        return min(times[1:], default=math.inf)
+
     def find_ready_times(self, rows: IntArray, end_times: FloatArray) -> FloatArray:
         """Return each first report since the site last lost the result, or infinity."""
         report_rows, report_times, is_declined, is_dropped = self._reports

@@ -30,7 +30,8 @@ class SiteStalls(NamedTuple):
         is_idle: Per window without an offer, it could have trained for the study throughout.
         is_ready: Per delayed deadline, it had long been ready. So for `has_started`.
         is_awaited: It was assigned, might have seemed to respond, and had not started.
-        may_hold_lease: Per window without an offer, it was unreachable within the last lease.
+        may_hold_lease: Per window without an offer, it was unreachable within the last lease,
+            or had restarted: a leader cannot tell that the earlier process has ended.
     """
 
     unstarted_rows: IntArray
@@ -103,6 +104,7 @@ class StallCheck:
         """Return in which windows a study had only prunes left, which a lease can delay (P3)."""
         decisions, evidence, times = self._decisions, self._evidence, self._window_times
         term_times = [*evidence.leader_fault_times, *sorted(decisions.roster_times.values())[1:]]
+        term_times += [end_time for _, end_time in evidence.majority_outages]
         grant_times = IntervalSet(
             (time, time + evidence.closing_seconds) for time in term_times
         ).find_last_ends(times + self._seconds)
@@ -153,6 +155,7 @@ class StallCheck:
         silences = activity.list_silences(evidence.closing_seconds / 2) if len(times) else []
         outages = IntervalSet(pair for pair in activity.absences + silences if pair[0] > -np.inf)
         may_hold_lease = outages.find_last_ends(times + seconds) > times - LEASE_EXPIRY_SECONDS
+        may_hold_lease |= times > activity.find_first_restart_time()
 
         rows, times = self._delayed_rows, self._due_times
         if not len(rows):
