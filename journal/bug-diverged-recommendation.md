@@ -23,3 +23,5 @@ The settings count a ninth.
 
 **Second round:** A tester of the fix (a model) showed that it missed a model at chance accuracy, and NaN at three of four sites. A last
 rung is now also compared with its own lower rungs. Test: `test_the_result_avoids_settings_that_collapse_to_chance`.
+A first version also barred any last rung at under half of its lower rungs. Two seeds of the deterministic simulation then had
+no result although nothing had diverged, so a collapsed candidate is replaced but can still win.

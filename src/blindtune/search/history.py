@@ -63,22 +63,18 @@ class History:
         """Marks the releases at the worst score, where their rung's others are clearly better.
 
         A first rung at chance level can be within the noise of the worst score, and still end well.
-        A confirmation needs less evidence, since its configuration was among the best. A last rung
-        has also diverged if it has less than half the score of its lower rungs and of the others.
+        A confirmation needs less evidence, since its configuration was among the best.
         """
         cutoffs = DIVERGENCE_SDS * self.noise_sds
         is_worst = self.all_scores <= cutoffs
-        is_halved = 2 * self._highest_last_scores < self._earlier_scores
-        if not is_worst.any() and not is_halved.any():
+        if not is_worst.any():
             return is_worst
         others = [
             scores[scores > low] for scores, low in zip(self.scores.T, cutoffs.T, strict=True)
         ]
         medians = np.maximum.accumulate([np.median(row) if len(row) else 0.0 for row in others])
         factors = np.where(self.results.is_confirmation, 2, 3)[:, None]
-        has_diverged: BoolArray = is_worst & (factors * cutoffs < medians)
-        has_diverged[:, -1] |= is_halved & (2 * self._highest_last_scores < medians[-1])
-        return has_diverged
+        return np.asarray(is_worst & (factors * cutoffs < medians))
 
     @cached_property
     def has_collapsed(self) -> BoolArray:
