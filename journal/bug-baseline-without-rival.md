@@ -18,3 +18,5 @@ The notice counts the failed confirmations.
 confirmations, although each of those had fallen short of its own release. A complete evaluation had also counted as having every site.
 The bound now uses the cohort's weights, and must exceed the confirmed settings' own releases. Test:
 `test_releases_that_confirmations_do_not_reproduce_cannot_win`.
+The same tester showed that the baseline also "won" against a confirmation that lacked a late, high-scoring group. Its gain is now null
+if unfinished sites could reverse the order. Test: `test_baseline_has_no_gain_if_late_sites_could_reverse_the_order`.

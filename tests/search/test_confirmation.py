@@ -89,7 +89,8 @@ def test_tied_candidates_pool_their_confirmations(direction):
     assert width < 0.75 * 2 * NORMAL_MARGIN
 
 
-def test_interval_covers_if_the_slowest_sites_miss_every_confirmation():
+@pytest.mark.parametrize(("late_sites", "max_coverage"), [([], 0.995), ([*range(6)], 1)])
+def test_interval_covers_if_the_slowest_sites_miss_every_confirmation(late_sites, max_coverage):
     """Of 60 sites, 6 miss the deadline. A site's score correlates with its speed by 0.5."""
     rng, speeds = np.random.default_rng(0), ndtri(np.linspace(0.01, 0.99, 60))
     search_cohorts = speeds > rng.normal(-0.8, 0.8, (100, 1))
@@ -99,6 +100,7 @@ def test_interval_covers_if_the_slowest_sites_miss_every_confirmation():
         cohorts=np.packbits(cohorts, axis=1, bitorder="little")[:, None],
         is_confirmation=np.arange(104) >= 100,
         population=Population(np.ones(60), np.arange(60)),
+        unfinished_sites=dict.fromkeys(range(100, 104), late_sites),
     )
     prior = CandidatePrior(np.full(4, 0.7), np.full(4, 0.003), np.zeros(60), np.full(60, 0.03))
     is_covered = []
@@ -107,7 +109,7 @@ def test_interval_covers_if_the_slowest_sites_miss_every_confirmation():
         means = rng.normal(cohorts @ scores / cohorts.sum(axis=1), 0.001)[:, None]
         result = recommend_confirmed(build_spec(), replace(results, means=means), lambda _: prior)
         is_covered.append(result.lower_bound <= scores.mean() <= result.upper_bound)
-    assert 0.85 <= np.mean(is_covered) <= 0.995
+    assert 0.85 <= np.mean(is_covered) <= max_coverage
 
 
 def test_a_release_beyond_the_score_range_keeps_an_interval():
@@ -234,3 +236,11 @@ def test_intervals_allow_for_any_score_in_the_group_of_a_late_site(
     assert result.gain.lower_bound <= sign * (true_score - 0.5) <= result.gain.upper_bound
     assert result.upper_bound - result.lower_bound < 0.34
     assert result.missing_site_indices == (8, 9, 10, 11)
+
+
+@pytest.mark.parametrize(("score", "gain"), [(0.64, None), (0.3, Estimate(0.0, 0.0, 0.0))])
+def test_baseline_has_no_gain_if_late_sites_could_reverse_the_order(score, gain):
+    results = build_results([1, 2], [0.67, score], cohorts=np.array([ALL_SITES, GROUP_INDICES < 2]))
+    results.unfinished_sites[2] = [8, 9, 10, 11]
+    result = recommend_confirmed(build_spec(baseline={"x": 1}), results, build_predictor())
+    assert (result.is_baseline, result.gain) == (True, gain)

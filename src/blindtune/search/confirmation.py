@@ -74,11 +74,13 @@ def recommend_confirmed(
     winner, gain = int(np.where(is_baseline, -np.inf, sign * scores).argmax()), None
     if is_baseline.any() and len(rows):
         pair = [winner, int(is_baseline.argmax())][:: int(sign)]
+        pair_coverages = [coverages[row] for row in pair]
         if scores[pair[0]] > scores[pair[1]]:
-            pair_coverages = [coverages[row] for row in pair]
             gain = _estimate_gain(spec, scores[pair], variances[pair].sum(), pair_coverages)
         else:
-            winner, gain = int(is_baseline.argmax()), Estimate(0.0, 0.0, 0.0)
+            winner = int(is_baseline.argmax())
+            if _estimate_gain(spec, scores[pair], 0.0, pair_coverages).upper_bound < 1e-9:
+                gain = Estimate(0.0, 0.0, 0.0)  # Unmeasured sites cannot reverse the order.
     score = build_estimate(scores[winner], variances[winner], spec.score_range, coverages[winner])
     trials = candidates[winner]
     is_measured = (compute_weight_factors(results, trials) >= MIN_MEASURED_WEIGHT).any(axis=0)

@@ -40,7 +40,7 @@ def recommend_result(
     threshold = compute_best_bound(history, winner)
     if (trial := _find_better_trial(spec, history, threshold)) is not None:
         return recommend_challenger(spec, history, model, trial, winner)
-    if winner.is_baseline and winner.gain is None:  # No other confirmation compares with it.
+    if winner.is_baseline and len(list_confirmed_codes(spec, history, ~history.is_refuted)) == 1:
         rival = recommend_provisional(spec, history, model, ranking, current)
         if rival and (rival.estimate - history.worst_score) / history.score_span > threshold:
             is_complete = history.release_counts[rival.trial] == history.rung_count

@@ -177,7 +177,10 @@ def _describe_confirmation(study: Study, best: RecommendedTrial | None) -> str:
             "the settings."
         )
     if best.is_baseline and best.gain is None:
-        summary += " It is the baseline, and no other settings have a confirmation to compare with."
+        summary += (
+            " It is the baseline. Other settings may be better: none was confirmed at enough sites "
+            "to tell."
+        )
     elif has_ended and study.spec.baseline is not None and best.gain is None:
         summary += " The baseline has no released confirmation, so the gain over it is unknown."
     return summary
