@@ -84,7 +84,7 @@ class MockReplica:
 class MockCluster:
     """Serves from a background thread. Tests append events, and the replicas apply them."""
 
-    def __init__(self, directory, site_names, replica_count=3, page_size=4):
+    def __init__(self, directory, site_names, replica_count=3, page_size=4, **roster_options):
         self._sockets = {
             f"replica-{index}": socket.create_server(("127.0.0.1", 0))
             for index in range(replica_count)
@@ -97,7 +97,9 @@ class MockCluster:
             )
             for index, (name, listener) in enumerate(self._sockets.items())
         ]  # fmt: skip
-        consortium = provision_consortium(directory, site_names, addresses, users=USERS)
+        consortium = provision_consortium(
+            directory, site_names, addresses, users=USERS, **roster_options
+        )
         self.roster = consortium.roster
         self.kits = {
             name: load_user_kit(path) for name, path in consortium.user_kit_directories.items()

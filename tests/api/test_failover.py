@@ -114,6 +114,7 @@ def test_downloaded_log_equals_the_committed_log(cluster, campaign, client, tmp_
     path = tmp_path / "log.sqlite"
 
     assert client.download_log(path) == len(cluster.entries) > cluster.page_size
+    assert path.stat().st_mode & 0o777 == 0o600
 
     log_file = LogFile(path, is_writable=False)
     assert log_file.read_page(0) == cluster.entries

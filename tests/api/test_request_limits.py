@@ -4,13 +4,15 @@ import asyncio
 import gzip
 import io
 import socket
+from unittest import mock
 
 import pytest
 from aiohttp import http_parser, web
 from yarl import URL
 
 from blindtune.coordinator.api.http_server import create_application, start_server
-from blindtune.schema.api import MAX_REQUEST_BYTES
+from blindtune.coordinator.api.peers import PeerClient
+from blindtune.schema.api import MAX_REQUEST_BYTES, UnavailableError
 from tests.api.test_http import send_request  # noqa: F401
 
 
@@ -93,3 +95,20 @@ async def test_the_server_parses_little_more_than_its_handler_reads(
     await runner.cleanup()
     assert status == expected_status
     assert bodies[0].total_bytes <= max_parsed_bytes
+
+
+async def test_metrics_answer_while_the_state_is_reloaded(cluster, send_request):  # noqa: F811
+    cluster.replicas[0].read_state = mock.Mock(side_effect=UnavailableError("reloading"))
+
+    status, body = await send_request("GET", "/metrics")
+
+    assert status == 200 and b"\nblindtune_has_leader 1.0\n" in body
+    assert b"blindtune_releases_total" not in body
+
+
+async def test_a_replica_that_shuts_down_forwards_no_request(cluster):
+    peers = PeerClient(cluster.replicas[0].kit)
+    async for _ in peers.open_session(None):
+        assert await peers.fetch_log_index(cluster.leader_name, "") == 1
+    with pytest.raises(UnavailableError, match="shutting down"):
+        await peers.fetch_log_index(cluster.leader_name, "")

@@ -68,11 +68,9 @@ class RunningReplicas(contextlib.AsyncExitStack):
         await wait_until(self.list_leaders)
         return self.list_leaders()[0]
 
-    async def connect(self, ssl_context, replica_index=0, protocols=(SUBPROTOCOL,), headers=None):
+    async def connect(self, ssl_context, replica_index=0, protocols=(SUBPROTOCOL,), **options):
         url = self.addresses[replica_index].site_url
-        return await self._client.ws_connect(
-            url, ssl=ssl_context, protocols=protocols, headers=headers
-        )
+        return await self._client.ws_connect(url, ssl=ssl_context, protocols=protocols, **options)
 
     async def connect_site(self, site_index, replica_index=0, **options):
         ssl_context = self.site_kits[site_index].create_ssl_context()

@@ -13,6 +13,7 @@ import pytest
 
 from blindtune import tcp
 from blindtune.concurrency import run_until_first_exit
+from blindtune.coordinator.runtime.gateway import worker
 from blindtune.coordinator.runtime.gateway.connection import SiteConnection
 from blindtune.coordinator.runtime.gateway.site_limits import CONNECTION_LIMIT
 from blindtune.deployment.kits import load_site_kit, load_user_kit
@@ -141,6 +142,16 @@ async def test_preflight_reports_a_version_problem_only_if_there_is_one(
     monkeypatch.setattr(preflight, "SUBPROTOCOL", "blindtune.999")
     result = await preflight.check_replica(*arguments)
     assert result.level == "failure" and "must upgrade" in result.detail
+
+
+async def test_a_refused_version_gets_no_compression_and_is_metered(running, monkeypatch):
+    meter = mock.Mock(wraps=worker.MeteredProtocol)
+    monkeypatch.setattr(worker, "MeteredProtocol", meter)
+
+    connection = await running.connect_site(1, protocols=[], compress=15)
+
+    assert (await connection.receive()).data == version.VERSION_CLOSE_CODE
+    assert (connection.compress, meter.call_count) == (0, 1)
 
 
 async def test_a_site_of_another_release_learns_who_must_upgrade(running, caplog):

@@ -20,6 +20,7 @@ from blindtune.protocol.roster import Roster, assign_groups, build_roster
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import convert_mapping, load_toml_file, read_toml_file
+from blindtune.schema.spelling import normalize_label
 from blindtune.schema.study import StudySpec
 from blindtune.site.policy import SitePolicy
 
@@ -102,8 +103,8 @@ def _load_sites_and_studies(
 def _select_dataset(roster: Roster, specs: Sequence[StudySpec]) -> Dataset:
     if len(roster.datasets) == 1:
         return roster.datasets[0]
-    name = specs[0].dataset
-    if name is None or any(spec.dataset != name for spec in specs):
+    name, *other_names = {normalize_label(spec.dataset or "") for spec in specs}
+    if not name or other_names:
         names = ", ".join(repr(dataset.name) for dataset in roster.datasets)
         raise InputError(
             "each dataset has its own budgets and plan, so all study files must set dataset to "

@@ -35,7 +35,11 @@ def show_status(
         if sites is not None:
             console.print("", build_site_list(sites))
     has_two_leaders = sum(status.is_leader for status in statuses) > 1
-    has_quorum = leader is not None and leader.connected_site_count >= leader.minimum_cohort_size
+    has_quorum = (
+        leader is not None
+        and leader.connected_site_count >= leader.minimum_cohort_size
+        and not leader.list_stalled_datasets()
+    )
     if (
         sum(not status.problem for status in statuses) < len(replicas)
         or not has_quorum

@@ -48,6 +48,12 @@ def build_status_view(replicas: Sequence[ReplicaHealth]) -> RenderableType:
                 "The sites reach a follower. They cannot reach the leader, or they refuse it, "
                 "for example over its roster version: `blindtune site status` has the cause."
             )
+    else:
+        notices += [
+            f"No trial of dataset {name!r} starts until {status.minimum_cohort_size} of its sites "
+            f"are connected; it has {status.connected_counts_by_dataset[name]}."
+            for name in status.list_stalled_datasets()
+        ]
     warnings = (format_text(notice, "yellow") for notice in notices)
     return Group(*map(format_text, lines), *warnings, "", table)
 

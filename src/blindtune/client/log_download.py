@@ -43,6 +43,7 @@ async def write_log_file(path: Path, read_page: Callable[[int], Awaitable[LogPag
             await run_in_executor(executor, file.merge_write_ahead_log)
         finally:
             await run_in_executor(executor, file.close)
+        temporary_path.chmod(0o600)  # The log has every site's profile.
         temporary_path.rename(path)
         await run_in_executor(executor, sync_path, path.parent)
     return entry_count

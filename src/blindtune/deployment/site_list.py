@@ -4,7 +4,6 @@ import csv
 import io
 import math
 import re
-import unicodedata
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence
 from pathlib import Path
@@ -17,6 +16,7 @@ from blindtune.crypto.fixed_point import MAX_SITE_COUNT
 from blindtune.deployment.names import normalize_name
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import load_toml_file, read_text_file
+from blindtune.schema.spelling import normalize_label
 
 DELIMITERS = ",;\t|"
 # The header must be among the first rows; the rows above it are a title.
@@ -57,7 +57,7 @@ class ListedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     @property
     def group_label(self) -> str:
-        return _normalize_label(self.group)
+        return normalize_label(self.group)
 
 
 class RosterOptions(TypedDict, total=False):
@@ -104,7 +104,7 @@ class SiteList(msgspec.Struct, frozen=True):
     def get_regions(self) -> list[str] | None:
         """Return each site's region, ignoring letter case and punctuation."""
         regions = [str(site.region) for site in self.sites if site.region is not None]
-        return [_normalize_label(re.sub(r"[-.,_]", " ", region)) for region in regions] or None
+        return [normalize_label(re.sub(r"[-.,_]", " ", region)) for region in regions] or None
 
     def get_dataset_members(self) -> dict[str, list[int]]:
         """Return the indices of the sites that hold each dataset."""
@@ -158,7 +158,7 @@ def _validate_sites(
             )
         if site.region is not None:
             normalize_name(str(site.region), f"{path}, {location}: region")
-        datasets = tuple(dict.fromkeys(map(_normalize_label, site.datasets or ())))
+        datasets = tuple(dict.fromkeys(map(normalize_label, site.datasets or ())))
         for dataset in datasets:
             if not _DATASET_NAME.fullmatch(dataset):
                 raise InputError(
@@ -264,10 +264,6 @@ def _iterate_rows(path: Path, text: str, delimiter: str) -> Iterator[tuple[int, 
                 yield reader.line_num, cells
     except csv.Error as error:
         raise InputError(f"{path}, line {reader.line_num}: invalid CSV: {error}") from error
-
-
-def _normalize_label(label: object) -> str:
-    return " ".join(unicodedata.normalize("NFKC", str(label)).casefold().split())
 
 
 def _normalize_heading(heading: str) -> str:

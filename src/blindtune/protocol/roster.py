@@ -15,6 +15,7 @@ from blindtune.protocol.roster_datasets import DEFAULT_DATASET, Dataset, Group, 
 from blindtune.protocol.roster_groups import form_common_groups, form_groups, select_serving_groups
 from blindtune.schema.arrays import BoolArray
 from blindtune.schema.errors import InputError
+from blindtune.schema.spelling import normalize_label
 
 # Format 2 adds regions and named datasets, and format 3 `non_splitting_sites`.
 ROSTER_FORMAT_VERSION = 3
@@ -119,6 +120,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
 
     def get_dataset(self, name: str) -> Dataset:
         names = [dataset.name for dataset in self.datasets]
+        name = name if name in names else normalize_label(name)
         if name not in names:
             raise InputError(f"dataset is {name!r}; the roster has {', '.join(map(repr, names))}")
         return self.datasets[names.index(name)]

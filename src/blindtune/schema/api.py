@@ -217,6 +217,12 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     slot_utilization: float | None = None
     problem: str | None = None
     replica_urls: dict[str, str] = {}
+    connected_counts_by_dataset: dict[str, int] = {}
+
+    def list_stalled_datasets(self) -> list[str]:
+        """Return the datasets with fewer connected sites than `minimum_cohort_size`."""
+        counts = self.connected_counts_by_dataset
+        return [name for name, count in counts.items() if count < self.minimum_cohort_size]
 
 
 class ReplicaHealth(msgspec.Struct, frozen=True, kw_only=True):

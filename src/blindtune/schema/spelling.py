@@ -3,6 +3,7 @@
 import difflib
 import functools
 import reprlib
+import unicodedata
 from collections.abc import Callable, Mapping, Sequence
 from typing import Any
 
@@ -11,6 +12,11 @@ from msgspec import inspect
 from blindtune.schema.errors import InputError
 
 _get_type_info: Callable[[Any], inspect.Type] = functools.cache(inspect.type_info)
+
+
+def normalize_label(label: object) -> str:
+    """Return the form in which the names of datasets, groups and regions are compared."""
+    return " ".join(unicodedata.normalize("NFKC", str(label)).casefold().split())
 
 
 def normalize_spelling(mapping: Mapping[str, Any], struct_type: type[Any]) -> Any:

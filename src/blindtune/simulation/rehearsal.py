@@ -21,6 +21,7 @@ from blindtune.privacy.accounting import MAX_EPSILON
 from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET
 from blindtune.schema.api import Study
 from blindtune.schema.errors import BlindtuneError, InputError
+from blindtune.schema.spelling import normalize_label
 from blindtune.schema.study import StudySpec
 from blindtune.simulation.cluster.replicas import reserve_addresses
 from blindtune.simulation.sites.mirror import MirroredBackend, ResultMirror
@@ -95,7 +96,8 @@ def _create_rehearsal_policy(policy: SitePolicy, spec: StudySpec) -> SitePolicy:
     names = [
         dataset_name
         for dataset_name, trainer_name in policy.list_trainers()
-        if trainer_name == spec.trainer and spec.dataset in (None, dataset_name)
+        if trainer_name == spec.trainer
+        and normalize_label(spec.dataset or "") in ("", dataset_name)
     ]
     if not names:
         dataset = f" of dataset {spec.dataset!r}" if spec.dataset else ""

@@ -26,6 +26,7 @@ from blindtune.protocol.roster_history import (
 )
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import convert_mapping, read_toml_file
+from blindtune.schema.spelling import normalize_label
 from blindtune.schema.study import MAX_TOTAL_NOISE, Name, PositiveInt
 from blindtune.site.trainer_policy import TrainerPolicy
 
@@ -64,7 +65,7 @@ class DatasetPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
 
     def __post_init__(self) -> None:
         if self.shares_budget_with:
-            force_setattr(self, "shares_budget_with", self.shares_budget_with.lower())
+            force_setattr(self, "shares_budget_with", normalize_label(self.shares_budget_with))
 
     def get_record_counts(self) -> DeclaredCounts:
         total, positive = self.validation_records or 0, self.positive_records or 0
@@ -127,7 +128,7 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
             raise InputError("proxy must have the form http://[user:password@]host:port")
         super().__post_init__()
         # The roster has the names in lower case.
-        datasets = {name.lower(): dataset for name, dataset in self.datasets.items()}
+        datasets = {normalize_label(name): dataset for name, dataset in self.datasets.items()}
         if len(datasets) < len(self.datasets):
             raise InputError(
                 f"two of the datasets {list(self.datasets)} differ only in letter case"

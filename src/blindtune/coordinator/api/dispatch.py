@@ -119,7 +119,14 @@ class Dispatcher:
             raise UnavailableError(f"{self._replica.name} stopped leading during the request")
         return response
 
-    def _authorize_request(self, route: Route, request: web.Request) -> tuple[str, User]:
+    def has_valid_token(self, request: web.Request) -> bool:
+        try:
+            self._authenticate_request(request)
+        except (AuthenticationError, UnavailableError):
+            return False
+        return True
+
+    def _authenticate_request(self, request: web.Request) -> tuple[str, User]:
         scheme, _, token = request.headers.get("Authorization", "").partition(" ")
         is_well_formed = scheme.lower() == "bearer" and token.isascii()
         user = self._replica.kit.authenticate_token(token) if is_well_formed else None
@@ -127,6 +134,10 @@ class Dispatcher:
             raise AuthenticationError(
                 "the header `Authorization: Bearer TOKEN` is missing or has an unknown token"
             )
+        return token, user
+
+    def _authorize_request(self, route: Route, request: web.Request) -> tuple[str, User]:
+        token, user = self._authenticate_request(request)
         if route.access is Access.WRITE and user.role not in WRITING_ROLES:
             raise AuthorizationError(
                 f"user {user.name!r} has the role {user.role}; "

@@ -3,7 +3,7 @@
 import asyncio
 import socket
 import ssl
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 
 from aiohttp import hdrs, web
 from aiohttp.typedefs import Middleware
@@ -51,7 +51,10 @@ class SlicedProtocol(asyncio.Protocol):
     A single read can hold 100,000 chunks, which aiohttp would parse before it checks the token.
     """
 
-    def __init__(self, protocol: asyncio.Protocol) -> None:
+    def __init__(
+        self, protocol: asyncio.Protocol, on_close: Callable[[], None] = lambda: None
+    ) -> None:
+        self._on_close = on_close
         self._protocol, self._backlog, self._is_full = protocol, bytearray(), False
         self._next_slice: asyncio.Handle | None = None
 
@@ -74,6 +77,7 @@ class SlicedProtocol(asyncio.Protocol):
 
     def connection_lost(self, exc: Exception | None) -> None:
         self._backlog.clear()
+        self._on_close()
         self._protocol.connection_lost(exc)
 
     def pause_writing(self) -> None:

@@ -4,17 +4,18 @@ Counters are folds over the log, so they agree between replicas and survive rest
 """
 
 import asyncio
+import contextlib
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from prometheus_client import CollectorRegistry, ProcessCollector, generate_latest
+from prometheus_client import CollectorRegistry, Gauge, ProcessCollector, generate_latest
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 from prometheus_client.registry import Collector
 
 from blindtune.coordinator.api.cluster_handlers import get_status, list_sites
 from blindtune.coordinator.api.context import ApiContext
 from blindtune.coordinator.api.study_handlers import list_studies
-from blindtune.schema.api import ReplicaStatus, SiteStatus, Study
+from blindtune.schema.api import ReplicaStatus, SiteStatus, Study, UnavailableError
 from blindtune.schema.study import StudyState
 
 METRICS_MEDIA_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -26,8 +27,16 @@ async def get_metrics(context: ApiContext) -> bytes:
     """Return this replica's metrics in Prometheus format."""
     registry = CollectorRegistry()
     ProcessCollector(registry=registry)
-    status, sites = await get_status(context), await list_sites(context)
-    registry.register(_CampaignCollector(status, sites, await list_studies(context)))
+    has_leader = context.replica.get_leader_name() is not None
+    for name, description, value in (
+        ("is_leader", "Whether this replica leads.", context.replica.is_leader),
+        ("has_leader", "Whether this replica knows a leader.", has_leader),
+    ):
+        Gauge(f"blindtune_{name}", description, registry=registry).set(value)
+    # While the state is reloaded, its counters are omitted, since a lower value reads as a reset.
+    with contextlib.suppress(UnavailableError):
+        status, sites = await get_status(context), await list_sites(context)
+        registry.register(_CampaignCollector(status, sites, await list_studies(context)))
     return await asyncio.to_thread(generate_latest, registry)
 
 
@@ -44,11 +53,10 @@ class _CampaignCollector(Collector):
 
 
 def _collect_status(status: ReplicaStatus) -> Iterator[Metric]:
+    site_count = min(status.connected_counts_by_dataset.values())
     for name, description, value in (
-        ("is_leader", "Whether this replica leads.", status.is_leader),
-        ("has_leader", "Whether this replica knows a leader.", status.leader_name is not None),
         ("log_index", "The last applied log entry.", status.log_index),
-        ("connected_sites", "Sites connected to this replica.", status.connected_site_count),
+        ("connected_sites", "Connected sites of the dataset that has the fewest.", site_count),
         ("minimum_cohort_size", "The fewest sites in a release.", status.minimum_cohort_size),
         ("open_evaluations", "Evaluations that are open.", status.open_evaluation_count),
         ("waiting_trials", "Trials that wait for a decision.", status.waiting_trial_count),

@@ -83,6 +83,8 @@ class PeerClient:
         headers: Mapping[str, str],
         timeout_seconds: float,
     ) -> tuple[int, bytes]:
+        if self._session.closed:
+            raise UnavailableError("this replica is shutting down")
         try:
             async with self._session.request(
                 method,

@@ -16,6 +16,7 @@ from blindtune.schema.arrays import FloatArray
 def build_status(replica: ReplicaInterface, state: CampaignState) -> api.ReplicaStatus:
     roster, utilization = replica.kit.roster, replica.get_slot_utilization()
     utilization = utilization[~np.isnan(utilization)]
+    is_connected = replica.get_connected_mask()
     return api.ReplicaStatus(
         consortium=roster.consortium,
         replica_name=replica.name,
@@ -27,7 +28,11 @@ def build_status(replica: ReplicaInterface, state: CampaignState) -> api.Replica
         log_index=state.log_index,
         site_count=roster.active_count,
         minimum_cohort_size=roster.minimum_cohort_size,
-        connected_site_count=int(replica.get_connected_mask().sum()),
+        connected_site_count=int(is_connected.sum()),
+        connected_counts_by_dataset={
+            dataset.name: int(is_connected[dataset.active_mask].sum())
+            for dataset in roster.datasets
+        },
         slot_utilization=float(utilization.mean()) if len(utilization) else None,
         study_count=len(state.studies),
         unfinished_study_count=sum(study.progress.ended_time is None for study in state.studies),

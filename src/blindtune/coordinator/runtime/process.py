@@ -14,8 +14,7 @@ import threadpoolctl
 from aiohttp import web
 
 from blindtune.concurrency import run_until_first_exit
-from blindtune.coordinator.api.app import create_api_application
-from blindtune.coordinator.api.http_server import start_server
+from blindtune.coordinator.api.app import LIMITER_KEY, create_api_application
 from blindtune.coordinator.runtime.gateway.hub import count_gateway_processes
 from blindtune.coordinator.runtime.gateway.worker import LISTEN_BACKLOG
 from blindtune.coordinator.runtime.proposal_pool import ProposalPool
@@ -102,8 +101,7 @@ async def _serve_until_stopped(
         )
         await runner.setup()
         stack.push_async_callback(runner.cleanup)
-        server = await start_server(runner, api_listener, kit.create_api_ssl_context())
-        stack.callback(server.close)
+        ssl_context = kit.create_api_ssl_context()
         logger.info(
             "replica %r listens on %s: sites on port %d, the API on port %d",
             *(kit.name, host, address.site_port, address.api_port),
@@ -111,6 +109,7 @@ async def _serve_until_stopped(
         process_count = count_gateway_processes(kit.roster.active_count)
         await run_until_first_exit(
             replica.run(),
+            runner.app[LIMITER_KEY].accept_connections(runner, api_listener, ssl_context),
             replica.gateway.serve_sites(site_listener, process_count, configure_logging),
             stop.wait(),
         )

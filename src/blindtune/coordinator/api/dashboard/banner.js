@@ -34,6 +34,11 @@ function describeConnection({ error, isStale, isOverdue }, { status, replicas = 
   const notices = replicas.filter((replica) => !replica.status).map(({ name }) => `${name} does not answer. `);
   if (status.connected_site_count < status.minimum_cohort_size) {
     notices.push(`${status.connected_site_count} sites are connected. No trial starts until ${status.minimum_cohort_size} are. `);
+  } else {
+    for (const [name, count] of Object.entries(status.connected_counts_by_dataset)) {
+      if (count >= status.minimum_cohort_size) continue;
+      notices.push(`${count} sites of dataset ${name} are connected. None of its trials starts until ${status.minimum_cohort_size} are. `);
+    }
   }
   if (isOnHold && ageSeconds > HOLD_WARNING_SECONDS) notices.push(`Updates are on hold during a selection.${age}`);
   return isOnHold ? ["On hold", "muted", ...notices] : ["Live", "good", ...notices];

@@ -30,6 +30,7 @@ logger = logging.getLogger(__name__)
 
 HEARTBEAT_SECONDS = 30.0
 LISTEN_BACKLOG = 4096
+_CLOSE_TIMEOUT_SECONDS = 2.0
 _KEPT_PLAN_COUNT = 256
 _UNSOLICITED_TYPES = (messages.Ready, messages.Decline)
 
@@ -116,13 +117,10 @@ class _Worker:
             raise web.HTTPBadRequest
         site_index = self._authenticate_site(transport)
         if problem := version.find_site_version_problem(request.headers):
-            return await self._refuse_version(request, site_index, problem)
+            return await self._refuse_version(request, transport, site_index, problem)
         self._version_problems.pop(site_index, None)
         configure_connection(transport.get_extra_info("socket"))
-        meter = MeteredProtocol(
-            request.protocol, transport, self._limits[site_index].received_bytes
-        )
-        transport.set_protocol(meter)
+        meter = self._install_meter(request, transport, site_index)
         websocket = web.WebSocketResponse(
             protocols=[version.SUBPROTOCOL],
             autoping=False,
@@ -154,8 +152,15 @@ class _Worker:
             self._hub.send_item(channel.Disconnected(connection_id))
         return websocket
 
+    def _install_meter(
+        self, request: web.Request, transport: asyncio.Transport, site_index: int
+    ) -> MeteredProtocol:
+        bucket = self._limits[site_index].received_bytes
+        transport.set_protocol(meter := MeteredProtocol(request.protocol, transport, bucket))
+        return meter
+
     async def _refuse_version(
-        self, request: web.Request, site_index: int, problem: str
+        self, request: web.Request, transport: asyncio.Transport, site_index: int, problem: str
     ) -> web.StreamResponse:
         if self._version_problems.get(site_index) != problem:
             self._version_problems[site_index] = problem
@@ -163,7 +168,12 @@ class _Worker:
         if hdrs.SEC_WEBSOCKET_PROTOCOL in request.headers:
             headers = {version.VERSION_HEADER: str(version.PROTOCOL_VERSION)}
             raise web.HTTPUpgradeRequired(text=problem, headers=headers)
-        websocket = web.WebSocketResponse()
+        self._install_meter(request, transport, site_index)
+        websocket = web.WebSocketResponse(
+            compress=False,
+            max_msg_size=messages.MAX_SITE_MESSAGE_BYTES,
+            timeout=_CLOSE_TIMEOUT_SECONDS,
+        )
         await websocket.prepare(request)
         await websocket.close(code=version.VERSION_CLOSE_CODE, message=problem.encode())
         return websocket
