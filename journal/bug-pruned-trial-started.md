@@ -11,7 +11,8 @@ queue. And the lease ran on the monotonic clock, which omits a suspension.
 
 ## Fix
 
-- The agent asks `SiteCore.may_call_trainer` just before it writes a request to the runner. That needs the lease, and a trial whose
+- The agent asks `SiteCore.may_call_trainer` before it writes a request to the runner, and again after the trainer's import: with only the
+  first check, a tester's import of 9 s led to a call 4 s after the prune. That needs the lease, and a trial whose
   release the site has not seen. A refused call returns to the back end's queue with its attempt count. Waiting in the slot
   was rejected: the wait would have counted as a hang, which is charged.
 - A grant follows the announcement of every earlier release. So a prune waits only for earlier grants: until their sites have answered a later
@@ -22,7 +23,7 @@ queue. And the lease ran on the monotonic clock, which omits a suspension.
 
 ## Cost
 
-A prune comes at least a round trip after its release. After a site's outage or restart, or a failover with an absent site, prunes and
+A trainer call starts up to 10 ms later. A prune comes at least a round trip after its release. After a site's outage or restart, or a failover with an absent site, prunes and
 the ends of studies wait up to 15.5 s. The checker reports no stall for that wait: only after a study's last evaluation, while it
 has undecided trials, within one lease, and if a site was unreachable or had restarted.
 

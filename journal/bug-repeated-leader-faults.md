@@ -8,7 +8,10 @@ prepared another, so nothing was ever committed. A deadline of hours had no more
 - A new leader asks a planned round's participants to repeat their escrow and submission, and commits after one round trip instead of three. Sites already repeated
   both for a repeated `Open` and `Plan`, so it learns nothing new. One absent participant aborts the round, because the log lacks its escrow. With more than 64 participants that
   is taken to be usual, and the leader does not try.
-- The closing window of a long deadline is a tenth of it, up to five windows. A site that needs over nine tenths of such a deadline is left out.
+- The first version routed no shares to the other sites, so that one dropout lost a round of exactly K participants. A tester showed that. The leader routes them
+  from the repeated escrows, and continues no round whose session table has changed.
+- The closing window of a long deadline is a tenth of it, up to five windows. A site that needs over nine tenths of such a deadline is left out, even without a fault.
+  Here P4 outranks the wait for every group.
 
 ## What cannot be met
 

@@ -21,6 +21,9 @@ from tests.support.waiting import wait_until
 
 TRAINER = """
     import pathlib, time
+    while pathlib.Path("slow-import").exists():
+        pathlib.Path("importing").touch()
+        time.sleep(0.01)
     def train(study_name, trial_number, **_):
         if study_name:
             is_first_call = not pathlib.Path("calls").exists()
@@ -88,6 +91,18 @@ async def test_a_retry_awaits_a_new_lease_after_a_suspension(
     await leader.synchronize()
     await wait_until(leader.get_reported_ids)
     assert read_trial_numbers(tmp_path) == [0, 0]
+
+
+async def test_a_lease_must_outlast_the_import_of_the_trainer(agent, tmp_path, monkeypatch):
+    (tmp_path / "slow-import").touch()
+    (tmp_path / "proceed").touch()
+    await wait_until((tmp_path / "importing").exists)
+    read_boot_time = clocks.read_boot_time
+    monkeypatch.setattr(clocks, "read_boot_time", lambda: read_boot_time() + 40)
+    (tmp_path / "slow-import").unlink()
+    await wait_until(lambda: not agent.backend.get_counts()["running"])
+    assert read_trial_numbers(tmp_path) == [0]
+    assert agent.backend.get_counts()["queued"] == 1
 
 
 async def test_a_released_trial_is_not_retried(agent, leader, tmp_path):

@@ -159,3 +159,17 @@ def test_an_evaluation_outlasts_leader_faults_throughout_its_closing_window():
     cluster = build_cluster_with_short_terms(seconds_per_epoch=0.5)
     cluster.run_campaign()
     assert not list_events(cluster, records.EvaluationsClosed)
+
+
+def test_a_continued_round_has_shares_for_a_site_that_missed_its_preparation():
+    outage = ResetConnections(at_seconds=0.7, duration_seconds=8.0, sites=(3, 4))
+    cluster = build_cluster(
+        create_study(1, deadline_base_seconds=12.0), latency=0.3, faults=(outage,)
+    )
+    kill = faults.KillLeader(at_seconds=0.5, duration_seconds=1.0)
+    dropout = ResetConnections(at_seconds=0.0, duration_seconds=30.0, sites=(0, 1))
+    call_after_events(cluster, records.RoundPlanned, lambda: cluster.start_fault(kill))
+    call_after_events(cluster, records.RoundCommitted, lambda: cluster.start_fault(dropout))
+    assert run_without_failures(cluster).counts["abandoned"] == 0
+    first_round_id = list_events(cluster, records.RoundPlanned)[0].plan.round_id
+    assert list_events(cluster, records.RoundReleased)[0].round_id == first_round_id

@@ -81,7 +81,7 @@ class RoundEngine:
                 self._has_table |= decode_bitmap(logged.plan.participants, state.roster.site_count)
             if logged.plan and logged.commit:
                 self._resume_round(logged.plan, logged.commit, now)
-            elif logged.plan:
+            elif logged.plan and not logged.restarted_indices:  # The log has its session table.
                 self._resume_submission(logged.plan, now)
         self._log_aborts([index for index in state.rounds if index not in self._rounds], now)
 
@@ -244,7 +244,9 @@ class RoundEngine:
         if participants.sum() <= _MAX_RESUBMITTING_COUNT and (rows >= 0).all():
             data.plan, data.opened_time, data.max_lag = plan, now, self._sites.max_lag
             data.commit_time = self._compute_commit_time(rows)
-            data.preparation = RoundPreparation(state.roster, plan.round_id, b"")
+            data.preparation = RoundPreparation(
+                state.roster, plan.round_id, self._table_digest, self._table_sessions
+            )
             self._rounds[plan.round_id] = Round(self._context, data, Phase.RESUBMISSION, now)
 
     def _compute_commit_time(self, rows: IntArray) -> float:

@@ -124,6 +124,17 @@ class ResubmissionPhase(SubmissionPhase):
         else:
             super().handle_response(site_index, message)
 
+    def _log_commit(self, survivors: BoolArray, now: float) -> None:
+        """Other sites can replace a dropout only with shares, which they may have missed."""
+        preparation = self._data.preparation
+        preparation.unacknowledged_shares = {
+            index: shares
+            for index, shares in preparation.route_shares()
+            if not self._participants[index]
+        }
+        self._send_missed_shares(~self._participants)
+        super()._log_commit(survivors, now)
+
     def advance_phase(self, now: float) -> RoundEvent | None:
         sites = self._context.sites
         missing = self._participants & ~(

@@ -15,7 +15,7 @@ from typing import Any
 from blindtune.schema.errors import BlindtuneError
 from blindtune.site.trainer_policy import TrainerPolicy
 from blindtune.site.training.process_cleanup import RUNNER_ID_VARIABLE, stop_runner_processes
-from blindtune.site.training.runner import main
+from blindtune.site.training.runner import child, main
 
 # The time for a runner to answer, beyond the trainer's `stop_grace_seconds`.
 RUNNER_TIMEOUT_SECONDS = 30.0
@@ -31,6 +31,15 @@ class TrainingCancelledError(Exception):
 
 class TrainingDeferredError(Exception):
     """The trainer was not called, because the site cannot rule out that the trial is pruned."""
+
+
+async def _wait_for_refusal(start_file: Path, may_start: Callable[[], bool]) -> None:
+    """Answer the child's request to call the trainer. Return only if it is refused."""
+    while not start_file.exists():
+        await asyncio.sleep(child.START_POLL_SECONDS)
+    if may_start():
+        start_file.unlink()
+        await asyncio.Event().wait()
 
 
 class TrainerProcess:
@@ -65,10 +74,12 @@ class TrainerProcess:
         reader, writer = self._streams
         names = ("function", "command", "preload", "stop_grace_seconds")
         fields = {**request, **{name: getattr(trainer, name) for name in names}}
+        fields["start_file"] = start_file = request["output_file"].with_name("start")
         writer.write(json.dumps(fields, default=os.fspath).encode() + b"\n")
         self._is_training = True
         reply = asyncio.create_task(reader.readline())
-        tasks: list[asyncio.Task[Any]] = [reply, asyncio.create_task(cancellation.wait())]
+        refusal = asyncio.create_task(_wait_for_refusal(start_file, may_start))
+        tasks: list[asyncio.Task[Any]] = [reply, refusal, asyncio.create_task(cancellation.wait())]
         try:
             finished, _ = await asyncio.wait(
                 tasks, timeout=trainer.timeout_seconds, return_when=asyncio.FIRST_COMPLETED
@@ -88,6 +99,9 @@ class TrainerProcess:
                 task.cancel()
         if cancellation.is_set():
             raise TrainingCancelledError
+        if refusal in finished:
+            refusal.result()
+            raise TrainingDeferredError
         if not finished:
             raise TrainingError(
                 f"the trainer exceeded timeout_seconds = {trainer.timeout_seconds:g}"

@@ -8,12 +8,14 @@ import math
 import os
 import signal
 import sys
+import time
 from collections.abc import Callable, Mapping
 from pathlib import Path
 from typing import Any
 
 from . import preloading
 
+START_POLL_SECONDS = 0.005
 ARRAY_NAMES = ("predictions", "labels")
 OPTIONAL_ARGUMENTS = ("study_name", "trial_number", "seed")
 ENVIRONMENT_FIELDS = (
@@ -28,13 +30,22 @@ def run_training(request: dict[str, Any]) -> None:
     for name in ENVIRONMENT_FIELDS:
         os.environ[f"BLINDTUNE_{name.upper()}"] = str(request[name]).replace("\0", "")
     if request["command"]:
+        _wait_for_permission(request)
         signal.signal(signal.SIGPIPE, signal.SIG_DFL)
         os.execvp(request["command"][0], request["command"])
     preloading.reseed_libraries()
     module_name, function_name = request["function"].split(":")
     with preloading.import_trainer(module_name, request) as module:
+        _wait_for_permission(request)
         result = _call_function(getattr(module, function_name), request)
     _write_result(result, Path(request["score_file"]))
+
+
+def _wait_for_permission(request: dict[str, Any]) -> None:
+    """Imports can outlast the site's lease. The agent deletes the file if the trial may start."""
+    (path := Path(request["start_file"])).touch()
+    while path.exists():
+        time.sleep(START_POLL_SECONDS)
 
 
 def _call_function(function: Callable[..., Any], request: dict[str, Any]) -> Any:
