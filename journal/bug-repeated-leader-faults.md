@@ -10,8 +10,8 @@ prepared another, so nothing was ever committed. A deadline of hours had no more
   is taken to be usual, and the leader does not try.
 - The first version routed no shares to the other sites, so that one dropout lost a round of exactly K participants. A tester showed that. The leader routes them
   from the repeated escrows, and continues no round whose session table has changed.
-- The closing window of a long deadline is a tenth of it, up to five windows. A site that needs over nine tenths of such a deadline is left out, even without a fault.
-  Here P4 outranks the wait for every group.
+- Once a long deadline has met a failover, its closing window is a tenth of it, up to five windows. A site that needs over nine tenths of it is then left out.
+  The first version always did that, and a tester got 8 of 12 sites without any fault. So faults that all fall in the last 12 s still have only those.
 
 ## What cannot be met
 

@@ -11,7 +11,13 @@ from blindtune.protocol.trial_table import convert_evaluation_ids
 from blindtune.simulation import scenario_faults as faults
 from blindtune.simulation.trace.events import Sent
 from tests.deterministic.faults import ResetConnections
-from tests.virtual.support import build_cluster, create_study, list_events, run_without_failures
+from tests.virtual.support import (
+    build_cluster,
+    create_study,
+    list_cohorts,
+    list_events,
+    run_without_failures,
+)
 from tests.virtual.test_roster_change import RunningChange, audit_events, list_released_ids
 
 
@@ -148,8 +154,14 @@ def build_cluster_with_short_terms(seconds_per_epoch):
     return cluster
 
 
+def test_a_long_deadline_awaits_a_slow_site_unless_a_leader_has_failed():
+    cluster = build_cluster(create_study(1, seconds_per_epoch=100.0), training_seconds=(202.0,))
+    assert list_cohorts(run_without_failures(cluster).state)[0] == {0, 1, 2, 3}
+
+
 def test_a_long_deadline_has_room_for_several_failovers():
     cluster = build_cluster_with_short_terms(seconds_per_epoch=250.0)
+    cluster.start_fault(faults.KillLeader(at_seconds=10.0, duration_seconds=1.0))
     assert cluster.run_campaign() and cluster.log.term > 10
     assert not list_events(cluster, records.EvaluationsClosed)
 

@@ -32,6 +32,7 @@ class Progress:
         ready_time: When the latest result was reported.
         due_time: Since when the evaluation has waited only for a round.
         unserved_time: Since when an offer has lacked K sites.
+        is_inherited: Its deadline started under an earlier leader.
     """
 
     status_index = Column(np.int64)
@@ -43,6 +44,7 @@ class Progress:
     ready_time = Column(np.float64)
     due_time = Column(np.float64, np.inf)
     unserved_time = Column(np.float64, np.inf)
+    is_inherited = Column(np.bool_)
 
     def __init__(self, context: SchedulerContext) -> None:
         self._context = context
@@ -54,6 +56,7 @@ class Progress:
         self._study_declines: dict[int, IntArray] = {}
         self._reservation_times: dict[int, float] = {}
         self._refund_counts: dict[int, IntArray] = {}
+        self.is_inherited[:] = np.isfinite(self._trials.deadline_time)
         self.add_offers()
 
     def __getitem__(self, name: str) -> AnyArray:
