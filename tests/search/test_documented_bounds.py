@@ -1,0 +1,45 @@
+"""The documented bounds on a study's epochs, and the documented ways to halve its noise."""
+
+import numpy as np
+import pytest
+
+from blindtune.privacy.planner import compute_evaluation_counts, plan_study
+from blindtune.simulation.objectives import SmoothBowl
+from tests.privacy.test_planner import GROUP_INDICES, create_budget, create_spec
+from tests.search.driver import DrivenStudy, build_spec
+
+EXCEEDS_EPOCHS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="confirmations replace only last-rung promotions"
+)
+HAS_FIXED_RESERVES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the plan's reserves do not shrink with trial_count"
+)
+
+
+@pytest.mark.parametrize("trial_count", [300, pytest.param(25, marks=EXCEEDS_EPOCHS)])
+def test_a_study_uses_at_most_the_epochs_of_successive_halving(trial_count):
+    objective = SmoothBowl(4, 0)
+    spec = build_spec(objective, trial_count=trial_count, sampler="random")
+
+    study = DrivenStudy(objective, spec).run_study()
+
+    assert study.epochs <= compute_evaluation_counts(spec) @ np.diff(spec.rung_epochs, prepend=0)
+
+
+def plan_noise(epsilon=3.0, records=2000, trial_count=100, budget_fraction=0.025):
+    spec = create_spec(trial_count=trial_count, budget_fraction=budget_fraction)
+    budgets = [create_budget(epsilon, records, floor=0)] * len(GROUP_INDICES)
+    return np.array(plan_study(spec, budgets, GROUP_INDICES, 160).total_noise)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"budget_fraction": 0.1},
+        {"records": 4000},
+        {"epsilon": 6.6},
+        pytest.param({"trial_count": 25}, marks=HAS_FIXED_RESERVES),
+    ],
+)
+def test_a_documented_change_halves_the_noise(change):
+    assert plan_noise(**change) / plan_noise() == pytest.approx(0.5, abs=0.02)
