@@ -149,14 +149,14 @@ async def test_a_full_etcd_is_writable_again_without_an_operator(cluster, monkey
     term, _ = await cluster.acquire_leadership(0)
     payloads = []
 
-    async def fill_etcd():
+    async def fill_etcd(store):
         with pytest.raises((LeadershipLostError, StorageError)):
             while True:
                 payload = os.urandom(200_000)
-                await cluster.stores[0].append(term, len(payloads) + 1, [payload])
+                await store.append(term, len(payloads) + 1, [payload])
                 payloads.append(payload)
 
-    writer = asyncio.create_task(fill_etcd())
+    writer = asyncio.create_task(fill_etcd(cluster.stores[0]))
     await wait_until(lambda: "NOSPACE" in (cluster.stores[0].describe_problem() or ""))
     await cluster.stop(0, 1, 2)
     await writer

@@ -176,6 +176,7 @@ class _Worker:
         )
         await websocket.prepare(request)
         await websocket.close(code=version.VERSION_CLOSE_CODE, message=problem.encode())
+        transport.abort()  # A TLS shutdown would keep reading.
         return websocket
 
     async def _forward_frames(
