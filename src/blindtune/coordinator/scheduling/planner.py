@@ -39,7 +39,9 @@ class RoundPlanner:
             return False
         self.attempt_time, self.next_plan_time = now, now + SCAN_SECONDS
         # Congestion can pass at any time, so only the shortest round trip rules an attempt out.
-        has_time = evaluations.deadline_time > now + 2 * barriers.base_round_trip
+        # The bytes of a large roster take time too, and a hopeless attempt delays the others.
+        margin = min(context.min_round_interval - SCAN_SECONDS, 3 * SCAN_SECONDS)
+        has_time = evaluations.deadline_time > now + 2 * barriers.base_round_trip + margin
         has_sites = self._progress.ready_count >= context.state.roster.minimum_cohort_size
         is_open = (evaluations.round_id == 0) & np.isfinite(evaluations.deadline_time)
         datasets = context.split_by_dataset(np.flatnonzero(has_sites & has_time & is_open))
