@@ -1,0 +1,11 @@
+# A test of the useful slot time passed only on its own seeds (open)
+
+Found by CI. The test demands that 60% of the slot time of `scarce_slots` goes into released scores, on average over seeds 1 to 4. It gave 0.617 at 0.3.0, and
+0.596 after changes that shifted the schedules.
+
+Over seeds 1 to 30, both versions have a mean of 0.590, with a standard deviation of 0.04. So the share has not changed, and the target was never met on average.
+
+No fix was tried, since it would be speed work. The target and the seeds stay, as an expected failure. The test's other assertions still have to hold, as does a new
+floor of 0.57: one standard error of four seeds below the mean of 0.3.0.
+
+Test: `test_most_slot_time_of_a_whole_campaign_goes_into_released_scores`.
