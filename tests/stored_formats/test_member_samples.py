@@ -1,0 +1,70 @@
+"""A site's training files, and the operator's state and kits, open in every later release."""
+
+import json
+import tarfile
+from pathlib import Path
+
+import msgspec
+import pytest
+
+from blindtune.deployment import changes
+from blindtune.deployment.authority import load_authority
+from blindtune.deployment.kit_install import compute_roster_fingerprint, install_kit
+from blindtune.deployment.kits import load_replica_kit, load_site_kit, load_user_kit
+from blindtune.site.training.study_store import StudyStore
+from blindtune.site.training.trainer_health import TrainerHealth
+from blindtune.site.training.training import TrainerId
+from tests.site.builders import create_policy
+from tests.stored_formats.create_member_samples import open_driver
+from tests.stored_formats.test_samples import assert_fields_are_kept
+
+
+@pytest.fixture(params=["version_4"])
+def samples(request, tmp_path):
+    for name in ("training", "consortium"):
+        with tarfile.open(Path(__file__).parent / request.param / f"{name}.tar.xz") as archive:
+            archive.extraction_filter = lambda member, path: member
+            archive.extractall(tmp_path)
+    return tmp_path
+
+
+async def test_a_checkpoint_is_resumed(samples):
+    driver = await open_driver(samples)
+    try:
+        assert await driver.train_trial("succeed", 7, 2) == 0.5
+    finally:
+        await driver.backend.close()
+    assert (samples / "models").read_text().splitlines() == ["0-1;1-3;3-9;"]
+
+
+def test_a_kept_model_is_exported(samples):
+    StudyStore(samples / "data").export_model("ended", samples / "exported")
+    assert (samples / "exported/checkpoint/model").read_text() == "0-9;"
+    assert json.loads((samples / "exported/model.json").read_text())["trial_number"] == 1
+
+
+def test_a_trainer_keeps_its_checks_and_blocked_settings(samples):
+    (path,) = (samples / "data/trainer-health").glob("*.json")
+    stored, policy = json.loads(path.read_text()), create_policy(samples, function="trainer:train")
+
+    health = TrainerHealth(TrainerId("default", "model"), policy, samples / "data", print)
+
+    assert health.is_offered and stored["regions"]
+    assert_fields_are_kept(stored, json.loads(msgspec.json.encode(health._record)))
+
+
+def test_kits_are_installed_and_updated_from_the_authority(samples):
+    directory = samples / "consortium"
+    fingerprint = (directory / "fingerprint").read_text()
+    stored = json.loads((directory / "authority.json").read_text())
+    assert_fields_are_kept(stored, json.loads(msgspec.json.encode(load_authority(directory))))
+    revoked_token = load_user_kit(directory / "kits/users/researcher").token
+    for _ in range(2):
+        for kit in ("sites/b", "replicas/replica-1", "users/operator"):
+            install_kit(directory / "kits" / kit, samples / kit, fingerprint)
+        replica = load_replica_kit(samples / "replicas/replica-1")
+        assert compute_roster_fingerprint(replica.directory) == fingerprint
+        assert replica.authenticate_token(load_user_kit(samples / "users/operator").token)
+        assert replica.authenticate_token(revoked_token) is None
+        assert load_site_kit(samples / "sites/b").site_index == 1
+        changes.renew_certificates(directory)
