@@ -4,6 +4,7 @@ import json
 import shutil
 import ssl
 from pathlib import Path
+from unittest import mock
 
 import pytest
 
@@ -234,6 +235,23 @@ def test_a_replacement_revokes_the_certificates_of_lost_renewals(
     client = load_user_kit(consortium.user_kit_directories["operator"]).create_ssl_context()
     complete_handshake(client, create_server_context(consortium))
     complete_handshake(client, other)
+    with pytest.raises(ssl.SSLCertVerificationError, match="revoked"):
+        complete_handshake(client, replaced)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=pytest.fail.Exception, reason="no file has the random serial number"
+)
+def test_a_replacement_revokes_a_lost_renewal_of_format_1(consortium, tmp_path):
+    backup = shutil.copy(consortium.directory / "authority.json", tmp_path)
+    with mock.patch("blindtune.deployment.authority.compute_next_serial_number", return_value=None):
+        changes.renew_certificates(consortium.directory)
+    replaced = create_server_context(consortium)
+    restore_outdated_authority(consortium, backup)
+
+    changes.replace_replica(consortium.directory, "replica-1")
+
+    client = load_user_kit(consortium.user_kit_directories["operator"]).create_ssl_context()
     with pytest.raises(ssl.SSLCertVerificationError, match="revoked"):
         complete_handshake(client, replaced)
 
