@@ -1,0 +1,21 @@
+"""One site's restarts should not cost the others time."""
+
+import pytest
+
+from blindtune.simulation.scenario_faults import RestartSites
+from tests.virtual.support import build_cluster, create_study
+
+AWAITS_SESSION = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="plans await a round that has the new session"
+)
+
+
+@pytest.mark.parametrize("restart_count", [1, pytest.param(40, marks=AWAITS_SESSION)])
+def test_a_restarting_site_does_not_delay_k_other_sites(restart_count):
+    restarts = tuple(
+        RestartSites(at_seconds=1.0 + index, duration_seconds=0.01, sites=(3, 4))
+        for index in range(restart_count)
+    )
+    study = create_study(1, deadline_base_seconds=60.0)
+    cluster = build_cluster(study, latency=0.3, faults=restarts, time_limit_seconds=30.0)
+    assert cluster.run_campaign()
