@@ -9,7 +9,7 @@ import pytest
 
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.store import local_log
-from blindtune.store.etcd.client import EtcdRequestError
+from blindtune.store.etcd.client import Endpoint, EtcdRequestError
 from blindtune.store.etcd.messages import TXN
 from blindtune.store.etcd.replay import MAX_LAG_SECONDS, ReplayProgress
 from blindtune.store.etcd.threaded_store import get_store_loop, run_in_store_loop
@@ -209,6 +209,43 @@ async def test_a_member_that_answers_probes_but_no_write_is_avoided(external, mo
     term, _ = await external.acquire_leadership(0)
     await external.stores[0].append(term, 2, [b"b"])
     assert await read_payloads(external.stores[1], 2) == [b"a", b"b"]
+
+
+@pytest.mark.parametrize("has_seen_later_heartbeat", [True, False])
+async def test_a_follower_avoids_a_hung_member_whose_head_equals_its_own(
+    external, monkeypatch, has_seen_later_heartbeat
+):
+    term, _ = await external.acquire_leadership(0)
+    await read_payloads(external.stores[1], 1)
+    follower = external.stores[1].store
+    send_request = Endpoint.send_request
+    frozen_responses = {}
+    is_hung = False
+
+    async def send_to_member(endpoint, method, request, timeout):
+        """The first member that the follower polls hangs, and answers only serializable reads."""
+        nonlocal is_hung
+        if method is not TXN or endpoint not in follower.client.endpoints:
+            return await send_request(endpoint, method, request, timeout)
+        if is_hung and endpoint in frozen_responses:
+            if all(operation.request_range.serializable for operation in request.success):
+                return frozen_responses[endpoint]
+            await asyncio.sleep(timeout)
+            raise EtcdRequestError("Deadline Exceeded")
+        response = await send_request(endpoint, method, request, timeout)
+        if not frozen_responses:
+            frozen_responses[endpoint] = response
+        (frozen_response,) = frozen_responses.values()
+        is_later = response.header.revision > frozen_response.header.revision
+        is_hung = is_hung or is_later or not has_seen_later_heartbeat
+        return response
+
+    monkeypatch.setattr(Endpoint, "send_request", send_to_member)
+    await wait_until(lambda: is_hung)
+    await external.stores[0].append(term, 2, [b"b"])
+    assert await read_payloads(external.stores[1], 2) == [b"a", b"b"]
+    await external.stop(0)
+    assert (await external.acquire_leadership(1)).last_index == 2
 
 
 async def test_replicas_exit_if_etcd_continues_a_log_that_none_has(external):

@@ -40,11 +40,8 @@ def show_status(
         and leader.connected_site_count >= leader.minimum_cohort_size
         and not leader.list_stalled_datasets()
     )
-    if (
-        sum(not status.problem for status in statuses) < len(replicas)
-        or not has_quorum
-        or has_two_leaders
-    ):
+    ready_count = sum(bool(status.leader_name) and not status.problem for status in statuses)
+    if ready_count < len(replicas) or not has_quorum or has_two_leaders:
         raise typer.Exit(1)
 
 

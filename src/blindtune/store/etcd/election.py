@@ -119,6 +119,13 @@ class Election:
             and time.monotonic() - self._heartbeat_time > FAILURE_TIMEOUT_SECONDS / 2
         )
 
+    def may_be_stale(self, state: TailState) -> bool:
+        """Return whether `state` precedes the observed one, or has long had no heartbeat."""
+        if self._state is None:
+            return False
+        is_silent = time.monotonic() - self._heartbeat_time > _HEARTBEAT_TIMEOUT_SECONDS
+        return state.version < self._state.version or (state == self._state and is_silent)
+
     def count_missing_entries(self) -> int:
         """Return how far this replica's log is behind etcd's, as last observed."""
         state = self._state

@@ -58,8 +58,9 @@ class Follower:
         """Copy the next entries. Return True if more can be copied at once."""
         local_head = self._log.head
         state, entries = await self._tail.read_tail(local_head.index)
-        if state is not None and state.head.index < local_head.index:
-            # Either this member lags or etcd has lost entries. A linearizable read tells which.
+        if state and (state.head.index < local_head.index or self._election.may_be_stale(state)):
+            # A linearizable read tells whether this member lags. A hung member does not answer
+            # it, so the client penalizes that endpoint.
             state, entries = await self._tail.read_tail(local_head.index, serializable=False)
         if state is None:
             await self._initialize_tail()
