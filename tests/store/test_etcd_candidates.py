@@ -190,6 +190,53 @@ async def test_replicas_that_move_to_another_etcd_in_turn_lose_nothing(external)
     assert (await external.acquire_leadership(2)).last_index == 2
 
 
+async def move_replicas(cluster, configs, last_index):
+    archives = [store.store.log.archive for store in cluster.stores.values()]
+    await wait_until(lambda: all(archive.last_index == last_index for archive in archives))
+    await cluster.stop(*cluster.stores)
+    cluster.configs = configs
+    await cluster.start()
+
+
+UNARCHIVED_ENTRY_XFAIL = pytest.mark.xfail(
+    strict=True, raises=StorageError, reason="The earlier etcd's last entry contradicts the log"
+)
+
+
+@pytest.mark.parametrize(
+    "has_unarchived_entry", [False, pytest.param(True, marks=UNARCHIVED_ENTRY_XFAIL)]
+)
+async def test_the_log_continues_under_a_key_prefix_that_it_had_left(
+    external, monkeypatch, has_unarchived_entry
+):
+    configs = external.configs
+    if has_unarchived_entry:
+        term, _ = await external.acquire_leadership(0)
+        for store in external.stores.values():
+            await wait_until(lambda store=store: store.store.log.archive.last_index == 1)
+            monkeypatch.setattr(store.store.log.archive, "insert_entries", mock.AsyncMock())
+        await external.stores[0].append(term, 2, [b"unarchived"])
+    await move_replicas(external, [replace(item, etcd_key_prefix="moved/") for item in configs], 1)
+    term, _ = await external.acquire_leadership(0)
+    await external.stores[0].append(term, 2, [b"b"])
+    await move_replicas(external, configs, 2)
+    leadership = await external.acquire_leadership(1)
+    assert leadership.term > term
+    await external.stores[1].append(leadership.term, 3, [b"c"])
+    assert await read_payloads(external.stores[2], 3) == [b"a", b"b", b"c"]
+
+
+async def test_replicas_exit_if_the_etcd_that_they_last_used_has_lost_entries(external):
+    term, _ = await external.acquire_leadership(0)
+    store = external.stores[0].store
+    old_head = store.log.head
+    await external.stores[0].append(term, 2, [b"b"])
+    await read_payloads(external.stores[1], 2)
+    await run_in_store_loop(store.tail.initialize_keys(term + 1, old_head, store.log.head))
+    with pytest.raises(StorageError, match="has lost entries"):
+        await read_payloads(external.stores[1], 3)
+
+
 async def test_a_leader_that_reaches_only_an_external_etcd_is_replaced(external, monkeypatch):
     disconnect_peers(monkeypatch, external.stores[0], "r1", "r2")
     assert (await external.acquire_leadership(1)).last_index == 1

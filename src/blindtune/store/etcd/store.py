@@ -236,7 +236,7 @@ class EtcdStore:
     async def _answer_request(self, request: bytes) -> bytes:
         return await self.request_handler(request) if self.request_handler else b""
 
-    async def _initialize_tail(self) -> None:
+    async def _initialize_tail(self, old_head: Head | None) -> None:
         """Continue the longest archive, once all replicas use this etcd and all members vote."""
         statuses = [self._get_status(), *await fetch_statuses(self.peers)]
         replica_count = len(self._config.replicas)
@@ -246,7 +246,9 @@ class EtcdStore:
             return
         head = max((status.archive_head for status in statuses), key=lambda head: head.index)
         # The unused term makes the new keys supersede any that a replica has observed before.
-        await self.tail.initialize_keys(max(status.term for status in statuses) + 1, head)
+        term = max(status.term for status in statuses) + 1
+        if old_head is None or old_head.index < head.index:
+            await self.tail.initialize_keys(term, head, old_head)
 
     async def _trim_tail(self) -> None:
         """As the leader, delete the entries that a majority had archived one interval ago.
@@ -285,6 +287,7 @@ class EtcdStore:
             self.election,
             self.peers,
             self.signal,
+            self._get_tail_id,
             self._initialize_tail,
             self._replace_diverged_member,
         )

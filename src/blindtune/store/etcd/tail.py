@@ -117,11 +117,15 @@ class EtcdTail:
         self._leader_key = self._prefix + b"leader"
         self._head_key = self._prefix + b"head"
 
-    async def initialize_keys(self, term: int, head: Head) -> None:
-        """Start the tail after `head`, unless it exists."""
+    async def initialize_keys(self, term: int, head: Head, old_head: Head | None) -> None:
+        """Start the tail after `head`, if it ends at `old_head` or, for None, does not exist."""
+        condition = compare_revision(self._head_key, 0)
+        if old_head is not None:
+            await self.trim_entries(old_head.index)  # The entry keys must have no gap.
+            condition = compare_value(self._head_key, _encode(old_head))
         await self._client.send_request(
             TXN,
-            compare=[compare_revision(self._head_key, 0)],
+            compare=[condition],
             success=[
                 build_put(self._leader_key, _encode(LeaderRecord(term))),
                 build_put(self._head_key, _encode(head)),
