@@ -251,6 +251,12 @@ def test_status_exit_code_tells_whether_the_consortium_is_degraded(cluster, run_
     assert re.search(r"replica-1 .* error", run_command("status", expected_exit_code=1))
 
 
+def test_status_fails_if_a_follower_knows_no_leader(cluster, run_command, monkeypatch):
+    monkeypatch.setattr(cluster.replicas[1], "get_leader_name", lambda: None)
+
+    assert re.search(r"replica-1 .* no leader", run_command("status", expected_exit_code=1))
+
+
 def test_status_notes_sites_that_reach_only_a_follower(cluster, run_command, monkeypatch):
     monkeypatch.setattr(cluster.replicas[-1], "get_connected_mask", lambda: ~cluster.connected_mask)
 
