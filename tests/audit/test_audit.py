@@ -301,3 +301,17 @@ def test_a_ledger_must_have_the_sums_of_the_rounds_that_it_lacks(forgery):
 def test_log_of_another_consortium_is_recognized(forgery):
     forgery.owner = forgery.owner._replace(identity_key=bytes(32))
     assert "the roster lacks this site" in forgery.run_audit().findings[0].message
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hash chain covers the profiles")
+def test_an_exported_log_has_no_profile_of_another_site(campaign):
+    log_entries = iterate_log_entries(campaign.log_path)
+    events = [records.decode_record(entry.payload).event for entry in log_entries]
+    disclosed_site_indices = {
+        site_index
+        for event in events
+        if isinstance(event, records.SitesJoined)
+        for site_index, profile in zip(event.site_indices, event.profiles, strict=True)
+        if profile.datasets
+    }
+    assert len(disclosed_site_indices) <= 1

@@ -59,6 +59,7 @@ class VirtualReplica:
         network: VirtualNetwork,
         log: VirtualLog,
         commands: list[Command],
+        refused_study_names: set[str],
         clock_skew: float,
     ) -> None:
         """`commands` is the researchers' queue. A command stays in it until it is confirmed."""
@@ -70,6 +71,7 @@ class VirtualReplica:
         self._loop = network.loop
         self._log = log
         self._commands = commands
+        self._refused_study_names = refused_study_names
         self._clock_skew = self._clock_offset = clock_skew
         self._connections: dict[int, Connection] = {}
         self._snapshot: dict[str, AnyArray] | None = None
@@ -200,11 +202,9 @@ class VirtualReplica:
         self._is_stepping = True
         now, executed = self._get_time(), []
         # A deposed leader can lack a study, so the command waits for the next one.
-        refusals = [StudyConflictError] + [NotFoundError] * (core.term == self._log.term)
         with contextlib.suppress(UnavailableError, NotFoundError):
             for command in self._commands:
-                with contextlib.suppress(*refusals):
-                    execute_overcommitting_command(core, command, now)
+                self._execute_command(core, command, now)
                 executed.append(command)
         effects = core.run_step(now)
         is_idle = not (effects.payloads or effects.messages or effects.proposal_requests)
@@ -221,6 +221,17 @@ class VirtualReplica:
         remaining_effects = self._perform_effects(core, effects, sends, executed)
         delay = _APPEND_SECONDS if effects.payloads else 0.0
         self._loop.call_later(delay, self._continue_step, core, remaining_effects)
+
+    def _execute_command(self, core: LeaderCore, command: Command, now: float) -> None:
+        """Accept `NotFoundError` only for a study whose creation a leader has refused."""
+        try:
+            execute_overcommitting_command(core, command, now)
+        except StudyConflictError:
+            if isinstance(command, CreateStudy):
+                self._refused_study_names.add(command.spec.name)
+        except NotFoundError:
+            if isinstance(command, CreateStudy) or command.name not in self._refused_study_names:
+                raise
 
     def _continue_step(self, core: LeaderCore, remaining_effects: Iterator[None]) -> None:
         while core is self.core:

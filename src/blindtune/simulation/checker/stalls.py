@@ -31,7 +31,7 @@ class SiteStalls(NamedTuple):
         is_ready: Per delayed deadline, it had long been ready. So for `has_started`.
         is_awaited: It was assigned, might have seemed to respond, and had not started.
         may_hold_lease: Per window without an offer, it was unreachable within the last lease,
-            or had restarted: a leader cannot tell that the earlier process has ended.
+            or had restarted and a term began within it: a new leader cannot date the restart.
     """
 
     unstarted_rows: IntArray
@@ -100,14 +100,19 @@ class StallCheck:
                 windows.append(times[open_counts < np.where(has_trials, spec.concurrent_trials, 1)])
         return concatenate_arrays(windows)
 
-    def _select_ending(self) -> BoolArray:
-        """Return in which windows a study had only prunes left, which a lease can delay (P3)."""
+    def _find_assumed_grant_times(self) -> FloatArray:
+        """Return per window the latest time at which a new leader assumed a grant to every site."""
         decisions, evidence, times = self._decisions, self._evidence, self._window_times
         term_times = [*evidence.leader_fault_times, *sorted(decisions.roster_times.values())[1:]]
         term_times += [end_time for _, end_time in evidence.majority_outages]
-        grant_times = IntervalSet(
+        return IntervalSet(
             (time, time + evidence.closing_seconds) for time in term_times
         ).find_last_ends(times + self._seconds)
+
+    def _select_ending(self) -> BoolArray:
+        """Return in which windows a study had only prunes left, which a lease can delay (P3)."""
+        decisions, times = self._decisions, self._window_times
+        grant_times = self._find_assumed_grant_times()
         is_ending = np.zeros(len(times), np.bool_)
         for index in np.unique(self._window_studies).tolist():
             rows = decisions.study_indices == index
@@ -155,7 +160,8 @@ class StallCheck:
         silences = activity.list_silences(evidence.closing_seconds / 2) if len(times) else []
         outages = IntervalSet(pair for pair in activity.absences + silences if pair[0] > -np.inf)
         may_hold_lease = outages.find_last_ends(times + seconds) > times - LEASE_EXPIRY_SECONDS
-        may_hold_lease |= times > activity.find_first_restart_time()
+        follows_failover = self._find_assumed_grant_times() > times - LEASE_EXPIRY_SECONDS
+        may_hold_lease |= follows_failover & (times > activity.find_first_restart_time())
 
         rows, times = self._delayed_rows, self._due_times
         if not len(rows):
