@@ -11,7 +11,7 @@ An independent analysis (by a model) traced 23 failing seeds of 0.3.0 to eight c
 | A deadline ran while the K-th site had the evaluation queued | Only synchronized sites' results start a deadline | Reduced |
 | Each term restarts the timeout of a roster's adoption | None | Open |
 | Only followers reach an idle site that admission needs | None | Open |
-| With K = n and dropouts, studies need longer than the seeds' time limit | The limit follows from the probability that K sites respond | Fixed |
+| With K = n and dropouts, studies need longer than the seeds' time limit | The limit follows from the probability that K sites respond | The test's limit was wrong |
 
 Any added message shifts a seed's schedule, and many of the 23 already passed before these changes. So only the second and third rows have
 seeds that show their gain: 7009278, 7001775 and 5004184 in `test_a_rare_schedule_keeps_the_promises`. Eight of the 23 still fail.

@@ -25,7 +25,7 @@ queue. And the lease ran on the monotonic clock, which omits a suspension.
 
 A trainer call starts up to 10 ms later. A prune comes at least a round trip after its release. After a site's outage or restart, or a failover with an absent site, prunes and
 the ends of studies wait up to 15.5 s. The checker reports no stall for that wait: only after a study's last evaluation, while it
-has undecided trials, within one lease, and if a site was unreachable or had restarted.
+has undecided trials, within one lease, and if a site was unreachable within the last lease, or had restarted before a failover within it.
 
 ## Not covered
 

@@ -18,7 +18,7 @@ members, the checker, and most of the audit.
 |---|---|---|---|---|
 | 1 | P0 | Groups formed per dataset. With the same records under two names, 4 releases at 12 sites isolated one site, with an exposure budget of 0 and no alarm. | One set of groups. Roster changes and each site's policy count all datasets' groups together. | `test_free_releases_of_two_datasets_isolate_no_site` |
 | 2 | P2 | A site that lost its disk and its key rejoined with no rho spent. Only exposure followed the name. | The `Sync` and the mirror take the charges of every roster entry with that name. | `test_site_with_a_new_key_and_an_empty_disk_restores_its_charges` |
-| 3 | P2 | Restored charges used the weight of the site's current group. After a regrouping they were up to 100 times too low. | Charges of earlier roster versions use the highest weight of the site's groups. | `test_lost_disk_restores_charges_at_the_weight_of_its_former_group` |
+| 3 | P2 | Restored charges used the weight of the site's current group. After a regrouping they were up to 100 times too low. | Charges of earlier roster versions use the highest weight of the site's groups. | `test_a_lost_ledger_is_not_repriced_with_the_current_roster`, since the log holds each charge's price |
 | 4 | P2 | An evaluation that was charged or restored before `validation_records` fell was trained on the smaller set at the old cost. | The site declines it. | `test_earlier_charge_does_not_cover_a_training_with_fewer_records` |
 | 5 | P0 | The seed followed `trial_number`, which no digest covers. A lying coordinator could vary one site's seed within a whole group, and measure the change for free. If one seed diverges, that change is the score. | The seed follows the trial id. | `test_trainer_gets_the_context_that_it_asks_for` checks the seed. The attack was not run. |
 | 6 | Docs | The threat model called the failure channel's queries charged. A successful training that is never planned is refunded, so they are free. | The text says so. It also says that the bound does not hide large differences, and that budgets for the same records add up. | |
