@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from blindtune.cli import site as site_commands
 from blindtune.protocol.messages import NO_BYTES, NO_IDS, LogPosition, StudyEnd, Update
 from blindtune.protocol.trial_table import convert_trial_ids
 from blindtune.schema.errors import InputError
@@ -18,6 +19,7 @@ from blindtune.site.ledger.entries import ScoresStored, UpdateReceived
 from blindtune.site.ledger.store import create_ledger_owner, open_ledger
 from blindtune.site.runtime.service import create_agent_with_backend
 from blindtune.site.training import model_keeper
+from blindtune.site.training.model_migration import complete_migrated_records
 from blindtune.site.training.study_store import StudyStore
 from blindtune.site.training.training import create_training
 from tests.site.builders import BEHAVIOR_SPACE, create_policy, create_terms
@@ -371,3 +373,35 @@ def test_a_damaged_ledger_does_not_prevent_an_export(run_cli):
     Path("data/ledger.sqlite").write_text("damaged" * 100)
     run_cli("site", "export-model", "ended", "output", "--data-directory=data")
     assert json.loads(Path("output/checkpoint/model").read_text())[-1] == "ended"
+
+
+@pytest.mark.parametrize("has_files", [True, False])
+async def test_the_upgrade_keeps_a_model_with_the_worst_metric_unless_it_is_empty(
+    capsys, site_kit, has_files
+):
+    shutil.copytree(FORMAT_3_SAMPLE, "data")
+    for path in list(Path("data/studies").glob("*/study.json")):
+        if json.loads(path.read_text())["name"] != "ended":  # The samples share one trial id.
+            shutil.rmtree(path.parent)
+    store = StudyStore(Path("data"))
+    if not has_files:
+        Path(store.summarize_studies()[0].model_path, "model").unlink()
+    trial_id, terms = convert_trial_ids(1, 1), create_terms(name="ended", metric="sensitivity@0.9")
+    trials = np.array([trial_id * 8]), np.array([0]), np.zeros(1)
+    position = LogPosition(1, bytes(32), 1)
+    update = Update(
+        position, trial_id + 1, [terms], NO_IDS, NO_BYTES, *trials, [], trial_numbers=np.array([1])
+    )
+    scores = ScoresStored(np.array([trial_id * 8 + 2]), np.zeros(1))
+    async with open_ledger(Path("data"), create_ledger_owner(site_kit.roster, 0)) as ledger:
+        await ledger.append_entries([UpdateReceived(update), scores], True)
+
+    complete_migrated_records(store, Path("data/ledger.sqlite"))
+
+    if has_files:
+        assert export_model("ended") == json.loads(Path("data/models.json").read_text())["ended"]
+        site_commands.export_model("ended", Path("output"), Path("data"))
+        assert "worst possible score" in capsys.readouterr().err
+    else:
+        with pytest.raises(InputError, match="diverged at this site"):
+            export_model("ended")

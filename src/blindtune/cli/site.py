@@ -94,7 +94,13 @@ def export_model(
     data_directory: DataOption,
 ) -> None:
     """Copy this site's checkpoint of a study's winner, with its settings."""
-    _open_study_store(data_directory).export_model(study_name, output_directory)
+    model = _open_study_store(data_directory).export_model(study_name, output_directory)
+    if model.has_worst_score:
+        typer.echo(
+            f"warning: the model of study {study_name!r} had the worst possible score at this "
+            "site, and 0.3.0 or earlier did not record whether its training diverged",
+            err=True,
+        )
 
 
 def _open_study_store(data_directory: Path) -> "StudyStore":

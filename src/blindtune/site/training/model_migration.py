@@ -12,7 +12,7 @@ from blindtune.protocol.messages import StudyTerms
 from blindtune.protocol.trial_table import convert_trial_ids, get_stable_trial_ids
 from blindtune.site.ledger.entries import ScoresStored, UpdateReceived, decode_entry
 from blindtune.site.ledger.file import LedgerFile
-from blindtune.site.training.study_record import StudyRecord
+from blindtune.site.training.study_record import KeptModel, StudyRecord
 from blindtune.site.training.study_store import StudyStore
 
 
@@ -20,24 +20,29 @@ def complete_migrated_records(store: StudyStore, ledger_path: Path) -> None:
     records = [record for record in store.list_records() if record.needs_ledger_check]
     if not records or not ledger_path.exists():
         return
-    winner_ids, diverged_ids = _scan_ledger(ledger_path, records)
+    winner_ids, suspect_scores = _scan_ledger(ledger_path, records)
     for study_id in (record.study_id for record in records):
         with store.update_record(study_id) as record:
             if record.winner and record.name in winner_ids:
                 record.winner = replace(record.winner, trial_id=winner_ids[record.name])
-            # The directory stays on the disk, but is not exported.
-            record.models = [
-                replace(model, directory_name=None)
-                if convert_trial_ids(model.training.trial_id, 1) in diverged_ids
-                and model.training.trial_id
-                else model
-                for model in record.models
-            ]
+            record.models = [_check_model(store, model, suspect_scores) for model in record.models]
             record.needs_ledger_check = False
 
 
-def _scan_ledger(path: Path, records: list[StudyRecord]) -> tuple[dict[str, int], set[int]]:
-    """Return the stable trial ids of the winners by study name, and of the diverged models."""
+def _check_model(
+    store: StudyStore, model: KeptModel, suspect_scores: dict[int, float]
+) -> KeptModel:
+    """Withhold a diverged model. The worst score is no proof: finite predictions can have it."""
+    trial_id = model.training.trial_id
+    if not trial_id or (score := suspect_scores.get(convert_trial_ids(trial_id, 1))) is None:
+        return model
+    if math.isnan(score) or not store.has_model_files(model):
+        return replace(model, directory_name=None)  # The directory stays on the disk.
+    return replace(model, has_worst_score=True)
+
+
+def _scan_ledger(path: Path, records: list[StudyRecord]) -> tuple[dict[str, int], dict[int, float]]:
+    """Return the winners' stable trial ids by study name, and NaN or worst scores by trial id."""
     winner_numbers = {item.name: item.winner.trial_number for item in records if item.winner}
     names_by_model_id = {
         convert_trial_ids(model.training.trial_id, 1): record.name
@@ -76,9 +81,9 @@ def _scan_ledger(path: Path, records: list[StudyRecord]) -> tuple[dict[str, int]
         for terms in studies.values()
         if terms.metric
     }
-    diverged_ids = {
-        trial_id
+    suspect_scores = {
+        trial_id: score
         for trial_id, score in scores.items()
         if math.isnan(score) or score == worst_scores.get(names_by_model_id[trial_id])
     }
-    return winner_ids, diverged_ids
+    return winner_ids, suspect_scores

@@ -18,12 +18,14 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
         listing_digest: Format 3 has none.
         migrated_number: Only from format 3, whose trial ids are unreliable: the number of the
             trial that the model stands for.
+        has_worst_score: Only from format 3, where non-finite predictions also gave that score.
     """
 
     training: Training
     directory_name: str | None = None
     listing_digest: str | None = None
     migrated_number: int | None = None
+    has_worst_score: bool = False
 
     def is_confirmation_of(self, winner: Training) -> bool:
         """Return whether a confirmation of the same settings and epochs has left this model."""

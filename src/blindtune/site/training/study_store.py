@@ -147,7 +147,7 @@ class StudyStore:
         for name in record.discarded_names if record else ():
             delete_tree(self._get_directory(study_id) / name)
 
-    def export_model(self, study_name: str, output_directory: Path) -> None:
+    def export_model(self, study_name: str, output_directory: Path) -> KeptModel:
         """Write the winner's `checkpoint/`, and its settings to `model.json`."""
         records = [item for item in self.list_records(study_name) if not self._is_superseded(item)]
         if not records:
@@ -177,6 +177,11 @@ class StudyStore:
             raise InputError(f"cannot export to {output_directory}: {error}") from error
         finally:
             delete_tree(partial_path)
+        return model
+
+    def has_model_files(self, model: KeptModel) -> bool:
+        path = self._get_model_path(model)
+        return path is not None and any(path.glob("*"))
 
     def _is_superseded(self, record: StudyRecord) -> bool:
         return self._creation_ids.get(record.name, record.creation_id) != record.creation_id
