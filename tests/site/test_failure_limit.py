@@ -7,6 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from blindtune.site.training import trainer_health
+from blindtune.site.training.training import TrainerId
 from tests.site.backend_driver import FAILURE, BackendDriver
 from tests.site.builders import create_policy
 from tests.support.waiting import wait_until
@@ -57,3 +58,18 @@ async def test_failures_that_no_retry_reproduces_block_the_trainer(tmp_path):
 async def test_a_hang_is_charged_however_early_it_is_cancelled(open_backend, tmp_path):
     await cancel_hanging_training(driver := await open_backend(TRAINER), tmp_path)
     assert driver.charged_failures
+
+
+@pytest.mark.parametrize("cleared_failure_count", [0, 2])
+def test_clearing_the_alarms_resets_the_failure_count_once(tmp_path, cleared_failure_count):
+    policy = replace(create_policy(tmp_path, function="trainer:train"), max_failed_trainings=3)
+    trainer_id, alarms = TrainerId(dataset=next(iter(policy.get_datasets())), name="model"), []
+    health = trainer_health.TrainerHealth(trainer_id, policy, tmp_path, alarms.append)
+    health.save_record()
+    for _ in range(cleared_failure_count):
+        health.count_failure()
+    trainer_health.clear_blocked_regions(tmp_path)
+    for is_block_expected in (False, False, True):
+        health.count_failure()
+        assert health.is_blocked({}, 1) == is_block_expected
+    assert alarms == ["trainer model has failed in 3 trainings, so the site no longer serves it"]

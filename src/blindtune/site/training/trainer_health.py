@@ -127,11 +127,17 @@ class TrainerHealth:
         """Return what the trainer does not serve now."""
         if self.error:
             return [Region()]
-        if self._record.regions and self._path.with_suffix(".cleared").exists():
+        if self._record.regions:
+            self._consume_cleared_marker()
+        return self._record.regions
+
+    def _consume_cleared_marker(self) -> None:
+        """Reset the regions and `failure_count`, once per call of `clear_blocked_regions`."""
+        if (marker_path := self._path.with_suffix(".cleared")).exists():
             self._record.regions, self._record.initial_region_count = [], 0
             self._record.failure_count = 0
             self.save_record()
-        return self._record.regions
+            marker_path.unlink(missing_ok=True)
 
     def is_blocked(self, params: dict[str, Any], epochs: int, is_resumed: bool = False) -> bool:
         regions = self.list_blocked_regions()
@@ -184,12 +190,12 @@ class TrainerHealth:
 
     def count_failure(self) -> None:
         """Limit all failures that the coordinator can see, also those that no region explains."""
+        self._consume_cleared_marker()
         regions, record, limit = self.list_blocked_regions(), self._record, self._failure_limit
         record.failure_count += 1
         summary = f"trainer {self.trainer_id} has failed in {record.failure_count} trainings"
         if record.failure_count >= limit and Region() not in regions:
             record.regions = [*regions, Region()]
-            self._path.with_suffix(".cleared").unlink(missing_ok=True)
             self._raise_alarm(f"{summary}, so the site no longer serves it")
         elif record.failure_count == limit // 10:
             self._raise_alarm(f"{summary}; the site blocks it at max_failed_trainings = {limit}")
@@ -303,8 +309,8 @@ class TrainerHealth:
                 region = replace(region, excludes_resumed=True)
         # During an outage, every probe fails.
         await run_local_training(queue, self.trainer_id, reference)
+        self._consume_cleared_marker()
         self._record.regions = [*self.list_blocked_regions(), region]
-        self._path.with_suffix(".cleared").unlink(missing_ok=True)
         self._raise_alarm(
             f"trainer {self.trainer_id} passes its health check but fails repeatedly, so the site "
             f"no longer serves it with {region}"
@@ -312,7 +318,7 @@ class TrainerHealth:
 
 
 def clear_blocked_regions(data_directory: Path) -> None:
-    """Make the agent, running or not, serve every region again."""
+    """Make the agent, running or not, serve every region again, and reset its failure counts."""
     for path in (data_directory / HEALTH_DIRECTORY_NAME).glob("*.json"):
         path.with_suffix(".cleared").touch()
 
