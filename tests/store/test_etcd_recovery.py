@@ -266,3 +266,18 @@ async def test_a_repair_of_intact_entries_needs_no_other_replica(cluster):
     await cluster.stop(0, 1, 2)
     await asyncio.wait_for(repair_log_file(cluster.configs[0]), TIMEOUT_SECONDS)
     assert [entry.payload for entry in iterate_log_entries(cluster.configs[0].log_path)] == PAYLOADS
+
+
+async def test_two_repairing_replicas_supply_each_other_within_one_page(cluster):
+    await archive_and_trim_payloads(cluster)
+    await cluster.stop(0, 1, 2)
+    damage_entry(cluster.configs[0], 7)
+    damage_entry(cluster.configs[1], 8)
+
+    async def repair_and_start(index):
+        await repair_log_file(cluster.configs[index])
+        await cluster.start(index)
+
+    await asyncio.wait_for(asyncio.gather(*map(repair_and_start, (0, 1))), TIMEOUT_SECONDS)
+    for index in (0, 1):
+        assert await read_payloads(cluster.stores[index], len(PAYLOADS)) == PAYLOADS

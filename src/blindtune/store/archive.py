@@ -9,7 +9,7 @@ from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import sync_path
 from blindtune.store.config import ETCD_DIRECTORY_NAME, LOG_FILE_NAME
-from blindtune.store.interface import LogEntry, StorageError
+from blindtune.store.interface import DamagedLogError, LogEntry, StorageError
 from blindtune.store.local_log import lock_log_file
 from blindtune.store.log_file import TERM_COUNTER, LogFile, chain_payloads, find_chain_break
 
@@ -60,10 +60,15 @@ def read_term(path: Path) -> int:
         return log_file.read_counter(TERM_COUNTER)
 
 
-def read_verified_page(path: Path, after_index: int) -> list[LogEntry]:
-    """Return a page of the entries above `after_index`, or raise `DamagedLogError`."""
+def read_intact_entries(path: Path, after_index: int, entry_limit: int) -> list[LogEntry]:
+    """Return a verified page above `after_index` that ends before the first damaged entry."""
     with _open_log_file(path) as log_file:
-        return log_file.read_verified_page(after_index)
+        while entry_limit > 0:
+            try:
+                return log_file.read_verified_page(after_index, entry_limit)
+            except DamagedLogError:
+                entry_limit //= 2
+    return []
 
 
 def back_up_log(path: Path, backup_path: Path, create_marker: MarkerFactory | None = None) -> int:

@@ -99,6 +99,30 @@ async def start_peer_server(
             send_entries, msgspec.msgpack.Decoder(tuple[int, int]).decode, encode
         ),
     }
+    return await _start_server(config, identity, handlers)
+
+
+async def start_archive_server(
+    config: StoreConfig,
+    identity: TlsIdentity,
+    read_page: Callable[[int, int], Awaitable[list[LogEntry]]],
+) -> grpc.aio.Server:
+    """Serve only `ReadArchive`. Without a status, the replica is down for every other purpose."""
+
+    async def send_entries(request: tuple[int, int], context: object) -> list[LogEntry]:
+        return await read_page(*request)
+
+    handler: grpc.RpcMethodHandler[Any, Any] = grpc.unary_unary_rpc_method_handler(
+        send_entries, msgspec.msgpack.Decoder(tuple[int, int]).decode, msgspec.msgpack.encode
+    )
+    return await _start_server(config, identity, {"ReadArchive": handler})
+
+
+async def _start_server(
+    config: StoreConfig,
+    identity: TlsIdentity,
+    handlers: "dict[str, grpc.RpcMethodHandler[Any, Any]]",
+) -> grpc.aio.Server:
     server = grpc.aio.server(
         handlers=[grpc.method_handlers_generic_handler(_SERVICE_NAME, handlers)],
         options=[*MESSAGE_SIZE_OPTIONS, ("grpc.so_reuseport", 0)],

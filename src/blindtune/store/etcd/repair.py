@@ -3,19 +3,26 @@
 import asyncio
 import logging
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import AsyncExitStack, suppress
 from pathlib import Path
 
 from blindtune.schema.errors import BlindtuneError
 from blindtune.schema.files import sync_path
-from blindtune.store.archive import read_last_index, read_term, read_verified_page
+from blindtune.store.archive import read_intact_entries, read_last_index, read_term
 from blindtune.store.config import LOG_FILE_NAME, StoreConfig
 from blindtune.store.etcd.channels import TlsIdentity
-from blindtune.store.etcd.peers import Peer, create_peers, fetch_next_page, fetch_statuses
+from blindtune.store.etcd.peers import (
+    Peer,
+    create_peers,
+    fetch_next_page,
+    fetch_statuses,
+    start_archive_server,
+)
 from blindtune.store.etcd.tail import Head
 from blindtune.store.interface import LogEntry, StorageError
 from blindtune.store.local_log import LocalLog, lock_log_file
-from blindtune.store.log_file import TERM_COUNTER, continues_chain
+from blindtune.store.log_file import PAGE_ENTRY_LIMIT, TERM_COUNTER, continues_chain
 
 logger = logging.getLogger(__name__)
 
@@ -36,6 +43,16 @@ async def repair_log(config: StoreConfig) -> None:
                 resources.push_async_callback(peer.channel.close, None)
             resources.push_async_callback(target.close)
             await target.open()
+            # The executor's exit waits for its reads, so none has the file open at the rename.
+            executor = resources.enter_context(ThreadPoolExecutor(1))
+
+            async def read_page(after_index: int, entry_limit: int) -> list[LogEntry]:
+                return await asyncio.get_running_loop().run_in_executor(
+                    executor, _read_local_page, config.log_path, after_index, entry_limit
+                )
+
+            server = await start_archive_server(config, identity, read_page)
+            resources.push_async_callback(server.stop, None)
             await _copy_entries(config.log_path, peers, target)
         try:
             await asyncio.to_thread(_replace_log_file, config.log_path, target.path)
@@ -50,7 +67,9 @@ async def _copy_entries(path: Path, peers: list[Peer], target: LocalLog) -> None
         term = await asyncio.to_thread(read_term, path)
     while True:
         statuses = await fetch_statuses(peers)
-        while page := await _find_page(path, peers, Head(target.last_index, target.last_hash)):
+        while page := await _find_page(
+            path, peers, Head(target.last_index, target.last_hash), last_index
+        ):
             await target.insert_entries(page)
         # Without a known end or another copy, a restored cluster could start a shorter log.
         has_other_copy = any(status.archive_head.index for status in statuses)
@@ -63,12 +82,24 @@ async def _copy_entries(path: Path, peers: list[Peer], target: LocalLog) -> None
         await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
 
 
-async def _find_page(path: Path, peers: list[Peer], head: Head) -> list[LogEntry]:
-    with suppress(BlindtuneError):
-        page = await asyncio.to_thread(read_verified_page, path, head.index)
-        if page and continues_chain(head.index, head.entry_hash, page):
-            return page
-    return await fetch_next_page(peers, head)
+def _read_local_page(path: Path, after_index: int, entry_limit: int) -> list[LogEntry]:
+    with suppress(BlindtuneError):  # The damage can prevent opening the file.
+        return read_intact_entries(path, after_index, entry_limit)
+    return []
+
+
+async def _find_page(path: Path, peers: list[Peer], head: Head, last_index: int) -> list[LogEntry]:
+    page = await asyncio.to_thread(_read_local_page, path, head.index, PAGE_ENTRY_LIMIT)
+    if page and continues_chain(head.index, head.entry_hash, page):
+        return page
+    if (page := await fetch_next_page(peers, head)) or head.index >= last_index:
+        return page
+    for peer in peers:
+        if peer.status is None:  # It can be in a repair too.
+            page = await peer.fetch_entries(head.index)
+            if page and continues_chain(head.index, head.entry_hash, page):
+                return page
+    return []
 
 
 def _replace_log_file(path: Path, repaired_path: Path) -> None:
