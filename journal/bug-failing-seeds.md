@@ -7,7 +7,7 @@ An independent analysis (by a model) traced 23 failing seeds of 0.3.0 to eight c
 | Rounds were chosen without regard to the sites that an evaluation needs | The planner names them. Selection, replacement and preparation respect them. | Fixed |
 | The round trip's estimate outlasted a congestion | It is at most twice the last sample plus 0.5 s. Batching counts the plan interval, and a reconnection no queueing delay. | Fixed |
 | Repeated leader cuts | A small roster's attempt needs two round trips without a further 0.3 s, and a new leader continues a plan. At 240 sites that margin stays: without it, the model of `short_deadline_cuts` took 165 s instead of 123 s. | Reduced |
-| A commit with exactly K share holders preceded a handover | A site whose connection has just closed counts as cut | Fixed |
+| A commit with exactly K share holders preceded a handover | A site whose connection went silent and has just closed counts as cut | Fixed |
 | A deadline ran while the K-th site had the evaluation queued | Only synchronized sites' results start a deadline | Reduced |
 | Each term restarts the timeout of a roster's adoption | None | Open |
 | Only followers reach an idle site that admission needs | None | Open |

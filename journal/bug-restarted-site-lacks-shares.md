@@ -4,7 +4,7 @@ Found by an independent tester of the core (a model). A group restarted and miss
 exactly K = 8 share holders, and one of them died.
 
 The leader aborts such a round before its commit, if restarted sites respond by then and a retry fits before the deadline. That costs one attempt. The planner's
-guard against such rounds also counts a site whose connection has just closed.
+guard against such rounds also counts a site whose connection went silent and has just closed.
 
 In the tester's run the group finishes its handshakes only after the commit, so that run still fails. Until then the leader sees exactly K sites,
 and P4 obliges it to use them.

@@ -30,7 +30,8 @@ def expect_failure(reason):
         pytest.param(7005629, marks=expect_failure("the K-th site queues behind a slow training")),
         pytest.param(7036577, marks=expect_failure("a deadline of 6 s meets degraded links")),
         pytest.param(5005573, marks=expect_failure("only followers reach the K-th idle site")),
-        pytest.param(5081, marks=expect_failure("a deadline of 5 s meets a partial cut")),
+        5081,
+        7003301,
     ],
 )
 def test_a_schedule_keeps_p4_without_a_stall(seed):

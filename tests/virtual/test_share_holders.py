@@ -21,7 +21,7 @@ from tests.deterministic.scenario import (
     build_scenario,
     build_study_spec,
 )
-from tests.virtual.support import list_cohorts, list_events, run_without_failures
+from tests.virtual.support import build_cluster, list_cohorts, list_events, run_without_failures
 
 HOLDER, DROPOUT_SITES = 0, {4, 5}
 STUDY_FIELDS = {"trial_count": 4, "rung_epochs": (1,), "deadline_base_seconds": 30.0}
@@ -159,3 +159,12 @@ def test_holders_with_empty_disks_end_the_round_at_once_and_raise_no_alarm(has_f
 def test_a_round_with_enough_participants_sends_no_late_plan():
     verdict = ExactQuorum(messages.Escrow, dropout_step=()).check_first_round_is_released()
     assert verdict.counts["late_plan"] == 0
+
+
+def test_a_closed_connection_does_not_delay_the_releases_of_exactly_k_other_sites():
+    study = STUDY_FIELDS | {"trial_count": 200, "concurrent_trials": 2}
+    cluster = build_cluster(study, site_count=6, minimum_cohort_size=5)
+    cluster.start_fault(RestartSites(at_seconds=2.0, duration_seconds=30.0, sites=(0, 1)))
+    release_times = np.sort(run_without_failures(cluster).state.history["closed_time"])
+    assert release_times[0] < START_TIME + 2 < START_TIME + 8 < release_times[-1]
+    assert np.diff(release_times).max() < 3

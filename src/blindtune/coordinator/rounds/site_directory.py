@@ -90,8 +90,9 @@ class SiteDirectory:
         )
         self.is_responding = self.is_synchronized & (silent_seconds <= self.max_lag + barriers.lags)
         self.silence_times[self.is_synchronized & ~self.is_responding] = now
-        has_joined = self.is_connected | np.isfinite(self.joined_times)
-        self.may_be_cut = has_joined & ~self.is_responding & (silent_seconds < _CUT_SECONDS)
+        # A cut connection closes after it has gone silent. A stopped agent's closes at once.
+        is_candidate = self.is_connected | self.may_be_cut
+        self.may_be_cut = is_candidate & ~self.is_responding & (silent_seconds < _CUT_SECONDS)
         self.is_prompt = self.is_responding & (np.maximum(backlogs, barriers.lags) <= self.max_lag)
 
     def select_reachable(self) -> BoolArray:
