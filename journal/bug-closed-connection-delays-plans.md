@@ -1,4 +1,4 @@
-# One closed connection stopped the other sites' releases for 5 s
+# One closed connection stopped the other sites' releases for 5 s (open in part)
 
 **Found by:** a maintainer (a model), who ran an independent tester's case for the rate limits again after the other fixes.
 
@@ -11,6 +11,9 @@ With few spare sites, the planner then waits up to 5 s for such a site, after an
 **Failed attempt:** Undoing that fix removed the gap, but seed 7003301 failed again.
 
 **Fix:** A closed connection counts only if the site had gone silent before. Seed 5081, which broke P4, passes too.
+
+**Still open:** The tester's case, a site that is disconnected just after it has connected, still has a gap of 5.5 s. By the code, a site
+in its handshake also counts as silent.
 
 **Cost:** As in 0.3.0, a round can be planned without a stopped agent that would have returned within 5 s.
 
