@@ -12,8 +12,9 @@ from blindtune.store import local_log
 from blindtune.store.etcd.client import Endpoint, EtcdRequestError
 from blindtune.store.etcd.messages import TXN
 from blindtune.store.etcd.replay import MAX_LAG_SECONDS, ReplayProgress
+from blindtune.store.etcd.tail import EtcdTail
 from blindtune.store.etcd.threaded_store import get_store_loop, run_in_store_loop
-from blindtune.store.interface import StorageError
+from blindtune.store.interface import LeadershipLostError, StorageError
 from blindtune.store.log_file import chain_payloads
 from tests.store.cluster import TIMEOUT_SECONDS, Cluster, read_payloads, wait_until
 
@@ -198,25 +199,89 @@ async def move_replicas(cluster, configs, last_index):
     await cluster.start()
 
 
-UNARCHIVED_ENTRY_XFAIL = pytest.mark.xfail(
-    strict=True, raises=StorageError, reason="The earlier etcd's last entry contradicts the log"
-)
+def change_key_prefix(configs):
+    return [replace(config, etcd_key_prefix="moved/") for config in configs]
 
 
-@pytest.mark.parametrize(
-    "has_unarchived_entry", [False, pytest.param(True, marks=UNARCHIVED_ENTRY_XFAIL)]
-)
+async def commit_unacknowledged_entry(cluster, external):
+    """Stop the replicas, and commit the append that their leader had in flight."""
+    archives = [store.store.log.archive for store in external.stores.values()]
+    await wait_until(lambda: all(archive.last_index == 1 for archive in archives))
+    await external.stop(*external.stores)
+    tail = EtcdTail(cluster.stores[0].store.client, external.configs[0].etcd_key_prefix)
+    state, _ = await run_in_store_loop(tail.read_tail(1, serializable=False))
+    entries = chain_payloads(state.head.entry_hash, 2, [b"unacknowledged"] * 3)
+    assert await run_in_store_loop(tail.append_batch(state.leader, state.head, entries))
+
+
+async def test_an_entry_that_no_archive_has_is_not_acknowledged(external, monkeypatch):
+    async def block_insert(entries):
+        await asyncio.Event().wait()
+
+    term, _ = await external.acquire_leadership(0)
+    for store in external.stores.values():
+        monkeypatch.setattr(store.store.log.archive, "insert_entries", block_insert)
+    append = asyncio.create_task(external.stores[0].append(term, 2, [b"b"]))
+    await read_payloads(external.stores[0], 2)
+    await external.stores[0].resign_leadership()
+    with pytest.raises(LeadershipLostError):
+        await append
+
+
+async def test_lagging_replicas_do_not_continue_a_tail_that_the_log_has_left(external):
+    configs = external.configs
+    await move_replicas(external, change_key_prefix(configs), 1)
+    external.stores[0].set_priority(1, is_stale=False)
+    term, _ = await external.acquire_leadership(0)
+    await external.stop(1, 2)
+    await external.stores[0].append(term, 2, [b"b"])
+    await external.stop(0)
+    external.configs = configs
+    await external.start(1, 2)
+    acquisition = asyncio.create_task(external.acquire_leadership(1))
+    peer = external.stores[1].store.peers[1]
+    await wait_until(lambda: peer.status and peer.status.tail_id)
+    for _ in range(4):
+        await wait_until(lambda previous=peer.status_time: peer.status_time > previous)
+    assert not acquisition.done()
+    assert has_problem(external.stores[1], "waits until all replicas use")
+    await external.start(0)
+    assert (await acquisition).last_index == 2
+
+
+async def test_a_replica_returns_from_a_wrong_key_prefix_while_another_is_down(external):
+    configs = external.configs
+    await read_payloads(external.stores[1], 1)
+    await external.stop(1, 2)
+    external.configs = change_key_prefix(configs)
+    await external.start(1)
+    leader, adoption = external.stores[0].store, external.stores[1].store._adoption
+    await wait_until(lambda: adoption.stored_digest != leader._adoption.stored_digest)
+    await external.stop(1)
+    external.configs = configs
+    await external.start(1)
+    await external.stores[0].resign_leadership()
+    assert (await external.acquire_leadership(1)).last_index == 1
+
+
+async def test_a_move_does_not_overwrite_the_tail_of_another_log(cluster, external):
+    term, _ = await cluster.acquire_leadership(0)
+    await cluster.stores[0].append(term, 1, [b"foreign"])
+    prefix = cluster.configs[0].etcd_key_prefix
+    await move_replicas(external, [replace(c, etcd_key_prefix=prefix) for c in external.configs], 1)
+    await wait_until(lambda: any(store.store._is_stopped for store in external.stores.values()))
+    await cluster.stores[0].append(term, 2, [b"b"])
+    assert await read_payloads(cluster.stores[1], 2) == [b"foreign", b"b"]
+
+
+@pytest.mark.parametrize("has_unarchived_entry", [False, True])
 async def test_the_log_continues_under_a_key_prefix_that_it_had_left(
-    external, monkeypatch, has_unarchived_entry
+    cluster, external, has_unarchived_entry
 ):
     configs = external.configs
     if has_unarchived_entry:
-        term, _ = await external.acquire_leadership(0)
-        for store in external.stores.values():
-            await wait_until(lambda store=store: store.store.log.archive.last_index == 1)
-            monkeypatch.setattr(store.store.log.archive, "insert_entries", mock.AsyncMock())
-        await external.stores[0].append(term, 2, [b"unarchived"])
-    await move_replicas(external, [replace(item, etcd_key_prefix="moved/") for item in configs], 1)
+        await commit_unacknowledged_entry(cluster, external)
+    await move_replicas(external, change_key_prefix(configs), 1)
     term, _ = await external.acquire_leadership(0)
     await external.stores[0].append(term, 2, [b"b"])
     await move_replicas(external, configs, 2)
@@ -232,7 +297,9 @@ async def test_replicas_exit_if_the_etcd_that_they_last_used_has_lost_entries(ex
     old_head = store.log.head
     await external.stores[0].append(term, 2, [b"b"])
     await read_payloads(external.stores[1], 2)
-    await run_in_store_loop(store.tail.initialize_keys(term + 1, old_head, store.log.head))
+    await external.stores[0].resign_leadership()
+    state, _ = await run_in_store_loop(store.tail.read_tail(2, serializable=False))
+    assert await run_in_store_loop(store.tail.initialize_keys(term + 1, old_head, state))
     with pytest.raises(StorageError, match="has lost entries"):
         await read_payloads(external.stores[1], 3)
 

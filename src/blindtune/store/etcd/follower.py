@@ -1,7 +1,6 @@
 """Copies committed entries from etcd, or from another replica's archive, to this replica."""
 
 import asyncio
-import hashlib
 from collections.abc import Awaitable, Callable
 
 from blindtune.store.change_signal import ChangeSignal
@@ -9,14 +8,13 @@ from blindtune.store.etcd.client import RETRY_INTERVAL_SECONDS, EtcdRequestError
 from blindtune.store.etcd.committed_log import CommittedLog
 from blindtune.store.etcd.election import Election
 from blindtune.store.etcd.peers import Peer, fetch_next_page, fetch_statuses
-from blindtune.store.etcd.tail import EtcdTail, Head
+from blindtune.store.etcd.tail import EtcdTail
+from blindtune.store.etcd.tail_adoption import TailAdoption
 from blindtune.store.interface import StorageError
 from blindtune.store.log_file import continues_chain
 
 # Polling needs no watch, which can stall silently, and doubles as the heartbeat detector.
 _POLL_INTERVAL_SECONDS, _URGENT_POLL_INTERVAL_SECONDS = 0.1, 0.03
-# The archive's counter for a digest of the etcd cluster and key prefix that it last followed.
-_TAIL_COUNTER = "tail_digest"
 
 
 class Follower:
@@ -29,8 +27,7 @@ class Follower:
         election: Election,
         peers: list[Peer],
         signal: ChangeSignal,
-        get_tail_id: Callable[[], str | None],
-        initialize_tail: Callable[[Head | None], Awaitable[None]],
+        adoption: TailAdoption,
         replace_diverged_member: Callable[[], Awaitable[bool]],
     ) -> None:
         self._tail = tail
@@ -38,14 +35,11 @@ class Follower:
         self._election = election
         self._peers = peers
         self._signal = signal
-        self._get_tail_id = get_tail_id
-        self._tail_digest = 0
-        self._initialize_tail = initialize_tail
+        self._adoption = adoption
         self._replace_diverged_member = replace_diverged_member
 
     async def follow_log(self) -> None:
         """Runs until it is cancelled. Raises StorageError if the archive contradicts etcd."""
-        self._tail_digest = await self._log.archive.read_counter(_TAIL_COUNTER)
         while True:
             await self._signal.wait_until(lambda: self._election.own_record is None)
             await self._signal.wait_until(self._log.has_capacity)
@@ -63,22 +57,26 @@ class Follower:
 
     async def _copy_page(self) -> bool:
         """Copy the next entries. Return True if more can be copied at once."""
+        if not await self._adoption.try_adoption():
+            return False
         local_head = self._log.head
         state, entries = await self._tail.read_tail(local_head.index)
-        if state and (state.head.index < local_head.index or self._election.may_be_stale(state)):
+        if state and (
+            state.head.index < local_head.index
+            or state.leader.term < self._log.term
+            or self._election.may_be_stale(state)
+        ):
             # A linearizable read tells whether this member lags. A hung member does not answer
             # it, so the client penalizes that endpoint.
             state, entries = await self._tail.read_tail(local_head.index, serializable=False)
-        if state is None or await self._is_abandoned_tail(state.head, local_head):
-            await self._initialize_tail(state.head if state else None)
+        if state is None:
+            await self._adoption.initialize_tail(None)
+        if state is None or self._adoption.describe_problem():
             return False
         if state.head.index <= local_head.index and state.head != local_head:
             raise self._log.create_divergence_error(f"etcd, at index {state.head.index}")
         if not continues_chain(local_head.index, local_head.entry_hash, entries):
             raise self._log.create_divergence_error("etcd")
-        if (tail_digest := self._compute_tail_digest()) != self._tail_digest:
-            await self._log.archive.write_counter(_TAIL_COUNTER, tail_digest)
-            self._tail_digest = tail_digest
         if not entries and state.head.index > local_head.index:
             # The leader is asked last, to keep the load off it.
             leader_name = self._election.get_leader_name()
@@ -89,19 +87,6 @@ class Follower:
         self._log.add_entries(entries)
         self._election.observe_state(state)
         return bool(entries) and self._log.head.index < state.head.index
-
-    def _compute_tail_digest(self) -> int:
-        if (tail_id := self._get_tail_id()) is None:
-            raise EtcdRequestError("No etcd member has a leader")
-        return int.from_bytes(hashlib.sha256(tail_id.encode()).digest()[:8], signed=True)
-
-    async def _is_abandoned_tail(self, head: Head, local_head: Head) -> bool:
-        """Return whether the log continued after `head` in another etcd cluster or key prefix."""
-        return (
-            head.index < local_head.index
-            and self._tail_digest not in (0, self._compute_tail_digest())
-            and await self._log.find_entry_hash(head.index) == head.entry_hash
-        )
 
     async def _require_archived_entry(self, index: int) -> None:
         statuses = await fetch_statuses(self._peers)

@@ -33,6 +33,7 @@ _FIELDS: dict[str, dict[str, tuple[int, str]]] = {
     "RequestOp": {
         "request_range": (1, "RangeRequest"),
         "request_put": (2, "PutRequest"),
+        "request_delete_range": (3, "DeleteRangeRequest"),
     },
     "ResponseOp": {"response_range": (1, "RangeResponse")},
     "Compare": {
@@ -139,6 +140,10 @@ def compare_revision(key: bytes, revision: int) -> Message:
 
 def build_put(key: bytes, value: bytes) -> Message:
     return _CLASSES["RequestOp"](request_put={"key": key, "value": value})
+
+
+def build_delete(key: bytes, range_end: bytes) -> Message:
+    return _CLASSES["RequestOp"](request_delete_range={"key": key, "range_end": range_end})
 
 
 def build_range(

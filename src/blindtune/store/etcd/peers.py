@@ -45,6 +45,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
         has_archive_problem: Its archive is damaged, or its disk does not respond.
         tail_id: The etcd cluster and the key prefix that it uses, while that cluster is available.
         peer_priorities: The priorities, unless stale, of the replicas that it reaches.
+        tail_digest: Its `TailAdoption.stored_digest`.
     """
 
     archive_head: Head
@@ -59,6 +60,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     has_archive_problem: bool = False
     tail_id: str | None = None
     peer_priorities: dict[str, int] = {}
+    tail_digest: int = 0
 
 
 async def start_peer_server(

@@ -21,7 +21,6 @@ from blindtune.store.etcd.committed_log import CommittedLog
 from blindtune.store.etcd.comparison import LogComparison, MemberComparison
 from blindtune.store.etcd.election import FAILURE_TIMEOUT_SECONDS, Election
 from blindtune.store.etcd.follower import Follower
-from blindtune.store.etcd.membership import count_voters
 from blindtune.store.etcd.peers import (
     ReplicaStatus,
     create_peers,
@@ -31,6 +30,7 @@ from blindtune.store.etcd.peers import (
 from blindtune.store.etcd.space import SpaceReclaimer
 from blindtune.store.etcd.supervisor import MemberSupervisor
 from blindtune.store.etcd.tail import EtcdTail, Head, LeaderRecord, split_into_batches
+from blindtune.store.etcd.tail_adoption import TailAdoption
 from blindtune.store.interface import LeadershipLostError, StorageError
 from blindtune.store.local_log import LocalLog
 from blindtune.store.log_file import TERM_COUNTER, chain_payloads
@@ -72,6 +72,10 @@ class EtcdStore:
             for peer in self.peers:
                 resources.push_async_callback(peer.channel.close, None)
             self.tail = EtcdTail(self.client, config.etcd_key_prefix)
+            self._adoption = TailAdoption(
+                config, self.client, self.tail, self.log, self.peers, self._get_status
+            )
+            await self._adoption.load_digest()
             self._reclaimer = SpaceReclaimer(self.client)
             self._logs = LogComparison(self.log, self.peers, config.quorum_size)
             self._members = MemberComparison(
@@ -108,6 +112,7 @@ class EtcdStore:
     async def confirm_leadership(self, term: int) -> None:
         record = self._get_own_record(term)
         await self._repeat_fenced(record, partial(self.tail.confirm_leader, record))
+        await self._wait_for_any_archive(record, self.log.head.index)
 
     async def append(self, term: int, first_index: int, payloads: Sequence[bytes]) -> None:
         async with self._append_lock:
@@ -126,6 +131,19 @@ class EtcdStore:
                 self.election.record_write()
                 self.log.add_entries(batch)
                 head = Head(batch[-1].index, batch[-1].entry_hash)
+        await self._wait_for_any_archive(record, head.index)
+
+    async def _wait_for_any_archive(self, record: LeaderRecord, index: int) -> None:
+        """Another etcd would continue the longest archive, so one must have the entry `index`."""
+
+        def is_archived() -> bool:
+            return self.log.archive.last_index >= index or any(
+                peer.status and index <= peer.status.archive_head.index <= self.log.head.index
+                for peer in self.peers
+            )
+
+        while not await self.signal.wait_until(is_archived, RETRY_INTERVAL_SECONDS):
+            self._get_own_record(record.term)
 
     def _get_own_record(self, term: int) -> LeaderRecord:
         record = self.election.own_record
@@ -161,13 +179,9 @@ class EtcdStore:
             return "etcd has exceeded its space quota, and has raised a NOSPACE alarm"
         return str(self.log.damage) if self.log.damage else self.election.describe_problem()
 
-    def _get_tail_id(self) -> str | None:
-        cluster_id = self.client.cluster_id
-        return None if cluster_id is None else f"{cluster_id:x}/{self._config.etcd_key_prefix}"
-
     def _describe_conflict(self) -> str | None:
         """Return why the other replicas rule out a term of this one."""
-        tail_id, quorum_size = self._get_tail_id(), self._config.quorum_size
+        tail_id, quorum_size = self._adoption.get_tail_id(), self._config.quorum_size
         tail_ids = [status.tail_id for peer in self.peers if (status := peer.status)]
         other_ids = set(tail_ids) - {tail_id, None}
         if tail_id and other_ids and 1 + tail_ids.count(tail_id) < quorum_size:
@@ -180,7 +194,7 @@ class EtcdStore:
         peer_count = sum(bool(peer.status) or peer.status_time > expiry_time for peer in self.peers)
         if not self.supervisor and not self.election.priority and 1 + peer_count < quorum_size:
             return "it reaches neither a majority of the replicas nor K sites"
-        return self._logs.describe_problem()
+        return self._adoption.describe_problem() or self._logs.describe_problem()
 
     async def _confirm_claim(self, record: LeaderRecord) -> bool:
         """A member whose keys have diverged accepts a claim that the others reject."""
@@ -229,26 +243,13 @@ class EtcdStore:
             wall_time=time.time(),
             stall_seconds=time.monotonic() - self.election.caller_time,
             has_archive_problem=bool(self.log.damage or self.log.archive.describe_stall()),
-            tail_id=self._get_tail_id(),
+            tail_id=self._adoption.get_tail_id(),
+            tail_digest=self._adoption.stored_digest,
             peer_priorities=self.election.get_peer_priorities(),
         )
 
     async def _answer_request(self, request: bytes) -> bytes:
         return await self.request_handler(request) if self.request_handler else b""
-
-    async def _initialize_tail(self, old_head: Head | None) -> None:
-        """Continue the longest archive, once all replicas use this etcd and all members vote."""
-        statuses = [self._get_status(), *await fetch_statuses(self.peers)]
-        replica_count = len(self._config.replicas)
-        if [status.tail_id for status in statuses] != [statuses[0].tail_id] * replica_count:
-            return
-        if self.supervisor is not None and await count_voters(self.client) < replica_count:
-            return
-        head = max((status.archive_head for status in statuses), key=lambda head: head.index)
-        # The unused term makes the new keys supersede any that a replica has observed before.
-        term = max(status.term for status in statuses) + 1
-        if old_head is None or old_head.index < head.index:
-            await self.tail.initialize_keys(term, head, old_head)
 
     async def _trim_tail(self) -> None:
         """As the leader, delete the entries that a majority had archived one interval ago.
@@ -287,8 +288,7 @@ class EtcdStore:
             self.election,
             self.peers,
             self.signal,
-            self._get_tail_id,
-            self._initialize_tail,
+            self._adoption,
             self._replace_diverged_member,
         )
         coroutines: list[Coroutine[Any, Any, None]] = [

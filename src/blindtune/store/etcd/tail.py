@@ -26,6 +26,7 @@ from blindtune.store.etcd.messages import (
     RANGE,
     TXN,
     Message,
+    build_delete,
     build_put,
     build_range,
     compare_revision,
@@ -117,20 +118,24 @@ class EtcdTail:
         self._leader_key = self._prefix + b"leader"
         self._head_key = self._prefix + b"head"
 
-    async def initialize_keys(self, term: int, head: Head, old_head: Head | None) -> None:
-        """Start the tail after `head`, if it ends at `old_head` or, for None, does not exist."""
-        condition = compare_revision(self._head_key, 0)
-        if old_head is not None:
-            await self.trim_entries(old_head.index)  # The entry keys must have no gap.
-            condition = compare_value(self._head_key, _encode(old_head))
-        await self._client.send_request(
-            TXN,
-            compare=[condition],
-            success=[
-                build_put(self._leader_key, _encode(LeaderRecord(term))),
-                build_put(self._head_key, _encode(head)),
-            ],
-        )
+    async def initialize_keys(self, term: int, head: Head, state: TailState | None) -> bool:
+        """Make the tail end at `head`, if it is unchanged since `state` or, for None, absent."""
+        conditions = self._compare_state(state) if state else [compare_revision(self._head_key, 0)]
+        operations = [
+            build_put(self._leader_key, _encode(LeaderRecord(term))),
+            build_put(self._head_key, _encode(head)),
+        ]
+        if state and state.head != head:
+            for key in (self._prefix + b"entry", self._prefix + b"chunk"):
+                operations.append(build_delete(key + b"/", key + b"0"))
+        response = await self._client.send_request(TXN, compare=conditions, success=operations)
+        return bool(response.succeeded)
+
+    def _compare_state(self, state: TailState) -> list[Message]:
+        return [
+            compare_revision(self._leader_key, state.heartbeat_revision),
+            compare_value(self._head_key, _encode(state.head)),
+        ]
 
     async def read_tail(
         self, after_index: int, *, serializable: bool = True
@@ -168,10 +173,7 @@ class EtcdTail:
         """Install `leader` if there was no heartbeat, append or election since `state`."""
         response = await self._client.send_request(
             TXN,
-            compare=[
-                compare_revision(self._leader_key, state.heartbeat_revision),
-                compare_value(self._head_key, _encode(state.head)),
-            ],
+            compare=self._compare_state(state),
             success=[build_put(self._leader_key, _encode(leader))],
         )
         return bool(response.succeeded)
