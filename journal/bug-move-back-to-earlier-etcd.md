@@ -1,13 +1,20 @@
-# Moving back to an earlier etcd stopped the consortium
+# Moving back to an earlier etcd stopped the consortium, or forked its log
 
-Found by an independent tester of recovery (a model). After a move to an external etcd and back, the replicas exited with a divergence error.
+An independent tester of recovery (a model) found that the replicas exited with a divergence error after a move to an external etcd and back.
+A review of the first fix (by a model) found the fork.
 
-The earlier etcd still had its old head, which looked like lost entries. Each archive has a counter, `tail_digest`, for the etcd cluster and key
-prefix that it last followed; it needs no migration. If the current ones differ, and their head is an earlier entry of the log, the tail starts
-again after the longest archive, once all replicas use it. Lost entries in the etcd that a replica last followed remain an error.
+**Cause.** The earlier etcd still had its old head. To a replica with later entries, that looked like a loss. To two lagging replicas it looked
+current, so they elected a leader without the entries that the third had acknowledged elsewhere.
 
-Open: if the earlier etcd has a committed entry that no replica archived before the move, it contradicts the log, and the replicas exit. Overwriting
-it would delete that entry's only copy, or the tail of another consortium that reuses the prefix.
+**First fix.** Each archive stored a digest of the etcd cluster and key prefix that it last followed, and another tail that ended at an earlier
+entry of the log was started again. That missed the lagging replicas, and a tail whose last append had been in flight at the move.
 
-Tests: `test_the_log_continues_under_a_key_prefix_that_it_had_left`, whose second case is expected to fail, and
-`test_replicas_exit_if_the_etcd_that_they_last_used_has_lost_entries`.
+**Fix.** A replica that finds another tail first replaces its digest by a marker. A tail is started only while all replicas use it and none has
+another digest, so a digest that is still stored proves that the log has not moved. A marked replica follows a tail once it has started it, or
+another replica stores its digest. An earlier tail is overwritten only if its head or one of its entries follows from an entry of the log, which
+protects another consortium's keys. Entries that contradict the log [were never acknowledged](bug-move-loses-unarchived-entry.md).
+
+**Cost.** A replica with a new, repaired or upgraded archive needs another replica's answer before it follows, also with an external etcd.
+
+**Tests.** `test_the_log_continues_under_a_key_prefix_that_it_had_left`, `test_lagging_replicas_do_not_continue_a_tail_that_the_log_has_left`,
+`test_a_move_does_not_overwrite_the_tail_of_another_log` and `test_replicas_exit_if_the_etcd_that_they_last_used_has_lost_entries`.
