@@ -9,6 +9,7 @@ from blindtune.coordinator.leader.commands import CreateStudy, NotLeaderError, S
 from blindtune.coordinator.leader.resignation import ResignationPolicy
 from blindtune.coordinator.runtime.gateway import worker
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.protocol import messages
 from blindtune.protocol.roster import build_roster
 from blindtune.schema.study import StudyState
 from blindtune.store.etcd.tail import LeaderRecord
@@ -104,6 +105,28 @@ async def test_a_deposed_leader_starts_no_handshake(running, monkeypatch):
     connection = await running.connect_site(0, index)
     await wait_until(lambda: sent_frames or leader._core is not core)
     assert not sent_frames and not connection.closed
+
+
+async def test_a_deposed_leader_grants_no_lease_with_a_sync(running, monkeypatch):
+    index = await running.wait_for_leader()
+    leader = running.replicas[index]
+    connection = await running.connect_site(0, index)
+    hello = running.create_hello(0, (await running.receive_message(connection)).term)
+    await connection.send_bytes(messages.encode_message(hello))
+    assert isinstance(await running.receive_message(connection), messages.Sync)
+    connection = await running.connect_site(0, index)  # A known session needs no log record.
+    assert isinstance(await running.receive_message(connection), messages.Lead)
+    core, sent_messages = leader._core, []
+    monkeypatch.setattr(leader.gateway, "encode_messages", list)
+    monkeypatch.setattr(leader.gateway, "send_frames", sent_messages.extend)
+
+    def has_sent_sync():
+        return any(isinstance(message, messages.Sync) for _, message in sent_messages)
+
+    await depose_without_notice(leader.store.store, monkeypatch)
+    await connection.send_bytes(messages.encode_message(hello))
+    await wait_until(lambda: has_sent_sync() or leader._core is not core)
+    assert not has_sent_sync()
 
 
 ROSTER = build_roster("test", list("abcd"), [bytes([index]) * 32 for index in range(4)])

@@ -8,7 +8,12 @@ from blindtune.coordinator.leader.announcements import ShareTable, SyncBuilder, 
 from blindtune.coordinator.leader.charge_reports import ChargeReports
 from blindtune.coordinator.leader.command_order import convert_to_events
 from blindtune.coordinator.leader.commands import Command
-from blindtune.coordinator.leader.restoration import end_restored_trials, shows_unrecorded_restore
+from blindtune.coordinator.leader.restoration import (
+    RollbackDetector,
+    abandon_restored_evaluations,
+    prune_restored_trials,
+    shows_unrecorded_restore,
+)
 from blindtune.coordinator.leader.roster_adoption import RosterAdoption
 from blindtune.coordinator.rounds.context import SECURE_COLLECTORS, RoundCollectors
 from blindtune.coordinator.rounds.engine import RoundEngine
@@ -18,6 +23,7 @@ from blindtune.coordinator.scheduling.leases import Leases
 from blindtune.coordinator.scheduling.scheduler import Scheduler
 from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.studies.decisions import Pruner
 from blindtune.coordinator.studies.drivers import StudyDrivers
 from blindtune.protocol import messages, records
 from blindtune.protocol.roster import Roster
@@ -52,7 +58,7 @@ class LeaderCore:
         self._connected_indices: set[int] = set()
         self._charge_reports = ChargeReports(state)
         self._outbox = Outbox(state)
-        end_restored_trials(state, self._outbox, now)
+        abandon_restored_evaluations(state, self._outbox, now)
         self._adoption: RosterAdoption | None = None
         if state.adopted_roster is None or state.roster.digest != roster.digest:
             adoption = RosterAdoption(state, self._outbox, roster)
@@ -68,6 +74,8 @@ class LeaderCore:
             sites.set_connected(site_index, True)
         self._engine = RoundEngine(state, sites, outbox, now, self._collectors)
         self._leases = Leases(state, sites.barriers, now)
+        self._pruner = Pruner(state, outbox, self._leases.select_prunable)
+        self._rollback_detector = RollbackDetector(state, sites)
         self._drivers = StudyDrivers(state, outbox, self._leases.select_prunable)
         self._context = context = SchedulerContext(
             state, sites, self._engine, outbox, Serving(state)
@@ -166,12 +174,9 @@ class LeaderCore:
         if self._adoption:
             return self._outbox.collect_effects()
         self._start_handshakes(now)
-        if self.state.awaits_new_roster:  # Sites that have seen no lost entry would accept the log.
+        if not self._finish_restore(now):
+            self._announce_changes(now)
             return self._outbox.collect_effects()
-        if shows_unrecorded_restore(self.state, self.sites.pending_hellos.values()):
-            self._outbox.log_event(records.LogRestored(has_new_roster=True), now)
-            end_restored_trials(self.state, self._outbox, now)
-            self._engine.abort_closed_rounds(now)
         for event in self._charge_reports.collect_events():
             self._outbox.log_event(event, now)
         self.scheduler.close_evaluations(now)
@@ -183,6 +188,19 @@ class LeaderCore:
         # Plans follow the update, so that a site at an update's position has every earlier plan.
         self.scheduler.plan_rounds(now)
         return self._outbox.collect_effects()
+
+    def _finish_restore(self, now: float) -> bool:
+        """End the trials that lost entries can concern. Return whether the leader may serve."""
+        state = self.state
+        if not state.awaits_new_roster:
+            is_rolled_back = self._rollback_detector.detect_rollback()
+            hellos = self.sites.pending_hellos.values()
+            if is_rolled_back or shows_unrecorded_restore(state, hellos):
+                self._outbox.log_event(records.LogRestored(has_new_roster=not is_rolled_back), now)
+                abandon_restored_evaluations(state, self._outbox, now)
+                self._engine.abort_closed_rounds(now)
+        # Under the old roster, sites that have seen no lost entry would accept the log.
+        return prune_restored_trials(self._pruner, now) and not state.awaits_new_roster
 
     def _finish_committed_rounds(self, adoption: RosterAdoption, now: float) -> None:
         self._start_handshakes(now)

@@ -40,11 +40,16 @@ class _RosterVersionError(RemoteProtocolError):
     """The site or the leader has yet to install the next roster version."""
 
 
+class _ShortenedLogError(RuleViolationError):
+    """The leader's log ends before the site's position."""
+
+
 class SiteCore:
     """Follows the replica that leads the highest term.
 
-    A round request that breaks a rule is refused with an alarm. Any other violation also raises
-    `RemoteProtocolError`, and the caller closes that connection.
+    A round request that breaks a rule, or a new leader with a shortened log, is refused with an
+    alarm. Any other violation also raises `RemoteProtocolError`, and the caller closes that
+    connection.
 
     Attributes:
         leader: The index of the replica that the site follows.
@@ -78,6 +83,7 @@ class SiteCore:
         self._barrier: messages.Barrier | None = None
         self._has_sent_hello = False
         self._former_rounds: SiteRounds | None = None
+        self._withheld_requests: dict[int, messages.RevealRequest] = {}
         self._paged_studies: list[messages.StudyTerms] = []
         self._effects = SiteEffects()
         self._cancelled_ids = messages.NO_IDS
@@ -155,14 +161,16 @@ class SiteCore:
             elif isinstance(message, messages.Lease):
                 self._lease.accept_grant(message.barrier_index)
                 self._lease.record_arrival(message.barrier_index, message.request_time)
+                self._retry_withheld_requests(replica)
             else:
                 self._answer_round_request(replica, message)
         except RemoteProtocolError as error:
             is_expected = isinstance(error, _RosterVersionError)
             reports = self._effects.notices if is_expected else self._effects.alarms
             reports.append(f"refused replica number {replica + 1} of the kit: {error}")
-            self.handle_disconnect(replica)
-            raise
+            if replica == self.leader or not isinstance(error, _ShortenedLogError):
+                self.handle_disconnect(replica)
+                raise
 
     def collect_effects(self) -> SiteEffects:
         """Return what the events since the last call require."""
@@ -226,7 +234,9 @@ class SiteCore:
         position = self.ledger.position
         is_same_roster = position.roster_version == self._roster.version
         if is_same_roster and lead.log_index < position.index:
-            raise RuleViolationError(
+            # Unless the leader learns of its loss, K other sites can repeat a lost release (P1).
+            self._send_hello(replica, lead.term, len(self.ledger.catalog.terms))
+            raise _ShortenedLogError(
                 f"its log ends at index {lead.log_index}, "
                 f"behind index {position.index} that this site has seen"
             )
@@ -236,10 +246,16 @@ class SiteCore:
         if lead.studies and lead.studies[0].index == study_count < MAX_STUDY_COUNT:
             self._paged_studies += lead.studies
             study_count += len(lead.studies)
-        trials = self.ledger.trials
+        self._send_hello(replica, lead.term, study_count)
+        self._lease.start_connection()
+        self._has_sent_hello, self._former_rounds, self._withheld_requests = True, None, {}
+
+    def _send_hello(self, replica: int, term: int, study_count: int) -> None:
+        position, trials = self.ledger.position, self.ledger.trials
+        is_same_roster = position.roster_version == self._roster.version
         locked_ids = trials.evaluation_ids[trials.flags & LOCKED > 0]
         hello = messages.Hello(
-            term=lead.term,
+            term=term,
             session=self._rounds.session.session,
             profile=self._budgets.create_profile(),
             log_index=position.index,
@@ -252,8 +268,6 @@ class SiteCore:
             has_trial_numbers=self.ledger.has_trial_numbers,
         )
         self._effects.messages.append((replica, hello))
-        self._lease.start_connection()
-        self._has_sent_hello, self._former_rounds = True, None
 
     def _follow_former_roster(self, replica: int, lead: messages.Lead) -> None:
         """Help to finish committed rounds. Another `Lead` follows under the site's own roster."""
@@ -338,16 +352,25 @@ class SiteCore:
         """Return whether `request` asks for shares that the leader would have to discard (P4)."""
         commit = None
         if isinstance(request, messages.RevealRequest):
-            self._lease.record_arrival(0, request.hello_time)
+            if not self.is_synchronized:  # Later it would only evict more recent samples.
+                self._lease.record_arrival(0, request.hello_time)
             commit = rounds.find_commit(request.round_id)
         elif isinstance(request, messages.Commit) and request.is_sealed:
             commit = request
         return commit is not None and self._lease.may_have_passed(commit.deadline_time)
 
+    def _retry_withheld_requests(self, replica: int) -> None:
+        """A grant can show that a delayed request had overestimated the leader's clock."""
+        requests, self._withheld_requests = self._withheld_requests, {}
+        for request in requests.values():
+            self._answer_round_request(replica, request)
+
     def _send_responses(
         self, replica: int, rounds: SiteRounds, request: messages.Open | messages.RoundRequest
     ) -> None:
         if self._is_after_deadline(rounds, request):
+            if isinstance(request, messages.RevealRequest):
+                self._withheld_requests[request.round_id] = request
             return
         try:
             responses: list[messages.RoundResponse] = (

@@ -1,0 +1,76 @@
+"""The replicas return on old disks, without `log restore` and under the same roster."""
+
+import pytest
+
+from blindtune.protocol import records
+from blindtune.schema.study import Outcome
+from tests.support.stepped_campaign import SteppedCampaign
+from tests.virtual.test_restored_log import STUDY, list_releases, list_repeats, run_to_backup
+
+
+def roll_back_log(witness_count, has_grown=False):
+    """Sites 0 to 3 of 8 miss a study, and return with some of the others after the rollback."""
+    campaign = SteppedCampaign(8, 2)
+    backup = run_to_backup(campaign, 0)
+    for index in range(4):
+        campaign.disconnect_site(index)
+    campaign.run_to_end()
+    lost = list_releases(campaign)
+    padding = [records.encode_record(campaign.now, records.RoundsAborted([]))]
+    campaign.payloads = backup + padding * has_grown * len(campaign.payloads)
+    campaign.agents = dict(enumerate(campaign.sites[: 4 + witness_count]))
+    campaign.elect_leader()
+    return campaign, lost
+
+
+@pytest.mark.parametrize("has_grown", [False, True])
+@pytest.mark.parametrize("witness_count", [2, 4])
+def test_sites_that_saw_lost_entries_prevent_a_second_release(witness_count, has_grown, tmp_path):
+    campaign, lost = roll_back_log(witness_count, has_grown)
+    campaign.run_steps(150)
+    assert list_repeats(lost, list_releases(campaign)) == []
+
+    for index in range(4, 8):
+        campaign.disconnect_site(index)
+    campaign.elect_leader()
+    campaign.run_steps(150)
+    assert campaign.state.release_count == 0
+
+    campaign.agents = dict(enumerate(campaign.sites))
+    campaign.change_roster()
+    campaign.run_to_end()
+    assert list_repeats(lost, list_releases(campaign)) == []
+    assert campaign.state.studies[0].progress.finished_count == STUDY["trial_count"]
+    assert campaign.run_audit(campaign.sites[4], tmp_path).findings == []
+
+
+def test_one_site_cannot_stop_the_others_with_a_lost_entry():
+    campaign, _ = roll_back_log(witness_count=1)
+    campaign.run_until(lambda: campaign.state.release_count)
+    assert not campaign.sites[4].core.is_synchronized
+    assert "its log ends at index" in campaign.sites[4].alarms[0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows the rollback")
+def test_a_rollback_that_no_connected_site_can_detect_repeats_no_release():
+    campaign, lost = roll_back_log(witness_count=0)
+    campaign.run_steps(150)
+    assert list_repeats(lost, list_releases(campaign)) == []
+
+
+@pytest.mark.parametrize("has_marker", [True, False])
+def test_the_prunes_of_a_restore_await_the_leases_of_the_lost_leader(has_marker, tmp_path):
+    campaign = SteppedCampaign()
+    campaign.create_study(**STUDY)
+    campaign.run_until(lambda: len(campaign.state.waiting))
+    backup, site = list(campaign.payloads), campaign.sites[5]
+    promoted_ids = (campaign.state.waiting.evaluation_ids + 1).tolist()
+    campaign.run_until(lambda: site.running.keys() & promoted_ids)
+    del campaign.agents[5]  # Its link stalls, so it still has its connection and its lease.
+
+    campaign.restore_log(backup, has_marker)
+    campaign.run_until(lambda: Outcome.PRUNED in campaign.state.studies[0].trials.outcomes)
+
+    assert not any(map(site.core.may_call_trainer, promoted_ids))
+    campaign.run_to_end()
+    assert campaign.run_audit(campaign.sites[0], tmp_path).findings == []
