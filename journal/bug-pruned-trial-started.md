@@ -29,6 +29,6 @@ has undecided trials, within one lease, and if a site was unreachable within the
 
 ## Not covered
 
-The prunes of a log restore, which are immediate. A virtual machine whose two clocks both stand still in a pause.
+A virtual machine whose two clocks both stand still in a pause.
 
 Tests: `tests/virtual/test_prunes.py` and `tests/site/test_trainer_lease.py`. The checker reports any start after a prune.
