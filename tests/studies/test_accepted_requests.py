@@ -177,3 +177,51 @@ def test_an_enqueued_parent_gets_its_omitted_conditional_setting():
     params = [{"x": index / 20, "optimizer": "sgd"} for index in range(20)]
     campaign.execute_command(EnqueueTrials("study", params))
     assert np.isfinite(study.enqueued_codes).sum() == 20 * len(space)
+
+
+def test_an_extension_to_the_same_total_continues_a_study_that_spent_its_budget():
+    campaign = ScriptedCampaign()
+    study = campaign.create_study(trial_count=6, sampler="random")
+    while not study.progress.state.is_terminal:
+        campaign.open_evaluations()
+        campaign.abandon_evaluations(is_planned=True)
+    assert study.progress.end_reason == EndReason.STUDY_BUDGET
+    campaign.execute_command(ExtendStudy("study", 6))
+    campaign.run_to_end()
+    assert (study.progress.state, study.progress.finished_count) == ("completed", 6)
+    assert not campaign.execute_command(ExtendStudy("study", 6))
+
+
+def enqueue_first_proposal(campaign, study):
+    campaign.execute_command(
+        EnqueueTrials("study", study.space.decode_params(study.trials.codes[:1]))
+    )
+
+
+@pytest.mark.parametrize("trial_count", [4, 12])
+@pytest.mark.parametrize("is_released", [False, True])
+def test_an_enqueued_configuration_that_the_search_has_tried_runs_once(trial_count, is_released):
+    campaign = ScriptedCampaign()
+    study = campaign.create_study(trial_count=trial_count, sampler="random")
+    campaign.open_evaluations()
+    if is_released:
+        campaign.release_evaluations()
+    enqueue_first_proposal(campaign, study)
+    campaign.run_to_end()
+    values = list_released_values(study)
+    assert len(set(values)) == len(values) == trial_count
+    assert campaign.get_notice(study) is None
+
+
+@pytest.mark.parametrize("is_enqueued_first", [False, True])
+def test_an_enqueued_configuration_runs_next_if_its_proposal_is_abandoned(is_enqueued_first):
+    campaign = ScriptedCampaign()
+    study = campaign.create_study(trial_count=4, sampler="random")
+    campaign.open_evaluations()
+    if is_enqueued_first:
+        enqueue_first_proposal(campaign, study)
+    campaign.abandon_evaluations()
+    if not is_enqueued_first:
+        enqueue_first_proposal(campaign, study)
+    campaign.run_to_end()
+    assert list_released_values(study)[0] == study.trials.codes[0, 0]

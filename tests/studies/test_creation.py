@@ -1,8 +1,10 @@
+import re
+
 import pytest
 from msgspec.structs import replace
 
 from blindtune.protocol.messages import DatasetProfile
-from blindtune.schema.api import UnavailableError
+from blindtune.schema.api import StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
 from blindtune.site.policy import SitePolicy
 from blindtune.site.trainer_policy import TrainerPolicy
@@ -72,3 +74,13 @@ def test_record_cap_needs_the_record_counts_even_with_total_noise():
     campaign.state.profiles[:] = [None] * 8
     with pytest.raises(UnavailableError, match="0 sites have connected"):
         campaign.create_study(total_noise=0.2, record_cap=1000)
+
+
+@pytest.mark.parametrize("used_fraction", [1e-5, 3e-9, 1 / 3])
+def test_a_refusal_names_a_budget_fraction_that_is_accepted(used_fraction):
+    campaign = ScriptedCampaign()
+    campaign.create_study("first", budget_fraction=used_fraction, allow_high_noise=True)
+    with pytest.raises(StudyConflictError) as refusal:
+        campaign.create_study(budget_fraction=1)
+    (text,) = re.findall(r"budget_fraction = 1 is more than the (\S+) that", str(refusal.value))
+    assert campaign.create_study(budget_fraction=float(text))

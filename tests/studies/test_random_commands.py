@@ -148,6 +148,9 @@ def test_each_acknowledged_request_is_carried_out_or_named(seed):
         assert "Enqueued configurations without a release" in notice
         if notice.count('{"x":') < LISTED_COUNT:
             assert all(f'{{"x":{value}}}' in notice for value in missing)
+    is_lost = np.isin(export.outcomes, [Outcome.ABANDONED, Outcome.CANCELLED])
+    kept_trials = np.setdiff1d(export.trials[~export.is_confirmation], export.trials[is_lost])
+    assert len(set(export.codes[kept_trials, 0].tolist())) == len(kept_trials)
     if study.progress.finished_count < run.limits["trial_count"]:
         assert notice or study.progress.end_reason == EndReason.CANCELLED
     if run.repeat_count and "missing from repeats" not in notice:

@@ -15,6 +15,7 @@ from blindtune.coordinator.leader.commands import (
 )
 from blindtune.coordinator.runtime.snapshot import capture_snapshot, restore_snapshot
 from blindtune.protocol import records
+from blindtune.protocol.roster_changes import change_roster
 from blindtune.schema.api import StudyConflictError
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import Outcome, StudyState
@@ -165,3 +166,37 @@ def test_reported_metrics_keep_an_interval_and_include_the_seeds():
     assert pool_releases([(1.6, 0.3)]).lower_bound == pytest.approx(1 - 1.645 * 0.3, abs=1e-3)
     pooled = pool_releases([(0.5, 1e-4), (0.6, 1e-4), (0.7, 1e-4)])
     assert pooled.upper_bound == pytest.approx(0.6 + 2.92 * 0.1 / 3**0.5, abs=1e-3)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"added_keys": {f"new-{index}": bytes([200 + index]) * 32 for index in range(4)}},
+        {"revoked_indices": [7], "allow_isolation": True},
+    ],
+)
+def test_a_change_of_the_sites_leaves_an_ended_study_as_it_was(change):
+    campaign, study = complete_study(baseline=None)
+    campaign.execute_command(ConfirmStudy("study", 2))
+    campaign.run_to_end()
+    trials = np.flatnonzero(study.trials.is_confirmation).tolist()
+    study.progress.reported = {trial: [(0.5, 1e-3)] for trial in trials}
+
+    def describe_study():
+        (study,) = campaign.state.studies
+        study.spec = replace(study.spec, metric="accuracy", reported_metrics=("dice",))
+        history = study.progress.recommendations[-1:]
+        (result,) = capture_recommendations(study, campaign.state.roster, history)()
+        return result.metrics["dice"], campaign.get_notice(study)
+
+    expected = describe_study()
+    for fields in (change, {}):
+        campaign.log_event(records.RosterAdopted(change_roster(campaign.state.roster, **fields)))
+        assert describe_study() == expected
+    state, campaign.state = campaign.state, restore_snapshot(capture_snapshot(campaign.state))
+    assert describe_study() == expected
+
+    campaign.state = state
+    assert campaign.execute_command(ConfirmStudy("study", 2))
+    campaign.run_to_end(lambda trials: trials.is_confirmation)
+    assert "missing from repeats = 2: 3" in campaign.get_notice(study)

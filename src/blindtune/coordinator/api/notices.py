@@ -39,7 +39,7 @@ _END_NOTICES = {
     EndReason.SITE_BUDGETS: "The study ended because {detail}. See `blindtune status --sites`.",
     EndReason.STUDY_BUDGET: (
         "The study has spent its budget_fraction = {spec.budget_fraction:.4g}. "
-        "`blindtune study extend` with a --trial-count above {spec.trial_count} continues it."
+        "`blindtune study extend NAME --trial-count {spec.trial_count}` gives it more."
     ),
     EndReason.SITE_POLICIES: (
         "The study ended because {detail}. It must fit the policy of trainer {spec.trainer!r}. "

@@ -45,14 +45,14 @@ def _describe_enqueued(study: Study) -> Iterator[str]:
 def _describe_repeats(study: Study) -> Iterator[str]:
     if (request := study.repeat_request) is None:
         return
-    if count := count_missing_repeats(study.spec, study.get_results(), request)[1].sum():
+    if count := count_missing_repeats(study.spec, study.get_reported_results(), request)[1].sum():
         yield f"Confirmations missing from repeats = {request.count}: {count}."
         if study.progress.state != StudyState.CANCELLED:
             yield f"`blindtune study confirm NAME --repeats {request.count}` runs them."
 
 
 def _describe_confirmations(study: Study) -> Iterator[str]:
-    results, result = study.get_results(), study.recommendation
+    results, result = study.get_reported_results(), study.recommendation
     if result is None and study.progress.release_count:
         yield "No released trial can be recommended."
     has_diverged = History(study.spec, results).has_collapsed[results.is_confirmation]

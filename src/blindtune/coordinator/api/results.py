@@ -72,7 +72,7 @@ def capture_recommendations(
 
 def _estimate_metrics(study: Study) -> dict[bytes, dict[str, Estimate]]:
     """Return the reported metrics by configuration, from the confirmations behind its score."""
-    results, reported = study.get_results(), study.progress.reported
+    results, reported = study.get_reported_results(), study.progress.reported
     is_reported = np.isin(np.arange(len(results.codes)), list(reported))
     return {
         results.codes[trials[0]].tobytes(): _pool_metrics(

@@ -10,7 +10,11 @@ from msgspec.structs import replace
 from blindtune.coordinator.leader.study_creation import create_study, plan_extension
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
-from blindtune.coordinator.studies.enqueued import find_missing_indices, find_pending_indices
+from blindtune.coordinator.studies.enqueued import (
+    find_missing_indices,
+    find_pending_indices,
+    select_proposed_codes,
+)
 from blindtune.protocol import records
 from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
@@ -150,7 +154,7 @@ def _was_cut_short(study: Study) -> bool:
         has_room = progress.started_count < study.spec.trial_count
         return has_room and len(find_missing_indices(study)) > 0
     is_fault = progress.state in (StudyState.INSUFFICIENT_SITES, StudyState.FAILED)
-    return is_fault or progress.end_reason == EndReason.SITE_BUDGETS
+    return is_fault or progress.state == StudyState.BUDGET_EXHAUSTED
 
 
 def _confirm_study(
@@ -224,7 +228,8 @@ def _enqueue_trials(
             f"study {spec.name!r} only repeats its confirmations; "
             "once it has ended, run more trials with `blindtune study extend`"
         )
-    _require_capacity(study, len(added), now)
+    if untried_count := int((~select_proposed_codes(study, np.array(added))).sum()):
+        _require_capacity(study, untried_count, now)
     return records.TrialsEnqueued(study.index, np.concatenate(added))
 
 

@@ -32,8 +32,8 @@ def require_free_fraction(state: CampaignState, dataset: Dataset, fraction: floa
     free_fraction = min(free_fraction, _compute_unclaimed_fraction(state, dataset, studies))
     if fraction > max(free_fraction, 0) + _TOLERANCE:
         raise StudyConflictError(
-            f"budget_fraction = {fraction:.4g} is more than the "
-            f"{max(free_fraction, 0):.4g} that other studies have left"
+            f"budget_fraction = {fraction:.10g} is more than the "
+            f"{max(free_fraction, 0):.10g} that other studies have left"
         )
 
 

@@ -58,6 +58,7 @@ class StudyProgress(msgspec.Struct):
         is_result_pending: The study is paused or cancelled, and its result may lack releases.
         first_attempt_trial: The number of the first trial after the latest extension.
         population_index: `Population.log_index`.
+        final_population: That with which the study ended, once a later roster is in force.
         unfinished_sites: As in `StudyResults`.
     """
 
@@ -92,6 +93,7 @@ class StudyProgress(msgspec.Struct):
     unconfirmed_seconds: float | None = None
     revision: int = 0
     command_revisions: dict[bytes, int] = {}
+    final_population: Population | None = None
 
     @property
     def is_queued(self) -> bool:
@@ -116,7 +118,7 @@ class StudyProgress(msgspec.Struct):
         return end_time - self.created_time - self.stopped_seconds
 
     def change_state(self, event: StudyStateChanged, time: float) -> None:
-        self.unconfirmed_seconds = None
+        self.unconfirmed_seconds = self.final_population = None
         if event.state == StudyState.RUNNING:
             self.start_clock(time)
         elif event.state == StudyState.PAUSED:
@@ -204,6 +206,8 @@ class Study:
 
     def record_site_changes(self, roster: Roster, log_index: int) -> None:
         """Outdate the study's confirmations if `roster` has other active sites in its dataset."""
+        if self.progress.is_final:
+            self.progress.final_population = self.progress.final_population or self.population
         active_mask = roster.get_dataset(self.terms.dataset).active_mask
         if set(np.flatnonzero(active_mask)) != set(np.flatnonzero(self.dataset.active_mask)):
             self.progress.population_index = log_index
@@ -260,6 +264,11 @@ class Study:
     def get_results(self) -> StudyResults:
         """Return views that change with the state."""
         return self.trials.get_results(self.population, self.progress.unfinished_sites)
+
+    def get_reported_results(self) -> StudyResults:
+        """Return the same for the sites that the result describes, whatever roster followed it."""
+        population = self.progress.final_population or self.population
+        return self.trials.get_results(population, self.progress.unfinished_sites)
 
     def copy_results(self) -> StudyResults:
         """Return results that do not change with the state."""
