@@ -13,6 +13,7 @@ host, which had the lost renewal's certificate.
 earliest issue time, or a CA for each replica, needs a check that installed kits and other TLS clients do not make.
 
 **Cost.** The revocation list grows by about 3 kB with each replacement. A repeated `renew` reuses a lost serial number, which
-RFC 5280 forbids; the numbers are revoked together. The random number of a lost renewal by 0.3.0 cannot be recovered.
+RFC 5280 forbids; the numbers are revoked together. The random number of a lost renewal by 0.3.0 cannot be recovered;
+`bug-lost-replacement-stays-trusted.md` covers that case.
 
 **Test.** `test_a_replacement_revokes_the_certificates_of_lost_renewals` in `tests/deployment/test_kit_integrity.py`.

@@ -18,4 +18,5 @@ beside it.
 **Cost.** `authority.json` has format 2. After a real loss, the operator repeats the revocations, and a user who was added under a
 reused revision must be added again.
 
-**Test.** The two `test_an_outdated_authority_*` tests in `tests/deployment/test_kit_integrity.py`.
+**Test.** `test_an_outdated_authority_reinstates_no_token` and `test_an_outdated_authority_reinstates_no_replica` in
+`tests/deployment/test_kit_integrity.py`.

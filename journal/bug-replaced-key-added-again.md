@@ -8,6 +8,7 @@
 
 **Fix.** A used key is admitted only if it is the name's last one, and an earlier roster version has revoked it.
 
-**Cost.** A site that replaced its key and then left returns with its last key or a new one.
+**Cost.** A site that replaced its key and then left returns with its last key or a new one. Two promises conflict here: a site
+returns "with any key", and a replacement locks a compromised key out. Privacy outranks availability, and a new key restores the same group.
 
 **Test.** `test_a_replaced_key_is_never_added_again` in `tests/deployment/test_membership.py`.

@@ -24,6 +24,7 @@ SIGNED_FIELDS = (
     "token_revisions",
     "replica_revocation_revision",
     "user_revocation_revision",
+    "replica_generations",
     "signature",
 )
 
@@ -198,6 +199,36 @@ def test_installing_repairs_a_damaged_file(consortium, tmp_path, file_name):
     assert read_kit(installed) == read_kit(source)
 
 
+@pytest.mark.parametrize("kit", KITS)
+def test_installing_repairs_a_damaged_trust_root(consortium, foreign, tmp_path, kit):
+    source = consortium.directory / "kits" / kit
+    older = shutil.copytree(source, tmp_path / "older")
+    changes.renew_certificates(consortium.directory)
+    expected, other_replica = read_kit(source), consortium.replica_kit_directories["replica-2"]
+    refused_kits = [older, foreign.directory / "kits" / kit]
+    refused_kits += [other_replica] if "identity.key" in expected else []
+    for name in sorted({"ca.pem", "roster.json", "kit.json"} & set(expected)):
+        installed = write_kit(tmp_path / "installed", expected | {name: expected[name][:50]})
+        for refused in refused_kits:
+            with pytest.raises(InputError):
+                install_kit(refused, installed, compute_roster_fingerprint(refused))
+        fingerprint = None
+        if name == "kit.json":
+            with pytest.raises(InputError, match="to repair it, pass --fingerprint"):
+                install_kit(source, installed)
+            fingerprint = compute_roster_fingerprint(source)
+        install_kit(source, installed, fingerprint)
+        assert read_kit(installed) == expected
+
+
+def test_a_damaged_roster_is_not_replaced_by_another_version(consortium, tmp_path):
+    source = consortium.site_kit_directories[0]
+    installed = write_kit(tmp_path / "installed", read_kit(source) | {"roster.json": b""})
+    changes.change_membership(consortium.directory)
+    with pytest.raises(InputError, match="first install the previous kit again"):
+        install_kit(source, installed, compute_roster_fingerprint(source))
+
+
 @pytest.mark.parametrize("field_name", ["host", "name", "unknown"])
 def test_kit_show_prints_no_control_code(run_cli, consortium, field_name):
     path, text = consortium.site_kit_directories[0] / "kit.json", "::1%1\nforged\x1b[8m\u202e"
@@ -209,7 +240,7 @@ def test_kit_show_prints_no_control_code(run_cli, consortium, field_name):
 
 
 def restore_outdated_authority(consortium, backup):
-    shutil.rmtree(consortium.directory / "kits")
+    shutil.rmtree(consortium.directory / "kits/replicas")
     shutil.copy(backup, consortium.directory)
 
 
@@ -239,9 +270,6 @@ def test_a_replacement_revokes_the_certificates_of_lost_renewals(
         complete_handshake(client, replaced)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=pytest.fail.Exception, reason="no file has the random serial number"
-)
 def test_a_replacement_revokes_a_lost_renewal_of_format_1(consortium, tmp_path):
     backup = shutil.copy(consortium.directory / "authority.json", tmp_path)
     with mock.patch("blindtune.deployment.authority.compute_next_serial_number", return_value=None):
@@ -254,6 +282,40 @@ def test_a_replacement_revokes_a_lost_renewal_of_format_1(consortium, tmp_path):
     client = load_user_kit(consortium.user_kit_directories["operator"]).create_ssl_context()
     with pytest.raises(ssl.SSLCertVerificationError, match="revoked"):
         complete_handshake(client, replaced)
+
+
+def test_a_repeated_replacement_revokes_the_lost_one(consortium, tmp_path):
+    directory, kit = consortium.directory, consortium.user_kit_directories["operator"]
+    backup, installed = shutil.copy(directory / "authority.json", tmp_path), tmp_path / "installed"
+    changes.replace_replica(directory, "replica-1")
+    replaced, lost_kit = create_server_context(consortium), shutil.copytree(kit, tmp_path / "lost")
+    install_kit(kit, installed)
+    restore_outdated_authority(consortium, backup)
+
+    changes.replace_replica(directory, "replica-1")
+    install_kit(kit, installed)
+
+    peer = load_replica_kit(consortium.replica_kit_directories["replica-2"])
+    for client in (
+        load_user_kit(installed).create_ssl_context(),
+        load_site_kit(consortium.site_kit_directories[0]).create_ssl_context(),
+        peer.create_api_client_ssl_context(),
+    ):
+        complete_handshake(client, create_server_context(consortium))
+        with pytest.raises(ssl.SSLCertVerificationError, match="revoked"):
+            complete_handshake(client, replaced)
+    with pytest.raises(InputError, match=r"predates the last replacement of \['replica-1'\]"):
+        install_kit(lost_kit, installed)
+
+
+def test_a_kit_accepts_later_certificates_whatever_the_operators_clock(consortium):
+    changes.replace_replica(consortium.directory, "replica-1")
+    client = load_user_kit(consortium.user_kit_directories["operator"]).create_ssl_context()
+    changes.renew_certificates(consortium.directory)
+    complete_handshake(client, create_server_context(consortium))
+    with mock.patch("time.time_ns", return_value=0):
+        changes.replace_replica(consortium.directory, "replica-1")
+    complete_handshake(client, create_server_context(consortium))
 
 
 def test_repeated_changes_give_kits_that_members_accept(consortium, tmp_path):

@@ -26,7 +26,12 @@ from blindtune.deployment.certificates import (
     generate_ec_key,
 )
 from blindtune.deployment.names import normalize_name
-from blindtune.deployment.serial_numbers import compute_next_serial_number, compute_revoked_range
+from blindtune.deployment.replica_generations import compute_next_generation
+from blindtune.deployment.serial_numbers import (
+    compute_next_serial_number,
+    compute_revoked_range,
+    is_replica_serial_number,
+)
 from blindtune.deployment.users import User
 from blindtune.protocol.roster import Roster
 from blindtune.schema.errors import InputError
@@ -74,6 +79,7 @@ class Authority(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             revision in that format.
         replica_revocation_revision: The last revision that replaced a replica, or 0.
         user_revocation_revision: The last revision that revoked a user, or 0.
+        replica_generations: By name, the generation of each replica that has been replaced.
     """
 
     format_version: Literal[1, 2] = 2
@@ -89,6 +95,7 @@ class Authority(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     token_revisions: dict[str, int] = msgspec.field(default_factory=dict)
     replica_revocation_revision: int = 0
     user_revocation_revision: int = 0
+    replica_generations: dict[str, int] = msgspec.field(default_factory=dict)
 
     def update_token_revisions(self) -> None:
         """Assign the current revision to the tokens that have none."""
@@ -112,7 +119,11 @@ class Authority(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         server_key, peer_key = generate_ec_key(), generate_ec_key()
         serial_number = compute_next_serial_number(address.name, self._list_used_serial_numbers())
         server_certificate = self.ca.decode_authority().issue_replica_certificate(
-            address, server_key.public_key(), is_peer=False, serial_number=serial_number
+            address,
+            server_key.public_key(),
+            is_peer=False,
+            serial_number=serial_number,
+            generation=self.replica_generations.get(address.name, 0),
         )
         peer_certificate = self.peer_ca.decode_authority().issue_replica_certificate(
             address, peer_key.public_key(), is_peer=True
@@ -126,7 +137,13 @@ class Authority(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         )
 
     def revoke_serial_numbers(self, numbers: Iterable[int]) -> None:
-        self.revoked_serial_numbers = sorted({*self.revoked_serial_numbers, *map(hex, numbers)})
+        """Also start a new generation of each replica that has a newly revoked number."""
+        added = set(numbers) - {int(text, 16) for text in self.revoked_serial_numbers}
+        self.revoked_serial_numbers = sorted({*self.revoked_serial_numbers, *map(hex, added)})
+        generations = self.replica_generations
+        for name in self.replicas:
+            if any(is_replica_serial_number(name, number) for number in added):
+                generations[name] = compute_next_generation(generations.get(name, 0))
 
     def revoke_replica_certificates(self, name: str) -> None:
         self.revoke_serial_numbers(compute_revoked_range(name, self._list_used_serial_numbers()))

@@ -14,6 +14,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from cryptography.x509.oid import ExtendedKeyUsageOID, NameOID
 
 from blindtune.deployment.addresses import ReplicaAddress
+from blindtune.deployment.replica_generations import GENERATION_OID
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import read_file_bytes
 
@@ -70,6 +71,7 @@ class CertificateAuthority:
         *,
         is_peer: bool,
         serial_number: int | None = None,
+        generation: int = 0,
     ) -> x509.Certificate:
         """A server certificate for the replica's host. A peer certificate is also a client's."""
         usages = [ExtendedKeyUsageOID.SERVER_AUTH]
@@ -77,8 +79,9 @@ class CertificateAuthority:
             usages.append(ExtendedKeyUsageOID.CLIENT_AUTH)
         ip_address = address.ip_address
         host = x509.DNSName(address.host) if ip_address is None else x509.IPAddress(ip_address)
+        template = self._build_leaf_template(usages)
         return (
-            _add_subject(self._build_leaf_template(usages), address.name, public_key, serial_number)
+            _add_subject(template, address.name, public_key, serial_number, generation)
             .add_extension(x509.SubjectAlternativeName([host]), critical=False)
             .sign(self.key, hashes.SHA256())
         )
@@ -131,8 +134,11 @@ def create_certificate_authority(purpose: str) -> CertificateAuthority:
     return CertificateAuthority(key, certificate)
 
 
-def _create_name(common_name: str) -> x509.Name:
-    return x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, common_name)])
+def _create_name(common_name: str, generation: int = 0) -> x509.Name:
+    attributes = [x509.NameAttribute(NameOID.COMMON_NAME, common_name)]
+    if generation:
+        attributes.append(x509.NameAttribute(GENERATION_OID, str(generation)))
+    return x509.Name(attributes)
 
 
 def _add_subject(
@@ -140,9 +146,10 @@ def _add_subject(
     common_name: str,
     public_key: ec.EllipticCurvePublicKey | Ed25519PublicKey,
     serial_number: int | None = None,
+    generation: int = 0,
 ) -> x509.CertificateBuilder:
     return (
-        template.subject_name(_create_name(common_name))
+        template.subject_name(_create_name(common_name, generation))
         .public_key(public_key)
         .serial_number(serial_number or x509.random_serial_number())
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(public_key), critical=False)

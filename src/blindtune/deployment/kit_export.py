@@ -3,6 +3,8 @@
 from dataclasses import dataclass
 from pathlib import Path
 
+import msgspec
+
 from blindtune.deployment import kit_files
 from blindtune.deployment.authority import Authority
 from blindtune.deployment.kit_files import KitKind, KitManifest
@@ -73,6 +75,7 @@ def export_kits(directory: Path, authority: Authority, *, include_sites: bool = 
             token_revisions=token_revisions if kind == "replica" else {},
             replica_revocation_revision=authority.replica_revocation_revision,
             user_revocation_revision=authority.user_revocation_revision if kind == "replica" else 0,
+            replica_generations=authority.replica_generations or msgspec.UNSET,
         )
         files = common_files | files
         files[kit_files.MANIFEST_FILE] = format_json(sign_manifest(manifest, files, signing_key))

@@ -47,6 +47,8 @@ class KitManifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
         token_revisions: In a replica's kit, the revision that issued each token, by token hash.
         replica_revocation_revision: The last revision that replaced a replica, or 0.
         user_revocation_revision: In a replica's kit, the last revision that revoked a user, or 0.
+        replica_generations: By name, the lowest accepted generation of each replaced replica.
+            It is unset without one, because earlier signatures do not cover this field.
         signature: Of all other fields, by `roster_key`.
     """
 
@@ -61,7 +63,11 @@ class KitManifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     token_revisions: dict[str, int] = {}
     replica_revocation_revision: int = 0
     user_revocation_revision: int = 0
+    replica_generations: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
     signature: bytes = b""
+
+    def get_replica_generations(self) -> dict[str, int]:
+        return {} if self.replica_generations is msgspec.UNSET else self.replica_generations
 
 
 def read_kit_file(path: Path, max_bytes: int = MAX_FILE_BYTES) -> bytes:

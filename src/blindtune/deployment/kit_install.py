@@ -8,6 +8,7 @@ from cryptography import x509
 from blindtune.deployment import kit_files
 from blindtune.deployment.authority import lock_directory
 from blindtune.deployment.certificates import load_certificate
+from blindtune.deployment.installed_kit import load_installed_manifest, load_installed_roster
 from blindtune.deployment.kit_files import KitManifest
 from blindtune.deployment.kit_revocations import validate_revocations
 from blindtune.deployment.kit_signature import SIGNED_FORMAT_VERSION, VerifiedKit, verify_kit
@@ -88,16 +89,16 @@ def _collect_contents(
 ) -> dict[str, bytes]:
     """Return the files to write in order, or raise InputError if `destination` refuses `kit`."""
     source, kind = kit.directory, kit.manifest.kind
-    is_update = (destination / kit_files.MANIFEST_FILE).exists()
-    if is_update:
-        _validate_update(kit, destination)
+    installed = None
+    if (destination / kit_files.MANIFEST_FILE).exists():
+        installed = load_installed_manifest(kit, destination, fingerprint is not None)
+        _validate_update(kit, destination, installed)
     elif kind != "site" and _has_other_key(kit, destination):
         raise InputError(f"{destination} holds a private key; {source} is a {kind} kit")
     key_file = {}
     if kind == "site" and kit.roster:
         key_file = _collect_site_key(kit, kit.roster, destination)
-        roster_key = kit.manifest.roster_key
-        is_accepted = is_update and kit.roster == kit_files.load_roster(destination, roster_key)
+        is_accepted = installed and kit.roster == load_installed_roster(kit, destination, installed)
         if fingerprint is None and not is_accepted:
             raise InputError(
                 f"{source} has a roster that this site has not accepted; review it with `blindtune "
@@ -114,26 +115,33 @@ def _has_other_key(kit: VerifiedKit, destination: Path) -> bool:
     return path.exists() and kit_files.read_kit_file(path) != kit.contents.get(path.name)
 
 
-def _validate_update(kit: VerifiedKit, destination: Path) -> None:
-    source, manifest, installed = kit.directory, kit.manifest, kit_files.load_manifest(destination)
+def _validate_update(kit: VerifiedKit, destination: Path, installed: KitManifest) -> None:
+    source, manifest = kit.directory, kit.manifest
     if (manifest.kind, manifest.name) != (installed.kind, installed.name):
         raise InputError(
             f"{source} is for {manifest.kind} {manifest.name!r}, "
             f"but {destination} is for {installed.kind} {installed.name!r}"
         )
-    ca = x509.load_pem_x509_certificate(kit.contents[kit_files.CA_FILE])
-    pinned_ca = load_certificate(destination / kit_files.CA_FILE)
-    has_same_ca = ca.tbs_certificate_bytes == pinned_ca.tbs_certificate_bytes
+    has_same_ca = _has_pinned_ca(kit, destination, installed)
     if manifest.roster_key != installed.roster_key or not has_same_ca:
         raise InputError(f"{source} has another CA or roster key than {destination} has pinned")
     if kit.roster:
-        validate_successor(kit_files.load_roster(destination, installed.roster_key), kit.roster)
+        validate_successor(load_installed_roster(kit, destination, installed), kit.roster)
     if manifest.revision < installed.revision:
         raise InputError(
             f"{source} is revision {manifest.revision}, "
             f"older than revision {installed.revision} in {destination}"
         )
     validate_revocations(kit, destination, installed)
+
+
+def _has_pinned_ca(kit: VerifiedKit, destination: Path, installed: KitManifest) -> bool:
+    """The installed manifest's digest identifies the CA even if its file is damaged."""
+    name = kit_files.CA_FILE
+    if installed.file_digests.get(name) == kit.manifest.file_digests[name]:
+        return True
+    ca = x509.load_pem_x509_certificate(kit.contents[name])
+    return ca.tbs_certificate_bytes == load_certificate(destination / name).tbs_certificate_bytes
 
 
 def _collect_site_key(kit: VerifiedKit, roster: Roster, destination: Path) -> dict[str, bytes]:

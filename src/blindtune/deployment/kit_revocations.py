@@ -7,7 +7,7 @@ import msgspec
 from cryptography import x509
 
 from blindtune.deployment import kit_files
-from blindtune.deployment.certificates import load_certificate, load_revocation_list
+from blindtune.deployment.certificates import load_revocation_list
 from blindtune.deployment.kit_files import KitManifest
 from blindtune.deployment.kit_signature import VerifiedKit
 from blindtune.deployment.users import UserTable
@@ -19,12 +19,23 @@ _REMEDY = "it comes from an outdated authority.json, so the operator must restor
 def validate_revocations(kit: VerifiedKit, destination: Path, installed: KitManifest) -> None:
     """Raise InputError if `kit` accepts a certificate or token that `destination` has revoked."""
     received = x509.load_pem_x509_crl(kit.contents[kit_files.REVOCATION_LIST_FILE])
-    serial_numbers = _read_revoked_serial_numbers(destination)
+    ca = x509.load_pem_x509_certificate(kit.contents[kit_files.CA_FILE])
+    serial_numbers = _read_revoked_serial_numbers(destination, ca)
     if serial_numbers - {entry.serial_number for entry in received}:
         raise InputError(
             f"{kit.directory} reinstates revoked replica certificates: {_REMEDY}, or copy "
             f"{destination / kit_files.REVOCATION_LIST_FILE} next to it and repeat "
             "`consortium replace-replica`"
+        )
+    generations = kit.manifest.get_replica_generations()
+    if names := sorted(
+        name
+        for name, generation in installed.get_replica_generations().items()
+        if generations.get(name, 0) < generation
+    ):
+        raise InputError(
+            f"{kit.directory} predates the last replacement of {names} in {destination}: "
+            f"{_REMEDY}, or check the clock and repeat `consortium replace-replica`"
         )
     if installed.kind == "replica" and (
         names := _find_reinstated_users(kit, destination, installed)
@@ -36,8 +47,7 @@ def validate_revocations(kit: VerifiedKit, destination: Path, installed: KitMani
         )
 
 
-def _read_revoked_serial_numbers(directory: Path) -> set[int]:
-    ca = load_certificate(directory / kit_files.CA_FILE)
+def _read_revoked_serial_numbers(directory: Path, ca: x509.Certificate) -> set[int]:
     try:
         entries = load_revocation_list(directory / kit_files.REVOCATION_LIST_FILE, ca)
     except InputError:  # Installing a kit repairs a damaged list.

@@ -57,6 +57,10 @@ def sign_manifest(
     return replace(manifest, signature=signing_key.sign(_encode_statement(manifest)))
 
 
+def has_valid_signature(manifest: KitManifest) -> bool:
+    return verify_signature(manifest.roster_key, manifest.signature, _encode_statement(manifest))
+
+
 def verify_kit(directory: Path) -> VerifiedKit:
     """Read each file once. Raise InputError unless the kit's own `roster_key` has signed it."""
     manifest = kit_files.load_manifest(directory)
@@ -66,7 +70,7 @@ def verify_kit(directory: Path) -> VerifiedKit:
             "ask the operator to run `blindtune consortium rewrite-kits` with blindtune 0.4.0 or "
             "later, and to send the kit again"
         )
-    if not verify_signature(manifest.roster_key, manifest.signature, _encode_statement(manifest)):
+    if not has_valid_signature(manifest):
         raise _create_mismatch_error(directory / kit_files.MANIFEST_FILE)
     contents, roster = {}, None
     for name in _HASHED_FILES[manifest.kind]:

@@ -13,6 +13,7 @@ from cryptography.hazmat.primitives.serialization import Encoding
 from blindtune.deployment import kit_files
 from blindtune.deployment.addresses import ReplicaAddress
 from blindtune.deployment.certificates import load_certificate, load_revocation_list
+from blindtune.deployment.replica_generations import ReplicaClientContext
 from blindtune.deployment.users import User, UserTable, hash_token
 from blindtune.protocol.roster import Roster
 from blindtune.schema.api import UnavailableError
@@ -86,7 +87,8 @@ class ReplicaKit:
         return context
 
     def create_api_ssl_context(self) -> ssl.SSLContext:
-        context = _create_context(ssl.PROTOCOL_TLS_SERVER)
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        _require_strict_tls(context)
         _load_certificate(context, self.directory)
         return context
 
@@ -170,16 +172,16 @@ def load_user_kit(directory: Path) -> UserKit:
     return UserKit(directory, manifest.name, token, manifest.replicas)
 
 
-def _create_context(protocol: int) -> ssl.SSLContext:
-    context = ssl.SSLContext(protocol)
+def _require_strict_tls(context: ssl.SSLContext) -> None:
     context.minimum_version = ssl.TLSVersion.TLSv1_3
     context.verify_flags |= ssl.VERIFY_X509_STRICT
-    return context
 
 
 def _create_client_context(directory: Path) -> ssl.SSLContext:
     """Trust only the consortium's CA, and reject the certificates of replaced replicas."""
-    context = _create_context(ssl.PROTOCOL_TLS_CLIENT)
+    context = ReplicaClientContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.replica_generations = kit_files.load_manifest(directory).get_replica_generations()
+    _require_strict_tls(context)
     context.hostname_checks_common_name = False
     context.verify_flags |= ssl.VERIFY_CRL_CHECK_LEAF
     ca, path = _load_pinned_ca(context, directory), directory / kit_files.REVOCATION_LIST_FILE

@@ -26,6 +26,10 @@ def compute_revoked_range(replica_name: str, used_numbers: Iterable[int]) -> ran
     return sequence[: block_count * _BLOCK_SIZE]
 
 
+def is_replica_serial_number(replica_name: str, number: int) -> bool:
+    return number in _derive_sequence(replica_name)
+
+
 def _derive_sequence(replica_name: str) -> range:
     prefix = int.from_bytes(hashlib.sha256(replica_name.encode()).digest()[:12])
     return range(prefix << _INDEX_BITS, (prefix + 1) << _INDEX_BITS)
