@@ -9,7 +9,11 @@ from pathlib import Path
 
 import pytest
 
-from tests.simulation.simulation_support import get_states, load_checked_results
+from tests.simulation.simulation_support import (
+    get_states,
+    load_checked_results,
+    run_reporting_command,
+)
 
 REPOSITORY = Path(__file__).parents[2]
 COORDINATOR_PACKAGES = {"grpcio", "prometheus-client", "protobuf", "scipy", "threadpoolctl"}
@@ -21,12 +25,15 @@ for name in ("blindtune.site", "blindtune.audit"):
 """
 
 
-def run_command(directory, *arguments):
+def build_environment():
     # With bytecode files, a module is compiled once and not in every process.
     removed_names = ("PYTHONPATH", "PYTHONDONTWRITEBYTECODE")
-    environment = {name: value for name, value in os.environ.items() if name not in removed_names}
+    return {name: value for name, value in os.environ.items() if name not in removed_names}
+
+
+def run_command(directory, *arguments):
     result = subprocess.run(
-        arguments, cwd=directory, env=environment, capture_output=True, text=True
+        arguments, cwd=directory, env=build_environment(), capture_output=True, text=True
     )
     assert result.returncode == 0, result.stdout + result.stderr
     return result.stdout
@@ -58,7 +65,8 @@ def requirement_urls(tmp_path_factory):
 def test_installed_package_runs_the_quickstart_and_reports_every_key(requirement_urls, tmp_path):
     programs = install_package(tmp_path, f"blindtune[coordinator] @ {requirement_urls['wheel']}")
     scenario = shutil.copy(REPOSITORY / "scenarios/quickstart.toml", tmp_path)
-    run_command(tmp_path, programs / "blindtune", "simulate", scenario, "--output-directory", "out")
+    command = [programs / "blindtune", "simulate", scenario, "--output-directory", "out"]
+    run_reporting_command(command, tmp_path / "out", cwd=tmp_path, env=build_environment())
     report, rows = load_checked_results(Path(scenario), tmp_path / "out")
     assert set(get_states(report).values()) == {"completed"}
     released_rows = [row for row in rows if row["mean"]]

@@ -76,10 +76,20 @@ def run_command(*arguments, expected_exit_code=0):
     return result
 
 
+def run_reporting_command(command, output_directory, expected_exit_code=0, **options):
+    """A busy machine causes stalls, so only tests in virtual time can require that none occurs."""
+    result = subprocess.run(command, capture_output=True, text=True, **options)
+    output, report_path = result.stdout + result.stderr, output_directory / "report.json"
+    assert f"Results: {report_path}" in result.stdout, output
+    report = json.loads(report_path.read_text())
+    assert report["is_finished"] == (expected_exit_code == 0), output
+    assert result.returncode == (1 if report["stalls"] else expected_exit_code), output
+
+
 def run_simulation(scenario_path, output_directory, expected_exit_code=0):
     """Return the checked report and the rows of `evaluations.csv`."""
     arguments = ["simulate", scenario_path, "--output-directory", output_directory]
-    run_command(*arguments, expected_exit_code=expected_exit_code)
+    run_reporting_command([*COMMAND, *arguments], output_directory, expected_exit_code)
     return load_checked_results(scenario_path, output_directory)
 
 

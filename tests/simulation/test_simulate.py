@@ -22,6 +22,7 @@ from tests.simulation.simulation_support import (
     get_states,
     load_checked_results,
     run_command,
+    run_reporting_command,
     run_simulation,
     write_scenario,
 )
@@ -222,7 +223,7 @@ def test_the_steps_run_as_separate_commands(tmp_path):
         start_command("simulation", "sites", *arguments, "--sites", "0", "2")
         start_command("simulation", "sites", *arguments, "--sites", "2", "6")
         run_command("simulation", "drive", *arguments)
-    run_command("simulation", "report", *arguments)
+    run_reporting_command([*COMMAND, "simulation", "report", *arguments], output_directory)
     report, _ = load_checked_results(path, output_directory)
     assert get_states(report) == {"main": "completed"}
     assert all(site["bytes_sent"] > 0 for site in report["sites"])

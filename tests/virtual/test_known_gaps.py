@@ -86,6 +86,5 @@ def test_a_process_failure_fails_a_simulation():
     assert not create_report(process_failures=["replica-1 exited with code 1"]).is_success
 
 
-@expect_failure("the exit code is documented not to depend on stalls")
 def test_a_stall_fails_a_simulation():
     assert not create_report(stalls=["stall: a deadline started late"]).is_success

@@ -26,7 +26,7 @@ class CheckResult:
         violations: Each starts with the name of its promise, such as `P1:`.
         excused_abandonments: By reason, the abandoned evaluations that P4 does not cover.
         unexcused_ids: The evaluations of the violation `liveness.UNEXCUSED`.
-        stalls: Work that waited without need. It breaks no promise.
+        stalls: Work that waited without need.
     """
 
     violations: list[str]

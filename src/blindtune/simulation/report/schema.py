@@ -77,4 +77,6 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def is_success(self) -> bool:
-        return self.is_finished and not (self.promise_violations or self.process_failures)
+        return self.is_finished and not (
+            self.promise_violations or self.process_failures or self.stalls
+        )
