@@ -13,7 +13,8 @@ their last roster version; otherwise an upgraded site would refuse its honest co
 **What remains.** A second release needs K sites of which none confirmed the first. With quorums of K1 and K2 among the m sites of
 both rosters, that is impossible if K1 + K2 > m + c. When 4 sites grow to 12, the 8 new ones are a quorum. All that they know of the
 past comes from the coordinator, so a history with the first release and one without look the same to them, and no rule of theirs can
-refuse only the former. Such a repeat has disjoint confirmers, and is charged.
+refuse only the former. Such a repeat has disjoint confirmers, and is charged. New sites could refuse every trial number from before their
+roster version. That was not built: each addition would cost the running trials those sites, and the coordinator would get the same total under a new number.
 
 **Cost.** One integer per study in the ledger (format 4).
 

@@ -18,5 +18,6 @@ def test_selection_equals_a_recount_after_each_removal(missing_probability):
         candidates = rng.random(30) < 0.9
         expected = candidates & preparation.has_acknowledged
         while (missing := ~holds & expected & expected[:, None]).any():
-            expected[(missing.sum(axis=0) + missing.sum(axis=1)).argmax()] = False
+            sender_counts = missing.sum(axis=0)
+            expected[np.lexsort((-sender_counts, -sender_counts - missing.sum(axis=1)))[0]] = False
         assert preparation.select_participants(candidates).tolist() == expected.tolist()

@@ -64,7 +64,6 @@ def test_a_wrong_masked_value_changes_no_total():
     run_without_failures(cluster)
 
 
-@expect_failure("the leader cannot tell who has caused a share that does not decrypt")
 def test_a_corrupt_share_does_not_exclude_its_honest_receiver():
     def corrupt_shares(site_index, message):
         is_corrupt = site_index == 3 and isinstance(message, messages.Escrow)

@@ -95,14 +95,19 @@ class RoundPreparation:
         self.has_escrowed[sites] = self.has_acknowledged[sites] = False
 
     def select_participants(self, candidates: BoolArray) -> BoolArray:
-        """Return candidates that all hold each other's shares, dropping the worst one first."""
+        """Return candidates that all hold each other's shares, dropping the worst one first.
+
+        A tie drops a sender rather than a receiver, so a corrupt share excludes only its sender.
+        """
         participants = candidates & self.has_acknowledged
         missing = ~self._holds_shares & participants & participants[:, None]
         if not missing.any():
             return participants
-        missing_counts = missing.sum(axis=0) + missing.sum(axis=1)
+        sender_counts = missing.sum(axis=0)
+        missing_counts = sender_counts + missing.sum(axis=1)
         while (missing_counts := missing_counts * participants).any():
-            worst = missing_counts.argmax()
+            worst = np.where(missing_counts == missing_counts.max(), sender_counts, -1).argmax()
             participants[worst] = False
+            sender_counts = sender_counts - missing[worst]
             missing_counts = missing_counts - missing[worst] - missing[:, worst]
         return participants
