@@ -378,3 +378,21 @@ def test_the_fingerprint_refuses_a_kit_from_before_a_revocation(
     install_kit(source, tmp_path / "installed", f" {fingerprint.upper()}\n")
     install_kit(source, tmp_path / "other", compute_roster_fingerprint(older))
     assert compute_roster_fingerprint(source) == fingerprint
+
+
+@pytest.mark.parametrize(
+    ("revoke", "name"),
+    [(changes.replace_replica, "replica-2"), (changes.revoke_user, "researcher")],
+)
+def test_the_fingerprint_refuses_a_lost_kit_of_the_revocations_revision(
+    consortium, tmp_path, revoke, name
+):
+    source = consortium.replica_kit_directories["replica-1"]
+    backup = shutil.copy(consortium.directory / "authority.json", tmp_path)
+    changes.renew_certificates(consortium.directory)
+    lost_kit = shutil.copytree(source, tmp_path / "lost")
+    restore_outdated_authority(consortium, backup)
+    revoke(consortium.directory, name)
+
+    with pytest.raises(InputError, match="the fingerprint requires revision 2"):
+        install_kit(lost_kit, tmp_path / "installed", compute_roster_fingerprint(source))

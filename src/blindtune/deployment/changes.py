@@ -38,7 +38,8 @@ def _load_latest_authority(directory: Path) -> Authority:
             raise InputError(
                 f"{directory / AUTHORITY_FILE} is revision {authority.revision}, older than "
                 f"revision {revision} in {path}; restore the latest one. If it is lost, move "
-                f"{path.parent} aside, and repeat every change since, revocations first"
+                f"{path.parent} aside, and repeat every change since in the original order "
+                "before you send out a kit"
             )
     return authority
 

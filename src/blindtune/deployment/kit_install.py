@@ -51,12 +51,17 @@ def _validate_fingerprint(kit: VerifiedKit, fingerprint: str) -> None:
         )
     # Revoking a user changes only the replicas' kits.
     user_revision = match["user"] if kit.manifest.kind == "replica" else None
-    minimum_revision = max(int(match["replica"] or 0), int(user_revision or 0))
-    if kit.manifest.revision < minimum_revision:
-        raise InputError(
-            f"{kit.directory} is revision {kit.manifest.revision}, but the fingerprint requires "
-            f"revision {minimum_revision}, which has a revocation; ask the operator for that kit"
-        )
+    # An outdated `authority.json` reuses revisions, so the kit's own revision shows no revocation.
+    for revision, minimum_revision in (
+        (kit.manifest.replica_revocation_revision, int(match["replica"] or 0)),
+        (kit.manifest.user_revocation_revision, int(user_revision or 0)),
+    ):
+        if revision < minimum_revision:
+            raise InputError(
+                f"{kit.directory} is revision {kit.manifest.revision}, but the fingerprint "
+                f"requires revision {minimum_revision} with a revocation that this kit lacks; "
+                "ask the operator for the latest kit and its fingerprint"
+            )
 
 
 def _compute_verified_fingerprint(kit: VerifiedKit) -> str:
