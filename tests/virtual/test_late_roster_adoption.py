@@ -1,8 +1,10 @@
 """Sites that install a new roster late cost no trial."""
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
+from blindtune.coordinator.leader import core
 from blindtune.coordinator.leader.commands import CreateStudy
 from blindtune.schema.study import Outcome
 from blindtune.simulation.virtual_loop import START_TIME
@@ -23,7 +25,7 @@ def reissue_roster(cluster, restarted_sites):
     restart_processes(cluster, [*cluster.replicas, *restarted_sites])
 
 
-def test_an_entry_lost_in_an_earlier_restore_ends_no_later_trial():
+def check_late_site_ends_no_trial(upgrade_replicas=lambda: None):
     pause = PauseStudy(at_seconds=11.5, duration_seconds=20.0, study="later")
     cluster, waiting_counts = build_cluster(site_count=8, faults=(pause,)), []
 
@@ -43,6 +45,7 @@ def test_an_entry_lost_in_an_earlier_restore_ends_no_later_trial():
     cluster.loop.call_at(START_TIME + 2, restore_empty_log)
     cluster.loop.call_at(START_TIME + 10, cluster.commands.append, creation)
     cluster.loop.call_at(START_TIME + 19, count_waiting_trials)
+    cluster.loop.call_at(START_TIME + 19.5, upgrade_replicas)
     cluster.loop.call_at(START_TIME + 20, reissue_roster, cluster, cluster.sites)
     cluster.loop.call_at(START_TIME + 30, count_waiting_trials)
     cluster.run_campaign()
@@ -50,6 +53,16 @@ def test_an_entry_lost_in_an_earlier_restore_ends_no_later_trial():
 
     assert cluster.sites[0].core.ledger.position.roster_version == 3
     assert waiting_counts[1] == waiting_counts[0] > 0
+
+
+def test_an_entry_lost_in_an_earlier_restore_ends_no_later_trial():
+    check_late_site_ends_no_trial()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 logged no `LogRestored`")
+def test_an_entry_lost_before_the_upgrade_ends_no_later_trial(monkeypatch):
+    monkeypatch.setattr(core, "shows_unrecorded_restore", lambda state, hellos: False)
+    check_late_site_ends_no_trial(monkeypatch.undo)
 
 
 def test_open_evaluations_wait_for_the_sites_of_their_own_dataset():
