@@ -52,7 +52,8 @@ class LogRestored(Event, frozen=True):
 
     Attributes:
         has_new_roster: The roster in force is newer than the lost entries: a site revealed them.
-            Otherwise `blindtune log restore` has appended this record to the backup.
+            Otherwise `blindtune log restore` has appended this record to the backup, or several
+            sites have reported lost entries of the roster in force.
     """
 
     has_new_roster: bool = False

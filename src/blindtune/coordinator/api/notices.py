@@ -10,8 +10,8 @@ from blindtune.schema.api import RecommendedTrial
 from blindtune.schema.study import MIN_REPEAT_COUNT, EndReason, StudyState
 
 RESTORED_LOG_NOTICE = (
-    "The log was restored from a backup. No trial runs until the operator has installed the kits "
-    "of `blindtune consortium reissue-roster`."
+    "The log was restored from a backup, or sites have seen entries that it lacks. No trial runs "
+    "until the operator has installed the kits of `blindtune consortium reissue-roster`."
 )
 _EXTEND = "`blindtune study extend` continues it."
 _SITE_STATUS = "`blindtune site status` at a site has the details."
