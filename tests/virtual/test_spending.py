@@ -258,8 +258,10 @@ def test_creation_counts_the_spending_and_the_plans_of_studies_with_total_noise(
     costly = {"total_noise": 0.025, "trial_count": 7}  # 8 releases cost 0.64.
     campaign.create_study("manual", **costly)
     for _ in ("running", "ended"):
-        with pytest.raises(StudyConflictError, match=r"more than the 0\.35999\d* that"):
+        with pytest.raises(StudyConflictError, match="that other studies have left") as refusal:
             campaign.create_study("large", budget_fraction=0.4, **PLANNED)
+        free_fraction = float(str(refusal.value).partition("more than the ")[2].split()[0])
+        assert f"{free_fraction:.4g}" == "0.36"
         campaign.run_to_end()
     campaign.create_study("small", budget_fraction=0.3, **PLANNED)
     with pytest.raises(StudyConflictError, match="such as 'small' have left"):
