@@ -7,6 +7,7 @@ import multiprocessing
 import os
 import signal
 from concurrent.futures.process import BrokenProcessPool
+from multiprocessing.queues import SimpleQueue
 
 import pytest
 
@@ -35,6 +36,23 @@ async def test_a_hung_worker_process_is_replaced(monkeypatch, timeout_name, func
                 )
             assert list(map(type, errors)) == [BrokenProcessPool] * 2
             assert await worker.call_function(abs, -2, "a test") == 2
+
+
+def exit_during_result(result_size):
+    """Write the length prefix of a result, but not its content."""
+    (queue,) = (item for item in gc.get_objects() if type(item) is SimpleQueue)
+    os.write(queue._writer.fileno(), result_size.to_bytes(4))
+    os._exit(1)
+
+
+async def test_a_worker_that_dies_during_its_result_is_replaced():
+    with contextlib.closing(worker_process.WorkerProcess(gc.enable)) as worker:
+        # Closing the write end keeps `close` from blocking if the test fails.
+        with contextlib.closing(worker._executor._result_queue._writer):
+            async with asyncio.timeout(60):
+                with pytest.raises(BrokenProcessPool):
+                    await worker.call_function(exit_during_result, 2**20, "a test")
+        assert await worker.call_function(abs, -2, "a test") == 2
 
 
 async def test_a_frozen_gateway_worker_is_reported_and_replaced(tmp_path):

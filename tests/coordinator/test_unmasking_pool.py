@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import multiprocessing
 import os
+import signal
 
 import numpy as np
 import pytest
@@ -37,7 +38,8 @@ def test_parts_add_up_to_the_totals(part_count):
     np.testing.assert_array_equal(sum(part.compute_totals() for part in parts), TOTALS)
 
 
-async def test_pool_returns_exact_totals_after_a_worker_is_killed(monkeypatch):
+@pytest.mark.parametrize("signal_number", [signal.SIGKILL, signal.SIGSTOP])
+async def test_pool_returns_exact_totals_after_a_worker_is_killed(monkeypatch, signal_number):
     monkeypatch.setattr(os, "sched_getaffinity", lambda pid: range(4))
     other_processes = set(multiprocessing.active_children())
     with contextlib.closing(UnmaskingPool(site_count=500)) as pool:
@@ -45,7 +47,7 @@ async def test_pool_returns_exact_totals_after_a_worker_is_killed(monkeypatch):
         workers = set(multiprocessing.active_children()) - other_processes
         assert len(workers) == 2
         task = asyncio.create_task(pool.compute_totals(create_removal()))
-        workers.pop().kill()
+        os.kill(workers.pop().pid, signal_number)
         np.testing.assert_array_equal(await task, TOTALS)
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import threading
+import time
 from dataclasses import replace
 from unittest import mock
 
@@ -83,6 +84,33 @@ async def test_a_claim_that_only_the_local_member_accepts_replaces_that_member(
     await cluster.acquire_leadership(2)
     assert not process.is_running
     await wait_until(lambda: store.supervisor._voter_id != member_id)
+
+
+async def test_a_replica_that_reads_through_a_diverged_remote_member_continues(
+    cluster, monkeypatch
+):
+    term, _ = await cluster.acquire_leadership(0)
+    await cluster.stores[0].append(term, 1, [b"a"])
+    await read_payloads(cluster.stores[1], 1)
+    store, (_, entry_hash) = cluster.stores[1].store, cluster.stores[1].get_head()
+    *healthy_endpoints, diverged = store.client.endpoints
+    send_request, methods = diverged.send_request, set()
+
+    async def send_to_diverged_member(method, request, timeout):
+        data = (await send_request(method, request, timeout)).SerializeToString()
+        if entry_hash in data:
+            methods.add(method.path)
+        return method.response_class.FromString(data.replace(entry_hash, entry_hash[::-1]))
+
+    monkeypatch.setattr(diverged, "send_request", send_to_diverged_member)
+    for endpoint in healthy_endpoints:
+        endpoint.penalty_end_time = time.monotonic() + 30
+    await wait_until(lambda: TXN.path in methods)
+    await wait_until(
+        lambda: store._is_stopped or diverged.penalty_end_time > endpoint.penalty_end_time
+    )
+    await cluster.stores[0].append(term, 2, [b"b"])
+    assert await read_payloads(cluster.stores[1], 2) == [b"a", b"b"]
 
 
 async def test_a_candidate_keeps_its_term_during_a_slow_confirmation(cluster, monkeypatch):

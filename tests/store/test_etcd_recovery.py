@@ -4,13 +4,16 @@ import asyncio
 import json
 import shutil
 import sqlite3
-from contextlib import closing
+from contextlib import closing, suppress
 from dataclasses import replace
+from unittest import mock
 
 import pytest
 
 from blindtune.store.archive import iterate_log_entries
+from blindtune.store.etcd import membership
 from blindtune.store.etcd import store as etcd_store
+from blindtune.store.etcd.client import EtcdRequestError
 from blindtune.store.etcd.peers import Peer
 from blindtune.store.etcd.threaded_store import run_in_store_loop
 from blindtune.store.factory import repair_log_file
@@ -281,3 +284,36 @@ async def test_two_repairing_replicas_supply_each_other_within_one_page(cluster)
     await asyncio.wait_for(asyncio.gather(*map(repair_and_start, (0, 1))), TIMEOUT_SECONDS)
     for index in (0, 1):
         assert await read_payloads(cluster.stores[index], len(PAYLOADS)) == PAYLOADS
+
+
+async def test_a_repair_waits_for_a_learner_that_the_quorum_needs(cluster, monkeypatch):
+    await archive_and_trim_payloads(cluster)
+    await cluster.stop(2)
+    cluster.wipe_disk(2)
+    with monkeypatch.context() as patch:
+        patch.setattr(membership.Membership, "promote_if_caught_up", mock.AsyncMock())
+        await cluster.start(2)
+        store = cluster.stores[0].store
+        endpoint = store.client.endpoints[2]
+        await wait_until(lambda: (status := endpoint.status) and status.is_learner)
+        damage_entry(cluster.configs[0], 7)
+        with pytest.raises(DamagedLogError):
+            await run_in_store_loop(store.log.read_archived_page(0))
+        await append_payloads(cluster, 1)
+        assert not store._is_stopped
+    await wait_until(lambda: store._is_stopped)
+
+
+async def test_a_slow_learner_gets_more_time_after_each_removal(monkeypatch):
+    clock, learner = mock.Mock(), mock.Mock(is_learner=True, peer_urls=[])
+    monkeypatch.setattr(membership, "time", clock)
+    client = mock.Mock(send_request=mock.AsyncMock(return_value=mock.Mock(members=[learner])))
+    rival, lifetimes = membership.Membership(client, "r1", "https://r1"), []
+    for member_id in range(3):
+        for seconds in range(0, 1000, 10):
+            learner.id, clock.monotonic.return_value = member_id, seconds
+            with suppress(EtcdRequestError):
+                await rival.add_learner()
+                lifetimes.append(seconds)
+                break
+    assert lifetimes == [30, 60, 120]

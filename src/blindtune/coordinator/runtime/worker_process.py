@@ -38,6 +38,14 @@ def _initialize_process(initialize: Callable[[], None]) -> None:
     initialize()
 
 
+def _close_result_writer(executor: ProcessPoolExecutor) -> None:
+    """Close the parent's copy of the result pipe's write end, once the process has started.
+
+    Otherwise the executor gets no end of file if the process dies in the middle of a result.
+    """
+    executor._result_queue._writer.close()  # type: ignore[attr-defined]
+
+
 class WorkerProcess:
     """Starts on demand, runs `initialize` and then one call at a time, and restarts if it dies.
 
@@ -65,6 +73,7 @@ class WorkerProcess:
             self._has_started = True
             with contextlib.suppress(BrokenProcessPool):
                 self._executor.submit(os.getpid)
+                _close_result_writer(self._executor)
 
     async def call_function(
         self, function: Callable[[Argument], Result], argument: Argument, description: str
@@ -75,7 +84,9 @@ class WorkerProcess:
             self._pending_count += 1
             if self._watchdog is None or self._watchdog.done():
                 self._watchdog = asyncio.create_task(self._kill_hung_process())
-            return await asyncio.wrap_future(executor.submit(function, argument))
+            future = executor.submit(function, argument)
+            _close_result_writer(executor)
+            return await asyncio.wrap_future(future)
         except Exception as error:
             logger.exception("a worker process failed in %s", description)
             if isinstance(error, BrokenProcessPool) and self._executor is executor:

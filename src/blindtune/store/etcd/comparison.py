@@ -86,12 +86,19 @@ class MemberComparison:
 
     async def is_local_member_diverged(self) -> bool:
         """Return whether a majority has other values while the local ones do not change."""
-        local, *others = self._endpoints
-        values = await self._read_values(local)
+        return await self._count_contradictions(self._endpoints[0]) >= self._quorum_size
+
+    async def is_remote_member_contradicted(self) -> bool:
+        """Return whether any member has other values than a remote one, whose values are stable."""
+        return any(await asyncio.gather(*map(self._count_contradictions, self._endpoints[1:])))
+
+    async def _count_contradictions(self, endpoint: Endpoint) -> int:
+        others = [other for other in self._endpoints if other is not endpoint]
+        values = await self._read_values(endpoint)
         other_values = await asyncio.gather(*map(self._read_values, others))
-        if values is None or values != await self._read_values(local):
-            return False
-        return sum(other not in (None, values) for other in other_values) >= self._quorum_size
+        if values is None or values != await self._read_values(endpoint):
+            return 0
+        return sum(other not in (None, values) for other in other_values)
 
     async def _read_values(self, endpoint: Endpoint) -> list[bytes] | None:
         with suppress(EtcdRequestError):

@@ -28,7 +28,7 @@ class Follower:
         peers: list[Peer],
         signal: ChangeSignal,
         adoption: TailAdoption,
-        replace_diverged_member: Callable[[], Awaitable[bool]],
+        avoid_diverged_member: Callable[[], Awaitable[bool]],
     ) -> None:
         self._tail = tail
         self._log = log
@@ -36,7 +36,7 @@ class Follower:
         self._peers = peers
         self._signal = signal
         self._adoption = adoption
-        self._replace_diverged_member = replace_diverged_member
+        self._avoid_diverged_member = avoid_diverged_member
 
     async def follow_log(self) -> None:
         """Runs until it is cancelled. Raises StorageError if the archive contradicts etcd."""
@@ -52,7 +52,7 @@ class Follower:
             except EtcdRequestError:
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
             except StorageError:
-                if not await self._replace_diverged_member():
+                if not await self._avoid_diverged_member():
                     raise
 
     async def _copy_page(self) -> bool:

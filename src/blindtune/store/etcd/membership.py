@@ -41,6 +41,7 @@ class Membership:
         self._member_name = member_name
         self._peer_url = peer_url
         self._learner_first_seen_times: dict[int, float] = {}
+        self._learner_timeout_seconds = _STALLED_LEARNER_TIMEOUT_SECONDS
         self._catch_up_indices: dict[int, int] = {}
 
     async def add_learner(self) -> str:
@@ -79,6 +80,8 @@ class Membership:
     async def _remove_learner_if_stalled(self, member_id: int) -> None:
         """etcd allows one learner, so one whose replica died would block all others."""
         first_seen_time = self._learner_first_seen_times.setdefault(member_id, time.monotonic())
-        if time.monotonic() - first_seen_time < _STALLED_LEARNER_TIMEOUT_SECONDS:
+        if time.monotonic() - first_seen_time < self._learner_timeout_seconds:
             raise EtcdRequestError(f"etcd member {member_id:x} is still a learner")
         await self._client.send_request(MEMBER_REMOVE, id=member_id)
+        # With a constant timeout, two slower learners would remove each other indefinitely.
+        self._learner_timeout_seconds *= 2

@@ -41,6 +41,7 @@ TRIM_INTERVAL_SECONDS = 3.0
 _REPORT_INTERVAL_SECONDS = 10.0
 _CLOSE_STEP_TIMEOUT_SECONDS = 0.5
 _ISOLATION_TIMEOUT_SECONDS = 1.5
+_PROMOTION_TIMEOUT_SECONDS = 300.0
 
 
 class EtcdStore:
@@ -212,6 +213,23 @@ class EtcdStore:
         await self.supervisor.discard_member()
         return True
 
+    async def _avoid_diverged_member(self) -> bool:
+        """Return whether a disagreement of the members can explain a contradiction of the log."""
+        if await self._replace_diverged_member():
+            return True
+        if self.supervisor is None or not await self._members.is_remote_member_contradicted():
+            return False
+        logger.warning("The keys of the etcd members differ, so another member is used")
+        self.client.penalize_route()
+        await asyncio.sleep(FAILURE_TIMEOUT_SECONDS)
+        return True
+
+    def _awaits_promotion(self) -> bool:
+        """Return whether the other members have a quorum only once a running replica's votes."""
+        voter_count = sum(endpoint.raft_term is not None for endpoint in self.client.endpoints[1:])
+        peer_count = sum(peer.status is not None for peer in self.peers)
+        return self.supervisor is not None and voter_count < self._config.quorum_size <= peer_count
+
     async def _request_repair(self) -> None:
         """Raise the archive's damage once another replica has all entries that it can affect."""
         await self.signal.wait_until(lambda: self.log.damage)
@@ -220,6 +238,10 @@ class EtcdStore:
             status.archive_head.index >= last_index and not status.has_archive_problem
             for status in await fetch_statuses(self.peers)
         ):
+            await asyncio.sleep(FAILURE_TIMEOUT_SECONDS)
+        # A repair stops the local member.
+        end_time = time.monotonic() + _PROMOTION_TIMEOUT_SECONDS
+        while self._awaits_promotion() and time.monotonic() < end_time:
             await asyncio.sleep(FAILURE_TIMEOUT_SECONDS)
         assert self.log.damage is not None
         raise self.log.damage
@@ -289,7 +311,7 @@ class EtcdStore:
             self.peers,
             self.signal,
             self._adoption,
-            self._replace_diverged_member,
+            self._avoid_diverged_member,
         )
         coroutines: list[Coroutine[Any, Any, None]] = [
             *(self.client.probe_endpoint(endpoint) for endpoint in self.client.endpoints),
