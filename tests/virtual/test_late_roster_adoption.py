@@ -25,8 +25,8 @@ def reissue_roster(cluster, restarted_sites):
     restart_processes(cluster, [*cluster.replicas, *restarted_sites])
 
 
-def check_late_site_ends_no_trial(upgrade_replicas=lambda: None):
-    pause = PauseStudy(at_seconds=11.5, duration_seconds=20.0, study="later")
+def check_late_site_ends_no_trial(upgrade_replicas=lambda: None, end_seconds=30):
+    pause = PauseStudy(at_seconds=11.5, duration_seconds=end_seconds - 10.0, study="later")
     cluster, waiting_counts = build_cluster(site_count=8, faults=(pause,)), []
 
     def restore_empty_log():
@@ -47,9 +47,9 @@ def check_late_site_ends_no_trial(upgrade_replicas=lambda: None):
     cluster.loop.call_at(START_TIME + 19, count_waiting_trials)
     cluster.loop.call_at(START_TIME + 19.5, upgrade_replicas)
     cluster.loop.call_at(START_TIME + 20, reissue_roster, cluster, cluster.sites)
-    cluster.loop.call_at(START_TIME + 30, count_waiting_trials)
+    cluster.loop.call_at(START_TIME + end_seconds, count_waiting_trials)
     cluster.run_campaign()
-    cluster.loop.run_until(START_TIME + 31)
+    cluster.loop.run_until(START_TIME + end_seconds + 1)
 
     assert cluster.sites[0].core.ledger.position.roster_version == 3
     assert waiting_counts[1] == waiting_counts[0] > 0
@@ -62,7 +62,7 @@ def test_an_entry_lost_in_an_earlier_restore_ends_no_later_trial():
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 logged no `LogRestored`")
 def test_an_entry_lost_before_the_upgrade_ends_no_later_trial(monkeypatch):
     monkeypatch.setattr(core, "shows_unrecorded_restore", lambda state, hellos: False)
-    check_late_site_ends_no_trial(monkeypatch.undo)
+    check_late_site_ends_no_trial(monkeypatch.undo, end_seconds=50)  # Prunes await the leases.
 
 
 def test_open_evaluations_wait_for_the_sites_of_their_own_dataset():
