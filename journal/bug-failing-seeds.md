@@ -30,7 +30,13 @@ only if the cut comes in its first 1.35 s. Most remaining failures have such a d
 
 With 12 sites, 3 replicas, real TCP at 600 ms and 2% packet loss, 150 s had one term, no stall and no abandonment.
 
-One run of `short_deadline_cuts` on b7bfb75, on 25 cores beside other tests, broke P4 for 1,744 evaluations. 0.3.0 had 31 on another
-machine, so a regression is not excluded. The other scenarios of 240 sites were not repeated with real processes for this entry, so their violations and stalls (independent-promise-check.md) count as open.
+One run of `short_deadline_cuts` on b7bfb75, on 25 cores beside other tests, broke P4 for 1,744 evaluations. Later comparisons showed no regression:
+
+| Run | 0.3.0 | With the fixes |
+|---|---|---|
+| Real processes on 32 idle cores, first 80 s, alternated: violations by each commit's own checker | 95, 14, 229 | 12, 17, 6 |
+| Virtual time, first 75 s, seeds 1 to 5: all abandonments | 1,627, 2,163, 1,520, 1,142, 1,701 | 2,159, 1,672, 1,704, 705, 1,874 |
+
+The other scenarios of 240 sites were not repeated with real processes for this entry, so their violations and stalls (independent-promise-check.md) count as open.
 
 Test: the expected failures of `test_a_schedule_keeps_p4_without_a_stall`.
