@@ -1,7 +1,9 @@
 """One site's restarts should not cost the others time."""
 
+import numpy as np
 import pytest
 
+from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.simulation.scenario_faults import RestartSites
 from tests.virtual.support import build_cluster, create_study
 
@@ -19,3 +21,21 @@ def test_a_restarting_site_does_not_delay_k_other_sites(restart_count):
     study = create_study(1, deadline_base_seconds=60.0)
     cluster = build_cluster(study, latency=0.3, faults=restarts, time_limit_seconds=30.0)
     assert cluster.run_campaign()
+
+
+def synchronize_first_site(sites, now):
+    """Follow the order of a leader's step that answers `Hello`."""
+    joined = np.arange(len(sites.is_connected)) == 0
+    sites.set_connected(0, True)
+    sites.last_message_times[0] = now
+    sites.classify_sites(now)
+    sites.is_synchronized |= joined
+    sites.record_synchronized(joined, joined, now)
+
+
+def test_a_site_that_disconnects_right_after_its_handshake_does_not_count_as_cut():
+    sites = SiteDirectory(build_cluster().roster)
+    synchronize_first_site(sites, 1.0)
+    sites.set_connected(0, False)
+    sites.classify_sites(1.05)
+    assert not sites.may_be_cut[0]

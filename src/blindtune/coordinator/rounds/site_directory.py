@@ -107,6 +107,7 @@ class SiteDirectory:
     def record_synchronized(self, sites: BoolArray, restarted: BoolArray, now: float) -> None:
         """Record that `sites` have been sent `Sync`, which ends their inheritance."""
         self.is_expected, self.is_responding = self.is_expected | sites, self.is_responding | sites
+        self.may_be_cut &= ~sites
         self.joined_times[sites], self.barriers.overdue_times[sites] = now, np.inf
         self.reachable_times[sites & (restarted | ~self.is_inherited)] = now
         self.is_inherited &= ~sites
