@@ -7,7 +7,7 @@ import pytest
 from blindtune.site.training import subprocess_backend
 from blindtune.site.training.trainer_process import TrainerProcess
 from tests.site.backend_driver import FAILURE
-from tests.site.builders import BEHAVIORS, is_process_running, read_trainer_events
+from tests.site.builders import BEHAVIORS, create_terms, is_process_running, read_trainer_events
 from tests.support.waiting import wait_until
 
 COMMAND = {"command": (sys.executable, "sample_trainer.py", "--fixed-option")}
@@ -152,3 +152,25 @@ async def test_idle_slot_restarts_its_runner(open_backend, tmp_path, monkeypatch
     import_count = len(read_trainer_events(tmp_path, "import"))
     assert await driver.train_trial(rung=1) == 0.03
     assert len(read_trainer_events(tmp_path, "import")) > import_count
+
+
+@pytest.mark.parametrize(
+    ("definition", "expected_score"),
+    [
+        ({"type": "float", "low": 0, "high": 1}, 0.75),
+        ({"type": "categorical", "choices": [0.5, 1.0]}, 0.75),
+        ({"type": "categorical", "choices": [1, 1.0]}, 0.25),
+        ({"type": "int", "low": 0, "high": 1}, 0.25),
+    ],
+)
+async def test_a_trainer_gets_a_number_in_the_type_of_its_policy(
+    open_backend, definition, expected_score
+):
+    source = """
+        def train(params, epochs, completed_epochs, checkpoint_directory):
+            (checkpoint_directory / "model").write_text(str(epochs))
+            return 0.75 if isinstance(params["fraction"], float) else 0.25
+    """
+    driver = await open_backend(source, settings={"fraction": definition})
+    driver.terms = create_terms(search_space={"fraction": {"type": "categorical", "choices": [1]}})
+    assert await driver.train_trial({"fraction": 1}) == expected_score

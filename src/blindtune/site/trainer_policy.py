@@ -3,12 +3,14 @@
 from typing import Annotated, Any
 
 import msgspec
+import numpy as np
 from msgspec import Meta
 
 from blindtune.metrics.catalog import MetricKind
 from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.schema.definitions import normalize_definitions
 from blindtune.schema.errors import InputError
+from blindtune.schema.settings import parse_setting
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import NonNegativeFloat, PositiveFloat, PositiveInt, ScoreBound
 
@@ -61,6 +63,16 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     def get_limits(self) -> TrainerLimits:
         """Return the public fields, without the command and its environment."""
         return TrainerLimits(self.settings, self.metrics, self.score_range, self.max_epochs)
+
+    def convert_params(self, params: dict[str, Any]) -> dict[str, Any]:
+        """Return `params` with 1.0 for 1 where `settings` allows only the float."""
+        converted = dict(params)
+        for name, value in params.items():
+            if type(value) is int:
+                setting = parse_setting(name, self.settings[name])
+                (allowed,) = setting.decode_column(np.array([setting.encode_value(value)])).tolist()
+                converted[name] = type(allowed)(value)
+        return converted
 
 
 def _expand_allow_none(name: str, definition: Any) -> None:

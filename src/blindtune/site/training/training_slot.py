@@ -140,7 +140,7 @@ class TrainingSlot:
         trainer_id = training.trainer_id
         trainer = self.policy.get_trainer(*trainer_id)
         request = {
-            "params": training.params,
+            "params": trainer.convert_params(training.params),
             "epochs": training.epochs,
             "completed_epochs": completed_epochs,
             "study_name": training.study_name,
