@@ -105,6 +105,20 @@ async def test_a_lease_must_outlast_the_import_of_the_trainer(agent, tmp_path, m
     assert agent.backend.get_counts()["queued"] == 1
 
 
+async def test_an_import_that_ends_during_a_failover_is_not_discarded(agent, leader, tmp_path):
+    (tmp_path / "slow-import").touch()
+    (tmp_path / "proceed").touch()
+    await wait_until((tmp_path / "importing").exists)
+    await leader.replica.sockets[0].close()
+    await wait_until(lambda: not agent.core.is_synchronized)
+    (tmp_path / "slow-import").unlink()
+    await wait_until(lambda: not agent.backend.get_counts()["running"])
+    assert read_trial_numbers(tmp_path) == [0, 0]
+    await leader.synchronize()
+    await wait_until(leader.get_reported_ids)
+    assert read_trial_numbers(tmp_path) == [0, 0]
+
+
 async def test_a_released_trial_is_not_retried(agent, leader, tmp_path):
     await send_update(leader, agent, waiting_ids=agent.ledger.state.trials.evaluation_ids)
     await fail_first_call(agent, tmp_path)

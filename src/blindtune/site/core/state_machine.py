@@ -197,8 +197,11 @@ class SiteCore:
         return cancelled_ids
 
     def may_call_trainer(self, evaluation_id: int) -> bool:
-        """Return whether the trial is certain not to be pruned. Ask before every call (P3)."""
-        if not (self.is_synchronized and self._lease.is_valid):
+        """Return whether the trial is certain not to be pruned. Ask before every call (P3).
+
+        A lease outlasts its connection, because every later leader awaits it too.
+        """
+        if not self._lease.is_valid:
             return False
         ids = convert_evaluation_ids(np.array([evaluation_id]), self._roster.version)
         rows = self.ledger.trials.find_trial_rows(ids)
