@@ -22,8 +22,8 @@ SIGNED_FIELDS = (
     "roster_digest",
     "file_digests",
     "token_revisions",
-    "replica_revocation_revision",
-    "user_revocation_revision",
+    "replica_revocation_ids",
+    "user_revocation_ids",
     "replica_generations",
     "signature",
 )
@@ -240,7 +240,9 @@ def test_kit_show_prints_no_control_code(run_cli, consortium, field_name):
 
 
 def restore_outdated_authority(consortium, backup):
+    """No remaining kit has the lost revision, so the next changes reuse it."""
     shutil.rmtree(consortium.directory / "kits/replicas")
+    (consortium.site_kit_directories[0] / "revoked-replicas.pem").unlink()
     shutil.copy(backup, consortium.directory)
 
 
@@ -373,7 +375,7 @@ def test_the_fingerprint_refuses_a_kit_from_before_a_revocation(
     fingerprint = compute_roster_fingerprint(source)
     changes.renew_certificates(consortium.directory)
 
-    with pytest.raises(InputError, match="is revision 1, but the fingerprint requires revision 2"):
+    with pytest.raises(InputError, match=r"\(revision 1\) lacks a revocation"):
         install_kit(older, tmp_path / "installed", fingerprint)
     install_kit(source, tmp_path / "installed", f" {fingerprint.upper()}\n")
     install_kit(source, tmp_path / "other", compute_roster_fingerprint(older))
@@ -394,5 +396,5 @@ def test_the_fingerprint_refuses_a_lost_kit_of_the_revocations_revision(
     restore_outdated_authority(consortium, backup)
     revoke(consortium.directory, name)
 
-    with pytest.raises(InputError, match="the fingerprint requires revision 2"):
+    with pytest.raises(InputError, match="lacks a revocation"):
         install_kit(lost_kit, tmp_path / "installed", compute_roster_fingerprint(source))

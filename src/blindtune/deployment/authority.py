@@ -39,6 +39,7 @@ from blindtune.schema.files import write_file_atomically
 
 AUTHORITY_FILE = "authority.json"
 MAX_AUTHORITY_BYTES = 64 * 2**20
+_REVOCATION_ID_BYTES = 4
 
 
 class Credential(msgspec.Struct, frozen=True):
@@ -77,8 +78,9 @@ class Authority(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     Attributes:
         token_revisions: By token, the revision that issued it. For a token from format 1, the last
             revision in that format.
-        replica_revocation_revision: The last revision that replaced a replica, or 0.
-        user_revocation_revision: The last revision that revoked a user, or 0.
+        replica_revocation_ids: A random id per replacement of a replica, in order. Unlike a
+            revision, none is reused after a restore of this state.
+        user_revocation_ids: The same per revocation of a user.
         replica_generations: By name, the generation of each replica that has been replaced.
     """
 
@@ -93,14 +95,20 @@ class Authority(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     site_certificates: list[str] = msgspec.field(default_factory=list)
     users: dict[str, User] = msgspec.field(default_factory=dict)
     token_revisions: dict[str, int] = msgspec.field(default_factory=dict)
-    replica_revocation_revision: int = 0
-    user_revocation_revision: int = 0
+    replica_revocation_ids: tuple[str, ...] = ()
+    user_revocation_ids: tuple[str, ...] = ()
     replica_generations: dict[str, int] = msgspec.field(default_factory=dict)
 
     def update_token_revisions(self) -> None:
         """Assign the current revision to the tokens that have none."""
         known = self.token_revisions
         self.token_revisions = {token: known.get(token, self.revision) for token in self.users}
+
+    def record_replica_revocation(self) -> None:
+        self.replica_revocation_ids += (secrets.token_hex(_REVOCATION_ID_BYTES),)
+
+    def record_user_revocation(self) -> None:
+        self.user_revocation_ids += (secrets.token_hex(_REVOCATION_ID_BYTES),)
 
     def get_signing_key(self) -> Ed25519PrivateKey:
         return Ed25519PrivateKey.from_private_bytes(self.roster_signing_key)

@@ -49,6 +49,11 @@ def load_revocation_list(path: Path, ca: x509.Certificate) -> x509.CertificateRe
     return entries
 
 
+def get_revision(entries: x509.CertificateRevocationList) -> int:
+    """The number of a revocation list is the revision of its kit."""
+    return entries.extensions.get_extension_for_class(x509.CRLNumber).value.crl_number
+
+
 def encode_certificate(certificate: x509.Certificate) -> bytes:
     return certificate.public_bytes(Encoding.PEM)
 

@@ -13,10 +13,11 @@ from blindtune.deployment.authority import (
     lock_directory,
     save_authority,
 )
+from blindtune.deployment.authority_recovery import recover_authority, require_kept_revocations
 from blindtune.deployment.certificates import load_revocation_list
 from blindtune.deployment.join_requests import JoinRequest, require_listed_key
 from blindtune.deployment.kit_export import Consortium, export_kits, locate_kits
-from blindtune.deployment.kit_files import REVOCATION_LIST_FILE, load_manifest
+from blindtune.deployment.kit_files import REVOCATION_LIST_FILE, ROSTER_FILE, load_manifest
 from blindtune.deployment.names import normalize_name
 from blindtune.deployment.site_list import SiteList
 from blindtune.deployment.users import User
@@ -37,21 +38,28 @@ def _load_latest_authority(directory: Path) -> Authority:
         if revision > authority.revision:
             raise InputError(
                 f"{directory / AUTHORITY_FILE} is revision {authority.revision}, older than "
-                f"revision {revision} in {path}; restore the latest one. If it is lost, move "
-                f"{path.parent} aside, and repeat every change since in the original order "
-                "before you send out a kit"
+                f"revision {revision} in {path}; restore the latest one. If it is lost, copy "
+                f"{ROSTER_FILE} and {REVOCATION_LIST_FILE} from {path} next to it, move "
+                f"{path.parent} aside, and repeat every change of users and replicas since"
             )
     return authority
 
 
 @contextmanager
-def _edit_authority(directory: Path, *, include_sites: bool = True) -> Iterator[Authority]:
+def _edit_authority(
+    directory: Path, *, include_sites: bool = True, is_modified: bool = True
+) -> Iterator[Authority]:
     """Yield the state for modification. If the body raises, nothing is written."""
     with lock_directory(directory):
         authority = _load_latest_authority(directory)
+        stored_roster = authority.roster
+        is_recovered = recover_authority(directory, authority)
+        adopted_roster = authority.roster
         yield authority
-        save_authority(directory, authority)
-        export_kits(directory, authority, include_sites=include_sites)
+        require_kept_revocations(stored_roster, adopted_roster, authority.roster)
+        if is_modified or is_recovered:
+            save_authority(directory, authority)
+        export_kits(directory, authority, include_sites=include_sites or is_recovered)
 
 
 def change_membership(
@@ -168,7 +176,7 @@ def revoke_user(directory: Path, name: str) -> None:
         authority.users = {
             token: user for token, user in authority.users.items() if user.name != name
         }
-        authority.user_revocation_revision = authority.revision + 1
+        authority.record_user_revocation()
 
 
 def renew_certificates(directory: Path) -> None:
@@ -199,7 +207,7 @@ def replace_replica(directory: Path, name: str, address: ReplicaAddress | None =
             entries = load_revocation_list(path, authority.ca.decode_authority().certificate)
             authority.revoke_serial_numbers(entry.serial_number for entry in entries)
         authority.revoke_replica_certificates(name)
-        authority.replica_revocation_revision = authority.revision + 1
+        authority.record_replica_revocation()
         authority.peer_ca = create_ca_credential("peer CA")
         for current in addresses:
             authority.issue_replica_credentials(current)
@@ -207,5 +215,5 @@ def replace_replica(directory: Path, name: str, address: ReplicaAddress | None =
 
 def rewrite_kits(directory: Path) -> None:
     """Derive the kits again, after a command was interrupted or the kits were deleted."""
-    with lock_directory(directory):
-        export_kits(directory, _load_latest_authority(directory))
+    with _edit_authority(directory, is_modified=False):
+        pass

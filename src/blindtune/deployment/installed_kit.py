@@ -2,11 +2,10 @@
 
 from pathlib import Path
 
-from cryptography import x509
 from cryptography.x509.oid import NameOID
 
 from blindtune.deployment import kit_files
-from blindtune.deployment.certificates import load_certificate, load_revocation_list
+from blindtune.deployment.certificates import get_revision, load_certificate, load_revocation_list
 from blindtune.deployment.kit_files import KitManifest
 from blindtune.deployment.kit_signature import VerifiedKit, has_valid_signature
 from blindtune.protocol.roster import Roster
@@ -29,7 +28,7 @@ def load_installed_manifest(
 
 
 def _reconstruct_manifest(received: KitManifest, directory: Path) -> KitManifest:
-    """The revocation list's number is the revision, and a certificate names its key's owner."""
+    """The revocation list has the revision, and a certificate names its key's owner."""
     ca = load_certificate(directory / kit_files.CA_FILE)
     entries = load_revocation_list(directory / kit_files.REVOCATION_LIST_FILE, ca)
     name = received.name
@@ -40,7 +39,7 @@ def _reconstruct_manifest(received: KitManifest, directory: Path) -> KitManifest
     return KitManifest(
         kind=received.kind,
         name=name,
-        revision=entries.extensions.get_extension_for_class(x509.CRLNumber).value.crl_number,
+        revision=get_revision(entries),
         roster_key=received.roster_key,
         replicas=(),
     )

@@ -73,8 +73,8 @@ def export_kits(directory: Path, authority: Authority, *, include_sites: bool = 
             replicas=replicas,
             roster_digest=authority.roster.digest,
             token_revisions=token_revisions if kind == "replica" else {},
-            replica_revocation_revision=authority.replica_revocation_revision,
-            user_revocation_revision=authority.user_revocation_revision if kind == "replica" else 0,
+            replica_revocation_ids=authority.replica_revocation_ids,
+            user_revocation_ids=authority.user_revocation_ids if kind == "replica" else (),
             replica_generations=authority.replica_generations or msgspec.UNSET,
         )
         files = common_files | files

@@ -33,6 +33,7 @@ FILE_MODE = 0o600
 DIRECTORY_MODE = 0o700
 
 KitKind: TypeAlias = Literal["site", "replica", "user"]
+_RevocationId: TypeAlias = Annotated[str, msgspec.Meta(pattern=r"\A[0-9a-f]+\Z")]
 T = TypeVar("T")
 
 
@@ -45,8 +46,8 @@ class KitManifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     Attributes:
         file_digests: By file name. `roster_digest` covers the roster, and thereby a site's key.
         token_revisions: In a replica's kit, the revision that issued each token, by token hash.
-        replica_revocation_revision: The last revision that replaced a replica, or 0.
-        user_revocation_revision: In a replica's kit, the last revision that revoked a user, or 0.
+        replica_revocation_ids: An id per replacement of a replica so far.
+        user_revocation_ids: In a replica's kit, an id per revocation of a user so far.
         replica_generations: By name, the lowest accepted generation of each replaced replica.
             It is unset without one, because earlier signatures do not cover this field.
         signature: Of all other fields, by `roster_key`.
@@ -61,8 +62,8 @@ class KitManifest(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fiel
     roster_digest: bytes = b""
     file_digests: dict[str, bytes] = {}
     token_revisions: dict[str, int] = {}
-    replica_revocation_revision: int = 0
-    user_revocation_revision: int = 0
+    replica_revocation_ids: tuple[_RevocationId, ...] = ()
+    user_revocation_ids: tuple[_RevocationId, ...] = ()
     replica_generations: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
     signature: bytes = b""
 

@@ -6,7 +6,7 @@ from pathlib import Path
 from cryptography import x509
 
 from blindtune.deployment import kit_files
-from blindtune.deployment.authority import lock_directory
+from blindtune.deployment.authority import AUTHORITY_FILE, lock_directory
 from blindtune.deployment.certificates import load_certificate
 from blindtune.deployment.installed_kit import load_installed_manifest, load_installed_roster
 from blindtune.deployment.kit_files import KitManifest
@@ -20,7 +20,7 @@ from blindtune.schema.errors import InputError
 from blindtune.schema.files import write_file_atomically
 
 _FINGERPRINT_PATTERN = re.compile(
-    r"(?P<digest>[^.]+)(\.r(?P<replica>[0-9]{1,18}))?(\.u(?P<user>[0-9]{1,18}))?"
+    r"(?P<digest>[^.]+)(\.r(?P<replica>[0-9a-f]+))?(\.u(?P<user>[0-9a-f]+))?"
 )
 
 
@@ -36,12 +36,12 @@ def compute_roster_fingerprint(directory: Path) -> str:
 
 
 def _format_revocation_suffix(manifest: KitManifest) -> str:
-    revisions = {"r": manifest.replica_revocation_revision, "u": manifest.user_revocation_revision}
-    return "".join(f".{label}{revision}" for label, revision in revisions.items() if revision)
+    ids_by_label = {"r": manifest.replica_revocation_ids, "u": manifest.user_revocation_ids}
+    return "".join(f".{label}{ids[-1]}" for label, ids in ids_by_label.items() if ids)
 
 
 def _validate_fingerprint(kit: VerifiedKit, fingerprint: str) -> None:
-    """The suffix is a lower bound on the revision, so an earlier fingerprint stays valid."""
+    """A kit lists all revocations so far, so an earlier fingerprint stays valid."""
     match = _FINGERPRINT_PATTERN.fullmatch(fingerprint.strip().lower())
     actual = _compute_verified_fingerprint(kit)
     if not match or not match_fingerprint(match["digest"], actual):
@@ -50,17 +50,16 @@ def _validate_fingerprint(kit: VerifiedKit, fingerprint: str) -> None:
             f"{_format_revocation_suffix(kit.manifest)}; expected {fingerprint!r}"
         )
     # Revoking a user changes only the replicas' kits.
-    user_revision = match["user"] if kit.manifest.kind == "replica" else None
-    # An outdated `authority.json` reuses revisions, so the kit's own revision shows no revocation.
-    for revision, minimum_revision in (
-        (kit.manifest.replica_revocation_revision, int(match["replica"] or 0)),
-        (kit.manifest.user_revocation_revision, int(user_revision or 0)),
+    user_id = match["user"] if kit.manifest.kind == "replica" else None
+    for ids, required_id in (
+        (kit.manifest.replica_revocation_ids, match["replica"]),
+        (kit.manifest.user_revocation_ids, user_id),
     ):
-        if revision < minimum_revision:
+        if required_id and required_id not in ids:
             raise InputError(
-                f"{kit.directory} is revision {kit.manifest.revision}, but the fingerprint "
-                f"requires revision {minimum_revision} with a revocation that this kit lacks; "
-                "ask the operator for the latest kit and its fingerprint"
+                f"{kit.directory} (revision {kit.manifest.revision}) lacks a revocation that the "
+                f"fingerprint requires, {required_id}; ask the operator for the latest kit and "
+                "its fingerprint"
             )
 
 
@@ -130,12 +129,20 @@ def _validate_update(kit: VerifiedKit, destination: Path, installed: KitManifest
     has_same_ca = _has_pinned_ca(kit, destination, installed)
     if manifest.roster_key != installed.roster_key or not has_same_ca:
         raise InputError(f"{source} has another CA or roster key than {destination} has pinned")
+    advice = (
+        f"if this is the operator's latest kit, send the operator {kit_files.ROSTER_FILE} and "
+        f"{kit_files.REVOCATION_LIST_FILE} of an installed kit, to copy next to {AUTHORITY_FILE}"
+    )
     if kit.roster:
-        validate_successor(load_installed_roster(kit, destination, installed), kit.roster)
+        installed_roster = load_installed_roster(kit, destination, installed)
+        try:
+            validate_successor(installed_roster, kit.roster)
+        except InputError as error:
+            raise InputError(f"{error}; {advice}") from error
     if manifest.revision < installed.revision:
         raise InputError(
             f"{source} is revision {manifest.revision}, "
-            f"older than revision {installed.revision} in {destination}"
+            f"older than revision {installed.revision} in {destination}; {advice}"
         )
     validate_revocations(kit, destination, installed)
 
