@@ -1,3 +1,4 @@
+import contextlib
 import itertools
 import json
 import re
@@ -26,8 +27,10 @@ def browser():
 
 
 @pytest.fixture
-def page(browser, cluster):
+def page(browser, cluster, monkeypatch):
     """A page that fails the test on a script error or a request to anything but a replica."""
+    # A stopped replica refuses connections. A running one must not count as down under CPU load.
+    monkeypatch.setattr("blindtune.coordinator.api.peers.HEALTH_TIMEOUT_SECONDS", 60)
     errors, urls = [], []
     viewport = {"width": 1440, "height": 900}
     # The browser does not have the test consortium's CA certificate.
@@ -43,6 +46,16 @@ def page(browser, cluster):
 
 def sign_in(page, cluster):
     page.goto(f"{cluster.urls[0]}/#token={cluster.kits['viewer'].token}")
+
+
+@contextlib.contextmanager
+def sign_out(page):
+    """On exit, wait for the sign-out window: closing its context while it navigates can hang."""
+    with page.expect_popup() as popup:
+        page.get_by_role("button", name="Sign out").click()
+    yield
+    if not popup.value.is_closed():
+        popup.value.wait_for_event("close")
 
 
 def test_study_page_shows_every_view_and_filters_trials(cluster, campaign, client, page):
@@ -142,8 +155,8 @@ def test_pasted_link_signs_in_every_tab_until_one_signs_out(cluster, campaign, p
     new_tab = page.context.new_page()
     new_tab.goto(bookmark)
     expect(new_tab.locator("h1")).to_have_text("chest")
-    new_tab.get_by_role("button", name="Sign out").click()
-    expect(page.get_by_label("Access token")).to_be_visible()
+    with sign_out(new_tab):
+        expect(page.get_by_label("Access token")).to_be_visible()
 
 
 def test_narrow_range_keeps_its_digits_and_copies_exactly(cluster, campaign, client, page):
@@ -238,9 +251,9 @@ def test_signing_out_leaves_no_data_for_the_next_user(cluster, campaign, page, i
     if is_replica_down:
         cluster.stop_replica("replica-0")
 
-    page.get_by_role("button", name="Sign out").click()
-    page.get_by_label("Access token").fill("wrong")
-    page.keyboard.press("Enter")
+    with sign_out(page):
+        page.get_by_label("Access token").fill("wrong")
+        page.keyboard.press("Enter")
 
     cause = "does not answer" if is_replica_down else "not valid"
     expect(page.get_by_role("alert")).to_contain_text(cause)
@@ -369,10 +382,8 @@ def test_signing_out_ends_the_session_at_every_replica(cluster, campaign, page):
         page.goto(f"{url}/#token={cluster.kits['viewer'].token}")
         expect(page.locator("#study-links a")).to_have_count(2)
 
-    with page.expect_popup() as popup:
-        page.get_by_role("button", name="Sign out").click()
-    if not popup.value.is_closed():
-        popup.value.wait_for_event("close")
+    with sign_out(page):
+        expect(page.get_by_label("Access token")).to_be_visible()
 
     for url in reversed(cluster.urls[:-1]):
         page.go_back()
@@ -387,9 +398,9 @@ def test_signing_out_names_a_replica_that_it_cannot_reach(cluster, campaign, pag
     page.get_by_role("link", name="Open replica-1").click()
     expect(page.get_by_role("status")).to_contain_text("replica-0 does not answer")
 
-    page.get_by_role("button", name="Sign out").click()
+    with sign_out(page):
+        expect(page.get_by_role("alert")).to_contain_text("replica-0")
 
-    expect(page.get_by_role("alert")).to_contain_text("replica-0")
     assert not any(origin["localStorage"] for origin in page.context.storage_state()["origins"])
 
 

@@ -131,10 +131,14 @@ async def test_a_shutdown_leaves_only_whole_checkpoints(open_site, tmp_path, mon
         """Return False if the training has fewer operations."""
         driver, counter, closings = await open_site(site), itertools.count(), []
 
+        def close_once():
+            if not closings:
+                closings.append(asyncio.create_task(driver.backend.close()))
+
         def start_closing(name, arguments):
             is_worker = threading.current_thread() is not threading.main_thread()
             if is_worker and "/scratch" not in str(arguments) and next(counter) == operation_index:
-                closings.append(asyncio.run_coroutine_threadsafe(driver.backend.close(), loop))
+                loop.call_soon_threadsafe(close_once)
                 # A shutdown that does not wait for this thread overtakes it here.
                 threading.Event().wait(0.05)
 
@@ -142,7 +146,8 @@ async def test_a_shutdown_leaves_only_whole_checkpoints(open_site, tmp_path, mon
             observe_file_operations(patches, start_closing)
             driver.start_trial(rung=1)
             await wait_until(lambda: closings or driver.results)
-            await (asyncio.wrap_future(closings[0]) if closings else driver.backend.close())
+            close_once()
+            await closings[0]
         return not driver.results
 
     for operation_index in itertools.count():
