@@ -200,7 +200,9 @@ async def test_a_damaged_archive_stops_only_its_own_store_and_is_repaired(cluste
     assert await read_payloads(cluster.stores[2], len(PAYLOADS)) == PAYLOADS
 
     with pytest.raises(DamagedLogError, match="hash chain"):
-        await read_payloads(cluster.stores[0], len(PAYLOADS))
+        async with asyncio.timeout(TIMEOUT_SECONDS):
+            while True:  # r0 reads from the others until it sees that r2 votes.
+                assert await read_payloads(cluster.stores[0], len(PAYLOADS)) == PAYLOADS
     await cluster.stop(0)
     await repair_log_file(cluster.configs[0])
     assert [entry.payload for entry in iterate_log_entries(cluster.configs[0].log_path)] == PAYLOADS
@@ -284,6 +286,41 @@ async def test_two_repairing_replicas_supply_each_other_within_one_page(cluster)
     await asyncio.wait_for(asyncio.gather(*map(repair_and_start, (0, 1))), TIMEOUT_SECONDS)
     for index in (0, 1):
         assert await read_payloads(cluster.stores[index], len(PAYLOADS)) == PAYLOADS
+
+
+async def test_a_running_replica_supplies_the_entries_before_its_own_damage(cluster):
+    await archive_and_trim_payloads(cluster)
+    await cluster.stop(1, 2)
+    damage_entry(cluster.configs[0], 8)
+    damage_entry(cluster.configs[1], 7)
+    await asyncio.wait_for(repair_log_file(cluster.configs[1]), TIMEOUT_SECONDS / 3)
+    await cluster.start(1)
+    assert await read_payloads(cluster.stores[1], len(PAYLOADS)) == PAYLOADS
+
+
+async def test_replicas_that_the_quorum_needs_read_damaged_entries_from_each_other(cluster):
+    await archive_and_trim_payloads(cluster)
+    await cluster.stop(2)
+    stores = [cluster.stores[index].store for index in (0, 1)]
+    await wait_until(lambda: not any(store.peers[1].status for store in stores))
+    for index, entry_index in [(0, 7), (0, 30), (1, 8)]:
+        damage_entry(cluster.configs[index], entry_index)
+    for index in (0, 1):
+        assert await read_payloads(cluster.stores[index], len(PAYLOADS)) == PAYLOADS
+    await append_payloads(cluster, 1)
+    await cluster.stores[1].resign_leadership()
+
+    # One at a time, once the third replica can stand in.
+    await cluster.start(2)
+    for index in (0, 1):
+        await wait_until(lambda index=index: stores[index]._is_stopped)
+        await cluster.stop(index)
+        await repair_log_file(cluster.configs[index])
+        await append_payloads(cluster, 2)
+        await cluster.start(index)
+    for index in (0, 1):
+        entries = iterate_log_entries(cluster.configs[index].log_path)
+        assert [entry.payload for entry in entries][: len(PAYLOADS)] == PAYLOADS
 
 
 async def test_a_repair_waits_for_a_learner_that_the_quorum_needs(cluster, monkeypatch):

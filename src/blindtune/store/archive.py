@@ -2,16 +2,22 @@
 
 import tempfile
 from collections.abc import Callable, Iterator
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 
 from blindtune.crypto.hash_chain import GENESIS_HASH
-from blindtune.schema.errors import InputError
+from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.files import sync_path
 from blindtune.store.config import ETCD_DIRECTORY_NAME, LOG_FILE_NAME
 from blindtune.store.interface import DamagedLogError, LogEntry, StorageError
 from blindtune.store.local_log import lock_log_file
-from blindtune.store.log_file import TERM_COUNTER, LogFile, chain_payloads, find_chain_break
+from blindtune.store.log_file import (
+    PAGE_ENTRY_LIMIT,
+    TERM_COUNTER,
+    LogFile,
+    chain_payloads,
+    find_chain_break,
+)
 
 # Returns a payload to append after the given last one. The returned index does not count it.
 MarkerFactory = Callable[[bytes], bytes]
@@ -60,9 +66,12 @@ def read_term(path: Path) -> int:
         return log_file.read_counter(TERM_COUNTER)
 
 
-def read_intact_entries(path: Path, after_index: int, entry_limit: int) -> list[LogEntry]:
+def read_intact_entries(
+    path: Path, after_index: int, entry_limit: int = PAGE_ENTRY_LIMIT
+) -> list[LogEntry]:
     """Return a verified page above `after_index` that ends before the first damaged entry."""
-    with _open_log_file(path) as log_file:
+    # The damage can prevent opening the file.
+    with suppress(BlindtuneError), _open_log_file(path) as log_file:
         while entry_limit > 0:
             try:
                 return log_file.read_verified_page(after_index, entry_limit)

@@ -68,6 +68,11 @@ class CommittedLog:
         with self._record_damage():
             return await self.archive.read_entry_hash(index)
 
+    async def wait_for_damage(self) -> DamagedLogError:
+        await self._signal.wait_until(lambda: self.damage)
+        assert self.damage is not None
+        return self.damage
+
     @contextmanager
     def _record_damage(self) -> Iterator[None]:
         try:

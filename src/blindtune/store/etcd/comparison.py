@@ -31,6 +31,9 @@ class LogComparison:
             return f"its log contradicts that of {', '.join(names)}, and no majority confirms it"
         return None
 
+    def has_same_chain(self, peer: Peer) -> bool:
+        return self._is_equal[peer.name] is True
+
     async def compare_logs(self, peer: Peer) -> None:
         """Run until cancelled. Raises StorageError once a majority contradicts this log."""
         while True:

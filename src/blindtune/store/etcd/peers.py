@@ -10,6 +10,7 @@ from typing import Any, TypeVar
 import grpc
 import msgspec
 
+from blindtune.store.archive import read_intact_entries
 from blindtune.store.config import StoreConfig, format_address
 from blindtune.store.etcd.channels import MESSAGE_SIZE_OPTIONS, TlsIdentity
 from blindtune.store.etcd.committed_log import CommittedLog
@@ -78,7 +79,7 @@ async def start_peer_server(
     async def send_entries(request: tuple[int, int], context: object) -> list[LogEntry]:
         with suppress(DamagedLogError):  # `log.damage` has it.
             return await log.read_archived_page(*request)
-        return []
+        return await asyncio.to_thread(read_intact_entries, log.archive.path, *request)
 
     async def send_entry_hash(index: int, context: object) -> bytes:
         with suppress(DamagedLogError):

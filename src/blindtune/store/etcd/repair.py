@@ -22,7 +22,7 @@ from blindtune.store.etcd.peers import (
 from blindtune.store.etcd.tail import Head
 from blindtune.store.interface import LogEntry, StorageError
 from blindtune.store.local_log import LocalLog, lock_log_file
-from blindtune.store.log_file import PAGE_ENTRY_LIMIT, TERM_COUNTER, continues_chain
+from blindtune.store.log_file import TERM_COUNTER, continues_chain
 
 logger = logging.getLogger(__name__)
 
@@ -48,7 +48,7 @@ async def repair_log(config: StoreConfig) -> None:
 
             async def read_page(after_index: int, entry_limit: int) -> list[LogEntry]:
                 return await asyncio.get_running_loop().run_in_executor(
-                    executor, _read_local_page, config.log_path, after_index, entry_limit
+                    executor, read_intact_entries, config.log_path, after_index, entry_limit
                 )
 
             server = await start_archive_server(config, identity, read_page)
@@ -82,14 +82,8 @@ async def _copy_entries(path: Path, peers: list[Peer], target: LocalLog) -> None
         await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
 
 
-def _read_local_page(path: Path, after_index: int, entry_limit: int) -> list[LogEntry]:
-    with suppress(BlindtuneError):  # The damage can prevent opening the file.
-        return read_intact_entries(path, after_index, entry_limit)
-    return []
-
-
 async def _find_page(path: Path, peers: list[Peer], head: Head, last_index: int) -> list[LogEntry]:
-    page = await asyncio.to_thread(_read_local_page, path, head.index, PAGE_ENTRY_LIMIT)
+    page = await asyncio.to_thread(read_intact_entries, path, head.index)
     if page and continues_chain(head.index, head.entry_hash, page):
         return page
     if (page := await fetch_next_page(peers, head)) or head.index >= last_index:

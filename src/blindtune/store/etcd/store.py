@@ -19,12 +19,12 @@ from blindtune.store.etcd.client import (
 )
 from blindtune.store.etcd.committed_log import CommittedLog
 from blindtune.store.etcd.comparison import LogComparison, MemberComparison
+from blindtune.store.etcd.damage import DamageHandler
 from blindtune.store.etcd.election import FAILURE_TIMEOUT_SECONDS, Election
 from blindtune.store.etcd.follower import Follower
 from blindtune.store.etcd.peers import (
     ReplicaStatus,
     create_peers,
-    fetch_statuses,
     start_peer_server,
 )
 from blindtune.store.etcd.space import SpaceReclaimer
@@ -41,7 +41,6 @@ TRIM_INTERVAL_SECONDS = 3.0
 _REPORT_INTERVAL_SECONDS = 10.0
 _CLOSE_STEP_TIMEOUT_SECONDS = 0.5
 _ISOLATION_TIMEOUT_SECONDS = 1.5
-_PROMOTION_TIMEOUT_SECONDS = 300.0
 
 
 class EtcdStore:
@@ -79,6 +78,9 @@ class EtcdStore:
             await self._adoption.load_digest()
             self._reclaimer = SpaceReclaimer(self.client)
             self._logs = LogComparison(self.log, self.peers, config.quorum_size)
+            self.damage_handler = DamageHandler(
+                config, self.client, self.log, self.peers, self._logs
+            )
             self._members = MemberComparison(
                 self.tail, [*self.client.endpoints], config.quorum_size
             )
@@ -224,28 +226,6 @@ class EtcdStore:
         await asyncio.sleep(FAILURE_TIMEOUT_SECONDS)
         return True
 
-    def _awaits_promotion(self) -> bool:
-        """Return whether the other members have a quorum only once a running replica's votes."""
-        voter_count = sum(endpoint.raft_term is not None for endpoint in self.client.endpoints[1:])
-        peer_count = sum(peer.status is not None for peer in self.peers)
-        return self.supervisor is not None and voter_count < self._config.quorum_size <= peer_count
-
-    async def _request_repair(self) -> None:
-        """Raise the archive's damage once another replica has all entries that it can affect."""
-        await self.signal.wait_until(lambda: self.log.damage)
-        last_index = self.log.archive.last_index
-        while not any(
-            status.archive_head.index >= last_index and not status.has_archive_problem
-            for status in await fetch_statuses(self.peers)
-        ):
-            await asyncio.sleep(FAILURE_TIMEOUT_SECONDS)
-        # A repair stops the local member.
-        end_time = time.monotonic() + _PROMOTION_TIMEOUT_SECONDS
-        while self._awaits_promotion() and time.monotonic() < end_time:
-            await asyncio.sleep(FAILURE_TIMEOUT_SECONDS)
-        assert self.log.damage is not None
-        raise self.log.damage
-
     def _get_status(self) -> ReplicaStatus:
         member, known_generations = None, {}
         if self.supervisor is not None:
@@ -318,7 +298,7 @@ class EtcdStore:
             *(peer.poll_status(self.election.is_heartbeat_late) for peer in self.peers),
             *map(self._logs.compare_logs, self.peers),
             self.log.archive_entries(),
-            self._request_repair(),
+            self.damage_handler.request_repair(),
             self.election.send_heartbeats(),
             follower.follow_log(),
             self._trim_tail(),

@@ -53,7 +53,7 @@ class ThreadedEtcdStore:
         await asyncio.shield(run_in_store_loop(self.store.close()))
 
     async def read_entries(self, after_index: int) -> list[LogEntry]:
-        return await run_in_store_loop(self.store.log.read_entries(after_index))
+        return await run_in_store_loop(self.store.damage_handler.read_entries(after_index))
 
     async def acquire_leadership(self) -> Leadership:
         election = self.store.election

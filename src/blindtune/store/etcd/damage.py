@@ -1,0 +1,82 @@
+"""Keeps a store with a damaged archive running until the others have a quorum without it."""
+
+import asyncio
+import logging
+
+from blindtune.store.archive import read_intact_entries
+from blindtune.store.config import StoreConfig
+from blindtune.store.etcd.client import EtcdClient
+from blindtune.store.etcd.committed_log import CommittedLog
+from blindtune.store.etcd.comparison import LogComparison
+from blindtune.store.etcd.peers import Peer, fetch_statuses
+from blindtune.store.interface import DamagedLogError, LogEntry
+
+logger = logging.getLogger(__name__)
+
+_RETRY_INTERVAL_SECONDS = 1.0
+
+
+class DamageHandler:
+    """A repair stops the store and its etcd member, for as long as it takes to copy the log."""
+
+    def __init__(
+        self,
+        config: StoreConfig,
+        client: EtcdClient,
+        log: CommittedLog,
+        peers: list[Peer],
+        comparison: LogComparison,
+    ) -> None:
+        self._config = config
+        self._client = client
+        self._log = log
+        self._peers = peers
+        self._comparison = comparison
+
+    async def read_entries(self, after_index: int) -> list[LogEntry]:
+        """See `LogStore.read_entries`. Until a repair can start, peers supply damaged entries."""
+        while True:
+            try:
+                return await self._log.read_entries(after_index)
+            except DamagedLogError:
+                if not self._peers or await self._can_start_repair(after_index + 1):
+                    raise
+            if page := await self._find_intact_page(after_index):
+                return page
+            logger.warning("Waiting for a replica with an intact log entry %d", after_index + 1)
+            await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+
+    async def request_repair(self) -> None:
+        """Raise the archive's damage once a repair can start."""
+        damage = await self._log.wait_for_damage()
+        last_index = self._log.archive.last_index
+        while not (self._peers and await self._can_start_repair(last_index)):
+            await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+        raise damage
+
+    async def _find_intact_page(self, after_index: int) -> list[LogEntry]:
+        archive = self._log.archive
+        page = await asyncio.to_thread(read_intact_entries, archive.path, after_index)
+        for peer in self._peers:
+            if not page and self._comparison.has_same_chain(peer):
+                page = await peer.fetch_entries(after_index)
+        return [entry for entry in page if entry.index <= archive.last_index]
+
+    async def _can_start_repair(self, last_index: int) -> bool:
+        """Return whether the others have `last_index` and a quorum. Lower names repair first."""
+        await fetch_statuses(self._peers)
+        statuses = {peer.name: status for peer in self._peers if (status := peer.status)}
+        voter_count = len(statuses)
+        if not self._config.etcd_endpoints:
+            voter_count = sum(
+                peer.name in statuses and endpoint.raft_term is not None
+                for peer, endpoint in zip(self._peers, self._client.endpoints[1:], strict=True)
+            )
+        return (
+            voter_count >= min(self._config.quorum_size, len(self._peers))
+            and any(status.archive_head.index >= last_index for status in statuses.values())
+            and not any(
+                status.has_archive_problem and name < self._config.replica_name
+                for name, status in statuses.items()
+            )
+        )
