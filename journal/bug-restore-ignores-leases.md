@@ -5,7 +5,7 @@ trial that a lost entry had promoted, after the restored log had pruned it.
 
 **Cause.** The leader pruned the backup's waiting trials at once.
 
-**Fix.** They follow the rule of every other prune. Until the last is logged, the leader synchronizes no site and decides nothing.
+**Fix.** They follow the rule of every other prune. Until the last is logged, the leader [decides nothing](bug-restore-stalls-studies.md).
 
 **Cost.** Studies resume up to 15.5 s later after a restore from a backup with waiting trials.
 

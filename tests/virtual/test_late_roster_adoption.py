@@ -1,7 +1,6 @@
 """Sites that install a new roster late cost no trial."""
 
 import numpy as np
-import pytest
 from msgspec.structs import replace
 
 from blindtune.coordinator.leader import core
@@ -59,9 +58,8 @@ def test_an_entry_lost_in_an_earlier_restore_ends_no_later_trial():
     check_late_site_ends_no_trial()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 logged no `LogRestored`")
 def test_an_entry_lost_before_the_upgrade_ends_no_later_trial(monkeypatch):
-    monkeypatch.setattr(core, "shows_unrecorded_restore", lambda state, hellos: False)
+    monkeypatch.setattr(core, "shows_unrecorded_restore", lambda state, hello: False)
     check_late_site_ends_no_trial(monkeypatch.undo, end_seconds=50)  # Prunes await the leases.
 
 

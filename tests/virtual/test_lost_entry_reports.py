@@ -3,9 +3,11 @@
 import pytest
 from msgspec.structs import replace
 
-from blindtune.protocol import messages
+from blindtune.coordinator.leader.commands import SetStudyState
+from blindtune.protocol import messages, records
+from blindtune.schema.study import Outcome, StudyState
 from tests.support.stepped_campaign import SteppedCampaign
-from tests.virtual.test_restored_log import list_releases, list_repeats, run_to_backup
+from tests.virtual.test_restored_log import STUDY, list_releases, list_repeats, run_to_backup
 
 
 def test_one_witness_of_a_lost_entry_prevents_repeated_releases():
@@ -43,3 +45,71 @@ def test_a_false_report_of_a_lost_entry_ends_no_trial(monkeypatch, has_false_rep
     campaign.change_roster()
     campaign.run_to_end()
     assert (0, 1) in list_releases(campaign)
+
+
+def list_ended_studies(campaign):
+    """Return the names of the studies with an abandoned evaluation."""
+    studies = campaign.state.studies
+    return [item.spec.name for item in studies if Outcome.ABANDONED in item.trials.outcomes]
+
+
+def start_studies(campaign, *names):
+    for name in names:
+        campaign.create_study(name, **STUDY)
+    campaign.run_until(
+        lambda: len(set(campaign.state.evaluations.study_indices)) == len(names), is_training=False
+    )
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
+def test_each_witness_ends_only_the_later_studies_whose_names_it_has_seen(has_failover, tmp_path):
+    campaign = SteppedCampaign(8, 2)
+    backup = list(campaign.payloads)
+    for index in range(4):
+        campaign.disconnect_site(index)
+    campaign.create_study("first", **STUDY)
+    campaign.run_to_end()
+    campaign.disconnect_site(4)
+    campaign.create_study("second", **STUDY)
+    campaign.run_to_end()
+    campaign.agents = dict(enumerate(campaign.sites[:4]))
+    campaign.restore_log(backup, has_marker=False)
+    campaign.run_steps(3)
+    start_studies(campaign, "first", "second", "new")
+
+    for index, expected in [(4, ["first"]), (5, ["first", "second"]), (6, ["first", "second"])]:
+        if has_failover:
+            campaign.elect_leader()
+        campaign.restart_agent(witness := campaign.sites[index])
+        campaign.run_steps(3, is_training=False)
+        assert list_ended_studies(campaign) == expected
+        assert witness.core.is_synchronized
+    campaign.run_to_end()
+    events = [records.decode_record(payload).event for payload in campaign.payloads]
+    assert sum(isinstance(event, records.LogRestored) for event in events) == 2
+    assert campaign.run_audit(witness, tmp_path).findings == []
+
+
+def test_other_studies_release_while_the_prunes_of_a_restore_await_a_lease():
+    campaign = SteppedCampaign(8, 2)
+    campaign.create_study("lost", **STUDY)
+    campaign.run_until(lambda: len(campaign.state.waiting))
+    backup = list(campaign.payloads)
+    for index in range(4):
+        campaign.disconnect_site(index)
+    campaign.run_to_end()
+    campaign.agents = dict(enumerate(campaign.sites[:4]))
+    campaign.restore_log(backup, has_marker=False)
+    campaign.execute_command(SetStudyState("lost", StudyState.PAUSED))
+    campaign.create_study("new", **STUDY)
+    campaign.run_until(lambda: 1 in campaign.state.evaluations.study_indices, is_training=False)
+    campaign.elect_leader()
+
+    campaign.restart_agent(witness := campaign.sites[7])
+    lost_study, new_study = campaign.state.studies
+    campaign.run_until(lambda: new_study.progress.release_count)
+
+    assert lost_study.progress.waiting_count and not witness.core.is_synchronized
+    campaign.run_until(lambda: witness.core.is_synchronized)
+    assert not lost_study.progress.waiting_count
+    assert not any("refused" in alarm for alarm in witness.alarms)

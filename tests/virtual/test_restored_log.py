@@ -113,7 +113,7 @@ def test_a_restored_log_releases_nothing_under_its_old_roster():
 def test_sites_and_audit_catch_a_leader_that_conceals_the_restore(
     sites_check, last_event, monkeypatch, tmp_path
 ):
-    monkeypatch.setattr(core, "shows_unrecorded_restore", lambda state, hellos: False)
+    monkeypatch.setattr(core, "shows_unrecorded_restore", lambda state, hello: False)
     if not sites_check:
         monkeypatch.setattr(update_rules, "_check_repeated_trials", lambda *arguments: None)
     campaign = SteppedCampaign()

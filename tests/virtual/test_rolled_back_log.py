@@ -1,6 +1,7 @@
 """The replicas return on old disks, without `log restore` and under the same roster."""
 
 import pytest
+from msgspec.structs import replace
 
 from blindtune.protocol import records
 from blindtune.schema.study import Outcome
@@ -49,6 +50,31 @@ def test_one_site_cannot_stop_the_others_with_a_lost_entry():
     campaign.run_until(lambda: campaign.state.release_count)
     assert not campaign.sites[4].core.is_synchronized
     assert "its log ends at index" in campaign.sites[4].alarms[0]
+
+
+def test_a_retracted_report_of_a_lost_entry_does_not_count():
+    campaign = SteppedCampaign()
+    run_to_backup(campaign, 0)
+    for agent in campaign.sites[:2]:
+        position = agent.core.ledger.position
+        agent.core.ledger.position = replace(position, entry_hash=b"x" * 32)
+        campaign.connect_agent(agent)
+        campaign.run_steps(3)
+        assert "lacks entry" in agent.alarms[0]
+        campaign.restart_agent(agent)
+        campaign.run_steps(3)
+    assert not campaign.state.awaits_new_roster
+
+
+def test_a_report_counts_although_its_site_has_since_lost_its_ledger():
+    campaign, _ = roll_back_log(witness_count=1)
+    campaign.run_steps(3)
+    for attributes in ({"payloads": []}, {}):
+        campaign.restart_agent(campaign.sites[4], **attributes)
+        campaign.run_steps(3)
+    campaign.connect_agent(campaign.sites[5])
+    campaign.run_steps(3)
+    assert campaign.state.awaits_new_roster
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows the rollback")

@@ -192,7 +192,7 @@ def test_the_audit_and_the_checker_report_a_total_under_each_roster(monkeypatch)
     monkeypatch.setattr(
         CampaignState, "select_committed", lambda self: self.evaluations.round_id < 0
     )
-    target = "blindtune.coordinator.leader.restoration._shows_lost_entry"
+    target = "blindtune.coordinator.leader.restoration.shows_lost_entry"
     monkeypatch.setattr(update_rules, "_check_repeated_trials", lambda *arguments: None)
     monkeypatch.setattr(target, lambda state, hello: False)
     cluster = RunningChange(messages.SealedShares, 0.0).cluster

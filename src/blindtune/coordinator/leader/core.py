@@ -11,7 +11,9 @@ from blindtune.coordinator.leader.commands import Command
 from blindtune.coordinator.leader.restoration import (
     RollbackDetector,
     abandon_restored_evaluations,
+    create_restore_record,
     prune_restored_trials,
+    shows_lost_entry,
     shows_unrecorded_restore,
 )
 from blindtune.coordinator.leader.roster_adoption import RosterAdoption
@@ -174,33 +176,41 @@ class LeaderCore:
         if self._adoption:
             return self._outbox.collect_effects()
         self._start_handshakes(now)
-        if not self._finish_restore(now):
+        self._record_restores(now)
+        has_restored_trials = not prune_restored_trials(self._pruner, now)
+        # Under the old roster, sites that have seen no lost entry would accept the log.
+        if self.state.awaits_new_roster:
             self._announce_changes(now)
             return self._outbox.collect_effects()
         for event in self._charge_reports.collect_events():
             self._outbox.log_event(event, now)
         self.scheduler.close_evaluations(now)
-        self.scheduler.assign_evaluations(now)
+        if not has_restored_trials:  # A study would promote them.
+            self.scheduler.assign_evaluations(now)
         if self._is_update_due(now):
             self._announce_changes(now)
-            self._synchronize_sites(now)
+            self._synchronize_sites(now, defers_witnesses=has_restored_trials)
             self._grant_leases(now)
         # Plans follow the update, so that a site at an update's position has every earlier plan.
         self.scheduler.plan_rounds(now)
         return self._outbox.collect_effects()
 
-    def _finish_restore(self, now: float) -> bool:
-        """End the trials that lost entries can concern. Return whether the leader may serve."""
+    def _record_restores(self, now: float) -> None:
+        """Log each loss of entries that the pending handshakes show."""
         state = self.state
-        if not state.awaits_new_roster:
-            is_rolled_back = self._rollback_detector.detect_rollback()
-            hellos = self.sites.pending_hellos.values()
-            if is_rolled_back or shows_unrecorded_restore(state, hellos):
-                self._outbox.log_event(records.LogRestored(has_new_roster=not is_rolled_back), now)
-                abandon_restored_evaluations(state, self._outbox, now)
-                self._engine.abort_closed_rounds(now)
-        # Under the old roster, sites that have seen no lost entry would accept the log.
-        return prune_restored_trials(self._pruner, now) and not state.awaits_new_roster
+        if state.awaits_new_roster:
+            return
+        if self._rollback_detector.detect_rollback():
+            self._log_restore(records.LogRestored(), now)
+            return
+        for hello in list(self.sites.pending_hellos.values()):
+            if shows_unrecorded_restore(state, hello):
+                self._log_restore(create_restore_record(state, hello), now)
+
+    def _log_restore(self, event: records.LogRestored, now: float) -> None:
+        self._outbox.log_event(event, now)
+        abandon_restored_evaluations(self.state, self._outbox, now)
+        self._engine.abort_closed_rounds(now)
 
     def _finish_committed_rounds(self, adoption: RosterAdoption, now: float) -> None:
         self._start_handshakes(now)
@@ -209,7 +219,7 @@ class LeaderCore:
         self._engine.send_committed_plans(adoption.collect_share_holders())
         self._engine.advance_rounds(now)
         self._announce_changes(now)
-        self._synchronize_sites(now)
+        self._synchronize_sites(now, defers_witnesses=False)
         if adoption.try_adoption(now):
             self._adoption = None
             self._start_roster(now)
@@ -271,9 +281,14 @@ class LeaderCore:
             site_indices = np.flatnonzero(self.sites.is_synchronized).tolist()
             self._outbox.send_messages((index, table.build_shares(index)) for index in site_indices)
 
-    def _synchronize_sites(self, now: float) -> None:
+    def _synchronize_sites(self, now: float, defers_witnesses: bool) -> None:
+        """A witness of lost entries would refuse a `Sync` with a trial that they have ended."""
         state, sites = self.state, self.sites
-        hellos, sites.pending_hellos = sites.pending_hellos, {}
+        hellos = {
+            index: sites.pending_hellos.pop(index)
+            for index, hello in list(sites.pending_hellos.items())
+            if not (defers_witnesses and shows_lost_entry(state, hello))
+        }
         if not hellos:
             return
         builder = SyncBuilder(state)

@@ -4,31 +4,57 @@ They can have released or pruned any trial of the backup, and have used any late
 those trials end, and new ones get numbers from a range that no earlier roster version had.
 """
 
-from collections.abc import Iterable
-
 import numpy as np
 
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.leader.roster_adoption import abandon_evaluations
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.state.tables import EvaluationTable
 from blindtune.coordinator.studies.decisions import Pruner
 from blindtune.protocol.messages import Hello
+from blindtune.protocol.messages.handshake import compute_name_checksum
+from blindtune.protocol.records import LogRestored
 from blindtune.protocol.trial_table import convert_evaluation_ids
 from blindtune.schema.arrays import BoolArray
 
 
-def shows_unrecorded_restore(state: CampaignState, hellos: Iterable[Hello]) -> bool:
+def shows_unrecorded_restore(state: CampaignState, hello: Hello) -> bool:
     """Return whether a site has seen a lost entry that no `LogRestored` accounts for."""
-    return any(
-        state.restored_version <= hello.ledger_roster_version < state.roster.version
-        and _shows_lost_entry(state, hello)
-        for hello in hellos
-    )
+    version = hello.ledger_roster_version
+    if version >= state.roster.version:
+        return False
+    if version < state.restored_version:
+        studies = [state.studies[index] for index in state.spared_study_indices]
+        if len(_find_unconcerned_indices(studies, hello)) == len(studies):
+            return False
+    return shows_lost_entry(state, hello)
 
 
-def _shows_lost_entry(state: CampaignState, hello: Hello) -> bool:
+def create_restore_record(state: CampaignState, hello: Hello) -> LogRestored:
+    """Return the record for a `hello` that shows an unrecorded restore."""
+    indices = np.union1d(state.evaluations.study_indices, state.waiting.study_indices)
+    if hello.ledger_roster_version < state.restored_version:
+        indices = np.intersect1d(indices, np.array(state.spared_study_indices, np.int64))
+    studies = [state.studies[index] for index in indices.tolist()]
+    spared_indices = _find_unconcerned_indices(studies, hello)
+    return LogRestored(has_new_roster=True, spared_study_indices=spared_indices)
+
+
+def _find_unconcerned_indices(studies: list[Study], hello: Hello) -> list[int]:
+    """A study from after the site's roster version can repeat a trial only under a lost name."""
+    checksums = set(hello.study_name_checksums.tolist())
+    return [
+        study.index
+        for study in studies
+        if study.progress.created_roster_version > hello.ledger_roster_version
+        and compute_name_checksum(study.spec.name) not in checksums
+    ]
+
+
+def shows_lost_entry(state: CampaignState, hello: Hello) -> bool:
+    """Return whether the site has seen an entry that the log lacks."""
     locked_ids = convert_evaluation_ids(hello.locked_ids, state.roster.version)
     # Before format 3, every roster version gave the same id offsets to other trials.
     lacks_commit = hello.has_trial_numbers and len(state.evaluations.find_open_rows(locked_ids)) > 0
@@ -40,22 +66,29 @@ class RollbackDetector:
 
     def __init__(self, state: CampaignState, sites: SiteDirectory) -> None:
         self._state, self._sites = state, sites
-        self._reporting_indices: set[int] = set()
+        self._reported_log_indices: dict[int, int] = {}
 
     def detect_rollback(self) -> bool:
         """Read the pending handshakes. Neither one faulty site nor the colluders are enough."""
-        state, sites = self._state, self._sites
+        state, sites, reports = self._state, self._sites, self._reported_log_indices
         for index, hello in list(sites.pending_hellos.items()):
-            is_same_roster = hello.ledger_roster_version == state.roster.version
-            if is_same_roster and hello.entry_hash != state.get_entry_hash(hello.log_index):
-                self._reporting_indices.add(index)
+            if hello.ledger_roster_version != state.roster.version:
+                continue
+            if hello.entry_hash != state.get_entry_hash(hello.log_index):
+                reports[index] = hello.log_index
                 if hello.log_index > state.log_index:  # The site has already refused `Lead`.
                     sites.set_connected(index, False)
-        return len(self._reporting_indices) > max(state.roster.colluder_count, 1)
+            # Another position retracts nothing: a witness can have lost its ledger since.
+            elif reports.get(index) == hello.log_index:
+                del reports[index]
+        return len(reports) > max(state.roster.colluder_count, 1)
 
 
 def _select_restored(state: CampaignState, table: EvaluationTable) -> BoolArray:
-    return np.asarray((table.number_offset < state.number_offset) | state.awaits_new_roster)
+    is_restored = table.number_offset < state.number_offset
+    if state.spared_study_indices:
+        is_restored &= ~np.isin(table.study_indices, state.spared_study_indices)
+    return np.asarray(is_restored | state.awaits_new_roster)
 
 
 def abandon_restored_evaluations(state: CampaignState, outbox: Outbox, now: float) -> None:

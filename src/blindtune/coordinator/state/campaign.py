@@ -67,6 +67,7 @@ class CampaignState:
         study_ends: The log index and the study index of each end of a study.
         roster_indices: The log index at which each roster version came into force.
         restored_version: The first roster version after the latest restore, or 1.
+        spared_study_indices: Those of the latest `LogRestored`.
         awaits_new_roster: The log has been restored, and has no later roster yet.
         history: The closed evaluations of the studies that are not archived.
         former_charges: The planned evaluations that a roster change renumbered, by their old ids.
@@ -87,6 +88,7 @@ class CampaignState:
         self.adopted_roster: Roster | None = None
         self.roster_indices: list[tuple[int, int]] = []
         self.restored_version = 1
+        self.spared_study_indices: list[int] = []
         self.awaits_new_roster = False
         self.sessions: list[Session | None] = []
         self.profiles: list[SiteProfile | None] = []
@@ -226,6 +228,7 @@ class CampaignState:
             case records.LogRestored():
                 self.awaits_new_roster = not event.has_new_roster
                 self.restored_version = self.roster.version
+                self.spared_study_indices = event.spared_study_indices
             case records.SitesJoined():
                 self._record_restarts(event)
                 for position, site_index in enumerate(event.site_indices):
@@ -237,7 +240,7 @@ class CampaignState:
             case records.ChargesReported():
                 self._add_reported_charges(event)
             case records.StudyCreated():
-                progress = StudyProgress(self.time)
+                progress = StudyProgress(self.time, created_roster_version=self.roster.version)
                 self.add_study(study := Study(len(self.studies), event, progress, self.roster))
                 if not event.creation_id and event.spec.total_noise is None:
                     indices = derive_outlier_indices(study, self.profiles)

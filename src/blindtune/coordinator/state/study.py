@@ -94,6 +94,7 @@ class StudyProgress(msgspec.Struct):
     revision: int = 0
     command_revisions: dict[bytes, int] = {}
     final_population: Population | None = None
+    created_roster_version: int = 0
 
     @property
     def is_queued(self) -> bool:

@@ -1,5 +1,6 @@
 """The messages that start a connection, and what a site declares in them."""
 
+import zlib
 from collections.abc import Mapping
 from typing import TypeVar
 
@@ -113,6 +114,7 @@ class Hello(Message, frozen=True):
         entry_hash: The hash of the entry at `log_index`, as the site has seen it.
         locked_ids: The ledger's locked evaluations, if it has an earlier roster version.
         has_trial_numbers: False for a ledger with trials from format 1 or 2.
+        study_name_checksums: Of the ledger's studies, if it has an earlier roster version.
     """
 
     term: Index
@@ -126,3 +128,9 @@ class Hello(Message, frozen=True):
     entry_hash: Digest = GENESIS_HASH
     locked_ids: IntArray = NO_IDS
     has_trial_numbers: bool = False
+    study_name_checksums: IntArray = NO_IDS
+
+
+def compute_name_checksum(study_name: str) -> int:
+    """Return an element of `Hello.study_name_checksums`. A collision only ends further trials."""
+    return zlib.crc32(study_name.encode())

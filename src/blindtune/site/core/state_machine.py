@@ -11,6 +11,7 @@ from blindtune.privacy.noise import NoiseSource, sample_discrete_gaussian
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap
 from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.protocol.messages.handshake import compute_name_checksum
 from blindtune.protocol.rho_accounts import derive_session_account
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.sessions import SiteSession
@@ -257,6 +258,8 @@ class SiteCore:
         position, trials = self.ledger.position, self.ledger.trials
         is_same_roster = position.roster_version == self._roster.version
         locked_ids = trials.evaluation_ids[trials.flags & LOCKED > 0]
+        studies = [] if is_same_roster else self.ledger.catalog.terms
+        checksums = [compute_name_checksum(terms.name) for terms in studies]
         hello = messages.Hello(
             term=term,
             session=self._rounds.session.session,
@@ -269,6 +272,7 @@ class SiteCore:
             entry_hash=position.entry_hash,
             locked_ids=messages.NO_IDS if is_same_roster else locked_ids,
             has_trial_numbers=self.ledger.has_trial_numbers,
+            study_name_checksums=np.array(checksums, np.int64),
         )
         self._effects.messages.append((replica, hello))
 
