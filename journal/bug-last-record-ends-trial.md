@@ -1,23 +1,28 @@
-# The last finite prediction decides whether a trial goes on
+# The last finite prediction decided whether a trial went on
 
-**Found by** the author of the fix for diverged checkpoints (a model). It is open.
+**Found by** the author of the fix for diverged checkpoints (a model).
 
-**Cause.** Only NaN predictions end a trial. If all others are NaN, one record decides between the worst score and that of a recovered model.
-
-| Option, rejected on paper | Problem |
-|---|---|
-| Resume the checkpoint, as for mostly NaN predictions | A trainer that saves every epoch and stops at its divergence skips epochs, and releases a wrong score. `test_later_rungs_of_a_diverged_trial_have_the_worst_score_and_a_delay` has that trainer. |
-| Train again from the last whole checkpoint | A trainer that runs on with NaN weights takes visibly longer, which reveals that site's worst score. |
-
-Both harm ordinary divergences, and the gap needs a model that recovers from NaN at all records but one. A trainer that raises
-`FloatingPointError` when its training diverges does not have it.
+**Cause.** Only NaN predictions end a trial. If all others were NaN, one record decided between the worst score and that of a recovered model.
 
 No other threshold helps. A trainer that stops early with only NaN predictions must not be resumed, and one without NaN must be. Datasets that
-differ by one record connect the two results, so some such pair is treated differently. Two options use a further call instead, and neither was built:
+differ by one record connect the two results, so some such pair is treated differently. The first four options were rejected on paper:
 
-| Resume, and if predictions are finite again | Problem |
+| Option | Problem |
 |---|---|
-| Train again from the last whole checkpoint | The score is right, but the record then decides the duration, which the coordinator sees without noise. |
-| Score the earlier checkpoint without training, and end the trial unless that gives only NaN too | The smallest remaining leak, one validation's time. But it calls trainers with `completed_epochs = epochs`, which they need not support. |
+| Always resume the checkpoint | A trainer that saves every epoch and stops at its divergence skips epochs, and releases a wrong score |
+| Train again from the last whole checkpoint | The record then decides the duration, which the coordinator sees without noise |
+| Score the earlier checkpoint without training | It calls trainers with `completed_epochs = epochs`, which they need not support |
+| Keep each record's NaN at later rungs | With a shuffled validation set, one record changes two rows |
+| **Limit later scores by the fraction of NaN records** | Built |
 
-**Test.** The case with 100 NaN predictions of `test_one_nan_prediction_costs_one_record_and_does_not_affect_later_rungs` is expected to fail.
+**Fix.** After NaN for a fraction f of the records, every later score of the trial stays f of the metric's range away from the best value. At f = 1
+that is the worst score, so the threshold no longer separates two scores. One record moves the limit by 1 / n of the range, and no metric is charged
+for less. The minimum of two functions has the larger of their sensitivities. A padded AUC, which is not exactly the worst for only NaN, now is at later rungs.
+
+**Cost.** A model that recovers from NaN predictions is underrated for the rest of its trial. Its confirmation is a new trial, and has no limit. Only
+NaN counts, since an infinite prediction can be a valid sort key, so a result of only infinite values no longer ends its trial.
+
+**What it assumes.** If `validation_records` grows during a trial, f keeps the former n. A trainer keeps its state in `checkpoint_directory`:
+for one that writes nothing there, the record at 50% NaN decides `completed_epochs`.
+
+**Test.** `test_one_nan_prediction_moves_no_later_rung_by_more_than_its_charge`. It replaces a test that required a full recovery at any count of NaN.

@@ -10,4 +10,4 @@ diverged run's delay.
 **Fix:** The reference states both. The code stays: with the worst score from 50% on, one record would move a score by 0.5, where
 the site is charged for 1 / `validation_records`. That would break the budget promise, which takes precedence.
 
-**Test:** `test_one_nan_prediction_costs_one_record_and_does_not_affect_later_rungs` holds the bound.
+**Test:** `test_one_nan_prediction_moves_no_later_rung_by_more_than_its_charge` holds the bound.

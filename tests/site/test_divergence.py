@@ -1,9 +1,15 @@
 """A diverged training's checkpoint is never resumed, and its later rungs look like any others."""
 
+import itertools
 import math
+import textwrap
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
+
+from tests.site.backend_driver import BackendDriver
+from tests.site.builders import create_policy
 
 SOURCE = """
     import math
@@ -19,9 +25,6 @@ SOURCE = """
             path.write_text(str(epoch + 1))
         return {result}
 """
-LAST_RECORD_ENDS_TRIAL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only NaN predictions end the trial"
-)
 
 
 @pytest.fixture
@@ -65,14 +68,41 @@ async def test_unsaved_training_with_some_finite_predictions_is_repeated(
     assert [await driver.train_trial(rung=rung) for rung in range(3)] == pytest.approx(expected)
 
 
-@pytest.mark.parametrize("nan_count", [50, 51, 99, pytest.param(100, marks=LAST_RECORD_ENDS_TRIAL)])
-async def test_one_nan_prediction_costs_one_record_and_does_not_affect_later_rungs(
-    open_with_metric, nan_count
-):
-    result = f"predict(0 if completed_epochs else {nan_count})"
+@pytest.mark.parametrize("metric", ["accuracy", "log_loss", "auc"])
+async def test_one_nan_prediction_moves_no_later_rung_by_more_than_its_charge(tmp_path, metric):
+    """The model recovers at rung 1. `trial_number` is the count of NaN predictions at rung 0."""
+    source = """
+        import numpy as np
+        def train(epochs, checkpoint_directory, trial_number, **_):
+            (checkpoint_directory / "epochs").write_text(str(epochs))
+            labels = np.arange(100) % 2
+            predictions = labels.astype(float)
+            predictions[: trial_number * (epochs == 1)] = np.nan
+            return dict(predictions=predictions, labels=labels)
+    """
+    (tmp_path / "trainer.py").write_text(textwrap.dedent(source))
+    policy = create_policy(tmp_path, function="trainer:train")
+    trainers = {"model": replace(policy.trainers["model"], metrics=(metric,))}
+    policy = replace(policy, trainers=trainers, positive_records=50, negative_records=50)
+    driver, nan_counts, scores = BackendDriver(policy, tmp_path), [0, 1, 50, 51, 99, 100], []
+    driver.terms = replace(driver.terms, metric=metric)
+    await driver.backend.open(driver)
+    try:
+        for count, rung in itertools.product(nan_counts, range(3)):
+            scores.append(await driver.train_trial(trial_id=count, trial_numbers=count, rung=rung))
+    finally:
+        await driver.backend.close()
+    table = np.reshape(scores, (-1, 3))
+    losses = table / 5 if metric == "log_loss" else 1 - table
+    for rung in range(metric == "auc", 3):  # At rung 0, an AUC's loss is not linear in the count.
+        assert losses[:, rung] == pytest.approx(np.array(nan_counts) / 100, abs=1e-6)
+
+
+async def test_infinite_predictions_do_not_limit_later_rungs(open_with_metric):
+    result = "dict(predictions=[0.9 if completed_epochs else math.inf] * 100, labels=LABELS)"
+    result = f"{result} if study_name else predict(0)"
     driver = await open_with_metric(SOURCE.format(epoch=-1, divergence="pass", result=result))
-    scores = [await driver.train_trial(rung=rung) for rung in range(2)]
-    assert scores == pytest.approx([1 - nan_count / 100, 1])
+    assert [await driver.train_trial(rung=rung) for rung in range(2)][1] == 1
 
 
 async def test_first_check_neither_resumes_nor_times_a_diverged_training(open_backend):

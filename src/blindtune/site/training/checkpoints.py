@@ -106,9 +106,8 @@ class TrialCheckpoint:
         if manifest is None or manifest.key != self._key:
             return None
         missing_epochs = self._training.epochs - manifest.training.epochs
-        reuses_scores = not missing_epochs or manifest.scores.has_lost_model
         has_scores = manifest.scores.values and manifest.scoring_key == self._scoring_key
-        if missing_epochs < 0 or (reuses_scores and not has_scores):
+        if missing_epochs < 0 or not (missing_epochs or has_scores):
             return None
         return manifest
 

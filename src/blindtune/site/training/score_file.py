@@ -43,6 +43,23 @@ def read_scores(
     return Scores((result,), False, f"the score is not within score_range = {list(score_range)}")
 
 
+def limit_recovery(scores: Scores, earlier: Scores, metric_names: tuple[str, ...]) -> Scores:
+    """Keep each score `earlier.nan_fraction` of its range away from the best value.
+
+    A trial with only NaN predictions keeps the worst score. With this limit, one with a single
+    finite prediction differs from that by no more than the charge for that record.
+    """
+    if not (fraction := earlier.nan_fraction):
+        return scores
+    values = []
+    for value, metric in zip(scores.values, map(parse_metric, metric_names), strict=True):
+        low, high = metric.score_range
+        margin = fraction * (high - low)
+        bounds = (low, high - margin) if metric.maximize else (low + margin, high)
+        values.append(float(np.clip(value, *bounds)))
+    return scores._replace(values=tuple(values), nan_fraction=max(scores.nan_fraction, fraction))
+
+
 def _parse_score_file(path: Path) -> float | Predictions:
     """Library errors can quote the file, which may hold a score, so their text is dropped."""
     # `numpy.savez` and `numpy.save` append these suffixes to a path.
@@ -117,16 +134,20 @@ def _compute_metrics(
     if is_finite.ndim == 2:  # Beside a finite value, -inf is the logarithm of a probability of 0.
         is_finite |= (predictions.values == -np.inf) & is_finite.any(axis=1, keepdims=True)
     finite_fraction = float(is_finite.mean())
+    # An infinite value alone can be a valid sort key.
+    rows = predictions.values.reshape(len(predictions), -1)
+    nan_fraction = float((np.isnan(rows).any(axis=1) & ~np.isfinite(rows).any(axis=1)).mean())
     problem = _find_problem(predictions, metrics, counts)
     as_logits = dataclasses.replace(predictions, are_logits=True)
     return Scores(
         values,
         has_diverged=finite_fraction < 0.5,
         problem=problem,
-        has_lost_model=not finite_fraction,
+        has_lost_model=nan_fraction == 1,
         has_logits=predictions.values.ndim == 2 and predictions.has_logits(),
         problem_if_logits=problem and _find_problem(as_logits, metrics, counts),
         padding_problem=_find_padding_problem(predictions, metrics, counts),
+        nan_fraction=nan_fraction,
     )
 
 

@@ -85,11 +85,12 @@ class Scores(NamedTuple):
         problem: A likely mistake in the trainer or the policy. It depends on the site's records, so
             it may only reach the site's administrator.
         seconds: The time from the training's start until it had these scores.
-        has_lost_model: No value of the result is finite. The trainer may have stopped at any point,
-            so its checkpoint is invalid, and the trial has these scores at every later rung.
+        has_lost_model: The result, or every prediction, is NaN. The trainer may have stopped early,
+            so its checkpoint is invalid, and the trial has the worst score at every later rung.
         has_logits: Some of the predictions are no probabilities.
         problem_if_logits: What remains of `problem` if the predictions are small logits.
         padding_problem: A class has fewer records than declared. `problem` ranks it last.
+        nan_fraction: The highest fraction of records with a NaN prediction at any rung so far.
     """
 
     values: tuple[float, ...]
@@ -100,6 +101,7 @@ class Scores(NamedTuple):
     has_logits: bool = False
     problem_if_logits: str | None = None
     padding_problem: str | None = None
+    nan_fraction: float = 0.0
 
 
 class Evaluation(NamedTuple):

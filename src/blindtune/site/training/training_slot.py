@@ -14,7 +14,7 @@ from blindtune.site.policy import SitePolicy
 from blindtune.site.training.checkpoints import CheckpointStore, TrialCheckpoint
 from blindtune.site.training.directories import list_modification_times
 from blindtune.site.training.process_cleanup import KILL_TIMEOUT_SECONDS, wait_until_unlocked
-from blindtune.site.training.score_file import read_scores
+from blindtune.site.training.score_file import limit_recovery, read_scores
 from blindtune.site.training.trainer_process import (
     TrainerProcess,
     TrainingCancelledError,
@@ -114,6 +114,8 @@ class TrainingSlot:
                     cancellation,
                     may_start,
                 )
+        if manifest:
+            scores = limit_recovery(scores, manifest.scores, training.metrics)
         scores = scores._replace(seconds=time.monotonic() - start_time)
         if before_commit:
             await before_commit(scores)
