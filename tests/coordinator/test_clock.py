@@ -1,14 +1,16 @@
 """Replicas and sites whose wall clocks are wrong."""
 
+import asyncio
 import time
 from types import SimpleNamespace
 
 import pytest
+from aiohttp import WSMsgType
 
 from blindtune.coordinator.leader.clock import find_agreed_time, find_provisional_time
 from blindtune.coordinator.leader.commands import CreateStudy
 from blindtune.coordinator.runtime import leader_clock
-from blindtune.protocol.handshake import create_clock_header
+from blindtune.protocol.handshake import create_clock_header, create_pong_payload
 from blindtune.protocol.records import decode_record
 from blindtune.schema.study import StudyState
 from tests.coordinator.replicas import RunningReplicas
@@ -165,6 +167,62 @@ async def test_the_log_time_includes_a_suspension_of_the_machine(tmp_path, monke
             assert state.time == pytest.approx(time.time() + DAY, abs=600)
         assert replica.gateway.list_site_times() == pytest.approx([state.time] * 2, abs=600)
         assert not any(connection.closed for connection in connections)
+
+
+async def answer_clock_pings(connection, get_error):
+    async for frame in connection:
+        if frame.type == WSMsgType.PING:
+            await connection.pong(create_pong_payload(frame.data, time.time() + get_error()))
+
+
+@pytest.mark.parametrize(
+    ("step_seconds", "site_seconds", "expected_seconds"),
+    [(45, 45, 45), (45, None, 45), (DAY, DAY, DAY), (DAY, None, DAY), (45, 0, 0), (DAY, 0, 0)],
+)
+async def test_only_a_pause_of_the_machine_moves_the_log_time_with_the_wall_clock(
+    tmp_path, monkeypatch, step_seconds, site_seconds, expected_seconds
+):
+    """The sites' clocks step by `site_seconds`. With None, they have closed their connections."""
+    async with RunningReplicas(tmp_path) as running:
+        replica, site_error = await start_leader(running, monkeypatch, 0), 0
+        headers = create_clock_header(time.time())
+        connections = [
+            await running.connect_site(index, headers=headers, autoping=False) for index in range(3)
+        ]
+        for connection in connections:
+            task = asyncio.create_task(answer_clock_pings(connection, lambda: site_error))
+            running.callback(task.cancel)
+        await wait_until(lambda: replica._loader.state.is_time_confirmed)
+        if site_seconds is None:
+            await asyncio.gather(*(connection.close() for connection in connections))
+            await wait_until(lambda: not replica.gateway.list_site_times())
+
+        site_error = site_seconds
+        monkeypatch.setattr(leader_clock.time, "time", lambda: time.time() + step_seconds)
+        await replica.execute_command(CreateStudy(build_study_spec()))
+        async with replica.read_state() as state:
+            created_time = state.studies[0].progress.created_time
+        assert created_time == pytest.approx(time.time() + expected_seconds, abs=15)
+
+        if expected_seconds:
+            await running.stop_replica()
+            replica = await start_leader(running, monkeypatch, step_seconds)
+            headers = create_clock_header(time.time() + step_seconds)
+            connections += [await running.connect_site(index, headers=headers) for index in (0, 1)]
+            await wait_until(lambda: len(replica.gateway.list_site_times()) == 2)
+            assert await get_running_seconds(replica) < 30
+
+
+async def test_a_site_that_reconnects_before_the_wall_clock_steps_confirms_the_pause(tmp_path):
+    async with RunningReplicas(tmp_path) as running:
+        gateway = (await running.start_replica()).gateway
+        await running.wait_for_leader()
+        for site_error in (0, 1000):
+            headers = create_clock_header(time.time() + site_error)
+            connection = await running.connect_site(0, headers=headers, autoping=False)
+            await connection.receive()
+        running.callback(asyncio.create_task(answer_clock_pings(connection, lambda: 1000)).cancel)
+        assert await gateway.measure_clock_steps(1.5) == pytest.approx([1000], abs=100)
 
 
 @pytest.mark.parametrize("remote_count", [0, 1, 3])

@@ -1,8 +1,9 @@
 """Connects a term's `TermClock` to this machine's clocks and those of its peers and sites."""
 
 import logging
+import statistics
 import time
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from blindtune.clocks import read_boot_time
 from blindtune.coordinator.leader.clock import (
@@ -18,6 +19,7 @@ from blindtune.protocol.records import ClockCorrected
 logger = logging.getLogger(__name__)
 
 _CHECK_INTERVAL_SECONDS = 1.0
+_MIN_STEP_SECONDS = 1.0
 
 
 class LeaderClock:
@@ -28,16 +30,32 @@ class LeaderClock:
         self._machine_count = machine_count
         self._next_check_time = 0.0
         self._is_local_clock_ignored = False
+        self._wall_offset = time.time() - read_boot_time()
+        self._pause_seconds = 0.0
 
     @property
     def is_ahead(self) -> bool:
         """Whether the term must end, so that the next one can start at an earlier time."""
         return self._clock.is_ahead
 
+    async def detect_pause(self, measure_steps: Callable[[], Awaitable[list[float]]]) -> None:
+        """After a forward step of the wall clock, find out whether that time has elapsed.
+
+        A hypervisor's pause can stop the boot clock. The other machines' clocks then step against
+        it too, by the seconds that `measure_steps` returns. `adjust_time` applies the result.
+        """
+        offset = time.time() - read_boot_time()
+        if abs(seconds := offset - self._wall_offset) < _MIN_STEP_SECONDS:
+            return
+        self._wall_offset = offset
+        if seconds > 0 and statistics.median_high(await measure_steps() or [seconds]) > seconds / 2:
+            logger.warning("this machine seems to have been paused for %.0f s", seconds)
+            self._pause_seconds += seconds
+
     def start_term(self, state: CampaignState) -> tuple[float, ClockCorrected | None]:
         """Return the term's first time, and the event that must be logged at that time, if any."""
         local_time, monotonic_time = time.time(), read_boot_time()
-        remote_times = self._list_remote_times()
+        remote_times, self._pause_seconds = self._list_remote_times(), 0.0
         agreed_time = self._find_agreed_time(local_time, remote_times)
         # Without another clock nothing is released, so the time waits for one, or for a command.
         provisional_time = find_provisional_time(
@@ -65,10 +83,15 @@ class LeaderClock:
     def adjust_time(self, state: CampaignState, has_commands: bool) -> ClockCorrected | None:
         """Compare the clocks again. Return the event that must be logged first, if any."""
         clock, local_time, monotonic_time = self._clock, time.time(), read_boot_time()
-        if clock.is_confirmed and monotonic_time < self._next_check_time:
+        pause_seconds, self._pause_seconds = self._pause_seconds, 0.0
+        if clock.is_confirmed and not pause_seconds and monotonic_time < self._next_check_time:
             return self._create_event(state, 0.0)
         self._next_check_time = monotonic_time + _CHECK_INTERVAL_SECONDS
         previous_time, remote_times = clock.get_time(monotonic_time), self._list_remote_times()
+        if pause_seconds > CLOCK_TOLERANCE_SECONDS:
+            clock.is_confirmed = False
+        elif pause_seconds:
+            clock.advance_to(min(previous_time + pause_seconds, local_time), monotonic_time)
         if (agreed_time := self._find_agreed_time(local_time, remote_times)) is not None:
             clock.confirm_time(agreed_time, monotonic_time)
         elif not clock.is_confirmed and (remote_times or has_commands):

@@ -47,6 +47,7 @@ _PRIORITY_INTERVAL_SECONDS = 0.1
 # After an error in its term, a replica leaves the next election to the others.
 _ERROR_BACKOFF_SECONDS = 1.0
 _STEP_TIMEOUT_SECONDS = 5.0
+_CLOCK_READ_TIMEOUT_SECONDS = 1.5
 # Further commands wait for the next step, so that a burst of large ones cannot end the term.
 _COMMAND_SECONDS_PER_STEP = 0.1
 
@@ -286,6 +287,7 @@ class Replica:
                     future.set_exception(NotLeaderError(f"replica {self.name!r} stopped leading"))
 
     async def _run_steps(self, term: int, writer: LogWriter) -> None:
+        await self._clock.detect_pause(self._measure_clock_steps)
         async with self._state_lock:
             self._writer, self._message_error = writer, None
             self._start_clock(writer)
@@ -303,6 +305,7 @@ class Replica:
                     await self._has_events.wait()
             # Otherwise the leader's own backlog would look like the silence of sites.
             await self.gateway.deliver_arrived_messages()
+            await self._clock.detect_pause(self._measure_clock_steps)
             self._has_events.clear()
             for task in [task for task in self._tasks if task.done()]:
                 self._tasks.remove(task)
@@ -334,6 +337,13 @@ class Replica:
 
     async def _remove_masks(self, core: LeaderCore, removal: MaskRemoval) -> None:
         core.handle_totals(removal.round_id, await self._unmasking.compute_totals(removal))
+
+    async def _measure_clock_steps(self) -> list[float]:
+        """Return how far the other machines' clocks have moved against the boot clock."""
+        steps = await self.gateway.measure_clock_steps(_CLOCK_READ_TIMEOUT_SECONDS)
+        if self._core is not None:
+            steps += [value - self._clock.get_time() for value in self.store.list_peer_times()]
+        return steps
 
     def _start_clock(self, writer: LogWriter) -> None:
         state = self._loader.state

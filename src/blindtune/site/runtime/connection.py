@@ -19,6 +19,7 @@ from blindtune.deployment.kits import SiteKit
 from blindtune.protocol.handshake import (
     DISPLACED_CLOSE_CODE,
     create_clock_header,
+    create_pong_payload,
     create_roster_header,
 )
 from blindtune.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES
@@ -290,7 +291,7 @@ class ReplicaConnection:
                 if message.data != WARM_UP_FRAME:
                     self._listener.handle_payload(self._replica, message.data)
             elif message.type is aiohttp.WSMsgType.PING:
-                await websocket.pong(message.data)
+                await websocket.pong(create_pong_payload(message.data, time.time()))
             elif message.type is not aiohttp.WSMsgType.PONG:
                 break
         if message.type is aiohttp.WSMsgType.CLOSE and message.data == DISPLACED_CLOSE_CODE:

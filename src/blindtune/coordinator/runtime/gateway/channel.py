@@ -45,6 +45,13 @@ class Connected(_Item, frozen=True):
     has_other_roster: bool = False
 
 
+class ClockRead(_Item, frozen=True):
+    """A site has answered `ReadClocks` with the Unix time of its clock."""
+
+    connection_id: int
+    site_time: float
+
+
 class LivenessChanged(_Item, frozen=True):
     """A site has failed to answer a ping in time, or has sent a frame since."""
 
@@ -86,6 +93,10 @@ class ExpectSubmissions(_Item, frozen=True):
     plan_digest: bytes
 
 
+class ReadClocks(_Item, frozen=True):
+    """Queues a `CLOCK_PING` on every connection."""
+
+
 class Abort(_Item, frozen=True):
     """Closes a connection at once."""
 
@@ -107,9 +118,9 @@ class Barrier(_Item, frozen=True):
 
 
 WorkerEvent: TypeAlias = (
-    Connected | Received | LivenessChanged | SilenceChanged | Disconnected | Barrier
+    Connected | ClockRead | Received | LivenessChanged | SilenceChanged | Disconnected | Barrier
 )
-HubRequest: TypeAlias = Send | ExpectSubmissions | Abort | Close | Barrier
+HubRequest: TypeAlias = Send | ExpectSubmissions | ReadClocks | Abort | Close | Barrier
 
 
 def _decode_array(annotation: Any, data: bytes) -> object:

@@ -87,6 +87,8 @@ class SiteGateway:
         self._is_responsive = np.zeros(kit.roster.site_count, np.bool_)
         self._has_other_roster = np.zeros(kit.roster.site_count, np.bool_)
         self._clock_offsets: dict[int, float] = {}
+        self._first_offsets: dict[int, float] = {}
+        self._answered_offsets: dict[int, float] = {}
         self._workers: dict[_Channel, Silence] = {}
         self._silent_seconds: dict[_Channel, float] = {}
         self._barrier_number = 0
@@ -126,6 +128,26 @@ class SiteGateway:
     def list_site_times(self) -> list[float]:
         """Return the Unix time on each connected site's clock."""
         return [read_boot_time() + offset for offset in self._clock_offsets.values()]
+
+    async def measure_clock_steps(self, timeout: float) -> list[float]:
+        """Return how far each answering site's clock has moved against the boot clock.
+
+        The reference is its first reading since the previous call, because a site can reconnect
+        between a pause of this machine and this call.
+        """
+        first_offsets, self._first_offsets = self._first_offsets, {}
+        self._answered_offsets = {}
+        for worker in self._workers:
+            worker.send_item(channel.ReadClocks())
+        await asyncio.sleep(timeout)
+        offsets = self._answered_offsets
+        self._first_offsets |= offsets
+        return [offsets[index] - first_offsets[index] for index in offsets.keys() & first_offsets]
+
+    def _record_site_time(self, site_index: int, site_time: float) -> float:
+        offset = self._clock_offsets[site_index] = site_time - read_boot_time()
+        self._first_offsets.setdefault(site_index, offset)
+        return offset
 
     def encode_messages(
         self, addressed: list[tuple[list[int], messages.CoordinatorMessage]]
@@ -252,6 +274,9 @@ class SiteGateway:
                     continue
                 if isinstance(event, channel.Received):
                     self._deliver_message(site_index, event)
+                elif isinstance(event, channel.ClockRead):
+                    offset = self._record_site_time(site_index, event.site_time)
+                    self._answered_offsets[site_index] = offset
                 elif isinstance(event, channel.LivenessChanged):
                     self._is_responsive[site_index] = event.is_responsive
                 else:
@@ -268,7 +293,7 @@ class SiteGateway:
             )
         self._connections[site_index], self._is_responsive[site_index] = connection, True
         if site_time is not None:
-            self._clock_offsets[site_index] = site_time - read_boot_time()
+            self._record_site_time(site_index, site_time)
         self._listener.handle_connect(site_index)
 
     def _close_connection(self, site_index: int) -> None:

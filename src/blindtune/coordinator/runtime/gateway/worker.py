@@ -22,7 +22,12 @@ from blindtune.coordinator.runtime.gateway.site_limits import SiteLimits
 from blindtune.deployment.kits import ReplicaKit, load_replica_kit
 from blindtune.protocol import messages, version
 from blindtune.protocol.codec import RemoteProtocolError
-from blindtune.protocol.handshake import declares_other_roster, parse_clock_header
+from blindtune.protocol.handshake import (
+    CLOCK_PING,
+    declares_other_roster,
+    parse_clock_header,
+    parse_pong_payload,
+)
 from blindtune.protocol.round_submissions import verify_submission
 from blindtune.tcp import UNSOLICITED_PING, WARM_UP_FRAME, configure_connection
 
@@ -64,6 +69,9 @@ class _Worker:
                         self._plan_digests[request.round_id] = request.plan_digest
                         if len(self._plan_digests) > _KEPT_PLAN_COUNT:
                             del self._plan_digests[min(self._plan_digests)]
+                    elif isinstance(request, channel.ReadClocks):
+                        for connection in self._connections.values():
+                            connection.enqueue_frame(CLOCK_PING, now, WSMsgType.PING)
                     elif isinstance(request, channel.Barrier):
                         # The readers that this iteration of the event loop has woken run first.
                         asyncio.get_running_loop().call_soon(self._hub.send_item, request)
@@ -207,6 +215,8 @@ class _Worker:
                     await asyncio.sleep(0)
             elif frame.type == WSMsgType.PING:
                 await websocket.pong(frame.data)
+            elif (site_time := parse_pong_payload(frame.data)) is not None:
+                self._hub.send_item(channel.ClockRead(connection_id, site_time))
 
     def _verify_submission(
         self, site_index: int, message: messages.SiteMessage
