@@ -20,3 +20,7 @@ The bound now uses the cohort's weights, and must exceed the confirmed settings'
 `test_releases_that_confirmations_do_not_reproduce_cannot_win`.
 The same tester showed that the baseline also "won" against a confirmation that lacked a late, high-scoring group. Its gain is now null
 if unfinished sites could reverse the order. Test: `test_baseline_has_no_gain_if_late_sites_could_reverse_the_order`.
+
+**Third round:** A tester (a model) showed that this check covered only the candidate with the best estimate, while the late group belonged
+to another one's confirmation. It now covers every confirmed candidate, also those that `study confirm` did not repeat. Test:
+`test_baseline_has_no_gain_if_late_sites_could_favor_any_candidate`.

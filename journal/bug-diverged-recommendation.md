@@ -25,3 +25,30 @@ The settings count a ninth.
 rung is now also compared with its own lower rungs. Test: `test_the_result_avoids_settings_that_collapse_to_chance`.
 A first version also barred any last rung at under half of its lower rungs. Two seeds of the deterministic simulation then had
 no result although nothing had diverged, so a collapsed candidate is replaced but can still win.
+
+**Third round:** Testers of the fix (models) showed two more cases. Settings that fell to chance, above the worst score, won in 9 of 12
+studies. And where every last rung diverged, the fallback was an unconfirmed trial at the far end of the space, which diverged too.
+
+| Cause | Fix |
+|---|---|
+| Only the worst score refuted a candidate | A collapse to chance level does too (`History.is_degenerate`) |
+| A collapse needed three quarters of the lead, so chance above the poorest first rungs was missed | Half suffices. Once the level is known, any loss that ends there counts. |
+| It needed 0.15 of the declared range, which a loss in [0, 100] or an AUC of 0.64 never loses | 15% of the observed scores' magnitude, if that is less |
+| It compared releases of different cohorts | The loss must exceed an upper bound of the cohorts' effect, from a regression over the first rung |
+| Distance from the divergences counted as evidence of stability | After several, a result needs its own last-rung release (`select_unverified`) |
+| A running study kept showing a refuted trial, because no recommendation could also mean an omitted one | `Advice.has_result` |
+
+In 204 scripted studies of 17 objectives, with cliffs at 0.7, 0.4, 0.15 or everywhere and falls to 0, 0.1 or 0.5, settings beyond the cliff
+won 126 times before. Now 13 do, all in objectives whose "chance" of 0.5 is about what those settings score at the lower rungs. On real
+processes, 5 of 12 results were wrong before and none is now.
+
+**What lost:** Barring every collapsed candidate at the lowest score. A study in which all settings overfit by 0.2 then had no result in 4 of
+12 runs. Scores that keep their order are now exempt. Two seeds of the deterministic simulation then had no result from two trials, both of
+which were confirmed. With no untried trial that could be better, the best score now wins. The worst case for the cohorts alone was not built: with a third of the sites missing
+from the lower rungs, it would hide a fall from 0.8 to 0.5.
+
+**Cost:** With 60% of the space degenerate, 4 to 6 of 6 studies of 30 trials end without a result, and need an extension. Before, some of
+them guessed a stable trial. Overfitting that loses half of the lead costs up to two more confirmations per candidate.
+
+**Tests:** `test_a_collapse_is_relative_to_the_observed_scores`, `test_there_is_no_result_if_every_last_rung_is_degenerate`,
+`test_a_group_that_lower_rungs_lack_causes_no_collapse`, `test_a_running_study_withdraws_a_degenerate_recommendation`.

@@ -6,6 +6,7 @@ from scipy.special import ndtri
 
 from blindtune.schema.study import Estimate, Outcome, StudySpec
 from blindtune.search.confirmation import CandidatePrior, recommend_confirmed
+from blindtune.search.history import History
 from blindtune.search.results import Population, StudyResults
 
 SITE_COUNT = 12
@@ -244,3 +245,28 @@ def test_baseline_has_no_gain_if_late_sites_could_reverse_the_order(score, gain)
     results.unfinished_sites[2] = [8, 9, 10, 11]
     result = recommend_confirmed(build_spec(baseline={"x": 1}), results, build_predictor())
     assert (result.is_baseline, result.gain) == (True, gain)
+
+
+@pytest.mark.parametrize(("direction", "sign"), [("maximize", 1), ("minimize", -1)])
+def test_baseline_has_no_gain_if_late_sites_could_favor_any_candidate(direction, sign):
+    cohorts = np.array([ALL_SITES, ALL_SITES, GROUP_INDICES < 2])
+    results = build_results([1, 2, 3], 0.5 + sign * np.array([0.17, 0.14, 0.1]), cohorts=cohorts)
+    results.unfinished_sites[3] = [8, 9, 10, 11]
+    spec = build_spec(baseline={"x": 1}, direction=direction)
+    result = recommend_confirmed(spec, results, build_predictor())
+    assert (result.is_baseline, result.gain) == (True, None)
+
+
+@pytest.mark.parametrize("complete_count", [0, 6])
+@pytest.mark.parametrize(("last_score", "has_collapsed"), [(0.65, False), (0.3, True)])
+def test_a_group_that_lower_rungs_lack_causes_no_collapse(
+    last_score, has_collapsed, complete_count
+):
+    """The third group scores 0.15 and the others 0.9, which is 0.65 over all sites."""
+    is_complete = np.arange(20) >= 20 - complete_count
+    means = np.where(is_complete, 0.65, 0.9) + np.linspace(0, -0.02, 20)
+    cohorts = np.vstack([is_complete[:, None] | (GROUP_INDICES < 2), ALL_SITES])
+    results = build_results([*range(20), 0], [*means, last_score], 0.002, cohorts)
+    results = replace(results, is_confirmation=np.arange(22) == 21)
+    results.means[0] = np.nan
+    assert History(build_spec(), results).has_collapsed[-1] == has_collapsed

@@ -181,9 +181,73 @@ def test_the_result_avoids_settings_that_collapse_to_chance(chance_score):
     assert "diverged" in campaign.get_notice(study)
 
 
-def test_releases_that_confirmations_do_not_reproduce_cannot_win():
+def run_default_study(compute_scores, **fields):
+    campaign = create_campaign(compute_scores)
+    defaults = {"rung_epochs": RUNG_EPOCHS, "concurrent_trials": 16, "total_noise": 0.01}
+    study = campaign.create_study(search_space=LINE, **defaults | fields)
+    campaign.run_to_end()
+    return campaign, study
+
+
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+@pytest.mark.parametrize(
+    ("lowest_score", "slope", "chance_score"),
+    [
+        pytest.param(0.3, 0.6, 0.5, id="chance_is_above_the_poor_trials"),
+        pytest.param(0.52, 0.12, 0.5, id="small_lead"),
+        pytest.param(0.02, 0.06, 0.02, id="wide_score_range"),
+    ],
+)
+def test_a_collapse_is_relative_to_the_observed_scores(lowest_score, slope, chance_score, sampler):
+    _, study = run_default_study(
+        lambda x, rungs: np.where((rungs == 3) & (x > 0.7), chance_score, lowest_score + slope * x),
+        sampler=sampler,
+        total_noise=0.001,
+        trial_count=100,
+    )
+    assert 0.2 < get_recommended_x(study) <= 0.7
+
+
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+@pytest.mark.parametrize("last_score", [0, 0.1, 0.5])
+def test_there_is_no_result_if_every_last_rung_is_degenerate(last_score, sampler):
+    campaign, study = run_default_study(
+        lambda x, rungs: np.where(rungs == 3, last_score, 0.6 + 0.3 * x), sampler=sampler
+    )
+    assert study.recommendation is None
+    assert "extend NAME --trial-count 31" in campaign.get_notice(study)
+
+
+def test_an_extension_tries_other_settings_after_every_candidate_was_degenerate():
+    campaign, study = run_default_study(
+        lambda x, rungs: np.where((rungs == 3) & (x > 0.4), 0.1, 0.6 + 0.3 * x)
+    )
+    assert study.recommendation is None
+    campaign.execute_command(ExtendStudy("study", 31))
+    campaign.run_to_end()
+    assert get_recommended_x(study) <= 0.4
+
+
+def test_a_running_study_withdraws_a_degenerate_recommendation():
+    campaign = create_campaign(lambda x, rungs: (0.6 + 0.3 * x) * (rungs < 3))
+    study = campaign.create_study(search_space=LINE, rung_epochs=RUNG_EPOCHS, total_noise=0.01)
+    while study.trials.is_confirmation.sum() < 3:
+        campaign.release_evaluations()
+        campaign.open_evaluations()
+    campaign.request_advice()
+    assert (study.progress.state, study.recommendation) == (StudyState.RUNNING, None)
+
+
+@pytest.mark.parametrize(("slope", "loss"), [(0.08, 0.2), (0.4, 0.3)])
+def test_a_study_in_which_all_settings_overfit_keeps_its_best(slope, loss):
+    _, study = run_default_study(lambda x, rungs: 0.5 + slope * x - loss * (rungs == 3))
+    assert get_recommended_x(study) > 0.9 and study.recommendation.confirmation_count
+
+
+@pytest.mark.parametrize("shortfall", [0.15, 0.18])
+def test_releases_that_confirmations_do_not_reproduce_cannot_win(shortfall):
     def compute_scores(x, rungs):
-        return 0.65 + 0.15 * x + 0.15 * ~campaign.state.evaluations.is_confirmation
+        return 0.65 + 0.15 * x + shortfall * ~campaign.state.evaluations.is_confirmation
 
     campaign = create_campaign(compute_scores)
     fields = {"rung_epochs": (9, 27), "sampler": "random", "total_noise": 0.01}

@@ -99,9 +99,11 @@ class Advice:
         recommendation: The study's result if it ended now.
         end_reason: Set if the search stops before `trial_count`: `PLATEAU`, `SPACE_EXHAUSTED`,
             `MAX_EPOCHS`, `MAX_SECONDS` or `STUDY_BUDGET`.
+        has_result: False if the search has omitted `recommendation` to answer sooner.
     """
 
     steps: Steps
     pruned_trials: IntArray
     recommendation: Recommendation | None
     end_reason: EndReason | None = None
+    has_result: bool = True

@@ -73,14 +73,18 @@ def recommend_confirmed(
         )
     winner, gain = int(np.where(is_baseline, -np.inf, sign * scores).argmax()), None
     if is_baseline.any() and len(rows):
-        pair = [winner, int(is_baseline.argmax())][:: int(sign)]
-        pair_coverages = [coverages[row] for row in pair]
-        if scores[pair[0]] > scores[pair[1]]:
-            gain = _estimate_gain(spec, scores[pair], variances[pair].sum(), pair_coverages)
+        baseline = int(is_baseline.argmax())
+
+        def estimate_gain(row: int, variance: float) -> Estimate:
+            pair = [row, baseline][:: int(sign)]
+            return _estimate_gain(spec, scores[pair], variance, [coverages[item] for item in pair])
+
+        if sign * scores[winner] > sign * scores[baseline]:
+            gain = estimate_gain(winner, variances[[winner, baseline]].sum())
         else:
-            winner = int(is_baseline.argmax())
-            if _estimate_gain(spec, scores[pair], 0.0, pair_coverages).upper_bound < 1e-9:
-                gain = Estimate(0.0, 0.0, 0.0)  # Unmeasured sites cannot reverse the order.
+            winner = baseline
+            if all(estimate_gain(row, 0.0).upper_bound < 1e-9 for row in rows.tolist()):
+                gain = Estimate(0.0, 0.0, 0.0)  # Unmeasured sites cannot reverse any order.
     score = build_estimate(scores[winner], variances[winner], spec.score_range, coverages[winner])
     trials = candidates[winner]
     is_measured = (compute_weight_factors(results, trials) >= MIN_MEASURED_WEIGHT).any(axis=0)

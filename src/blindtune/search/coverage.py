@@ -16,6 +16,8 @@ from blindtune.search.results import StudyResults
 MIN_MEASURED_WEIGHT = 0.5
 # The standard deviation of a group's unknown offset, as a fraction of the range: a uniform one's.
 UNKNOWN_GROUP_SD = 12**-0.5
+# Fewer releases give no usable standard error of a slope.
+MIN_REGRESSION_COUNT = 5
 
 
 class Coverage(NamedTuple):
@@ -73,6 +75,26 @@ def measure_coverage(results: StudyResults, shares: FloatArray) -> Coverage:
         return Coverage(1.0, 1.0)
     measured_share = np.average(factors / factors.max(), weights=weights[is_active])
     return Coverage(float(1 - measured_share), float(shares[~is_active].sum()))
+
+
+def bound_cohort_effects(
+    differences: FloatArray, shares: FloatArray, scores: FloatArray
+) -> FloatArray:
+    """Return upper bounds of what each row of `differences` in the groups' shares adds to a score.
+
+    A bound is the slope of `scores` along its row plus two standard errors, and at most what any
+    scores from 0 to 1 allow. `shares` has the groups' shares in the releases of `scores`.
+    """
+    limits = np.asarray(differences.clip(0).sum(axis=1))
+    if len(scores) < MIN_REGRESSION_COUNT:
+        return limits
+    norms = (differences**2).sum(axis=1).clip(1e-12)
+    positions = (shares - shares.mean(axis=0)) @ differences.T / norms
+    squares, deviations = (positions**2).sum(axis=0).clip(1e-12), scores - scores.mean()
+    slopes = deviations @ positions / squares
+    variances = ((deviations[:, None] - slopes * positions) ** 2).sum(axis=0) / (len(scores) - 2)
+    bounds = np.minimum(slopes + 2 * np.sqrt(variances / squares), limits)
+    return np.where(squares > 1e-9, bounds, limits)
 
 
 def _expand_to_groups(results: StudyResults, sites: BoolArray) -> BoolArray:

@@ -1,6 +1,7 @@
 """The one rule for a study's result. It needs only the releases, so a study can end at any time."""
 
 import numpy as np
+from msgspec.structs import replace
 from scipy.special import ndtri
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
@@ -17,7 +18,7 @@ from blindtune.search.recommendation import (
     recommend_finalist,
     recommend_provisional,
 )
-from blindtune.search.stability import select_unstable
+from blindtune.search.stability import select_unstable, select_unverified
 
 # Overfitting and dropouts are assumed to explain at most this fraction of the range in a release.
 RELEASE_MARGIN = 0.05
@@ -33,7 +34,7 @@ def recommend_result(
 ) -> Recommendation | None:
     """Return the best confirmed configuration, unless an unconfirmed trial is clearly better.
 
-    Without a confirmation that did not diverge, it is the best of `ranking`.
+    Without a confirmation that is not refuted, it is the best of `ranking`.
     """
     if (winner := _find_winner(spec, history, model, is_repeated)) is None:
         return recommend_provisional(spec, history, model, ranking, current)
@@ -106,7 +107,11 @@ def _find_winner(
     if repeated is None or history.has_collapsed[is_repeated].any():
         return winner
     score = (winner.estimate - history.worst_score) / history.score_span
-    return winner if score - RELEASE_MARGIN > compute_best_bound(history, repeated) else repeated
+    if score - RELEASE_MARGIN > compute_best_bound(history, repeated):
+        return winner
+    if repeated.is_baseline and not (winner.is_baseline and winner.gain):
+        return replace(repeated, gain=None)  # A candidate that was not repeated may be better.
+    return repeated
 
 
 def _has_last_rung_failure(history: History) -> bool:
@@ -121,16 +126,20 @@ def _find_better_trial(spec: StudySpec, history: History, threshold: float) -> i
     """
     results, scores = history.results, bound_scores_by_releases(spec, history).clip(max=1)
 
-    def find_best_release(is_selected: BoolArray) -> float:
+    def find_best_release(is_selected: BoolArray, first_rung: int = 0) -> float:
         trials = history.find_original_trials(history.codes[results.is_confirmation & is_selected])
-        return float(np.fmax.reduce(history.scores[trials], axis=None, initial=np.nan))
+        return float(np.fmax.reduce(history.scores[trials, first_rung:], axis=None, initial=np.nan))
 
     is_released = ~np.isnan(results.means[:, -1])
+    last_rung_limits = [
+        find_best_release(is_released & ~history.has_collapsed),
+        find_best_release(is_released & ~history.is_degenerate, first_rung=-1),
+    ]
     is_comparable = np.where(
         history.release_counts == history.rung_count,
-        scores > np.fmax(find_best_release(is_released & ~history.has_collapsed), 0),
+        scores > np.fmax.reduce(last_rung_limits, initial=0),
         scores > find_best_release(is_released | history.has_failed[:, -1]),  # A baseline has NaN.
     )
-    trials = np.flatnonzero((scores > threshold) & is_comparable)
+    trials = np.flatnonzero((scores > threshold) & is_comparable & ~select_unverified(history))
     trials = trials[~match_codes(history.codes[trials], list_confirmed_codes(spec, history))]
     return int(trials[scores[trials].argmax()]) if len(trials) else None

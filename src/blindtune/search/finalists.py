@@ -33,6 +33,7 @@ from blindtune.search.recommendation import (
     recommend_finalist,
 )
 from blindtune.search.results import StudyResults
+from blindtune.search.stability import select_unverified
 
 # A study makes at most this many attempts per planned confirmation, so that it always ends.
 ATTEMPTS_PER_CONFIRMATION = 3
@@ -170,7 +171,10 @@ class Finalists:
         expected = expected - np.clip(shortfall, 0, RELEASE_MARGIN / 2)
         scores = bound_scores_by_releases(self._spec, history, is_confirmable)
         np.maximum.at(scores, ranking.trials, (1 - forecast.risks) * expected)
-        trials = np.flatnonzero(scores.clip(max=1) > compute_best_bound(history, winner))
+        is_eligible = is_confirmable | ~select_unverified(history)
+        trials = np.flatnonzero(
+            is_eligible & (scores.clip(max=1) > compute_best_bound(history, winner))
+        )
         used_codes = np.vstack([self._used_codes, list_confirmed_codes(self._spec, history)])
         trials = trials[~match_codes(history.codes[trials], used_codes)]
         return int(trials[scores[trials].argmax()]) if len(trials) else None

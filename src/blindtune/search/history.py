@@ -1,13 +1,14 @@
 """A study's results in the form that the search uses."""
 
 from functools import cached_property
+from typing import NamedTuple
 
 import numpy as np
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import Outcome, StudySpec
 from blindtune.search.confirmation import match_codes
-from blindtune.search.coverage import MIN_MEASURED_WEIGHT
+from blindtune.search.coverage import MIN_MEASURED_WEIGHT, bound_cohort_effects
 from blindtune.search.results import StudyResults
 
 # A release has diverged if it is within this many standard deviations of the worst score.
@@ -15,8 +16,22 @@ DIVERGENCE_SDS = 3.0
 # A release is precise if it has at most this multiple of the first rung's lowest noise.
 MAX_NOISE_RATIO = 8.0
 MIN_OFFSET_RELEASE_COUNT = 3
-# A collapse loses this fraction of the range, and of the lead over this quantile of the first rung.
-MIN_COLLAPSE, COLLAPSE_LEAD_FRACTION, POOR_QUANTILE = 0.15, 0.75, 0.05
+# A collapse loses this fraction of the scores' magnitude, which counts as at most the range.
+MIN_COLLAPSE = 0.15
+# It also loses this fraction of the lead over this quantile of the first rung.
+COLLAPSE_LEAD_FRACTION, POOR_QUANTILE = 0.5, 0.05
+# A loss of this fraction of the lead needs no second collapse as evidence of chance level.
+CHANCE_LEAD_FRACTION = 0.75
+# Scores at chance level differ by noise, and by up to this fraction of the largest loss.
+CHANCE_TOLERANCE = 0.1
+
+
+class _ReleaseBounds(NamedTuple):
+    """Some releases, and lower bounds of their scores. A missing release has NaN."""
+
+    trials: IntArray
+    rungs: IntArray
+    scores: FloatArray
 
 
 class History:
@@ -80,36 +95,105 @@ class History:
     def has_collapsed(self) -> BoolArray:
         """Marks the trials whose last rung diverged, or lost most of the lead of its lower rungs.
 
-        A diverged model can score at chance level, which is not the worst score of the range.
+        A diverged model can score at chance level, which is not the worst score of the range. Once
+        that level is known, a smaller loss that ends there is a collapse too.
         """
-        scores = self.scores[self.is_precise[:, 0] & ~self.has_diverged[:, 0], 0]
-        leads = self._earlier_scores - (np.quantile(scores, POOR_QUANTILE) if len(scores) else 0)
-        limits = np.maximum(COLLAPSE_LEAD_FRACTION * leads, MIN_COLLAPSE)
-        has_fallen = self._earlier_scores - self._highest_last_scores > limits
-        return np.asarray(has_fallen | self.has_diverged[:, -1])
+        has_collapsed = self._has_fallen | self.has_diverged[:, -1]
+        if (self._has_fallen & self._is_lowest).any():
+            has_collapsed |= self._is_lowest & (self._losses > 0)
+        return np.asarray(has_collapsed)
 
     @cached_property
-    def _highest_last_scores(self) -> FloatArray:
-        return np.asarray(self.all_scores[:, -1] + DIVERGENCE_SDS * self.noise_sds[:, -1])
+    def is_degenerate(self) -> BoolArray:
+        """Marks the trials whose last rung diverged, or collapsed to chance level.
+
+        Overfitting can make every last rung collapse, but it preserves the order of their scores.
+        Once every configuration has a last rung, the scores alone decide between them.
+        """
+        has_diverged = self.has_diverged[:, -1]
+        if not len(trials := np.flatnonzero(self.has_collapsed & self._is_lowest)):
+            return has_diverged
+        measured_codes = self.codes[~np.isnan(self.all_scores[:, -1])]
+        if match_codes(self.codes[self.release_counts > 0], measured_codes).all():
+            return has_diverged
+        pair = trials[np.argsort(self._earlier_bounds.scores[trials])[[0, -1]]]
+        (earlier_gap,) = np.diff(self._earlier_bounds.scores[pair])
+        (last_gap,) = np.diff(self.all_scores[pair, -1])
+        noise = 2 * np.hypot(*self.noise_sds[pair, -1])
+        if last_gap > max(earlier_gap / 2, noise):
+            return has_diverged
+        is_at_chance = self._losses > CHANCE_LEAD_FRACTION * self._leads
+        is_at_chance |= earlier_gap > 2 * (self._chance_tolerance + noise)
+        return np.asarray(has_diverged | (is_at_chance & self.has_collapsed & self._is_lowest))
 
     @cached_property
-    def _earlier_scores(self) -> FloatArray:
-        """Per trial, a lower bound of its configuration's best score before its last rung."""
-        bounds = self.scores - DIVERGENCE_SDS * self.noise_sds
-        scores = np.fmax.reduce(bounds[:, :-1], axis=1, initial=np.nan)
-        if (is_confirmation := self.results.is_confirmation).any():
-            trials = self.find_original_trials(self.codes[is_confirmation])
-            scores[is_confirmation] = np.fmax.reduce(bounds[trials], axis=1)
-        return np.asarray(scores)
+    def _has_fallen(self) -> BoolArray:
+        if not (self._losses > 0).any():
+            return np.zeros(len(self.codes), np.bool_)
+        scores = np.array([self._poor_score, np.nanmax(self._earlier_bounds.scores)])
+        magnitude = min(np.abs(scores + self.worst_score / self.score_span).max(), 1)
+        limits = np.maximum(COLLAPSE_LEAD_FRACTION * self._leads, MIN_COLLAPSE * magnitude)
+        return np.asarray(self._losses > limits)
+
+    @cached_property
+    def _is_lowest(self) -> BoolArray:
+        """Marks the last rungs that are not clearly above any other, divergences aside."""
+        scores = np.where(self.has_diverged[:, -1], np.nan, self.all_scores[:, -1])
+        margins = DIVERGENCE_SDS * self.noise_sds[:, -1]
+        lowest_score = np.fmin.reduce(scores + margins, initial=np.inf)
+        return np.asarray(scores - margins <= lowest_score + self._chance_tolerance)
+
+    @cached_property
+    def _chance_tolerance(self) -> float:
+        losses = self._losses[self._has_fallen & ~self.has_diverged[:, -1]]
+        return float(CHANCE_TOLERANCE * losses.max(initial=0))
+
+    @cached_property
+    def _poor_score(self) -> float:
+        scores = self.scores[self._first_rung_trials, 0]
+        return float(np.quantile(scores, POOR_QUANTILE)) if len(scores) else 0.0
+
+    @cached_property
+    def _first_rung_trials(self) -> IntArray:
+        return np.flatnonzero(self.is_precise[:, 0] & ~self.has_diverged[:, 0])
+
+    @cached_property
+    def _leads(self) -> FloatArray:
+        return self._earlier_bounds.scores - self._poor_score
+
+    @cached_property
+    def _losses(self) -> FloatArray:
+        """Per trial, a lower bound of its last rung's loss. It is 0 if the cohorts explain it."""
+        earlier, first_trials = self._earlier_bounds, self._first_rung_trials
+        last_scores = self.all_scores[:, -1] + DIVERGENCE_SDS * self.noise_sds[:, -1]
+        losses = np.fmax(earlier.scores - last_scores, 0)
+        if len(trials := np.flatnonzero(losses)):
+            differences = self.compute_cohort_shares(earlier.trials[trials], earlier.rungs[trials])
+            differences -= self.compute_cohort_shares(trials, np.full_like(trials, -1))
+            shares = self.compute_cohort_shares(first_trials, np.zeros_like(first_trials))
+            effects = bound_cohort_effects(differences, shares, self.scores[first_trials, 0])
+            losses[trials] *= losses[trials] > effects
+        return np.asarray(losses)
+
+    @cached_property
+    def _earlier_bounds(self) -> _ReleaseBounds:
+        """Per trial, its configuration's best release before its last rung."""
+        trials, is_confirmation = np.arange(len(self.codes)), self.results.is_confirmation
+        if is_confirmation.any():
+            trials[is_confirmation] = self.find_original_trials(self.codes[is_confirmation])
+        bounds = (self.scores - DIVERGENCE_SDS * self.noise_sds)[trials]
+        bounds[~is_confirmation, -1] = np.nan
+        rungs = np.where(np.isnan(bounds), -np.inf, bounds).argmax(axis=1)
+        return _ReleaseBounds(trials, rungs, bounds[np.arange(len(trials)), rungs])
 
     @cached_property
     def is_refuted(self) -> BoolArray:
-        """Marks the trials whose configuration diverged in each of its released confirmations."""
+        """Marks the trials whose configuration was degenerate in each released confirmation."""
         is_confirmed = self.results.is_confirmation & ~np.isnan(self.results.means[:, -1])
-        if not (has_diverged := is_confirmed & self.has_diverged[:, -1]).any():
-            return np.asarray(has_diverged)
-        has_succeeded = match_codes(self.codes, self.codes[is_confirmed & ~has_diverged])
-        return match_codes(self.codes, self.codes[has_diverged]) & ~has_succeeded
+        if not is_confirmed.any() or not (is_degenerate := is_confirmed & self.is_degenerate).any():
+            return np.zeros_like(is_confirmed)
+        has_succeeded = match_codes(self.codes, self.codes[is_confirmed & ~is_degenerate])
+        return match_codes(self.codes, self.codes[is_degenerate]) & ~has_succeeded
 
     @cached_property
     def is_former(self) -> BoolArray:

@@ -30,7 +30,7 @@ from blindtune.search.ranking import (
     build_ranking,
     select_failed,
 )
-from blindtune.search.stability import select_unstable
+from blindtune.search.stability import select_degenerate, select_unstable, select_unverified
 
 # A trial replaces the provisional recommendation if it leads by this many standard deviations.
 MIN_LEAD_SDS = 0.25
@@ -41,7 +41,8 @@ def rank_candidates(
 ) -> Ranking:
     """Return `ranking` without the trials that are likely to diverge, unless no other is left.
 
-    It has the best trials from before a change of the sites, and the best from after it.
+    It has the best trials from before a change of the sites, the best from after it, and the best
+    that have completed.
     """
     if not (history.has_collapsed | history.is_former).any():
         return ranking
@@ -49,7 +50,9 @@ def rank_candidates(
     trials = np.flatnonzero(is_stable & (history.release_counts > 0) & ~select_failed(history))
     trials = trials[np.argsort(-ranking.scores[trials], kind="stable")]
     is_former, count = history.is_former[trials], UPDATED_TRIAL_COUNT
-    trials = np.r_[trials[is_former][:count], trials[~is_former][:count]]
+    is_complete = history.release_counts[trials] == history.rung_count
+    parts = [trials[is_former][:count], trials[~is_former][:count], trials[is_complete][:1]]
+    trials = np.array(list(dict.fromkeys(np.concatenate(parts))), np.int64)
     if not len(trials):
         return ranking
     return build_ranking(history, model, trials, ranking.scores.copy())
@@ -64,11 +67,11 @@ def recommend_provisional(
 ) -> Recommendation | None:
     """Return the trial of `current`, unless it has failed or the best of `ranking` leads it.
 
-    A trial that diverged is never returned. One whose trainers failed before any release of its
-    last rung, in a confirmation too, is returned only if there is no other.
+    A trial that is degenerate or unverified is never returned. One whose trainers failed before any
+    release of its last rung, in a confirmation too, is returned only if there is no other.
     """
-    has_diverged = history.has_diverged.any(axis=1) | history.is_refuted
-    if not len(trials := ranking.trials[~has_diverged[ranking.trials]]):
+    is_excluded = select_degenerate(history) | select_unverified(history)
+    if not len(trials := ranking.trials[~is_excluded[ranking.trials]]):
         return None
     has_failed = match_codes(history.codes[trials], history.codes[history.has_failed.any(axis=1)])
     has_failed &= history.release_counts[trials] < history.rung_count
@@ -85,7 +88,7 @@ def recommend_provisional(
 def recommend_finalist(
     spec: StudySpec, history: History, model: TrialModel, is_eligible: BoolArray | bool = True
 ) -> Recommendation | None:
-    """Return the best configuration with an eligible confirmation that did not diverge, if any."""
+    """Return the best configuration with an eligible confirmation, unless it is refuted."""
     if (is_refuted := history.is_refuted).any():  # A baseline that diverges still gives the gain.
         is_eligible = is_eligible & (
             ~is_refuted | match_codes(history.codes, encode_baseline(spec))

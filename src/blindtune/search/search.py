@@ -52,7 +52,7 @@ class Search:
         history = History(self._spec, results)
         self._deferred = history, limits
         if (steps := self._plan_cold_steps(history, limits)) is not None:
-            return Advice(steps, steps.trials[:0], None)
+            return Advice(steps, steps.trials[:0], None, has_result=False)
         ranking = self._ranker.rank_trials(history)
         candidates = ranking and rank_candidates(self._spec, history, self._model, ranking)
         if (request := limits.repeat_request) and candidates:

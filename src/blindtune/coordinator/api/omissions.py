@@ -55,6 +55,9 @@ def _describe_confirmations(study: Study) -> Iterator[str]:
     results, result = study.get_reported_results(), study.recommendation
     if result is None and study.progress.release_count:
         yield "No released trial can be recommended."
+        if study.progress.state != StudyState.CANCELLED:
+            count = study.spec.trial_count + 1
+            yield f"`blindtune study extend NAME --trial-count {count}` tries other settings."
     has_diverged = History(study.spec, results).has_collapsed[results.is_confirmation]
     if count := has_diverged.sum():
         yield f"Confirmations that diverged or lost much of their score: {count}."

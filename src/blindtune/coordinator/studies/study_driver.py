@@ -152,7 +152,8 @@ class StudyDriver:
             if self._exception_count >= _MAX_RESULT_ERROR_COUNT and not self._needs_result():
                 raise SearchError(result.error)
             return
-        self._recommendation = result.advice.recommendation
+        if result.advice.has_result:
+            self._recommendation = result.advice.recommendation
         self._search_end_reason = result.advice.end_reason
         self._has_all_steps = len(result.advice.steps) < request.limits.step_count
         if self.study.progress.state.is_terminal or is_outdated:
@@ -266,11 +267,8 @@ class StudyDriver:
         latest, logged = self._recommendation, self.study.recommendation
         if latest == logged or self.study.progress.is_final:
             return
-        if latest is None:  # Before the end, the search may omit it to answer sooner.
-            is_due = is_final and not self.study.search_error
-        else:
-            is_due = logged is None or logged.trial != latest.trial or is_final
-            is_due |= now >= self._logged_time + _ESTIMATE_INTERVAL_SECONDS
+        is_due = latest is None or logged is None or logged.trial != latest.trial or is_final
+        is_due |= now >= self._logged_time + _ESTIMATE_INTERVAL_SECONDS
         if is_due:
             self._outbox.log_event(records.RecommendationChanged(self.study.index, latest), now)
             self._logged_time = now
