@@ -86,3 +86,33 @@ def test_a_new_study_with_a_high_priority_goes_first():
     opened_time = history.opened_time[history.study_index == urgent.index].min()
     is_later = history.opened_time > urgent.progress.created_time
     assert np.count_nonzero(is_later & (history.opened_time < opened_time)) <= 2
+
+
+def test_a_study_owes_nothing_for_offers_that_no_other_study_needed():
+    studies = [{"concurrent_trials": count, "seconds_per_epoch": 1.0} for count in (400, 80)]
+    campaign = build_campaign([1] * 4, 4, 40, studies=studies, cost_base=2.0)
+    congestion_time = campaign.loop.start_time + 20
+
+    def limit_offers():
+        window = campaign.leader.scheduler.admission.window
+        window.count_free_offers = lambda now: 1
+
+    campaign.loop.call_at(congestion_time, limit_offers)
+    history = campaign.run_campaign().state.history
+    counts = np.bincount(history.study_index[history.opened_time > congestion_time])
+    assert counts[0] == pytest.approx(counts[1], rel=0.25)
+
+
+def test_offers_resume_at_their_earlier_rate_after_an_outage():
+    campaign = build_campaign(
+        [1] * 8,
+        6,
+        44,
+        studies=[{"concurrent_trials": 2000, "seconds_per_epoch": 1.0}],
+        faults=[build_fault("disconnect_sites", 10, 30, sites=[0, 3])],
+        training_time_log_sigma=0.3,
+    )
+    result = campaign.run_campaign()
+    times = np.r_[result.state.history.opened_time, result.state.evaluations.opened_time]
+    counts, _ = np.histogram(times - result.start_time, [6, 9, 40, 43])
+    assert counts[2] > 0.7 * counts[0]

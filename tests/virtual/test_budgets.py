@@ -1,11 +1,12 @@
 """Refunds and the charges of failed trainings, between the real leader and real sites."""
 
 import pytest
+from msgspec.structs import replace
 
 from blindtune.coordinator.leader.commands import CreateStudy, SetStudyState
 from blindtune.privacy.accounting import convert_units_to_amount
 from blindtune.privacy.planner import SiteBudget
-from blindtune.protocol import records
+from blindtune.protocol import messages, records
 from blindtune.schema.study import StudyState
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
@@ -33,6 +34,41 @@ def test_a_study_that_sites_declined_completes_once_refunds_free_their_budgets()
     study = run_without_failures(cluster).state.studies_by_name["second"]
     assert len(study.trials) > 7  # Some trials were declined and replaced.
     assert study.progress.state == StudyState.COMPLETED
+
+
+def test_refunds_are_used_while_one_evaluation_without_k_sites_awaits_its_deadline():
+    first = build_study_spec("first", trial_count=20, concurrent_trials=20)
+    lost = build_study_spec("lost", trial_count=1, deadline_base_seconds=300.0)
+    second = build_study_spec("second")
+    budgets = (SiteBudget(21.5 * EVALUATION_RHO, 2000, 0.0),) * 4
+    cluster = VirtualCluster(
+        build_scenario(
+            studies=(lost, first, second),
+            budgets=budgets,
+            training_seconds=(5.0,) * 4,
+            time_limit_seconds=60.0,
+        )
+    )
+
+    def omit_first_result(site_index, message):
+        if site_index < 2 and isinstance(message, messages.Ready):
+            lost_id = cluster.find_leader().core.state.evaluations.evaluation_ids[0]
+            ids = message.evaluation_ids
+            return replace(message, evaluation_ids=ids[ids != lost_id])
+        return message
+
+    cluster.network.intercept_message = omit_first_result
+    cluster.commands[:] = [CreateStudy(lost)]
+    for seconds, command in (
+        (1, CreateStudy(first)),
+        (2, CreateStudy(second)),
+        (4, SetStudyState("first", StudyState.CANCELLED)),
+    ):
+        cluster.loop.call_at(START_TIME + seconds, cluster.commands.append, command)
+    cluster.run_campaign()
+    studies = cluster.find_leader().core.state.studies_by_name
+    assert studies["lost"].progress.open_count == 1
+    assert studies["second"].progress.state == StudyState.COMPLETED
 
 
 @pytest.mark.parametrize("kept_fraction", [0, 0.5, 1])

@@ -125,8 +125,16 @@ class Admission:
             count += admitted_count
             if not admitted_count or study.admitted_count == len(study.steps):
                 del waiting[index]
-        finish_times = (times[study.driver.study.index] for study in studies)
-        self._virtual_time = min(finish_times, default=self._virtual_time)
+        # A study that needs less than its share must not put the others in debt for the rest.
+        # An ending study has few steps at a time, and keeps its lead.
+        finish_times = [times[study.driver.study.index] for study in studies]
+        backlog_times = (
+            time
+            for study, time in zip(studies, finish_times, strict=True)
+            if study.admitted_count < len(study.steps) or study.priority_factor > 1
+        )
+        latest_time = max(finish_times, default=self._virtual_time)
+        self._virtual_time = min(backlog_times, default=latest_time)
         return count
 
     def _admit_batch(self, assigner: Assigner, pending: _StudySteps, size: int, demand: int) -> int:

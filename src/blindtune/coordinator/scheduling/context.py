@@ -2,6 +2,8 @@
 
 from dataclasses import dataclass
 
+import numpy as np
+
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.rounds.engine import RoundEngine
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
@@ -50,6 +52,13 @@ class SchedulerContext:
         """Return each dataset of the open evaluations in `rows`, with its rows."""
         datasets = self.state.catalog.group_by_dataset(self.state.evaluations.study_indices[rows])
         return [(self.serving.groups[name], rows[indices]) for name, indices in datasets]
+
+    def count_spare_sites(self, rows: IntArray) -> IntArray:
+        """Return by how many sites the dataset of each open evaluation in `rows` exceeds K."""
+        counts = np.zeros(len(self.state.evaluations), np.int64)
+        for groups, own_rows in self.split_by_dataset(rows):
+            counts[own_rows] = groups.dataset.active_count - groups.minimum_size
+        return counts[rows]
 
     def unpack_sites(self, bitmaps: UInt8Array) -> BoolArray:
         return unpack_rows(bitmaps, self.state.roster.site_count)

@@ -44,17 +44,10 @@ def _select_awaiting_roster(
     return is_awaiting
 
 
-def _count_spare_sites(context: SchedulerContext, rows: IntArray) -> IntArray:
-    counts = np.zeros(len(context.state.evaluations), np.int64)
-    for groups, own_rows in context.split_by_dataset(rows):
-        counts[own_rows] = groups.dataset.active_count - groups.minimum_size
-    return counts[rows]
-
-
 def find_declined(context: SchedulerContext, progress: Progress) -> tuple[IntArray, BoolArray]:
     """Return the rows that fewer than K sites can serve, and whether mostly trainers failed."""
     rows = np.flatnonzero((progress.declined_count > 0) & (context.state.evaluations.round_id == 0))
-    rows = rows[progress.declined_count[rows] > _count_spare_sites(context, rows)]
+    rows = rows[progress.declined_count[rows] > context.count_spare_sites(rows)]
     failure_counts = np.count_nonzero(progress.get_statuses(rows) & FAILED, axis=1)
     return rows, 2 * failure_counts > progress.declined_count[rows]
 
@@ -74,7 +67,7 @@ def select_overdue(
     # Time in a queue is not the study's fault.
     is_training = progress.select_pending(rows, statuses) & (~has_queue | (statuses & STARTED > 0))
     counts = (is_training & available).sum(axis=1)
-    spare_counts = _count_spare_sites(context, rows) - progress.declined_count[rows]
+    spare_counts = context.count_spare_sites(rows) - progress.declined_count[rows]
     is_overdue = counts > spare_counts.clip(0)
     # A site that is unavailable might have finished in time, unless no other site has.
     is_overdue |= (counts >= size) & (progress.ready_count[rows] == 0)

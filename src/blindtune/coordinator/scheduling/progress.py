@@ -19,6 +19,8 @@ _KEPT_QUERY_COUNT = 8
 _ROW_CACHE_SIZE = 2**20
 # A budget that is fully reserved again after this many refunds counts as spent.
 _MAX_REFUND_COUNT = 2
+# Of the evaluations that were open at a decline, this fraction is not awaited if it lacks K sites.
+_UNAWAITED_REFUND_FRACTION = 0.1
 
 
 class Progress:
@@ -54,7 +56,8 @@ class Progress:
         self._row_cache = np.zeros(_ROW_CACHE_SIZE, np.int64)
         self._queries: dict[int, tuple[IntArray, BoolArray]] = {}
         self._study_declines: dict[int, IntArray] = {}
-        self._reservation_times: dict[int, float] = {}
+        # By study, the time of the first `BUDGET_RESERVED`, and how many evaluations were open.
+        self._reservations: dict[int, tuple[float, int]] = {}
         self._refund_counts: dict[int, IntArray] = {}
         self.is_inherited[:] = np.isfinite(self._trials.deadline_time)
         self.add_offers()
@@ -128,7 +131,7 @@ class Progress:
                 reasons[site_index] = reason
             elif not reasons[site_index]:
                 reasons[site_index] = reason
-                self._reservation_times.setdefault(index, now)
+                self._reservations.setdefault(index, (now, len(self._trials)))
 
     def _count_reports(self, rows: IntArray) -> None:
         statuses = self.get_statuses(rows)
@@ -171,13 +174,19 @@ class Progress:
         return self._study_declines.get(study_index, np.zeros(len(self._statuses), np.int64))
 
     def expire_reservations(self) -> None:
-        """A site has its refunds once the evaluations that were open at its decline have closed."""
-        for index, time in list(self._reservation_times.items()):
-            if not (self._trials.opened_time <= time).any():
+        """A site has its refunds once the evaluations that were open at its decline have closed.
+
+        One that has lost too many sites stays open until its deadline, so a few are not awaited.
+        """
+        for index, (time, open_count) in list(self._reservations.items()):
+            rows = np.flatnonzero(self._trials.opened_time <= time)
+            if len(rows) <= _UNAWAITED_REFUND_FRACTION * open_count and np.all(
+                self.lost_count[rows] > self._context.count_spare_sites(rows)
+            ):
                 reasons = self._study_declines[index]
                 is_reserved = reasons == DeclineReason.BUDGET_RESERVED.value
                 counts = self._refund_counts.setdefault(index, np.zeros_like(reasons))
                 counts += is_reserved
                 is_spent = counts[is_reserved] > _MAX_REFUND_COUNT
                 reasons[is_reserved] = is_spent * DeclineReason.BUDGET.value
-                del self._reservation_times[index]
+                del self._reservations[index]

@@ -54,6 +54,10 @@ class Capacity:
         max_size = self._growth * max(self.in_flight_count, recent_count)
         self._batches.append((key, _Batch(count, self.in_flight_count, self.size, max_size, now)))
 
+    def restore_size(self, size: float) -> None:
+        """Return to an earlier `size`, and take no measurement from the batches in flight."""
+        self.size, self._batches, self.in_flight_count = max(self.size, size), [], 0
+
     def end_batches(
         self, measure_seconds: Callable[[int, float], float | None], base: float, queue: float
     ) -> None:
@@ -90,8 +94,21 @@ class Window:
         recent_count = (times > times.max(initial=0) - _PACING_SECONDS).sum()
         self._recent_rate = self._offer_time = self._round_trip = 0.0
         self._inherited_rate = float(recent_count / _PACING_SECONDS)
+        self._outage_time, self._size_before_outage = math.inf, 0.0
+
+    def _discount_outage(self, now: float) -> None:
+        """Rounds that lacked K sites until some reconnected measured an outage, not a queue."""
+        sites, size = self._context.sites, self._context.state.roster.minimum_cohort_size
+        if sites.is_responding.sum() < size:
+            if self._outage_time == math.inf:
+                self._outage_time, self._size_before_outage = now, self.plans.size
+        elif self._outage_time < math.inf:
+            if (sites.joined_times[sites.is_responding] < self._outage_time).sum() < size:
+                self.plans.restore_size(self._size_before_outage)
+            self._outage_time = math.inf
 
     def apply_answers(self, now: float) -> None:
+        self._discount_outage(now)
         barriers, rounds = self._barriers, self._context.state.rounds
         seconds, queue = barriers.last_round_trip, self._queue_seconds
         # The smallest window causes no queue, so the round trip itself has grown.
