@@ -30,12 +30,12 @@ async def capture_request(client, name, is_delivered):
     transport, captured = client._transport, []
     send_request = transport.send_request
 
-    async def intercept_request(method, path, body, *arguments):
+    async def intercept_request(method, path, body, *arguments, **options):
         if method == "POST":
             captured[:] = method, path, body
             if not is_delivered:
                 raise UnavailableError("the request is delayed")
-        return await send_request(method, path, body, *arguments)
+        return await send_request(method, path, body, *arguments, **options)
 
     with pytest.MonkeyPatch.context() as patch, contextlib.suppress(UnavailableError):
         patch.setattr(transport, "send_request", intercept_request)
@@ -68,11 +68,11 @@ async def test_a_request_that_timed_out_is_refused_after_a_later_one(client, fir
 async def test_a_call_that_another_overtakes_is_not_sent_again(client, monkeypatch, first, second):
     send_request, results = client._transport.send_request, []
 
-    async def send_late(method, *arguments):
+    async def send_late(method, *arguments, **options):
         if method == "POST":
             monkeypatch.undo()
             results.append(await REQUESTS[second](client))
-        return await send_request(method, *arguments)
+        return await send_request(method, *arguments, **options)
 
     monkeypatch.setattr(client._transport, "send_request", send_late)
     with pytest.raises(RevisionConflictError):
@@ -93,3 +93,15 @@ async def test_a_request_without_a_precondition_is_executed(client):
     await client.pause_study("chest")
     await client._transport.send_request("POST", "/studies/chest/resume")
     assert (await client.get_study("chest")).state == "running"
+
+
+async def test_a_client_that_allows_stale_reads_changes_the_current_revision(cluster, client):
+    async with AsyncClient(cluster.kits["researcher"], allow_stale=True) as stale_client:
+        await stale_client.get_study("chest")
+        cluster.replicas[0].is_replicating = False
+        await client.pause_study("chest")
+        await client.resume_study("chest")
+
+        await stale_client.pause_study("chest")
+
+    assert (await client.get_study("chest")).state == "paused"

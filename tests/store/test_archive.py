@@ -79,3 +79,40 @@ def test_missing_or_unreadable_file_is_named(tmp_path):
     (tmp_path / "log.sqlite").write_text("text " * 1000)
     with pytest.raises(StorageError, match=r"log\.sqlite: file is not a database"):
         list(iterate_log_entries(tmp_path))
+
+
+@pytest.mark.parametrize("byte_count", [1, 100, 5000, 16000, 16384, 20000])
+@pytest.mark.parametrize("is_zeroed", [False, True])
+def test_a_backup_without_its_end_is_refused(log_path, tmp_path, byte_count, is_zeroed):
+    back_up_log(log_path, backup_path := tmp_path / "backup.sqlite")
+    backup_path.write_bytes(backup_path.read_bytes()[:-byte_count] + bytes(byte_count * is_zeroed))
+
+    with pytest.raises(StorageError):
+        restore_log(backup_path, tmp_path / "data")
+    with pytest.raises(StorageError):
+        back_up_log(backup_path, tmp_path / "copy.sqlite")
+    assert not (tmp_path / "data" / "log.sqlite").exists()
+
+
+def test_a_log_whose_last_page_has_no_content_does_not_read_as_empty(log_path):
+    log_path.write_bytes(log_path.read_bytes()[:-16000])
+
+    with pytest.raises(StorageError):
+        list(iterate_log_entries(log_path))
+
+
+def test_a_backup_whose_last_page_counts_too_few_entries_is_refused(log_path, tmp_path):
+    content = bytearray(log_path.read_bytes())
+    content[-16384 + 4] -= 1  # The low byte of the page's cell count.
+    log_path.write_bytes(content)
+
+    with pytest.raises(StorageError, match="damaged"):
+        restore_log(log_path, tmp_path / "data")
+
+
+def test_an_empty_log_is_not_restored(tmp_path):
+    LogFile(path := tmp_path / "empty.sqlite", is_writable=True).close()
+
+    with pytest.raises(InputError, match="no entries"):
+        restore_log(path, tmp_path / "data")
+    assert not (tmp_path / "data" / "log.sqlite").exists()

@@ -192,7 +192,11 @@ class AsyncClient:
     async def _change_study(self, name: str, action: str, request: object = None) -> Study:
         """Send a change that is valid only until a conflicting one is accepted."""
         path, deadline_time = _build_study_path(name), self._transport.compute_deadline_time()
-        study = await self._request_json("GET", path, Study, None, deadline_time)
+        # With an old revision, the leader would take this change for a copy of an earlier one.
+        data = await self._transport.send_request(
+            "GET", path, None, deadline_time, requires_leader=True
+        )
+        study = _decode_response(data, Study)
         action_path = f"{path}/{action}?expected_revision={study.revision}"
         return await self._request_json("POST", action_path, Study, request, deadline_time)
 

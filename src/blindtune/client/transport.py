@@ -59,15 +59,21 @@ class FailoverTransport:
         return time.monotonic() + self._timeout_seconds
 
     async def send_request(
-        self, method: str, path: str, body: bytes | None = None, deadline_time: float | None = None
+        self,
+        method: str,
+        path: str,
+        body: bytes | None = None,
+        deadline_time: float | None = None,
+        requires_leader: bool = False,
     ) -> bytes:
         """Return the first replica's answer, or raise `UnavailableError` after the timeout."""
         deadline_time = deadline_time or self.compute_deadline_time()
+        allow_stale = self._allow_stale and not requires_leader
         while True:
             failures = []
             for name in sorted(self.replica_urls, key=lambda name: name != self._preferred_name):
                 try:
-                    result = await self.send_attempt(name, method, path, body, self._allow_stale)
+                    result = await self.send_attempt(name, method, path, body, allow_stale)
                 except UnavailableError as error:
                     failures.append(f"{name} ({self.replica_urls[name]}): {error}")
                 else:

@@ -33,7 +33,9 @@ def _open_log_file(path: Path) -> closing[LogFile]:
 def _iterate_pages(log_file: LogFile, after_index: int) -> Iterator[list[LogEntry]]:
     """Read up to the current head, with one short transaction per page."""
     last_index, _ = log_file.read_head()
-    while after_index < last_index and (page := log_file.read_page(after_index)):
+    while after_index < last_index:
+        if not (page := log_file.read_page(after_index)):
+            raise DamagedLogError(f"{log_file.path} is damaged after index {after_index}")
         yield page
         after_index = page[-1].index
 
@@ -117,6 +119,10 @@ def restore_log(
                     f"data_directory {data_directory} already contains {name}. "
                     "Restore into an empty directory."
                 )
+        with _open_log_file(backup_path) as backup:
+            backup.verify_structure()
+            if not backup.read_head()[0]:
+                raise InputError(f"The backup {backup_path} has no entries")
         return back_up_log(backup_path, log_path, create_marker)
 
 

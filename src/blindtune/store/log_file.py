@@ -98,7 +98,18 @@ class LogFile:
         query = "SELECT entry_index, entry_hash FROM entries ORDER BY entry_index DESC LIMIT 1"
         with self._translate_errors():
             row = self._connection.execute(query).fetchone()
-        return (0, GENESIS_HASH) if row is None else (row[0], row[1])
+        if row is None:
+            return 0, GENESIS_HASH
+        if row[0] < 1:  # SQLite reads the missing end of a truncated file as zeros.
+            raise DamagedLogError(f"The last page of {self.path} is truncated or damaged")
+        return row[0], row[1]
+
+    def verify_structure(self) -> None:
+        """Raise `DamagedLogError` for damage that hides the last entries from the hash chain."""
+        with self._translate_errors():
+            (result,) = self._connection.execute("PRAGMA quick_check(1)").fetchone()
+        if result != "ok":
+            raise DamagedLogError(f"{self.path} is damaged: {' '.join(result.split())}")
 
     def read_verified_head(self) -> tuple[int, bytes]:
         """Return `read_head`, or raise `DamagedLogError`."""
