@@ -15,3 +15,13 @@ and from after the change are both confirmed.
 **Cost:** One more confirmation in such an extension below 100 trials. Repeats after such a change start from none.
 
 **Test:** `test_an_extension_uses_only_the_confirmations_of_the_present_sites`.
+
+**Second round:** An independent tester of the operator's tools (a model) showed that this lost a confirmed baseline of 0.94 to settings of
+0.79, where `max_epochs` left no room to repeat it. A site's new key sufficed, since sites were compared by roster position.
+
+- Sites are compared by name, and the search reads a former position as the present one.
+- The baseline's former confirmations count until it has a later one. The gain's interval allows for the sites that left or joined.
+- Another configuration with only former or noisy confirmations wins if its whole interval is above the later winner's. Comparing the
+  estimates would bring back the first bug, for a runner-up that is never confirmed again.
+
+Tests: `test_a_roster_change_keeps_a_baseline_that_is_not_confirmed_again`, `test_a_roster_change_keeps_a_winner_that_is_clearly_better`.

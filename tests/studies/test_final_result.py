@@ -277,3 +277,52 @@ def test_a_pause_that_an_earlier_release_logged_gets_its_result():
     campaign.log_event(records.StudyStateChanged(study.index, StudyState.PAUSED))
     campaign.run_steps(4)
     assert study.recommendation
+
+
+def adopt_roster_change(campaign, **changes):
+    campaign.log_event(records.RosterAdopted(change_roster(campaign.state.roster, **changes)))
+
+
+REVOCATION = {"revoked_indices": [11]}
+KEY_REPLACEMENT = REVOCATION | {"added_keys": {"site-11": bytes(range(32))}}
+
+
+@pytest.mark.parametrize("changes", [REVOCATION, KEY_REPLACEMENT], ids=["revocation", "new_key"])
+def test_a_roster_change_keeps_a_baseline_that_is_not_confirmed_again(changes):
+    campaign = ScriptedCampaign(site_count=12)
+    campaign.compute_scores = lambda codes: np.where(codes[:, 0] == 0, 0.94, 0.79)
+    fields = {"baseline": {"x": 0.0}, "sampler": "random", "total_noise": 0.01}
+    study = campaign.create_study(search_space=LINE, trial_count=60, max_epochs=60, **fields)
+    campaign.run_to_end()
+    assert study.recommendation.is_baseline
+    adopt_roster_change(campaign, **changes)
+    campaign.execute_command(ExtendStudy("study", None, max_epochs=72))
+    campaign.run_to_end()
+    assert study.trials.is_confirmation.sum() == 2 + (changes is REVOCATION)
+    assert study.recommendation.is_baseline
+
+
+@pytest.mark.parametrize(
+    ("changes", "later_score"),
+    [(REVOCATION, 0.4), (KEY_REPLACEMENT, 0.9)],
+    ids=["revocation", "new_key"],
+)
+def test_a_roster_change_keeps_a_winner_that_is_clearly_better(changes, later_score):
+    """The later trials lead at the first rung, and only one of them can be confirmed."""
+    campaign = ScriptedCampaign(site_count=12)
+    campaign.compute_scores = lambda codes: np.where(
+        campaign.state.evaluations.is_confirmation,
+        np.where(codes[:, 0] == 0, 0.94, later_score),
+        np.where(codes[:, 0] == 0, 0.2, 0.3),
+    )
+    fields = {"enqueued": ({"x": 0.0},), "sampler": "random", "total_noise": 0.01}
+    study = campaign.create_study(search_space=LINE, trial_count=1, rung_epochs=(1, 9), **fields)
+    campaign.run_to_end()
+    adopt_roster_change(campaign, **changes)
+    max_epochs = study.progress.assigned_epochs + 12
+    campaign.execute_command(ExtendStudy("study", 4, max_epochs=max_epochs))
+    campaign.run_to_end()
+    assert study.trials.is_confirmation.sum() == 2
+    result = study.recommendation
+    assert get_recommended_x(study) == 0
+    assert (result.lower_bound > 0.93) == (changes is KEY_REPLACEMENT)

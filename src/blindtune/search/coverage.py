@@ -64,6 +64,7 @@ def select_dropouts(results: StudyResults, trials: IntArray) -> BoolArray:
         if trial in results.unfinished_sites and trial not in results.outdated_trials:
             row[:] = False
             row[results.unfinished_sites[trial]] = True
+    is_unfinished = results.population.move_replaced_sites(is_unfinished)
     return np.asarray(~_expand_to_groups(results, is_unfinished) & (results.population.weights > 0))
 
 

@@ -52,8 +52,12 @@ def recommend_result(
 
 def compute_best_bound(history: History, result: Recommendation) -> float:
     """Return the better end of the result's interval, on the scale of `History.scores`."""
+    return float(_scale_bounds(history, result).max())
+
+
+def _scale_bounds(history: History, result: Recommendation) -> FloatArray:
     bounds = np.array([result.lower_bound, result.upper_bound])
-    return float(((bounds - history.worst_score) / history.score_span).max())
+    return np.asarray((bounds - history.worst_score) / history.score_span)
 
 
 def list_confirmed_codes(
@@ -96,11 +100,27 @@ def _compute_measured_shares(history: History, trials: IntArray) -> FloatArray:
     return np.asarray(compute_weight_factors(results, trials, rungs) @ weights / weights.sum())
 
 
+def _find_best_confirmed(
+    spec: StudySpec, history: History, model: TrialModel
+) -> Recommendation | None:
+    """A configuration with only noisy or outdated confirmations wins if it is clearly better."""
+    if (winner := recommend_finalist(spec, history, model)) is None:
+        return None
+    trials = np.flatnonzero(history.results.is_confirmation)
+    is_omitted = np.zeros(len(history.codes), np.bool_)
+    listed_codes = list_confirmed_codes(spec, history, ~history.is_refuted)
+    is_omitted[trials] = ~match_codes(history.codes[trials], listed_codes)
+    if (omitted := recommend_finalist(spec, history, model, is_omitted)) is None:
+        return winner
+    is_better = _scale_bounds(history, omitted).min() > compute_best_bound(history, winner)
+    return omitted if is_better else winner
+
+
 def _find_winner(
     spec: StudySpec, history: History, model: TrialModel, is_repeated: BoolArray | None
 ) -> Recommendation | None:
     """Prefer the repeated configurations, since another's one confirmation can be a lucky seed."""
-    winner = recommend_finalist(spec, history, model)
+    winner = _find_best_confirmed(spec, history, model)
     if winner is None or is_repeated is None:
         return winner
     repeated = recommend_finalist(spec, history, model, is_repeated)

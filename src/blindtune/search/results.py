@@ -14,11 +14,21 @@ class Population:
     Attributes:
         weights: At most 1, and 0 for a site outside the study's dataset.
         log_index: The log index of the latest roster that changed those sites, or 0.
+        replaced_indices: Pairs of a site's former roster position, under another key, and its
+            present one.
     """
 
     weights: FloatArray
     group_indices: IntArray
     log_index: int = 0
+    replaced_indices: tuple[tuple[int, int], ...] = ()
+
+    def move_replaced_sites(self, sites: BoolArray) -> BoolArray:
+        """Move each former position of `sites`, along its last axis, to the present one."""
+        for former_index, index in self.replaced_indices:
+            sites[..., index] |= sites[..., former_index]
+            sites[..., former_index] = False
+        return sites
 
 
 @dataclass(frozen=True)
@@ -62,4 +72,5 @@ class StudyResults:
         """Return the sites in each of these releases, with shape (releases, sites)."""
         site_count = len(self.population.weights)
         bitmaps = self.cohorts[trials, rungs]
-        return np.unpackbits(bitmaps, axis=-1, count=site_count, bitorder="little").view(np.bool_)
+        sites = np.unpackbits(bitmaps, axis=-1, count=site_count, bitorder="little")
+        return self.population.move_replaced_sites(sites.view(np.bool_))

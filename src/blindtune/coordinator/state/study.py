@@ -22,6 +22,7 @@ from blindtune.protocol.records import (
     StudyStateChanged,
 )
 from blindtune.protocol.roster import Roster
+from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trial_table import convert_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.schema.space import SearchSpace
@@ -209,8 +210,8 @@ class Study:
         """Outdate the study's confirmations if `roster` has other active sites in its dataset."""
         if self.progress.is_final:
             self.progress.final_population = self.progress.final_population or self.population
-        active_mask = roster.get_dataset(self.terms.dataset).active_mask
-        if set(np.flatnonzero(active_mask)) != set(np.flatnonzero(self.dataset.active_mask)):
+        dataset = roster.get_dataset(self.terms.dataset)
+        if _index_sites(roster, dataset).keys() != _index_sites(roster, self.dataset).keys():
             self.progress.population_index = log_index
 
     def reset_attempts(self) -> None:
@@ -223,7 +224,15 @@ class Study:
         """Take the dataset's members and groups from `roster`."""
         self.dataset = dataset = roster.get_dataset(self.terms.dataset)
         weights = compute_usual_weights(self.terms, dataset) * dataset.active_mask
-        self.population = Population(weights, dataset.group_indices, self.progress.population_index)
+        indices = _index_sites(roster, dataset)
+        replaced_indices = tuple(
+            (index, indices[site.name])
+            for index, site in enumerate(roster.sites)
+            if site.revoked and site.name in indices
+        )
+        self.population = Population(
+            weights, dataset.group_indices, self.progress.population_index, replaced_indices
+        )
         self._bitmap_size = count_bitmap_bytes(roster.site_count)
         if not self.archived:
             self.trials.widen_column("cohorts", self._bitmap_size)
@@ -394,3 +403,8 @@ class Study:
             history[-1] = history[-1][0], recommendation
         else:
             history.append((time, recommendation))
+
+
+def _index_sites(roster: Roster, dataset: Dataset) -> dict[str, int]:
+    """Return the positions of the active sites by name, which outlasts a site's key."""
+    return {roster.sites[item].name: item for item in np.flatnonzero(dataset.active_mask).tolist()}
