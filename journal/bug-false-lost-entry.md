@@ -1,11 +1,17 @@
-# One false report of a lost entry ends all unfinished trials (open)
+# One false report of a lost entry ends unfinished trials (open)
 
 Found by the author of [the fix of repeated releases](bug-repeated-releases.md) (a model). After a roster change, one `Hello` with a wrong entry
-hash counts as a restore, once per roster version. Log positions are not signed, so the only connected witness of a loss sends the same message.
+hash counts as a restore. The trials that are unfinished then end, and new ones replace them. No release or decision is lost.
+
+**Why no rule of the leader fixes it.** In one history the replicas return on old disks, and a single site has seen a lost prune. In another, nothing
+was lost, and that site sends the same `Hello`. The log and all other sites are equal in both. P3 protects a decision that *any* site has seen, so the
+trials must end in the first history, and therefore do in the second. Only evidence that a site cannot forge separates them.
 
 | Attempt | Result |
 |---|---|
 | Require two reports in one step | The false report ends nothing, but a restored study with one connected witness does not finish in 2,000 steps |
-| Authenticate each position that a site stores | Not built. It changes the protocol and the ledger, and existing ledgers have no such proof |
+| Ignore a report once fewer than K - c sites can have seen a lost release | The false report ends nothing, and no release repeats. But a trial whose prune only one site had seen was promoted, and its study did not finish. A site that reports before the others connect would evade the rule anyway. |
+| [Spare later studies](bug-late-site-after-upgrade.md) | Kept. It protects only studies from after the roster change, whose names the report omits |
+| Authenticate each position and each commit that a site stores | Not built. Replicas share no lasting secret, and one in the log would reach sites in an export. So every update needs a replica's signature, and existing ledgers have none. |
 
-**Tests.** `tests/virtual/test_lost_entry_reports.py` has both histories. The false report is expected to fail.
+**Tests.** `tests/virtual/test_lost_entry_reports.py` has these histories. The false report is expected to fail.

@@ -11,6 +11,18 @@ is a judgment: a study of 100 trials with 15% random failures has about 36, and 
 tester of the fix (a model) showed that slow settings under a short deadline look the same: with no fault, a study spent 47% of every
 budget, and blocked a healthy trainer. A coordinator could also evade the rule by closing earlier, so it was removed.
 
+**A limit without a charge.** A hang that the coordinator cancels in time looks like any cancelled training, so a limit that it cannot evade must count
+them all. They were counted in a simulated study of 300 trials at 24 sites with K = 12, without a fault:
+
+| Site | Trainings | Cancelled while they ran |
+|---|---|---|
+| 22 of equal speed | 448 | 0 |
+| 5 times slower | 381 | 190 |
+| 30 times slower | 367 | 216 |
+
+A limit of 200 would block a slow hospital in its first or second study, so none was added. Nor would any limit bound the precision: N successful
+trainings that approach a record's value in order, and then a single hang, locate it to 1 / N.
+
 **What remains, and why.** The coordinator sees whether a training has finished by a time of its choice. Hiding that needs a report at a
 time that no record influences, also when there is no score yet.
 

@@ -23,6 +23,22 @@ def test_one_witness_of_a_lost_entry_prevents_repeated_releases():
     assert list_repeats(lost, list_releases(campaign)) == []
 
 
+def test_a_lost_prune_stands_although_all_sites_but_its_witness_confirm_the_log():
+    campaign = SteppedCampaign()
+    campaign.create_study(**STUDY)
+    campaign.run_until(lambda: len(campaign.state.waiting))
+    backup, numbers = list(campaign.payloads), campaign.state.waiting.trial_number.copy()
+    for index in range(1, 6):
+        campaign.disconnect_site(index)
+    campaign.execute_command(SetStudyState("study", StudyState.CANCELLED))
+    campaign.run_to_end()
+    is_pruned = campaign.state.studies[0].trials.outcomes[numbers, 0] == Outcome.PRUNED
+    campaign.agents = dict(enumerate(campaign.sites))
+    campaign.restore_log(backup, has_marker=False)
+    campaign.run_to_end()
+    assert set(campaign.state.studies[0].trials.outcomes[numbers[is_pruned], 0]) == {Outcome.PRUNED}
+
+
 FALSE_REPORT_XFAIL = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="journal/bug-false-lost-entry.md"
 )
