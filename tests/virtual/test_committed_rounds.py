@@ -173,6 +173,22 @@ def test_an_evaluation_outlasts_leader_faults_throughout_its_closing_window():
     assert not list_events(cluster, records.EvaluationsClosed)
 
 
+@pytest.mark.parametrize("absence_seconds", [0.7, 1.3], ids=["before Open", "before Shares"])
+def test_a_new_leader_has_shares_for_a_site_that_returns_after_the_commit(absence_seconds):
+    outage = ResetConnections(at_seconds=absence_seconds, duration_seconds=11.0, sites=(3, 4))
+    cluster = build_cluster(create_study(1), latency=0.3, faults=(outage,))
+
+    def start_faults():
+        cluster.start_fault(faults.KillLeader(at_seconds=0.1, duration_seconds=1.0))
+        cluster.start_fault(ResetConnections(at_seconds=0.0, duration_seconds=30.0, sites=(0, 1)))
+
+    call_after_events(cluster, records.RoundCommitted, start_faults)
+    assert run_without_failures(cluster).counts["abandoned"] == 0
+    first_round_id = list_events(cluster, records.RoundCommitted)[0].round_id
+    assert list_events(cluster, records.RoundReleased)[0].round_id == first_round_id
+    audit_events(cluster)
+
+
 def test_a_continued_round_has_shares_for_a_site_that_missed_its_preparation():
     outage = ResetConnections(at_seconds=0.7, duration_seconds=8.0, sites=(3, 4))
     cluster = build_cluster(

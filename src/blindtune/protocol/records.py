@@ -244,13 +244,15 @@ class ConfirmationsPlanned(Event, frozen=True):
     unfinished_sites: list[list[int]]
 
 
-class RoundCommitted(Event, frozen=True):
-    """Everything that unmasking needs, except the shares.
+class RoundCommitted(Event, frozen=True, omit_defaults=True):
+    """Everything that unmasking needs, except the decrypted shares.
 
     Attributes:
         signatures: Each survivor's signature of the plan digest.
         commitments: Per participant, the commitment to the secret that will be reconstructed.
         seed_ciphertexts: The escrowed pair seeds of each participant that did not survive.
+        unacknowledged_shares: By receiver, `Shares.senders` and `Shares.ciphertexts`.
+        sessions: The round's session table, if there are such shares.
     """
 
     round_id: int
@@ -259,6 +261,8 @@ class RoundCommitted(Event, frozen=True):
     masked_sum: UInt64Array
     commitments: bytes
     seed_ciphertexts: list[bytes]
+    unacknowledged_shares: dict[int, tuple[bytes, bytes]] = {}
+    sessions: list[Session | None] | None = None
 
 
 class RoundReleased(Event, frozen=True):

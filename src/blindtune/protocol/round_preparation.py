@@ -18,7 +18,7 @@ class RoundPreparation:
 
     Attributes:
         sessions: The session table, for the sites that miss `Open`.
-        unacknowledged_shares: By receiver, from the routing on. They never enter the log.
+        unacknowledged_shares: By receiver, from the routing on.
     """
 
     def __init__(

@@ -53,7 +53,7 @@ class RevealExchange:
         self._context = context
         self._logged_round = context.state.rounds[plan.round_id]
         self.has_plan = self.unmasking.survivors & self.select_table_members()
-        self._preparation = preparation
+        self._preparation, self._commit = preparation, commit
         self._has_reveal_request = np.zeros_like(self.has_plan)
         self._start_time = self._request_time = self._quorum_time = math.inf
 
@@ -123,22 +123,27 @@ class RevealExchange:
 
     def _send_late_plans(self) -> None:
         """Ask the other sites that may hold shares to confirm and reveal."""
-        unmasking, preparation, outbox = self.unmasking, self._preparation, self._context.outbox
+        unmasking, outbox = self.unmasking, self._context.outbox
         receivers = self._context.sites.is_synchronized & ~self.has_plan & ~unmasking.has_confirmed
         if not receivers.any():
             return
         receivers &= self._select_possible_holders()
         self.has_plan |= receivers
         outbox.send_messages(
-            (
-                site_index,
-                preparation.create_late_plan(site_index, unmasking.plan)
-                if preparation and site_index not in self._logged_round.restarted_indices
-                else messages.LatePlan(unmasking.plan, None, None),
-            )
-            for site_index in np.flatnonzero(receivers).tolist()
+            (index, self._create_late_plan(index)) for index in np.flatnonzero(receivers).tolist()
         )
         outbox.broadcast_message(receivers, unmasking.request)
+
+    def _create_late_plan(self, site_index: int) -> messages.LatePlan:
+        plan, commit = self.unmasking.plan, self._commit
+        if site_index not in self._logged_round.restarted_indices:
+            if self._preparation:
+                return self._preparation.create_late_plan(site_index, plan)
+            if site_index in commit.unacknowledged_shares:
+                senders, ciphertexts = commit.unacknowledged_shares[site_index]
+                shares = messages.Shares(plan.round_id, senders, memoryview(ciphertexts))
+                return messages.LatePlan(plan, commit.sessions, shares)
+        return messages.LatePlan(plan, None, None)
 
     def _request_confirmations(self, now: float) -> None:
         unmasking, sites = self.unmasking, self._context.sites

@@ -2,12 +2,18 @@
 
 import math
 
+from msgspec.structs import replace
+
 from blindtune.coordinator.rounds.context import RoundContext
 from blindtune.coordinator.rounds.phase_handler import PhaseHandler, RoundData
 from blindtune.coordinator.rounds.phases import RoundEvent
 from blindtune.coordinator.rounds.reveal_exchange import RevealExchange
-from blindtune.protocol import messages
+from blindtune.protocol import messages, records
 from blindtune.schema.arrays import BoolArray
+
+# A commit logs 48 * (n - K) bytes of shares per absent site: up to 21 kB with this many sites at
+# the default K. With 240 sites, an outage would add 330 kB to every commit.
+_MAX_LOGGED_SHARES_SITE_COUNT = 64
 
 
 class SubmissionPhase(PhaseHandler):
@@ -98,12 +104,25 @@ class SubmissionPhase(PhaseHandler):
 
     def _log_commit(self, survivors: BoolArray, now: float) -> None:
         context, data = self._context, self._data
-        commit = data.submissions.create_commit(survivors)
+        commit = self._add_unacknowledged_shares(data.submissions.create_commit(survivors))
         context.outbox.log_event(commit, now)
         data.exchange = RevealExchange(context, data.plan, commit, data.preparation)
         has_connection = context.sites.joined_times <= self._start_time
         has_connection &= context.sites.is_synchronized
         data.exchange.has_plan |= data.submissions.cohorts.participants & has_connection
+
+    def _add_unacknowledged_shares(self, commit: records.RoundCommitted) -> records.RoundCommitted:
+        """With them, an absent site can replace a dropout under a later leader too (P4)."""
+        state, preparation = self._context.state, self._data.preparation
+        restarted_indices = state.rounds[commit.round_id].restarted_indices
+        shares = {
+            index: (message.senders, bytes(message.ciphertexts))
+            for index, message in preparation.unacknowledged_shares.items()
+            if state.sessions[index] and index not in restarted_indices
+        }
+        if not shares or state.roster.site_count > _MAX_LOGGED_SHARES_SITE_COUNT:
+            return commit
+        return replace(commit, unacknowledged_shares=shares, sessions=preparation.sessions)
 
 
 class ResubmissionPhase(SubmissionPhase):
