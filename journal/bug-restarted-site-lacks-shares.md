@@ -6,6 +6,10 @@ exactly K = 8 share holders, and one of them died.
 The leader aborts such a round before its commit, if restarted sites respond by then and a retry fits before the deadline. That costs one attempt. The planner's
 guard against such rounds also counts a site whose connection went silent and has just closed.
 
+A site that had only been disconnected lacked the shares too if the leader changed, because they were in the old leader's memory (seeds 60000579 and 81001342).
+With up to 64 sites, a commit now logs the ciphertexts that no site has acknowledged, and the session table. That costs 48 (n - K) bytes per absent site and
+100 bytes per site. They are what the coordinator relays anyway, and only that session's key, which is in memory, opens them. At 240 sites, an outage would add 330 kB to every commit.
+
 In the tester's run the group finishes its handshakes only after the commit, so that run still fails. Until then the leader sees exactly K sites,
 and P4 obliges it to use them.
 
@@ -16,5 +20,6 @@ and P4 obliges it to use them.
 | Defer such rounds to the closing window | The same faults then lose them there, and a consortium at exactly K waits a whole deadline per rung. |
 | One-time keys on disk, published ahead, and logged ciphertexts | Could work. It is a new key exchange, since K - 1 shares are derived from pair keys, and needs its own privacy review. Not built. |
 
-Tests: `test_a_round_with_exactly_k_share_holders_is_repeated_with_a_new_session`, and the expected failure
+Tests: `test_a_round_with_exactly_k_share_holders_is_repeated_with_a_new_session`,
+`test_a_new_leader_has_shares_for_a_site_that_returns_after_the_commit`, and the expected failure
 `test_a_session_from_after_the_commit_replaces_a_dropout`.

@@ -90,6 +90,6 @@ A committed round needs K responding sites that can have its shares. Two kinds c
   Encrypting them to a stored key would let a stolen disk and a traffic record open old rounds.
 - A site that had not received its shares when the leader changed. One that is back by the plan gets a late plan at once, so that
   takes three faults in one round: its link is down from the routing to the commit, the failover, and the loss of all other spare
-  sites. Logging the ciphertexts would cover it, at the cost above.
+  sites. With up to 64 sites, the commit [now logs the ciphertexts](bug-restarted-site-lacks-shares.md).
 
 Neither happens to a site that responds throughout the evaluation (p4-in-the-checker.md).

@@ -7,12 +7,8 @@ from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.simulation.scenario_faults import RestartSites
 from tests.virtual.support import build_cluster, create_study
 
-AWAITS_SESSION = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="plans await a round that has the new session"
-)
 
-
-@pytest.mark.parametrize("restart_count", [1, pytest.param(40, marks=AWAITS_SESSION)])
+@pytest.mark.parametrize("restart_count", [1, 40])
 def test_a_restarting_site_does_not_delay_k_other_sites(restart_count):
     restarts = tuple(
         RestartSites(at_seconds=1.0 + index, duration_seconds=0.01, sites=(3, 4))
@@ -39,3 +35,13 @@ def test_a_site_that_disconnects_right_after_its_handshake_does_not_count_as_cut
     sites.set_connected(0, False)
     sites.classify_sites(1.05)
     assert not sites.may_be_cut[0]
+
+
+def test_a_site_is_awaited_for_a_few_restarts_and_again_once_a_session_lasts():
+    sites = SiteDirectory(build_cluster().roster)
+    for restart_count in range(6):
+        synchronize_first_site(sites, restart_count)
+        sites.classify_sites(restart_count + 0.1)
+        assert sites.is_flapping[0] == (restart_count > 3)
+    sites.classify_sites(10.1)
+    assert not sites.is_flapping[0]

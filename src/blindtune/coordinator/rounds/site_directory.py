@@ -18,6 +18,8 @@ _MAX_BACKLOG_TIMEOUTS = 2
 # Within this time, a leader with few spare sites hands over to a replica that reaches a silent one.
 _CUT_SECONDS = 5.0
 _RECONNECT_SECONDS = 2.0
+# A site is awaited through this many successive sessions that are too short for a round.
+_MAX_SHORT_SESSION_COUNT = 3
 
 
 class SiteDirectory:
@@ -28,6 +30,7 @@ class SiteDirectory:
         is_expected: The site responds, or may be reconnecting.
         is_responding: It is synchronized, and has not been silent for longer than its link needs.
         may_be_cut: It has only just gone silent, and may still reach another replica.
+        is_flapping: It keeps restarting, so no plan awaits a round that includes it.
         is_prompt: It responds, and at most `max_lag` later than the K-th site.
         is_needed: An evaluation in its closing window lacks K sites in a round without it.
         joined_times: When each site was last synchronized.
@@ -50,7 +53,8 @@ class SiteDirectory:
         self.is_connected = np.zeros(site_count, np.bool_)
         self.is_synchronized = np.zeros(site_count, np.bool_)
         self.is_expected, self.is_responding, self.is_prompt = np.zeros((3, site_count), np.bool_)
-        self.may_be_cut, self.is_needed = np.zeros((2, site_count), np.bool_)
+        self.may_be_cut, self.is_needed, self.is_flapping = np.zeros((3, site_count), np.bool_)
+        self._short_session_counts = np.zeros(site_count, np.int64)
         self.max_lag = QUEUE_SECONDS
         self.joined_times = np.full(site_count, -np.inf)
         self.is_inherited = np.zeros(site_count, np.bool_)
@@ -90,10 +94,15 @@ class SiteDirectory:
         )
         self.is_responding = self.is_synchronized & (silent_seconds <= self.max_lag + barriers.lags)
         self.silence_times[self.is_synchronized & ~self.is_responding] = now
+        self._short_session_counts *= self._select_recently_joined(now)
+        self.is_flapping = self._short_session_counts > _MAX_SHORT_SESSION_COUNT
         # A cut connection closes after it has gone silent. A stopped agent's closes at once.
-        is_candidate = self.is_connected | self.may_be_cut
+        is_candidate = (self.is_connected | self.may_be_cut) & ~self.is_flapping
         self.may_be_cut = is_candidate & ~self.is_responding & (silent_seconds < _CUT_SECONDS)
         self.is_prompt = self.is_responding & (np.maximum(backlogs, barriers.lags) <= self.max_lag)
+
+    def _select_recently_joined(self, now: float) -> BoolArray:
+        return now < self.joined_times + max(_CUT_SECONDS, self.barriers.retry_seconds)
 
     def select_reachable(self) -> BoolArray:
         """Return the sites that accept the requests of a preparation."""
@@ -108,6 +117,7 @@ class SiteDirectory:
         """Record that `sites` have been sent `Sync`, which ends their inheritance."""
         self.is_expected, self.is_responding = self.is_expected | sites, self.is_responding | sites
         self.may_be_cut &= ~sites
+        self._short_session_counts += restarted & self._select_recently_joined(now)
         self.joined_times[sites], self.barriers.overdue_times[sites] = now, np.inf
         self.reachable_times[sites & (restarted | ~self.is_inherited)] = now
         self.is_inherited &= ~sites

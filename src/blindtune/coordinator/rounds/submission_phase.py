@@ -94,7 +94,7 @@ class SubmissionPhase(PhaseHandler):
             sites.is_responding[restarted_indices] & ~self._participants[restarted_indices]
         )
         if (
-            not is_excluded.any()
+            not (is_excluded & ~sites.is_flapping[restarted_indices]).any()
             or sites.is_responding.sum() - is_excluded.sum() > context.threshold
         ):
             return False

@@ -45,7 +45,7 @@ class ClosingRule:
             self._progress,
             self._context.state.evaluations,
         )
-        members = groups.dataset.active_mask & context.sites.is_expected
+        members = groups.dataset.active_mask & self._select_awaited(usable)
         assigned_counts = np.bitwise_count(evaluations.assigned[rows] & pack_rows(members)).sum(
             1, int
         )
@@ -71,6 +71,10 @@ class ClosingRule:
         )
         return is_due
 
+    def _select_awaited(self, usable: BoolArray) -> BoolArray:
+        sites = self._context.sites
+        return sites.is_expected & (usable | ~sites.is_flapping)
+
     def _exempt_pending_sites(self, rows: IntArray, now: float) -> None:
         if len(rows):
             progress = self._progress
@@ -91,7 +95,7 @@ class ClosingRule:
         is_ready, pending = statuses & READY > 0, self._progress.select_pending(rows, statuses)
         is_confirmation = context.state.evaluations.is_confirmation[rows]
         pending[~is_confirmation] &= self.exempt_times < now
-        ready, expected = is_ready & usable, (is_ready | pending) & context.sites.is_expected
+        ready, expected = is_ready & usable, (is_ready | pending) & self._select_awaited(usable)
         whole_counts, expected_counts = groups.count_whole(ready), groups.count_whole(expected)
         has_all_sites = ~(expected > ready).any(axis=1)
         # A group is split only if waiting cannot avoid that.

@@ -76,9 +76,9 @@ class RoundPlanner:
             engine.request_rounds(1, now)
         self._record_needed_sites(groups, rows[self.closing.select_closing(rows, now)], usable)
         # A restarted or cut site never gets this round's shares, so it cannot replace a dropout.
-        lacks_site = (
-            prepared.opened_before < np.inf or (sites.may_be_cut > prepared.participants).any()
-        )
+        restarted_indices = list(context.state.rounds[prepared.round_id].restarted_indices)
+        lacks_site = (sites.is_synchronized & ~sites.is_flapping)[restarted_indices].any()
+        lacks_site |= (sites.may_be_cut > prepared.participants).any()
         if lacks_site and usable.sum() <= groups.assignment_size:
             rows = rows[self.closing.select_closing(rows, now)]
         if not len(rows := rows[self.closing.select_due(groups, rows, usable, now)]):
