@@ -102,7 +102,7 @@ class SiteDirectory:
         self.is_prompt = self.is_responding & (np.maximum(backlogs, barriers.lags) <= self.max_lag)
 
     def _select_recently_joined(self, now: float) -> BoolArray:
-        return now < self.joined_times + max(_CUT_SECONDS, self.barriers.retry_seconds)
+        return np.asarray(now < self.joined_times + max(_CUT_SECONDS, self.barriers.retry_seconds))
 
     def select_reachable(self) -> BoolArray:
         """Return the sites that accept the requests of a preparation."""
