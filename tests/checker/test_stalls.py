@@ -6,15 +6,21 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from blindtune.coordinator.scheduling.leases import Leases
+from blindtune.coordinator.studies import drivers
 from blindtune.protocol.deadlines import LEASE_SECONDS
+from blindtune.simulation.checker import stalls
 from blindtune.simulation.checker.promises import check_promises
+from blindtune.simulation.scenario_faults import KillLeader, RestartSites
 from blindtune.simulation.trace.events import Trained
 from blindtune.simulation.virtual_loop import START_TIME
 from blindtune.site.core.assignments import Assignments
 from tests.checker.support import run_checker
+from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.faults import (
     PauseStudy,
 )
+from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.deterministic.verdict import build_evidence, publish_results
 from tests.virtual.support import build_cluster, run_without_failures
 
@@ -47,6 +53,32 @@ def test_a_deadline_that_starts_after_all_trainings_is_a_stall(delay_seconds, is
     result = check_promises(evidence, lambda: results)
     assert result.violations == []
     assert ("a deadline started late" in "".join(result.stalls)) == is_reported
+
+
+@pytest.mark.parametrize(("restart_seconds", "is_reported"), [(1.0, True), (18.0, False)])
+def test_only_a_recent_restart_lets_a_new_leader_delay_prunes(
+    monkeypatch, restart_seconds, is_reported
+):
+    """The leader is replaced at 40 s, and treats every restart as recent."""
+    restart = RestartSites(at_seconds=restart_seconds, duration_seconds=0.1, sites=(0, 1))
+    cluster = build_cluster(
+        {"trial_count": 3, "concurrent_trials": 3, "deadline_base_seconds": 60.0},
+        training_seconds=(0.5, 20.0, 20.0, 20.0),
+        faults=(restart, KillLeader(at_seconds=40.0, duration_seconds=1.0)),
+    )
+    monkeypatch.setattr(
+        Leases, "select_prunable", lambda _, rows, now: np.full(len(rows), now > START_TIME + 55)
+    )
+    assert ("opened nothing" in "".join(run_checker(cluster).stalls)) == is_reported
+
+
+@pytest.mark.parametrize(("leader_limit", "is_reported"), [(3, False), (2, True)])
+def test_a_queued_study_is_a_stall_only_below_the_limit(monkeypatch, leader_limit, is_reported):
+    monkeypatch.setattr(drivers, "compute_active_study_limit", lambda _: leader_limit)
+    monkeypatch.setattr(stalls, "compute_active_study_limit", lambda _: 3)
+    studies = [build_study_spec(f"study-{index}", priority=1 + index % 2) for index in range(8)]
+    scenario = build_scenario(studies=tuple(studies), training_seconds=(3.0,) * 4)
+    assert bool(run_checker(VirtualCluster(scenario)).stalls) == is_reported
 
 
 def test_a_training_that_starts_a_lease_after_an_unseen_prune_breaks_p3():

@@ -86,6 +86,18 @@ async def test_invalid_frames_close_only_that_connection(running, frames):
     assert not bystander.closed
 
 
+@pytest.mark.parametrize("field_name", ["evaluation_ids", "running_ids"])
+async def test_every_field_of_ids_counts_towards_the_rate_limit(running, caplog, field_name):
+    """Neither the frames nor their decompressed arrays reach a limit on bytes."""
+    fields = {"evaluation_ids": messages.NO_IDS, field_name: np.arange(250_000)}
+    frame, offender = messages.encode_message(messages.Ready(**fields)), await running.join(1)
+    with contextlib.suppress(ConnectionError):
+        for _ in range(15):
+            await offender.send_bytes(frame)
+    await wait_until(lambda: "reports per second" in caplog.text)
+    await wait_until_closed(offender)
+
+
 @pytest.mark.parametrize(("claimed_index", "validation_records"), [(3, 100), (1, 0)])
 async def test_hello_of_another_site_or_with_an_invalid_budget_is_refused(
     running, claimed_index, validation_records

@@ -49,7 +49,7 @@ class VirtualCluster(FaultInjector):
         self.log = VirtualLog()
         self.traces = MemoryTraces()
         self.commands: list[Command] = [CreateStudy(spec) for spec in scenario.studies]
-        refused_study_names: set[str] = set()
+        self.refused_study_names: set[str] = set()
         self.fault_counts: Counter[str] = Counter()
         self.replicas = [
             VirtualReplica(
@@ -57,7 +57,7 @@ class VirtualCluster(FaultInjector):
                 self.network,
                 self.log,
                 self.commands,
-                refused_study_names,
+                self.refused_study_names,
                 rng.uniform(-scenario.max_clock_skew, scenario.max_clock_skew),
             )
             for index in range(scenario.replica_count)

@@ -35,10 +35,7 @@ _SNAPSHOT_PROBABILITY = 0.05
 
 
 def execute_overcommitting_command(core: LeaderCore, command: Command, now: float) -> None:
-    """Schedules create studies before any site connects, and beyond what the sites can pay.
-
-    `test_promises_hold_with_the_checks_of_create` runs seeds without this.
-    """
+    """Execute `command` without the checks that `overcommits_budgets` leaves out."""
     state = core.state
     if isinstance(command, CreateStudy) and command.spec.total_noise and not any(state.profiles):
         command = CreateStudy(replace(command.spec, record_cap=None), command.owner)
@@ -225,7 +222,10 @@ class VirtualReplica:
     def _execute_command(self, core: LeaderCore, command: Command, now: float) -> None:
         """Accept `NotFoundError` only for a study whose creation a leader has refused."""
         try:
-            execute_overcommitting_command(core, command, now)
+            if self._network.scenario.overcommits_budgets:
+                execute_overcommitting_command(core, command, now)
+            else:
+                core.execute_command(command, now)
         except StudyConflictError:
             if isinstance(command, CreateStudy):
                 self._refused_study_names.add(command.spec.name)

@@ -49,6 +49,8 @@ class VirtualScenario(tables.ConsortiumScenario, frozen=True, kw_only=True):
         max_clock_skew: Each replica's clock differs from the virtual time by up to this.
         effect_counts: A process performs one of these numbers of effects before a fault hits it.
         handshake_round_trips: What a new connection takes. TCP, TLS and WebSocket take 3.
+        overcommits_budgets: Studies are created before any site connects, and beyond what the
+            sites can pay. Only the sites' own filters then keep P2.
     """
 
     studies: tuple[StudySpec, ...] = (build_study_spec(),)
@@ -60,6 +62,7 @@ class VirtualScenario(tables.ConsortiumScenario, frozen=True, kw_only=True):
     max_clock_skew: float = 0.0
     effect_counts: Sequence[int] = (0,)
     handshake_round_trips: int = 0
+    overcommits_budgets: bool = False
 
     def get_training_seconds(self, site_index: int) -> float:
         return self.training_seconds[site_index] if site_index < len(self.training_seconds) else 0.5

@@ -4,6 +4,8 @@ import traceback
 from collections import Counter
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.generator import generate_scenario
 from tests.deterministic.verdict import verify_campaign
@@ -20,9 +22,20 @@ class SeedResult:
 
 
 def run_seed(seed: int) -> SeedResult:
-    """An exception of a core is a failure of the seed, so that a sweep continues after it."""
+    """Run the scenario with the checks of `create`, and again without them if they had an effect.
+
+    An exception of a core is a failure of the seed, so that a sweep continues after it.
+    """
+    scenario = generate_scenario(seed)
     try:
-        verdict = verify_campaign(VirtualCluster(generate_scenario(seed)))
+        verdict = verify_campaign(cluster := VirtualCluster(scenario))
+        failures, counts = verdict.failures, verdict.counts
+        counts["refused_study"] = len(cluster.refused_study_names)
+        awaits_sites = any(spec.total_noise and spec.record_cap for spec in scenario.studies)
+        if cluster.refused_study_names or awaits_sites:
+            second = verify_campaign(VirtualCluster(replace(scenario, overcommits_budgets=True)))
+            failures += [f"{failure} (overcommits_budgets)" for failure in second.failures]
+            counts += second.counts
     except Exception:
         return SeedResult(seed, [f"exception: {traceback.format_exc(limit=-4)}"], "", Counter())
-    return SeedResult(seed, verdict.failures, verdict.fingerprint, verdict.counts)
+    return SeedResult(seed, failures, verdict.fingerprint, counts)

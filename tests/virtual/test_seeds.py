@@ -7,8 +7,6 @@ from collections import Counter
 
 import pytest
 
-from blindtune.schema.api import StudyConflictError
-from tests.deterministic import replica
 from tests.deterministic.generator import FAULT_WEIGHTS, generate_scenario
 from tests.deterministic.seeds import run_seed
 
@@ -32,24 +30,14 @@ def test_promises_hold_under_seeded_faults(first_seed):
     assert expected - set(counts) == set()
 
 
-def test_promises_hold_with_the_checks_of_create(monkeypatch):
+def test_promises_hold_with_the_checks_of_create():
     """Studies with `record_cap` wait for the sites' record counts, and get real weights."""
-    refusals = []
-
-    def execute_command(core, command, now):
-        try:
-            core.execute_command(command, now)
-        except StudyConflictError as error:
-            refusals.append(str(error))
-            raise
-
-    monkeypatch.setattr(replica, "execute_overcommitting_command", execute_command)
     # The checks change only the schedules that have a study with `total_noise`.
     scenarios = map(generate_scenario, range(5060, 5100))
     seeds = [item.seed for item in scenarios if any(spec.total_noise for spec in item.studies)]
     results = list(map(run_seed, seeds))
     assert {result.seed: result.failures for result in results if result.failures} == {}
-    assert any("have left" in text for text in refusals)
+    assert any(result.counts["refused_study"] for result in results)
 
 
 def test_seeds_replay_exactly_under_any_hash_seed():

@@ -149,9 +149,30 @@ class SiteActivity:
         last_start_times[self.training_rows[is_earlier]] = self.training_start_times[is_earlier]
         return np.asarray(last_start_times[rows] > process_starts.find_last_ends(times))
 
-    def find_first_restart_time(self) -> float:
-        times = [event.time for event in self._events if isinstance(event, events.Started)]
-        return min(times[1:], default=math.inf)
+    def compute_restart_ages(self, fault_times: FloatArray, end_times: FloatArray) -> FloatArray:
+        """Return how much older the last restart before `end_times` was than the log at a fault.
+
+        It is a lower bound, from the site's updates, and infinite without a restart.
+        """
+        starts = [event.time for event in self._events if isinstance(event, events.Started)][1:]
+        updates = [
+            event
+            for event in self._events
+            if isinstance(event, events.Received)
+            and event.is_accepted
+            and event.kind in ("Update", "Sync")
+        ]
+        sync_times = np.array([*(item.time for item in updates if item.kind == "Sync"), np.inf])
+        join_times = np.append(-np.inf, sync_times[sync_times.searchsorted(starts)])
+        join_times = join_times[np.searchsorted(starts, end_times)]
+        update_times = np.array([0.0, *(event.time for event in updates)])
+        log_times = update_times[update_times[1:].searchsorted(fault_times)]
+        return np.asarray((log_times - join_times).clip(0))
+
+    def select_retrained(self) -> BoolArray:
+        """Return, per row of the `DecisionTable`, whether the site trained it more than once."""
+        rows = self.training_rows[self.training_rows >= 0]
+        return np.bincount(rows, minlength=len(self._decisions.ids)) > 1
 
     def find_ready_times(self, rows: IntArray, end_times: FloatArray) -> FloatArray:
         """Return each first report since the site last lost the result, or infinity."""

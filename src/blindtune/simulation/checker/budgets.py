@@ -1,5 +1,6 @@
 """Recomputes a site's rho charges (P2) and exposure charges (P0) from the plans that it served."""
 
+import math
 from collections import defaultdict
 
 import numpy as np
@@ -35,12 +36,15 @@ class BudgetCheck:
         history: SiteHistory,
         ledger: LedgerSummary,
         weights: FloatArray,
+        is_retrained: BoolArray,
     ) -> None:
         self.violations: list[str] = []
         self._decisions = decisions
         self._site_index = site_index
         self._ledger = ledger
-        self._has_restarted = len(history.starts) > 1
+        self._may_be_retry = is_retrained | releases.is_truncated[site_index]
+        self._precedes_disk_loss = np.zeros(len(decisions.ids), np.bool_)
+        disk_start_time = _find_last_disk_start(evidence, site_index, history)
         self._exposures: FloatArray = np.zeros(len(decisions.ids))
         self._due_exposures = self._exposures.copy()
         log_indices = np.zeros(len(decisions.ids), np.int64)
@@ -49,7 +53,9 @@ class BudgetCheck:
             log_index = (
                 decisions.log_indices[history.updates[update_count - 1][0]] if update_count else 1
             )
-            log_indices[plan.rows[select_site(plan.cohorts, site_index)]] = log_index
+            rows = plan.rows[select_site(plan.cohorts, site_index)]
+            log_indices[rows] = log_index
+            self._precedes_disk_loss[rows] = history.plan_times[digest] < disk_start_time
             if (is_split := select_site(plan.split_members, site_index)).any():
                 rows = plan.rows[is_split]
                 ratios = (plan.split_weights / plan.noise_factors)[is_split]
@@ -139,27 +145,41 @@ class BudgetCheck:
         """Return the evaluations that an old or empty disk lacks, but a restored sum covers.
 
         A roster version's sum must cover all contributions before it, also those that the ledger
-        has. Only a retry of a failed training is in another account.
+        has. Only a retry of a failed training is in another account, which all versions share.
         """
         ledger, ids = self._ledger, self._decisions.ids
         amounts, is_restored = ledger.restored_rho.get(name, {}), np.zeros(len(ids), np.bool_)
         versions = get_trial_ids(ids) // IDS_PER_ROSTER_VERSION
         failure_rho = sum(rho for key, rho in amounts.items() if key >= MIN_SESSION_ACCOUNT)
-        is_lost = self._is_due & (ledger.costs == 0)
+        is_lost = self._is_due & self._precedes_disk_loss & (ledger.costs == 0) & (costs > 0)
         for version in np.unique(versions[is_lost]).tolist():
             is_earlier = self._log_indices < ledger.restored_indices.get((name, version), 0)
             is_earlier &= ~np.isin(ids, list(ledger.failed_ids))
-            due_rho = costs[(versions == version) & (is_earlier | is_lost)].sum()
-            if due_rho * (1 - _CHARGE_TOLERANCE) <= amounts.get(version, 0) + failure_rho:
-                is_restored |= is_lost & (versions == version) & self._has_restarted
+            is_due = (versions == version) & (is_earlier | is_lost)
+            shortfall = costs[is_due].sum() * (1 - _CHARGE_TOLERANCE) - amounts.get(version, 0)
+            if shortfall <= min(failure_rho, costs[is_due & self._may_be_retry].sum()):
+                is_restored |= is_lost & (versions == version)
+                failure_rho -= max(shortfall, 0.0)
         return is_restored
 
     def _check_exposure(self, names: list[str], budget: float) -> None:
-        """The log restores only the sum of the charges that a crash or an old disk lost."""
+        """The log restores only the sum of the charges that an old or empty disk lacks."""
         exposures = self._exposures * self._select_datasets(names)
         self._check_total("P0", "exposure", float(exposures.sum()), budget)
         due_exposures = self._due_exposures * self._select_datasets(names)
         shortfalls = due_exposures * (1 - _CHARGE_TOLERANCE) - self._ledger.exposures
         restored = sum(self._ledger.restored_exposure.get(name, 0.0) for name in names)
-        if shortfalls.clip(0).sum() > restored * self._has_restarted:
-            self._report("P0", "without a sufficient exposure charge", shortfalls > 0)
+        is_undercharged = shortfalls > 0
+        if shortfalls[is_undercharged & self._precedes_disk_loss].sum() <= restored:
+            is_undercharged &= ~self._precedes_disk_loss
+        self._report("P0", "without a sufficient exposure charge", is_undercharged)
+
+
+def _find_last_disk_start(evidence: Evidence, site_index: int, history: SiteHistory) -> float:
+    """Return when the site last started on an old or empty disk, or negative infinity."""
+    start_times = [event.time for event in history.starts[1:]]
+    if math.isfinite(evidence.max_silence):  # Without a fault schedule, any restart can be one.
+        return max(start_times, default=-math.inf)
+    if not (loss_times := evidence.disk_loss_times.get(site_index)):
+        return -math.inf
+    return min((time for time in start_times if time >= max(loss_times)), default=math.inf)

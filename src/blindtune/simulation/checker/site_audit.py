@@ -98,7 +98,14 @@ class SiteAuditor:
             ledger = LedgerSummary(evidence, decisions, site_index)
             weights = self._compute_weights(site_index)
             budgets = BudgetCheck(
-                evidence, decisions, self._releases, site_index, history, ledger, weights
+                evidence,
+                decisions,
+                self._releases,
+                site_index,
+                history,
+                ledger,
+                weights,
+                activity.select_retrained(),
             )
             result.violations += budgets.violations
             result.violations += self._check_trainings(

@@ -4,6 +4,7 @@ A stall lasts at least `Evidence.reaction_seconds`, outside any failover, in whi
 it names respond.
 """
 
+import functools
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -22,6 +23,11 @@ from blindtune.simulation.checker.releases import ReleaseTable, select_site
 _WINDOW_COUNT = 50
 
 
+def compute_active_study_limit(site_count: int) -> int:
+    """Return the documented number of studies that run at once per dataset."""
+    return max(64, site_count // 4)
+
+
 class SiteStalls(NamedTuple):
     """One site's part of the check.
 
@@ -31,7 +37,7 @@ class SiteStalls(NamedTuple):
         is_ready: Per delayed deadline, it had long been ready. So for `has_started`.
         is_awaited: It was assigned, might have seemed to respond, and had not started.
         may_hold_lease: Per window without an offer, it was unreachable within the last lease,
-            or had restarted and a term began within it: a new leader cannot date the restart.
+            or restarted within it, not counting the time between two terms, which no leader knows.
     """
 
     unstarted_rows: IntArray
@@ -69,6 +75,9 @@ class StallCheck:
             max=evidence.end_time
         )
         windows = {index: self._find_windows(index) for index in decisions.studies}
+        windows = {
+            index: times[~self._select_queued(index, times)] for index, times in windows.items()
+        }
         self._window_times = concatenate_arrays(windows.values())
         self._window_studies = concatenate_arrays(
             np.full(len(times), index) for index, times in windows.items()
@@ -99,6 +108,49 @@ class StallCheck:
                 has_trials = trial_times.searchsorted(times, "right") < spec.trial_count
                 windows.append(times[open_counts < np.where(has_trials, spec.concurrent_trials, 1)])
         return concatenate_arrays(windows)
+
+    def _select_queued(self, study_index: int, times: FloatArray) -> BoolArray:
+        """Return at which `times` the study had not started, and its dataset ran enough others.
+
+        Another study counts if it had started, or precedes this one by priority and age.
+        """
+        evidence, studies = self._evidence, self._decisions.studies
+        limit = min(
+            compute_active_study_limit(roster.active_count) for roster in evidence.rosters.values()
+        )
+        if len(studies) <= limit or not len(times):
+            return np.zeros(len(times), np.bool_)
+        keys = {
+            index: (-evidence.specs[terms.name].priority, index)
+            for index, terms in studies.items()
+            if terms.dataset == studies[study_index].dataset and terms.name in evidence.specs
+        }
+        counts, has_started = np.zeros(len(times), np.int64), np.zeros(len(times), np.bool_)
+        for index, key in keys.items():
+            for running_time, first_time, stop_time in self._running_periods[index]:
+                is_running = (running_time <= times) & (times < stop_time)
+                if index == study_index:
+                    has_started |= is_running & (first_time <= times)
+                else:
+                    is_ahead = (key < keys[study_index]) | (first_time <= times + self._seconds)
+                    counts += is_running & is_ahead
+        return (counts >= limit) & ~has_started
+
+    @functools.cached_property
+    def _running_periods(self) -> dict[int, list[tuple[float, float, float]]]:
+        """By study index, each running interval's start, first opened evaluation and end."""
+        decisions, periods = self._decisions, {}
+        for index, terms in decisions.studies.items():
+            times = decisions.opened_times[decisions.study_indices == index]
+            periods[index] = [
+                (
+                    start,
+                    times[times >= start - self._evidence.clock_tolerance].min(initial=np.inf),
+                    end,
+                )
+                for start, end in self._evidence.running_intervals.get(terms.name, ())
+            ]
+        return periods
 
     def _find_assumed_grant_times(self) -> FloatArray:
         """Return per window the latest time at which a new leader assumed a grant to every site."""
@@ -160,8 +212,11 @@ class StallCheck:
         silences = activity.list_silences(evidence.closing_seconds / 2) if len(times) else []
         outages = IntervalSet(pair for pair in activity.absences + silences if pair[0] > -np.inf)
         may_hold_lease = outages.find_last_ends(times + seconds) > times - LEASE_EXPIRY_SECONDS
-        follows_failover = self._find_assumed_grant_times() > times - LEASE_EXPIRY_SECONDS
-        may_hold_lease |= follows_failover & (times > activity.find_first_restart_time())
+        if len(times):
+            grant_times = self._find_assumed_grant_times()
+            fault_times = grant_times - evidence.closing_seconds
+            ages = activity.compute_restart_ages(fault_times, times + seconds)
+            may_hold_lease |= grant_times - ages > times - LEASE_EXPIRY_SECONDS
 
         rows, times = self._delayed_rows, self._due_times
         if not len(rows):
