@@ -199,6 +199,18 @@ def test_installing_repairs_a_damaged_file(consortium, tmp_path, file_name):
     assert read_kit(installed) == read_kit(source)
 
 
+def test_installing_repairs_a_user_table_with_one_wrong_digit(consortium, tmp_path):
+    source = consortium.replica_kit_directories["replica-1"]
+    content = read_kit(source)["users.json"].decode()
+    token_hash = next(iter(json.loads(content)["users"]))
+    damaged = content.replace(token_hash, "01"[token_hash[0] == "0"] + token_hash[1:])
+    installed = write_kit(
+        tmp_path / "installed", read_kit(source) | {"users.json": damaged.encode()}
+    )
+    install_kit(source, installed)
+    assert read_kit(installed) == read_kit(source)
+
+
 @pytest.mark.parametrize("kit", KITS)
 def test_installing_repairs_a_damaged_trust_root(consortium, foreign, tmp_path, kit):
     source = consortium.directory / "kits" / kit

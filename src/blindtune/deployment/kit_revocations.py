@@ -60,11 +60,12 @@ def _find_reinstated_users(
 ) -> list[str]:
     """A token has been revoked if it predates the installed revision, which does not accept it."""
     revisions = kit.manifest.token_revisions
-    # Installing a kit repairs a damaged user table. In format 1, nothing else lists its tokens.
+    # A damaged user table can still parse, so it counts only without a signed manifest.
     accepted_hashes = set(installed.token_revisions if installed.signature else revisions)
-    with contextlib.suppress(InputError):
-        table = kit_files.load_json_file(destination / kit_files.USERS_FILE, UserTable)
-        accepted_hashes = set(table.users)
+    if not installed.signature:
+        with contextlib.suppress(InputError):
+            table = kit_files.load_json_file(destination / kit_files.USERS_FILE, UserTable)
+            accepted_hashes = set(table.users)
     users = msgspec.json.decode(kit.contents[kit_files.USERS_FILE], type=UserTable).users
     return sorted(
         user.name
