@@ -9,7 +9,7 @@ from blindtune.site.training.training import create_training
 from tests.site.builders import create_terms
 from tests.support.waiting import wait_until
 
-FAILURE = "failure"
+FAILURE, INTERRUPTION = "failure", "interruption"
 
 
 class BackendDriver:
@@ -32,6 +32,9 @@ class BackendDriver:
 
     def report_failures(self, evaluation_ids):
         self.results.update(dict.fromkeys(evaluation_ids.tolist(), FAILURE))
+
+    def report_interruptions(self, evaluation_ids):
+        self.results.update(dict.fromkeys(evaluation_ids.tolist(), INTERRUPTION))
 
     def start_trial(self, params="succeed", trial_id=0, rung=0, **columns):
         """Return the evaluation's id. A string stands for a behavior of the sample trainer."""

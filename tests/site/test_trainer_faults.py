@@ -227,8 +227,13 @@ async def test_score_file_of_three_bytes_is_a_failed_training(open_backend):
 async def test_unexpected_error_is_a_failed_training_and_is_not_quoted(
     open_backend, monkeypatch, caplog
 ):
-    def raise_error(*_):
-        raise MemoryError("0.731592")
+    read_scores, errors = training_slot.read_scores, [MemoryError("0.731592")] * 2
+
+    def raise_error(*arguments):
+        """Fail both attempts. An error in the health check too would be an outage."""
+        if errors:
+            raise errors.pop()
+        return read_scores(*arguments)
 
     driver = await open_backend()
     monkeypatch.setattr(training_slot, "read_scores", raise_error)

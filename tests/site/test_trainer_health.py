@@ -16,7 +16,7 @@ from blindtune.site.training.durations import sample_delay_seconds
 from blindtune.site.training.failure_regions import Observation, locate_region
 from blindtune.site.training.health_check import list_corners, list_probe_values
 from blindtune.site.training.score_file import read_scores
-from tests.site.backend_driver import FAILURE, BackendDriver
+from tests.site.backend_driver import FAILURE, INTERRUPTION, BackendDriver
 from tests.site.builders import create_policy, read_trainer_events
 from tests.support.waiting import wait_until
 
@@ -298,7 +298,7 @@ async def test_outage_that_the_health_check_sees_blocks_nothing(
     driver = await open_backend("def train(**_): return float(open('records').read())")
     for _ in range(4):
         (tmp_path / "records").unlink()
-        assert await driver.train_trial() == FAILURE
+        assert await driver.train_trial() == INTERRUPTION
         await wait_until(lambda: "suspended" in get_problems(driver))
         (tmp_path / "records").write_text("0.5")
         await wait_until(lambda: not get_problems(driver))

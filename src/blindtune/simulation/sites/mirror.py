@@ -30,6 +30,10 @@ class ResultMirror:
         for evaluation_id in evaluation_ids.tolist():
             self._store_values(evaluation_id, None)
 
+    def report_interruptions(self, evaluation_ids: IntArray) -> None:
+        """A simulated site has no suspension to wait for, so these trainings have failed."""
+        self.report_failures(evaluation_ids)
+
     def _store_values(self, evaluation_id: int, values: FloatArray | None) -> None:
         self.values[evaluation_id] = values
         for backend in self.backends:

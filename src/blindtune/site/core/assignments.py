@@ -185,6 +185,10 @@ class Assignments:
         is_open = self._end_trainings(evaluation_ids, DeclineReason.TRAINER_FAILURE.value)
         self._budgets.record_failures(evaluation_ids[is_open])
 
+    def requeue_trainings(self, evaluation_ids: IntArray) -> None:
+        """Free the slots of interrupted trainings. `select_deferred` decides when they restart."""
+        self._end_trainings(evaluation_ids, _Status.QUEUED.value)
+
     def accept_evaluations(self, effects: SiteEffects) -> None:
         """Check the policy and the budget for each new assignment, charge it, and queue it."""
         ledger, status = self._ledger, self._columns.status

@@ -133,6 +133,10 @@ class SiteCore:
         """Decline evaluations whose trainer crashed or timed out."""
         self._assignments.decline_failures(evaluation_ids)
 
+    def handle_interruptions(self, evaluation_ids: IntArray) -> None:
+        """Queue evaluations again whose trainer is suspended."""
+        self._assignments.requeue_trainings(evaluation_ids)
+
     def handle_failed_attempt(
         self, study_index: int, evaluation_id: int, is_confirmation: bool
     ) -> None:

@@ -28,6 +28,7 @@ class ResultBatcher:
         self._scores: list[FloatArray] = []
         self._reported_scores: dict[int, FloatArray] = {}
         self._failure_ids: list[IntArray] = []
+        self._interrupted_ids: list[IntArray] = []
         self._has_reports = asyncio.Event()
 
     def report_results(
@@ -45,6 +46,10 @@ class ResultBatcher:
         self._failure_ids.append(evaluation_ids)
         self._has_reports.set()
 
+    def report_interruptions(self, evaluation_ids: IntArray) -> None:
+        self._interrupted_ids.append(evaluation_ids)
+        self._has_reports.set()
+
     async def deliver_reports(self, core: SiteCore) -> None:
         """Pass reports to the core until cancelled."""
         while True:
@@ -58,7 +63,9 @@ class ResultBatcher:
                 )
             if self._failure_ids:
                 core.handle_failures(np.concatenate(self._failure_ids))
+            if self._interrupted_ids:
+                core.handle_interruptions(np.concatenate(self._interrupted_ids))
             self._result_ids, self._scores, self._failure_ids = [], [], []
-            self._reported_scores = {}
+            self._reported_scores, self._interrupted_ids = {}, []
             self._on_delivery()
             await asyncio.sleep(self._interval)

@@ -21,6 +21,9 @@ class ResultSink(Protocol):
     def report_failures(self, evaluation_ids: IntArray) -> None:
         """Report trainings that ended without a score."""
 
+    def report_interruptions(self, evaluation_ids: IntArray) -> None:
+        """Report trainings that ended because their trainer is suspended, whatever the settings."""
+
 
 class TrainerBackend(Protocol):
     """Runs trainings. Every call takes arrays, and only `open` and `close` may wait."""

@@ -36,7 +36,8 @@ class EvaluationRunner:
     async def run_evaluation(self) -> Scores | None:
         """Return the scores, or None after a failure. Raises TrainingCancelledError.
 
-        After a TrainingDeferredError, a new runner can continue with `self.evaluation`.
+        After a TrainingDeferredError, a new runner can continue with `self.evaluation`. After None,
+        `health.error` tells an outage of the trainer from a failure of the evaluation.
 
         The trainer is called once for each rung that the site has missed. Otherwise the coordinator
         could give the sites of a group different values of `completed_epochs`.
@@ -97,4 +98,5 @@ class EvaluationRunner:
             else:
                 health.record_scores(request, scores)
                 return scores
+        await health.detect_outage(self.slot, self.cancellation)
         return None

@@ -204,10 +204,10 @@ class SubprocessBackend:
         return np.array([health.is_blocked(item, epochs) for item in configurations], np.bool_)
 
     def select_deferred(self, terms: StudyTerms, codes: FloatArray) -> BoolArray:
-        """Return `TrainerHealth.is_deferred` of each configuration."""
+        """Return whether each configuration waits for a diagnosis, or for a suspension's end."""
         health = self.health[TrainerId(terms.dataset, terms.trainer)]
-        if not health.may_defer:
-            return np.zeros(len(codes), np.bool_)
+        if health.error or not health.may_defer:
+            return np.full(len(codes), health.error is not None)
         configurations = SearchSpace(terms.search_space).decode_params(codes)
         return np.fromiter(map(health.is_deferred, configurations), np.bool_)
 
@@ -304,7 +304,9 @@ class SubprocessBackend:
             self._counts["cancelled"] += 1
         else:
             self._counts["completed" if scores else "failed"] += 1
-            if scores is None:
+            if scores is None and health.error and health.is_offered:
+                self._sink.report_interruptions(ids)
+            elif scores is None:
                 self._sink.report_failures(ids)
             else:
                 if evaluation.is_confirmation:

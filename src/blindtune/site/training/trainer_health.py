@@ -40,6 +40,7 @@ from blindtune.site.training.health_check import (
 from blindtune.site.training.local_queue import LocalQueue
 from blindtune.site.training.trainer_process import TrainingError
 from blindtune.site.training.training import Scores, TrainerId, Training, find_policy_violation
+from blindtune.site.training.training_slot import TrainingSlot
 
 logger = logging.getLogger(__name__)
 
@@ -186,6 +187,26 @@ class TrainerHealth:
         if failure not in self._record.failures:
             self._record.failures.append(failure)
             self.save_record()
+            self._has_new_failure.set()
+
+    async def detect_outage(self, slot: TrainingSlot, cancellation: asyncio.Event) -> None:
+        """Set `error` if the health check's first training fails. Raises TrainingCancelledError.
+
+        It runs in the slot of a failed evaluation, whose report cannot wait for an idle one.
+        """
+        if self.error or (reference := self._record.reference) is None:
+            return
+        training = Training(
+            trainer_id=self.trainer_id,
+            params=reference.params,
+            epochs=reference.completed_epochs or reference.epochs,
+            metrics=slot.policy.get_trainer(*self.trainer_id).metrics,
+        )
+        try:
+            with slot.checkpoints.open_scratch_directory() as directory:
+                await slot.run_training(training, directory, cancellation)
+        except TrainingError as error:
+            self.error = f"with {reference.params}: {error}"
             self._has_new_failure.set()
 
     def count_failure(self) -> None:
