@@ -59,6 +59,7 @@ SUBSTITUTES = {
             messages.DeclineReason.TRAINER_FAILURE,
             {"default": {-1: 0.1, 0: 0.1}},
             sent.evaluation_ids,
+            {0: 0.1},
         ),
     ),
     messages.HeldRounds: (
