@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from blindtune.coordinator.api.notices import build_notice
 from blindtune.coordinator.leader.announcements import ShareTable
 from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy
+from blindtune.coordinator.leader.free_budget import compute_extended_fraction
 from blindtune.coordinator.leader.study_creation import create_study
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import records
@@ -238,6 +239,22 @@ def test_a_study_with_total_noise_does_not_run_again_on_a_reserved_share(campaig
     with pytest.raises(StudyConflictError, match="such as 'planned' have left"):
         campaign.execute_command(command)
     campaign.execute_command(ConfirmStudy("manual", 2))
+
+
+def test_an_outlier_with_a_new_key_does_not_raise_an_extensions_share():
+    campaign = SteppedCampaign(4)
+    campaign.restart_agent(campaign.sites[0], rho_budget=0.05)
+    campaign.run_steps(3)
+    campaign.create_study(budget_fraction=0.01, trial_count=10, **PLANNED)
+    campaign.run_to_end()
+    state, (study,) = campaign.state, campaign.state.studies
+    study.definition = replace(study.definition, outlier_indices=(0,))
+    expected_fraction = compute_extended_fraction(state, study, 2 * study.precision_budget)
+    roster = change_roster(campaign.roster, added_keys={"site-0": bytes(32)}, revoked_indices=[0])
+    state.apply_payload(records.encode_record(campaign.now, records.RosterAdopted(roster)))
+    state.profiles[4] = SiteProfile(SiteBudget(1e-6, RECORD_COUNT, 0.0), 0)
+    fraction = compute_extended_fraction(state, study, 2 * study.precision_budget)
+    assert fraction == pytest.approx(expected_fraction)
 
 
 def test_an_extension_raises_the_share_and_an_outlier_has_none(campaign):

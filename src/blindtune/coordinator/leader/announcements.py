@@ -7,6 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.site_costs import select_outliers
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.state.tables import EvaluationTable
 from blindtune.protocol import records
@@ -157,12 +158,10 @@ class ShareTable:
         self._fractions = np.array([study.spec.budget_fraction for study in self.studies], float)
         self._spent = np.zeros((len(self.studies), state.roster.site_count))
         self._has_share = np.ones(self._spent.shape, np.bool_)
-        sites = state.roster.sites
         for row, study in enumerate(self.studies):
             self._spent[row] = state.rho.study_rho.get(study.index, 0)
-            # A site that has replaced its key has a later roster entry with the same name.
-            if names := {sites[index].name for index in study.definition.outlier_indices}:
-                self._has_share[row] = [site.name not in names for site in sites]
+            if study.definition.outlier_indices:
+                self._has_share[row] = ~select_outliers(study, state.roster)
 
     def build_shares(self, site_index: int) -> StudyShares:
         rows = self._has_share[:, site_index]

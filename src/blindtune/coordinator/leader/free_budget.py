@@ -7,7 +7,11 @@ from collections.abc import Sequence
 import numpy as np
 
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.coordinator.state.site_costs import compute_rho_per_precision, list_rho_budgets
+from blindtune.coordinator.state.site_costs import (
+    compute_rho_per_precision,
+    list_rho_budgets,
+    select_outliers,
+)
 from blindtune.coordinator.state.study import Study
 from blindtune.metrics.catalog import count_effective_records
 from blindtune.privacy.planner import (
@@ -70,7 +74,7 @@ def compute_extended_fraction(state: CampaignState, study: Study, precision_budg
     spent_rho = state.rho.study_rho.get(study.index, 0)
     rho = (rho + spent_rho) * (spent_rho > 0)  # A site that declines the study raises no share.
     fractions = np.divide(rho, budgets, out=np.full(len(rho), np.inf), where=budgets > 0)
-    fractions[list(study.definition.outlier_indices)] = 0
+    fractions[select_outliers(study, state.roster)] = 0
     is_active, group_indices = study.dataset.active_mask, study.dataset.group_indices
     group_fractions = np.zeros(len(fractions))
     np.maximum.at(group_fractions, group_indices[is_active], fractions[is_active])

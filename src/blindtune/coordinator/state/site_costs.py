@@ -9,6 +9,7 @@ from blindtune.coordinator.state.study import Study
 from blindtune.privacy.planner import is_usable_budget
 from blindtune.protocol.costs import SURCHARGE_INDEX, compute_evaluation_costs
 from blindtune.protocol.messages import SiteProfile
+from blindtune.protocol.roster import Roster
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
 # Above any rounding of the costs.
@@ -48,6 +49,12 @@ def derive_outlier_indices(study: Study, profiles: list[SiteProfile | None]) -> 
     planned_rho = study.precision_budget * compute_rho_per_precision(study, profiles)
     shares = study.spec.budget_fraction * list_rho_budgets(profiles, study.terms.dataset)
     return tuple(np.flatnonzero((shares > 0) & (planned_rho > _OUTLIER_RATIO * shares)).tolist())
+
+
+def select_outliers(study: Study, roster: Roster) -> BoolArray:
+    """Return the study's outliers. One that has replaced its key has a later roster entry too."""
+    names = {roster.sites[index].name for index in study.definition.outlier_indices}
+    return np.array([site.name in names for site in roster.sites], np.bool_)
 
 
 class SiteCosts:
