@@ -26,5 +26,8 @@ Found in a second independent review (by a model). Each test failed with the ear
 | The flood of `running_ids` also exceeded the limit on bytes, so it passed with only `evaluation_ids` counted | A further flood stays below that limit, and the test names the limit | `test_every_field_of_ids_counts_towards_the_rate_limit` |
 | The opposite: a study in the queue behind 64 others was a stall, and failed `simulate` | Not while that many studies have started or precede it | `test_a_queued_study_is_a_stall_only_below_the_limit` |
 
+The first version reported 2 of 600 seeds wrongly: a `Submit` is traced before the ledger's write, so a crash loses it with its exposure
+charge. A restored sum now also covers a submission before a restart that is in no unmasked total.
+
 Restored sums cannot be refused altogether, because the log gives a wiped site nothing else. The checker sums the site's real
 contributions from the plans, and compares them with its budget in any case.

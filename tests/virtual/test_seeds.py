@@ -76,6 +76,7 @@ def test_seeds_replay_exactly_under_any_hash_seed():
         pytest.param(7009278, id="the estimated round trip outlasts a congestion"),
         pytest.param(7001775, id="three leaders are cut in a row"),
         pytest.param(5004184, id="the last of four cuts leaves two round trips"),
+        pytest.param(900509, id="a crash loses a traced Submit with its exposure charge"),
         pytest.param(251, id="sites install a roster during a committed round"),
     ],
 )

@@ -44,6 +44,7 @@ class BudgetCheck:
         self._ledger = ledger
         self._may_be_retry = is_retrained | releases.is_truncated[site_index]
         self._precedes_disk_loss = np.zeros(len(decisions.ids), np.bool_)
+        precedes_restart = self._precedes_disk_loss.copy()
         disk_start_time = _find_last_disk_start(evidence, site_index, history)
         self._exposures: FloatArray = np.zeros(len(decisions.ids))
         self._due_exposures = self._exposures.copy()
@@ -56,6 +57,9 @@ class BudgetCheck:
             rows = plan.rows[select_site(plan.cohorts, site_index)]
             log_indices[rows] = log_index
             self._precedes_disk_loss[rows] = history.plan_times[digest] < disk_start_time
+            precedes_restart[rows] = any(
+                history.plan_times[digest] < start.time for start in history.starts[-1:]
+            )
             if (is_split := select_site(plan.split_members, site_index)).any():
                 rows = plan.rows[is_split]
                 ratios = (plan.split_weights / plan.noise_factors)[is_split]
@@ -63,6 +67,8 @@ class BudgetCheck:
                 self._exposures[rows] = np.maximum(self._exposures[rows], charges)
                 if log_index < ledger.log_index:
                     self._due_exposures[rows] = np.maximum(self._due_exposures[rows], charges)
+        # A `Submit` is traced before the ledger's write, so a crash can lose both.
+        self._may_be_unsent = precedes_restart & ~select_site(releases.cohorts, site_index)
         self._log_indices = log_indices
         self.has_submitted: BoolArray = log_indices > 0
         # A ledger that has not caught up with a submission may be an old copy that awaits a Sync.
@@ -163,15 +169,18 @@ class BudgetCheck:
         return is_restored
 
     def _check_exposure(self, names: list[str], budget: float) -> None:
-        """The log restores only the sum of the charges that an old or empty disk lacks."""
+        """The log restores only the sum of the charges that a crash or an old disk lost."""
         exposures = self._exposures * self._select_datasets(names)
         self._check_total("P0", "exposure", float(exposures.sum()), budget)
         due_exposures = self._due_exposures * self._select_datasets(names)
         shortfalls = due_exposures * (1 - _CHARGE_TOLERANCE) - self._ledger.exposures
         restored = sum(self._ledger.restored_exposure.get(name, 0.0) for name in names)
-        is_undercharged = shortfalls > 0
-        if shortfalls[is_undercharged & self._precedes_disk_loss].sum() <= restored:
-            is_undercharged &= ~self._precedes_disk_loss
+        is_undercharged, may_be_lost = (
+            shortfalls > 0,
+            self._precedes_disk_loss | self._may_be_unsent,
+        )
+        if shortfalls[is_undercharged & may_be_lost].sum() <= restored:
+            is_undercharged &= ~may_be_lost
         self._report("P0", "without a sufficient exposure charge", is_undercharged)
 
 
