@@ -6,6 +6,7 @@ import hashlib
 import os
 import shutil
 import stat
+import time
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
@@ -17,6 +18,9 @@ from blindtune.schema.files import sync_path
 
 DETACHED_PREFIX = "deleted-"
 _FICLONE = 0x40049409
+_ORDERED_ENTRY_COUNT = 64
+# Linux advances file times at least every 10 ms.
+_CLOCK_TICK_TIMEOUT_SECONDS = 0.02
 
 
 def compute_path_key(*values: Any) -> str:
@@ -56,6 +60,27 @@ def list_modification_times(directory: Path) -> dict[Path, int]:
 def copy_directory(source: Path, destination: Path) -> None:
     """Copy a tree. Where the file system has reflinks, as XFS and Btrfs do, no data is copied."""
     shutil.copytree(source, destination, symlinks=True, copy_function=_clone_file)
+    _order_change_times(destination)
+
+
+def _order_change_times(directory: Path) -> None:
+    """Put the ctimes, which no copy can keep, in the order of the mtimes.
+
+    Trainers resume from `max(paths, key=os.path.getctime)`. A distinct ctime can take a clock tick,
+    so only the newest `_ORDERED_ENTRY_COUNT` entries wait for one.
+    """
+    times = list_modification_times(directory)
+    paths = sorted((path for path in times if not path.is_symlink()), key=times.__getitem__)
+    previous_ctime = 0
+    for index, path in enumerate(paths):
+        mode = stat.S_IMODE(path.stat().st_mode)
+        path.chmod(mode)
+        if index >= len(paths) - _ORDERED_ENTRY_COUNT:
+            deadline = time.monotonic() + _CLOCK_TICK_TIMEOUT_SECONDS
+            while path.stat().st_ctime_ns <= previous_ctime and time.monotonic() < deadline:
+                time.sleep(0.001)
+                path.chmod(mode)
+        previous_ctime = path.stat().st_ctime_ns
 
 
 def link_directory(source: Path, destination: Path) -> None:
@@ -86,11 +111,15 @@ def make_links_relative(directory: Path) -> None:
     for path in filter(Path.is_symlink, iterate_tree(directory)):
         for prefix in (directory, directory.resolve()):
             if (target := path.readlink()).is_relative_to(prefix):
+                statuses = {entry: entry.lstat() for entry in (path, path.parent)}
                 _grant_owner_access(path.parent)
                 path.unlink()
                 path.symlink_to(
                     os.path.relpath(directory / target.relative_to(prefix), path.parent)
                 )
+                for entry, status in statuses.items():
+                    times = status.st_atime_ns, status.st_mtime_ns
+                    os.utime(entry, ns=times, follow_symlinks=False)
 
 
 def sync_tree(directory: Path) -> None:
