@@ -405,3 +405,41 @@ async def test_the_upgrade_keeps_a_model_with_the_worst_metric_unless_it_is_empt
     else:
         with pytest.raises(InputError, match="diverged at this site"):
             export_model("ended")
+
+
+async def test_an_exported_model_has_the_params_that_its_trainer_got(open_backend):
+    source = """
+        def train(params, checkpoint_directory, **_):
+            (checkpoint_directory / "model").write_text(repr(params))
+            return 0.5
+    """
+    settings = {"fraction": {"type": "float", "low": 0, "high": 1}}
+    driver = await open_backend(source, settings=settings)
+    driver.terms = create_terms(search_space={"fraction": {"type": "categorical", "choices": [1]}})
+    winner = create_training(driver.terms, {"fraction": 1}, 2, 1, True, trial_id=1)
+    driver.backend.end_study(winner.study_id, winner)
+    await wait_until(lambda: get_summary().model_path)
+    StudyStore(Path("data")).export_model("study", Path("output"))
+    params = json.loads(Path("output/model.json").read_text())["params"]
+    assert Path("output/checkpoint/model").read_text() == "{'fraction': 1.0}"
+    assert repr(params) == repr(get_summary().winner["params"]) == "{'fraction': 1.0}"
+
+
+async def test_a_damaged_study_record_stops_neither_the_agent_nor_the_study(open_backend):
+    driver = await open_backend(SOURCE)
+    await confirm_trial(driver, 1)
+    await driver.backend.close()
+    (path,) = Path("data/studies").glob("*/study.json")
+    path.write_bytes(damaged := path.read_bytes()[:20])
+    old_models = list(path.parent.glob("*/model"))
+
+    driver = await open_backend(SOURCE)
+
+    assert f"{path.parent.name}/study.json is damaged" in driver.alarms[0]
+    assert "is damaged" in get_summary().problem
+    with pytest.raises(InputError, match="is damaged"):
+        export_model()
+    end_study(driver, 1)
+    assert await wait_for_model() == list_calls()[-1]
+    assert [item.read_bytes() for item in path.parent.glob("study.json.*")] == [damaged]
+    assert old_models and all(map(Path.exists, old_models))

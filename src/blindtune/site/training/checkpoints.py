@@ -5,7 +5,7 @@ import contextlib
 import uuid
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
@@ -42,6 +42,7 @@ class CheckpointManifest(msgspec.Struct, frozen=True):
         key: Covers the trial, and what the policy runs as its trainer.
         content: None, or of fewer epochs than `training`, if the trainer diverged without saving.
         scoring_key: Covers the policy's values on which `scores` and their charge depend.
+        trainer_params: `training.params` in the types that the trainer got.
     """
 
     format_version: Literal[4]
@@ -50,6 +51,7 @@ class CheckpointManifest(msgspec.Struct, frozen=True):
     content: CheckpointContent | None
     scores: Scores
     scoring_key: str
+    trainer_params: dict[str, Any] | None = None
 
 
 def read_whole_manifest(trial_directory: Path) -> CheckpointManifest | None:
@@ -86,6 +88,7 @@ class TrialCheckpoint:
         counts = policy.get_datasets()[training.trainer_id.dataset].get_record_counts()
         self._directory = trial_directory
         self._training = training
+        self._trainer = trainer
         self._key = compute_path_key(
             training.trial_key,
             training.is_confirmation,
@@ -151,8 +154,9 @@ class TrialCheckpoint:
     def commit_scores(self, scores: Scores, content: CheckpointContent | None) -> None:
         """Write the manifest, and then delete every directory but that of `content`."""
         path = self._directory / MANIFEST_FILE_NAME
+        params = self._trainer.convert_params(self._training.params)
         manifest = CheckpointManifest(
-            4, self._key, self._training, content, scores, self._scoring_key
+            4, self._key, self._training, content, scores, self._scoring_key, params
         )
         write_file_atomically(path, msgspec.msgpack.encode(manifest))
         self._delete_other_entries(content)

@@ -61,6 +61,11 @@ class ModelKeeper:
         self._has_new_winner = asyncio.Event()
         self._missing_winners: dict[StudyId, tuple[Training, _Backoff]] = {}
         self.unkept_confirmations: dict[int, Training] = {}
+        for path in studies.list_damaged_paths():
+            raise_alarm(
+                f"studies/{path.parent.name}/{path.name} is damaged; restore it from a backup. "
+                "If its study is still running, the site starts a new record instead"
+            )
         for record in studies.list_records():
             studies.delete_discarded_models(record.study_id)
             if winner := record.find_missing_winner():

@@ -1,6 +1,7 @@
 """The content of `study.json`: one study's training time, winner and kept models at this site."""
 
 from pathlib import Path
+from typing import Any
 
 import msgspec
 
@@ -8,6 +9,10 @@ from blindtune.schema.errors import InputError
 from blindtune.site.training.training import StudyId, Training
 
 FORMAT_VERSION = 4
+
+
+class DamagedRecordError(InputError):
+    """A `study.json` does not decode."""
 
 
 class KeptModel(msgspec.Struct, frozen=True, eq=False):
@@ -19,6 +24,7 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
         migrated_number: Only from format 3, whose trial ids are unreliable: the number of the
             trial that the model stands for.
         has_worst_score: Only from format 3, where non-finite predictions also gave that score.
+        trainer_params: `training.params` in the types that the trainer got. Format 3 has none.
     """
 
     training: Training
@@ -26,6 +32,7 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
     listing_digest: str | None = None
     migrated_number: int | None = None
     has_worst_score: bool = False
+    trainer_params: dict[str, Any] | None = None
 
     def is_confirmation_of(self, winner: Training) -> bool:
         """Return whether a confirmation of the same settings and epochs has left this model."""
@@ -131,7 +138,7 @@ def read_record(path: Path) -> StudyRecord | None:
     except FileNotFoundError:
         return None
     except (msgspec.DecodeError, UnicodeDecodeError) as error:
-        raise InputError(f"{path} is damaged: {error}") from error
+        raise DamagedRecordError(f"{path} is damaged: {error}") from error
     raise InputError(f"{path} has format_version = {version}, above {FORMAT_VERSION}; upgrade")
 
 

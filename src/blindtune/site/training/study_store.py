@@ -1,6 +1,7 @@
 """What a site keeps of each study: the training time that it cost, and the winner's model."""
 
 import contextlib
+import logging
 import threading
 import time
 import uuid
@@ -25,8 +26,15 @@ from blindtune.site.training.directories import (
     link_directory,
     sync_tree,
 )
-from blindtune.site.training.study_record import KeptModel, StudyRecord, read_record
+from blindtune.site.training.study_record import (
+    DamagedRecordError,
+    KeptModel,
+    StudyRecord,
+    read_record,
+)
 from blindtune.site.training.training import StudyId, Training
+
+logger = logging.getLogger(__name__)
 
 RECORD_FILE_NAME = "study.json"
 
@@ -57,21 +65,30 @@ class StudyStore:
         self._record_lock = threading.Lock()
 
     def list_records(self, study_name: str | None = None) -> list[StudyRecord]:
-        prefix = "" if study_name is None else compute_path_key(study_name)
-        records = map(read_record, self._root.glob(f"{prefix}*/{RECORD_FILE_NAME}"))
+        """Omit the records of `list_damaged_paths`."""
+        records = map(_read_intact_record, self._list_record_paths(study_name))
         return sorted(filter(None, records), key=lambda record: (record.name, record.created_time))
+
+    def list_damaged_paths(self, study_name: str | None = None) -> list[Path]:
+        paths = self._list_record_paths(study_name)
+        return [path for path in paths if _read_intact_record(path) is None]
+
+    def _list_record_paths(self, study_name: str | None) -> list[Path]:
+        prefix = "" if study_name is None else compute_path_key(study_name)
+        return sorted(self._root.glob(f"{prefix}*/{RECORD_FILE_NAME}"))
 
     def has_record(self, study_id: StudyId) -> bool:
         return (self._get_directory(study_id) / RECORD_FILE_NAME).exists()
 
     def find_record(self, study_id: StudyId) -> StudyRecord | None:
-        return read_record(self._get_directory(study_id) / RECORD_FILE_NAME)
+        """Return None if the record is missing or damaged."""
+        return _read_intact_record(self._get_directory(study_id) / RECORD_FILE_NAME)
 
     def summarize_studies(self) -> list[StudySummary]:
         summaries = []
         for record in self.list_records():
             model = record.find_winning_model()
-            winner = model.training if model else record.winner
+            winner = model or (record.winner and KeptModel(record.winner))
             path = self._get_model_path(model) if model else None
             summaries.append(
                 StudySummary(
@@ -85,6 +102,8 @@ class StudyStore:
                     else record.find_problem(),
                 )
             )
+        for path in self.list_damaged_paths():
+            summaries.append(StudySummary("", 0, 0.0, None, None, f"{path} is damaged"))
         return summaries
 
     def add_training_time(self, study_id: StudyId, seconds: float) -> None:
@@ -101,7 +120,12 @@ class StudyStore:
         training, content = manifest.training, manifest.content
         model = KeptModel(training)
         if content and content.epochs == training.epochs:
-            model = KeptModel(training, content.directory_name, content.listing_digest)
+            model = KeptModel(
+                training,
+                content.directory_name,
+                content.listing_digest,
+                trainer_params=manifest.trainer_params,
+            )
             known = self.find_record(training.study_id)
             if known and content.directory_name in known.list_directory_names():
                 return
@@ -149,6 +173,8 @@ class StudyStore:
 
     def export_model(self, study_name: str, output_directory: Path) -> KeptModel:
         """Write the winner's `checkpoint/`, and its settings to `model.json`."""
+        if damaged_paths := self.list_damaged_paths(study_name):
+            raise InputError(f"{damaged_paths[0]} is damaged; restore it from a backup")
         records = [item for item in self.list_records(study_name) if not self._is_superseded(item)]
         if not records:
             raise InputError(f"this site has not trained for a study named {study_name!r}")
@@ -171,7 +197,7 @@ class StudyStore:
                     f"files in {path} have changed since its training"
                 )
             partial_path.rename(destination)
-            description = format_json(describe_model(model.training))
+            description = format_json(describe_model(model))
             (output_directory / "model.json").write_bytes(description)
         except OSError as error:
             raise InputError(f"cannot export to {output_directory}: {error}") from error
@@ -197,14 +223,29 @@ class StudyStore:
 
     @contextlib.contextmanager
     def update_record(self, study_id: StudyId) -> Iterator[StudyRecord]:
+        """A new record replaces a damaged one, which stays on the disk with its models."""
         with self._record_lock:
-            record = self.find_record(study_id) or StudyRecord(*study_id, created_time=time.time())
+            known = self.find_record(study_id)
+            record = known or StudyRecord(*study_id, created_time=time.time())
             yield record
             create_private_directory(directory := self._get_directory(study_id))
-            write_file_atomically(directory / RECORD_FILE_NAME, msgspec.json.encode(record))
+            path = directory / RECORD_FILE_NAME
+            if known is None and path.exists():
+                copy_path = directory / f"{RECORD_FILE_NAME}.damaged-{uuid.uuid4().hex}"
+                write_file_atomically(copy_path, path.read_bytes())
+                logger.error("replacing the damaged %s; its copy is %s", path, copy_path.name)
+            write_file_atomically(path, msgspec.json.encode(record))
 
 
-def describe_model(model: Training) -> dict[str, object]:
+def _read_intact_record(path: Path) -> StudyRecord | None:
+    try:
+        return read_record(path)
+    except DamagedRecordError:
+        return None
+
+
+def describe_model(kept_model: KeptModel) -> dict[str, object]:
+    model = kept_model.training
     return {
         "study_name": model.study_name,
         "dataset": model.trainer_id.dataset,
@@ -212,5 +253,5 @@ def describe_model(model: Training) -> dict[str, object]:
         "trial_number": model.trial_number,
         "seed": model.seed,
         "epochs": model.epochs,
-        "params": model.params,
+        "params": kept_model.trainer_params or model.params,
     }
