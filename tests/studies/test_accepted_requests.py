@@ -9,7 +9,8 @@ from blindtune.coordinator.leader.commands import (
     ExtendStudy,
     SetStudyState,
 )
-from blindtune.schema.study import EndReason, StudyState
+from blindtune.protocol.records import EvaluationsClosed
+from blindtune.schema.study import EndReason, Outcome, StudyState
 from tests.studies.support import SPACE, ScriptedCampaign
 from tests.studies.test_drivers import create_small_studies
 from tests.studies.test_repeats import complete_study
@@ -225,3 +226,24 @@ def test_an_enqueued_configuration_runs_next_if_its_proposal_is_abandoned(is_enq
         enqueue_first_proposal(campaign, study)
     campaign.run_to_end()
     assert list_released_values(study)[0] == study.trials.codes[0, 0]
+
+
+@pytest.mark.parametrize("is_released", [False, True])
+def test_the_notice_names_a_cancelled_proposal_only_without_a_release(is_released):
+    campaign = ScriptedCampaign()
+    study = campaign.create_study(trial_count=9, sampler="random")
+    campaign.open_evaluations()
+    index = 0
+    if is_released:
+        while not (is_promoted := study.trials.outcomes[:, 0] == Outcome.PROMOTED).any():
+            campaign.release_evaluations()
+            campaign.open_evaluations()
+        index = is_promoted.argmax()
+    params = study.space.decode_params(study.trials.codes[[index]])
+    campaign.execute_command(EnqueueTrials("study", params))
+    campaign.execute_command(SetStudyState("study", StudyState.CANCELLED))
+    open_ids = campaign.state.evaluations.evaluation_ids.copy()
+    campaign.log_event(EvaluationsClosed(open_ids, Outcome.CANCELLED))
+    campaign.run_to_end()
+    assert study.trials.outcomes[index, int(is_released)] == Outcome.CANCELLED
+    assert ("without a release" in (campaign.get_notice(study) or "")) != is_released

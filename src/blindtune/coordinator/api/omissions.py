@@ -6,7 +6,11 @@ import msgspec
 import numpy as np
 
 from blindtune.coordinator.state.study import Study
-from blindtune.coordinator.studies.enqueued import find_missing_indices, find_pending_indices
+from blindtune.coordinator.studies.enqueued import (
+    find_missing_indices,
+    find_pending_indices,
+    select_proposed_codes,
+)
 from blindtune.schema.study import EndReason, StudyState
 from blindtune.search.finalists import count_missing_repeats
 from blindtune.search.history import History
@@ -26,6 +30,8 @@ def _describe_enqueued(study: Study) -> Iterator[str]:
     state, indices = study.progress.state, find_missing_indices(study)
     if not state.is_terminal:
         indices = np.setdiff1d(indices, find_pending_indices(study))
+    if len(indices):  # A proposal that was lost at a later rung has a release.
+        indices = indices[~select_proposed_codes(study, study.enqueued_codes[indices], 1)]
     if not len(indices):
         return
     params = study.space.decode_params(study.enqueued_codes[indices[:_MAX_LISTED_COUNT]])

@@ -31,13 +31,18 @@ def find_missing_indices(study: Study, rung_count: int = 1) -> IntArray:
     return np.asarray(indices[~select_proposed_codes(study, codes[indices])])
 
 
-def select_proposed_codes(study: Study, codes: FloatArray) -> BoolArray:
-    """Return which `codes` have a trial of the search that was neither abandoned nor cancelled."""
+def select_proposed_codes(
+    study: Study, codes: FloatArray, rung_count: int | None = None
+) -> BoolArray:
+    """Return which `codes` have a trial of the search that was neither abandoned nor cancelled.
+
+    With `rung_count`, the outcomes of later rungs do not count.
+    """
     trials = study.trials
     # The leader calls this at every step, so equal checksums preselect the rows to compare.
     trial_sums, sums = (array.view(np.uint64).sum(axis=1) for array in (trials.codes, codes))
     rows = np.flatnonzero(np.isin(trial_sums, sums) & (trials.enqueued_index < 0))
-    rows = rows[~trials.is_confirmation[rows] & ~_select_lost(trials.outcomes[rows])]
+    rows = rows[~trials.is_confirmation[rows] & ~_select_lost(trials.outcomes[rows, :rung_count])]
     return match_codes(codes, trials.codes[rows])
 
 
