@@ -111,3 +111,38 @@ def test_exports_keep_exact_values_and_types(campaign, client, tmp_path):
         assert repr([trial.params for trial in study.trials]) == repr(campaign.params["exact"])
     rows = csv.DictReader(io.StringIO(export.encode_csv().decode()))
     assert {row["params_mixed"] for row in rows} == {"True", "1", "1.0", "null", '["é",2]'}
+
+
+@pytest.mark.parametrize("choices", [[None, 2, 1.0, 1], [1, 0.5], [None, "a"], [True, 0], [3, 4]])
+def test_dataframe_keeps_choices_and_marks_inactive_settings(campaign, client, choices):
+    condition = {"when": {"branch": ["on"]}}
+    space = {
+        "branch": {"type": "categorical", "choices": ["on", "off"]},
+        "choice": {"type": "categorical", "choices": choices},
+        "child": {"type": "categorical", "choices": choices} | condition,
+        "depth": {"type": "int", "low": 1, "high": 9} | condition,
+    }
+    campaign.add_study(build_spec("typed", search_space=space), 1, 60, open_count=1)
+    export = client.export_study("typed")
+
+    frame = export.build_dataframe()
+
+    for name in space:
+        for cell, row in zip(frame[f"params_{name}"].tolist(), export.evaluations, strict=True):
+            expected = [repr(row.params[name])] if name in row.params else ["nan", "<NA>"]
+            assert repr(cell) in expected
+
+
+@pytest.mark.filterwarnings("ignore:Choices for a categorical")
+@pytest.mark.parametrize("is_journal", [False, True])
+def test_optuna_storage_keeps_choices_that_compare_equal(campaign, client, tmp_path, is_journal):
+    space = {"mixed": {"type": "categorical", "choices": [True, 1, 1.0, 0, False, [1], [1.0]]}}
+    campaign.add_study(build_spec("exact", search_space=space), 1, 40, open_count=1)
+    storage = f"sqlite:///{tmp_path}/optuna.db"
+    if is_journal:
+        storage = JournalStorage(JournalFileBackend(str(tmp_path / "journal.log")))
+
+    built = client.export_study("exact").build_optuna_study(storage)
+
+    for study in (built, optuna.load_study(study_name="exact", storage=storage)):
+        assert repr([trial.params for trial in study.trials]) == repr(campaign.params["exact"])

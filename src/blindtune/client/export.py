@@ -3,6 +3,7 @@
 import csv
 import importlib.util
 import io
+import math
 import operator
 from typing import TYPE_CHECKING, Any
 
@@ -49,7 +50,10 @@ class StudyExport(msgspec.Struct, frozen=True):
         return buffer.getvalue().encode()
 
     def build_dataframe(self) -> "pandas.DataFrame":
-        """Return the columns of `encode_csv`, with times as UTC timestamps and text unescaped."""
+        """Return the columns of `encode_csv`, with times as UTC timestamps and text unescaped.
+
+        An inactive setting is NaN, or NA among integers. The choice None stays None.
+        """
         require_package("pandas")
         import pandas
 
@@ -62,6 +66,9 @@ class StudyExport(msgspec.Struct, frozen=True):
             # A deadline can lie beyond the last time that pandas represents.
             seconds = seconds.where(seconds < pandas.Timestamp.max.timestamp())
             frame[name] = pandas.to_datetime(seconds, unit="s", utc=True)
+        for name in self.study.spec.search_space:
+            values = [row.params.get(name, math.nan) for row in self.evaluations]
+            frame[f"params_{name}"] = pandas.Series(values, dtype=_choose_dtype(values))
         return frame
 
     def build_optuna_study(
@@ -92,6 +99,15 @@ class StudyExport(msgspec.Struct, frozen=True):
                 params[name] = null_choice if value is None else value
             rows.append([*_get_scalar_values(evaluation), *params.values()])
         return rows
+
+
+def _choose_dtype(values: list[Any]) -> str | None:
+    """Return None where pandas infers a dtype that changes no value. NaN marks an inactive one."""
+    active_values = [value for value in values if value is not math.nan]
+    types = set(map(type, active_values))
+    if types == {int} and len(active_values) < len(values):
+        return "Int64"
+    return None if len(types) <= 1 and types <= {int, float, bool, str} else "object"
 
 
 def require_package(name: str) -> None:

@@ -37,12 +37,29 @@ _TRIAL_ATTRIBUTES = ("outcome", "noise_sd", "effective_cohort_size", "is_confirm
 _CREATE_STUDY, _SET_STUDY_USER_ATTRIBUTE, _CREATE_TRIAL = 0, 2, 4
 
 
+class _ExactChoice:
+    """A value that equals only its own choice.
+
+    Storages keep `choices.index(value)`, which confuses 1, 1.0 and True.
+    """
+
+    def __init__(self, setting: CategoricalSetting, value: Any) -> None:
+        self._setting, self.value = setting, value
+
+    def __eq__(self, choice: object) -> bool:
+        return self._setting.encode_value(choice) == self._setting.encode_value(self.value)
+
+
 class _TrialTemplate(FrozenTrial):
     """A trial that is used once, so the storage's copy can share its attributes."""
 
     def __deepcopy__(self, memo: object) -> FrozenTrial:
         trial = object.__new__(FrozenTrial)
         vars(trial).update(vars(self))
+        trial.params = {
+            name: value.value if isinstance(value, _ExactChoice) else value
+            for name, value in self.params.items()
+        }
         return trial
 
 
@@ -59,12 +76,27 @@ def build_optuna_study(
     result = optuna.create_study(
         storage=storage, study_name=study.name, direction=study.spec.direction
     )
-    result.add_trials(_iterate_trials(SearchSpace(study.spec.search_space), evaluations))
+    space = SearchSpace(study.spec.search_space)
+    ambiguous_settings = list(filter(_has_equal_choices, _list_categorical_settings(space)))
+    for trial in _iterate_trials(space, evaluations):
+        for setting in ambiguous_settings:
+            if setting.name in trial.params:
+                trial.params[setting.name] = _ExactChoice(setting, trial.params[setting.name])
+        result.add_trial(trial)
     if study.recommendation is not None:
         result.set_user_attr(
             "recommended_trial", _find_optuna_number(study.recommendation.trial, evaluations)
         )
     return result
+
+
+def _list_categorical_settings(space: SearchSpace) -> list[CategoricalSetting]:
+    return [setting for setting in space.settings if isinstance(setting, CategoricalSetting)]
+
+
+def _has_equal_choices(setting: CategoricalSetting) -> bool:
+    choices = setting.choices.tolist()
+    return any(choices.index(choice) != index for index, choice in enumerate(choices))
 
 
 def _find_optuna_number(trial: int, evaluations: Sequence[Evaluation]) -> int:
@@ -82,7 +114,7 @@ def encode_optuna_journal(study: Study, evaluations: Sequence[Evaluation]) -> by
         name: distribution_to_json(distribution)
         for name, distribution in _build_distributions(space, evaluations).items()
     }
-    categories = {s.name: s for s in space.settings if isinstance(s, CategoricalSetting)}
+    categories = {setting.name: setting for setting in _list_categorical_settings(space)}
     lines = []
 
     def append_record(op_code: int, **fields: Any) -> None:
