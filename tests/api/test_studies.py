@@ -247,3 +247,28 @@ def test_finish_time_extrapolates_the_rate_of_trials(cluster, campaign, client):
     assert duration == pytest.approx(whole.ended_time - whole.created_time, rel=0.05)
     assert client.get_study("half").expected_end_time is not None
     assert client.pause_study("half").expected_end_time is whole.expected_end_time is None
+
+
+def build_choice_spec(choices=(1, 1.0), parent=1, enqueued=1, baseline=1, low=0):
+    space = {
+        "choice": {"type": "categorical", "choices": choices},
+        "parent": {"type": "categorical", "choices": [1, 1.0, 2]},
+        "child": {"type": "float", "low": low, "high": 1, "when": {"parent": [parent]}},
+    }
+    configuration = {"choice": baseline, "parent": 2}
+    return build_spec(search_space=space, enqueued=({"choice": enqueued},), baseline=configuration)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [{"choices": (1.0, 1)}, {"choices": (True, 1.0)}]
+    + [{name: 1.0} for name in ("parent", "enqueued", "baseline")],
+)
+def test_create_refuses_a_choice_of_another_type(client, change):
+    study = client.create_study(build_choice_spec())
+
+    with pytest.raises(StudyConflictError, match="different definition"):
+        client.create_study(build_choice_spec(**change))
+    same = build_choice_spec(low=0.0)
+    reordered = dict(reversed(same.search_space.items()))
+    assert client.create_study(msgspec.structs.replace(same, search_space=reordered)) == study

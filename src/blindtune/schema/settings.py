@@ -104,6 +104,10 @@ class CategoricalSetting:
             raise InputError(f"{self.name} = {abbreviate(value)} must be one of {choices}")
         return float(index)
 
+    def list_choice_keys(self) -> list[Hashable]:
+        """Return keys that are equal only for choices of the same value and type."""
+        return list(self._indices_by_key)
+
     @cached_property
     def _indices_by_key(self) -> dict[Hashable, int]:
         return {_get_choice_key(value): index for index, value in enumerate(self.choices.tolist())}

@@ -11,6 +11,7 @@ from msgspec.structs import force_setattr
 from blindtune.metrics.catalog import parse_metric
 from blindtune.schema.definitions import convert_to_builtins, normalize_definitions
 from blindtune.schema.errors import InputError
+from blindtune.schema.settings import CategoricalSetting
 from blindtune.schema.space import SearchSpace
 
 MAX_RUNG_COUNT = 8
@@ -181,6 +182,23 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     @property
     def warm_start_names(self) -> tuple[str, ...]:
         return (self.warm_start,) if isinstance(self.warm_start, str) else self.warm_start or ()
+
+    def is_same_definition(self, other: "StudySpec") -> bool:
+        """Unlike `==`, tell the choices 1, 1.0 and True apart."""
+        names = list(self.search_space)
+        return self == other and self._encode_choices(names) == other._encode_choices(names)
+
+    def _encode_choices(self, names: list[str]) -> list[object]:
+        """Return the choices, and the codes of all that refers to them, in the order of `names`."""
+        space = SearchSpace({name: self.search_space[name] for name in names})
+        params = [*self.enqueued, self.baseline] if self.baseline else self.enqueued
+        encoded: list[object] = [space.complete_params(params, self.seed).tobytes()]
+        for index, setting in enumerate(space.settings):
+            requirements = space.collect_requirements(index)
+            encoded.append({parent: codes.tolist() for parent, codes in requirements.items()})
+            if isinstance(setting, CategoricalSetting):
+                encoded.append(setting.list_choice_keys())
+        return encoded
 
     def _apply_metric(self) -> None:
         if self.metric is None:

@@ -32,7 +32,7 @@ def create_study(
 ) -> records.StudyCreated | None:
     """Return the event that creates the study, or None if it exists."""
     if existing := state.studies_by_name.get(spec.name):
-        if existing.definition.spec != spec:
+        if not existing.definition.spec.is_same_definition(spec):
             raise StudyConflictError(f"study {spec.name!r} exists with a different definition")
         return None
     if len(state.studies) >= MAX_STUDY_COUNT:
