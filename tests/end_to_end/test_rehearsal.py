@@ -1,8 +1,10 @@
 """`blindtune rehearse`, which also runs a real trainer's failures through a real leader."""
 
 import json
+import signal
 import subprocess
 import sys
+import time
 
 import pytest
 
@@ -39,12 +41,17 @@ def train(params, **_):
 """
 
 
-def run_rehearsal(directory, study_text=STUDY_TEXT, trainer_text=TRAINER_TEXT):
+def prepare_rehearsal(directory, study_text, trainer_text):
+    """Write the files, and return the command."""
     files = {"policy.toml": POLICY_TEXT, "study.toml": study_text, "trainer.py": trainer_text}
     for name, text in files.items():
         (directory / name).write_text(text)
     arguments = ["rehearse", "study.toml", "--policy", "policy.toml", "--json"]
-    command = [sys.executable, "-m", "blindtune", *arguments]
+    return [sys.executable, "-m", "blindtune", *arguments]
+
+
+def run_rehearsal(directory, study_text=STUDY_TEXT, trainer_text=TRAINER_TEXT):
+    command = prepare_rehearsal(directory, study_text, trainer_text)
     return subprocess.run(command, cwd=directory, capture_output=True, text=True)
 
 
@@ -88,3 +95,21 @@ def test_error_names_why_a_site_would_not_serve_the_study(tmp_path, files, expec
     result = run_rehearsal(tmp_path, **files)
     assert result.returncode == 2
     assert expected in result.stderr.splitlines()[-1]
+
+
+@pytest.mark.parametrize("is_during_check", [False, True])
+def test_an_interrupted_rehearsal_exits_with_130(tmp_path, is_during_check):
+    trainer_text = (
+        "import pathlib, time\n"
+        "def train(study_name, **_):\n"
+        f"    if study_name or {is_during_check}:\n"
+        "        pathlib.Path('started').touch()\n"
+        "        time.sleep(60)\n"
+        "    return 0.5"
+    )
+    command = prepare_rehearsal(tmp_path, STUDY_TEXT, trainer_text)
+    with subprocess.Popen(command, cwd=tmp_path) as process:
+        while process.poll() is None and not (tmp_path / "started").exists():
+            time.sleep(0.05)
+        process.send_signal(signal.SIGINT)
+    assert process.returncode == 130

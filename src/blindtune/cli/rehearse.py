@@ -47,8 +47,9 @@ def rehearse_study(
 
     with Live(console=Console(stderr=True), auto_refresh=False, transient=True) as display:
         rehearsal = run_rehearsal(spec, policy, policy_path.parent, data_directory, show_progress)
-        uvloop.run(run_until_signal(rehearsal))
-    if last_study is None:
-        raise typer.Exit(1)
-    print_study(last_study, as_json)
-    raise typer.Exit(int(last_study.state != StudyState.COMPLETED))
+        was_interrupted = uvloop.run(run_until_signal(rehearsal))
+    if last_study is not None:
+        print_study(last_study, as_json)
+    if was_interrupted:
+        raise typer.Exit(130)
+    raise typer.Exit(int(last_study is None or last_study.state != StudyState.COMPLETED))

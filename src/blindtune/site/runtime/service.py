@@ -133,8 +133,8 @@ def _find_winner(terms: StudyTerms, end: StudyEnd) -> Training | None:
     return replace(training, is_unconfirmed_winner=not end.is_winner_confirmed)
 
 
-async def run_until_signal(*coroutines: Coroutine[Any, Any, None]) -> None:
-    """Run until SIGINT, SIGTERM or the end of one of `coroutines`."""
+async def run_until_signal(*coroutines: Coroutine[Any, Any, None]) -> bool:
+    """Run until SIGINT, SIGTERM or the end of one of `coroutines`. Return True after a signal."""
     task = asyncio.create_task(run_until_first_exit(*coroutines))
     for signal_number in (signal.SIGINT, signal.SIGTERM):
         asyncio.get_running_loop().add_signal_handler(
@@ -143,3 +143,4 @@ async def run_until_signal(*coroutines: Coroutine[Any, Any, None]) -> None:
     with contextlib.suppress(asyncio.CancelledError):
         await task
     logger.info("stopped")
+    return task.cancelling() > 0
