@@ -249,3 +249,10 @@ def test_the_noise_is_that_of_the_sites_that_accept_the_study(run_plan):
 
     assert forecast_noise("3,2000,1") == forecast_noise("0,2000,0.01")
     assert forecast_noise("3,2000,1") > 1.5 * forecast_noise("3,2000,0.01")
+
+
+def test_plan_names_an_ignored_column(run_plan):
+    sites = SITES.replace("records\n", "records,min_total_noise\n").replace("2000\n", "2000,0.6\n")
+    result = run_plan("--json", sites=sites)
+    assert "ignored the columns ['min_total_noise']" in result.stderr
+    assert json.loads(result.stdout)["studies"]

@@ -11,6 +11,7 @@ from blindtune.schema.errors import InputError
 
 if TYPE_CHECKING:
     from blindtune.deployment.kit_export import Consortium
+    from blindtune.deployment.site_list import SiteList
 
 app = typer.Typer(no_args_is_help=True, help="Create a consortium and change its members.")
 
@@ -68,14 +69,12 @@ def create_consortium(
     from blindtune.deployment.addresses import parse_replica_address
     from blindtune.deployment.join_requests import match_join_requests
     from blindtune.deployment.provisioning import provision_consortium
-    from blindtune.deployment.site_list import RosterOptions, load_site_list
+    from blindtune.deployment.site_list import RosterOptions
     from blindtune.deployment.users import User
 
     if (requests is not None) == generate_keys:
         raise InputError("give exactly one of --requests DIRECTORY and --generate-keys")
-    listing = load_site_list(site_list)
-    if listing.ignored_columns:
-        typer.echo(f"note: ignored the columns {list(listing.ignored_columns)}", err=True)
+    listing = load_site_list_with_note(site_list)
     if listing.get_groups() is not None and group_size is not None:
         raise InputError(f"--group-size is {group_size}, but {site_list} assigns the groups")
     sizes = RosterOptions(
@@ -227,13 +226,12 @@ def _change_membership(
     from blindtune.deployment.changes import change_membership
     from blindtune.deployment.join_requests import load_join_requests
     from blindtune.deployment.reports import describe_roster_changes
-    from blindtune.deployment.site_list import load_site_list
 
     previous, consortium = change_membership(
         directory,
         requests=load_join_requests(request_paths),
         revoked_names=revoked_names,
-        site_list=None if site_list is None else load_site_list(site_list),
+        site_list=None if site_list is None else load_site_list_with_note(site_list),
         minimum_cohort_size=minimum_cohort_size,
         colluder_count=colluder_count,
         allow_isolation=allow_isolation,
@@ -249,3 +247,13 @@ def _print_roster(consortium: "Consortium") -> None:
 
     print("\n".join(describe_roster(consortium.roster)))
     print(f"Roster fingerprint: {compute_roster_fingerprint(consortium.site_kit_directories[0])}")
+
+
+def load_site_list_with_note(path: Path) -> "SiteList":
+    """Name the ignored columns on standard error, since a heading can be misspelled."""
+    from blindtune.deployment.site_list import load_site_list
+
+    listing = load_site_list(path)
+    if listing.ignored_columns:
+        typer.echo(f"note: ignored the columns {list(listing.ignored_columns)}", err=True)
+    return listing

@@ -8,12 +8,8 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from blindtune.deployment.site_list import (
-    COUNT_COLUMNS,
-    NUMBER_COLUMNS,
-    RosterOptions,
-    load_site_list,
-)
+from blindtune.cli.consortium import load_site_list_with_note
+from blindtune.deployment.site_list import COUNT_COLUMNS, NUMBER_COLUMNS, RosterOptions
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.privacy.forecast import Campaign
 from blindtune.protocol.roster import Roster, assign_groups, build_roster
@@ -71,7 +67,7 @@ def _load_scenario(path: Path, group_size: int | None) -> Campaign:
 def _load_sites_and_studies(
     path: Path, study_paths: Sequence[Path], sizes: RosterOptions
 ) -> Campaign:
-    listing = load_site_list(path)
+    listing = load_site_list_with_note(path)
     specs = [load_toml_file(study_path, StudySpec) for study_path in study_paths]
     name, count = Counter(spec.name for spec in specs).most_common(1)[0]
     if count > 1:
