@@ -59,6 +59,7 @@ class Admission:
         self.window = Window(context, progress)
         self._virtual_times: dict[int, float] = {}
         self._virtual_time = 0.0
+        self.needs_absent_sites = False
 
     def _get_median_slot_count(self) -> float:
         counts = np.sort(self._slots.counts[self._context.state.roster.active_mask])
@@ -80,6 +81,7 @@ class Admission:
         studies = self._collect_steps(assigner, now)
         _prefer_ending_study(studies, self._get_median_slot_count())
         offer_count = self._admit_steps(assigner, studies, limit)
+        self.needs_absent_sites = assigner.needs_absent_sites
         self.window.record_offers(offer_count, now)
         studies = [study for study in studies if study.admitted_count]
         selections = [(study.driver, np.arange(study.admitted_count)) for study in studies]

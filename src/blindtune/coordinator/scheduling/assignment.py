@@ -17,7 +17,11 @@ _OFFERS_PER_SLOT = 2
 
 
 class Assigner:
-    """Makes the assignments of one step, each on the queues that the earlier ones leave."""
+    """Makes the assignments of one step, each on the queues that the earlier ones leave.
+
+    Attributes:
+        needs_absent_sites: Some steps lacked K sites with room, and absent sites would give them K.
+    """
 
     def __init__(self, context: SchedulerContext, progress: Progress, slots: SiteSlots) -> None:
         self._context, self._progress, self._slots = context, progress, slots
@@ -26,6 +30,7 @@ class Assigner:
         self._slowness = slots.compute_slowness()
         self._loads, self._seconds = np.zeros((2, len(slots.counts)))
         self._assignments: dict[bytes, list[IntArray]] = {}
+        self.needs_absent_sites = False
         self.has_queues = bool(self._has_limit.any())
         if self.has_queues:
             rows = np.flatnonzero(
@@ -78,6 +83,9 @@ class Assigner:
         spare_counts = _OFFERS_PER_SLOT * self._slots.counts - self._loads
         has_room = capable & (spare_counts > 0)
         if groups.count_whole(has_room) < whole_size or has_room.sum() < groups.minimum_size:
+            is_absent = ~self._context.sites.is_responding & (spare_counts > 0)
+            whole_count = groups.count_whole(has_room | (is_absent & study.dataset.active_mask))
+            self.needs_absent_sites |= bool(whole_count >= groups.minimum_size)
             return None
         if steps.is_confirmation[0]:
             # Its deadline starts with K results, so it must not be far back in a slow site's queue.

@@ -69,12 +69,13 @@ class RoundPlanner:
         self.lacks_round = prepared is None
         if not prepared or opened_times.max() >= prepared.opened_before:
             engine.request_rounds(1, now)
+        prompt = sites.is_prompt & (prepared.participants if prepared else True)
+        self._record_needed_sites(groups, rows[self.closing.select_closing(rows, now)], prompt)
         if not prepared or not len(rows := rows[opened_times < prepared.opened_before]):
             return 0
         usable = prepared.participants & sites.is_responding & groups.dataset.active_mask
         if (sites.is_responding > prepared.participants).any():
             engine.request_rounds(1, now)
-        self._record_needed_sites(groups, rows[self.closing.select_closing(rows, now)], usable)
         # A restarted or cut site never gets this round's shares, so it cannot replace a dropout.
         restarted_indices = list(context.state.rounds[prepared.round_id].restarted_indices)
         lacks_site = (sites.is_synchronized & ~sites.is_flapping)[restarted_indices].any()
@@ -99,10 +100,13 @@ class RoundPlanner:
                 return count
         return len(rounds)
 
-    def _record_needed_sites(self, groups: Groups, rows: IntArray, usable: BoolArray) -> None:
-        """Note the ready sites of the closing `rows` that have K of them, but too few `usable`."""
+    def _record_needed_sites(self, groups: Groups, rows: IntArray, prompt: BoolArray) -> None:
+        """Note the ready sites of the closing `rows` that have K of them, but too few `prompt`.
+
+        A slow site stays needed while some round has it, or the next preparations would omit it.
+        """
         ready = (self._progress.get_statuses(rows) & READY > 0) & self._context.sites.is_responding
-        is_short = (ready & usable).sum(axis=1) < groups.minimum_size
+        is_short = (ready & prompt).sum(axis=1) < groups.minimum_size
         is_short &= ready.sum(axis=1) >= groups.minimum_size
         self._needed_sites |= ready[is_short].any(axis=0)
 

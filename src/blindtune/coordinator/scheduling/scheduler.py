@@ -72,7 +72,9 @@ class Scheduler:
         self._needs_barrier = True
 
     def needs_absent_sites(self) -> bool:
-        """Return whether an evaluation or a study needs them, because present sites refuse it."""
+        """Return whether some work needs them, because present sites refuse it or are full."""
+        if self.admission.needs_absent_sites:
+            return True
         can_serve, present = self._context.serving.can_serve, self._context.sites.is_responding
         size, progress = self._context.state.roster.minimum_cohort_size, self.progress
         for groups, rows in self._context.split_by_dataset(np.flatnonzero(progress.lost_count)):
