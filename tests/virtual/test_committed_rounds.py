@@ -159,9 +159,11 @@ def test_a_long_deadline_awaits_a_slow_site_unless_a_leader_has_failed():
     assert list_cohorts(run_without_failures(cluster).state)[0] == {0, 1, 2, 3}
 
 
-def test_a_long_deadline_has_room_for_several_failovers():
+@pytest.mark.parametrize("has_earlier_failover", [True, False])
+def test_a_long_deadline_has_room_for_several_failovers(has_earlier_failover):
     cluster = build_cluster_with_short_terms(seconds_per_epoch=250.0)
-    cluster.start_fault(faults.KillLeader(at_seconds=10.0, duration_seconds=1.0))
+    if has_earlier_failover:
+        cluster.start_fault(faults.KillLeader(at_seconds=10.0, duration_seconds=1.0))
     assert cluster.run_campaign() and cluster.log.term > 10
     assert not list_events(cluster, records.EvaluationsClosed)
 

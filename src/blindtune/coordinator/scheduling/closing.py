@@ -12,8 +12,9 @@ from blindtune.schema.arrays import BoolArray, IntArray
 _EXEMPT_DEADLINE_COUNT = 4
 # One more of n sites adds 1/n of the data, and is worth this many n-ths of the time so far.
 _STRAGGLER_VALUE, _MAX_STRAGGLER_FRACTION = 4, 0.5
-# After a failover, a long deadline's closing window is this fraction, for up to this many more.
-_LONG_WINDOW_FRACTION, _MAX_FAILOVER_COUNT = 0.1, 5
+# A long deadline's closing window is this fraction, or twice that after a failover. It has room for
+# up to this many failovers.
+_LONG_WINDOW_FRACTION, _MAX_FAILOVER_COUNT = 0.05, 5
 
 
 class ClosingRule:
@@ -32,7 +33,7 @@ class ClosingRule:
         """Return which evaluations are in their closing window."""
         seconds = np.minimum(self._progress.base_seconds[rows], self._context.closing_seconds)
         long_seconds = _LONG_WINDOW_FRACTION * self._progress.deadline_seconds[rows]
-        long_seconds *= self._progress.is_inherited[rows]
+        long_seconds *= 1 + self._progress.is_inherited[rows]
         seconds = long_seconds.clip(seconds, _MAX_FAILOVER_COUNT * self._context.closing_seconds)
         return np.asarray(now >= self._context.state.evaluations.deadline_time[rows] - seconds)
 
