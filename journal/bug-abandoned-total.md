@@ -18,7 +18,8 @@ it sends. Up to d the leader lacks the total, so it must abandon. Then the messa
 one. What remains is a release after the deadline, or shares that expire, which needs trusted hardware.
 
 A round's evaluations also share their masks' seeds. If it is finished for one with a later deadline, the total of an earlier, abandoned one
-follows. Using the earliest deadline would abandon evaluations that K sites can still release. One round per deadline would multiply the rounds. Neither was built.
+follows. Using the earliest deadline would abandon evaluations that K sites can still release. One round per deadline cannot be afforded: in the model of three
+fault scenarios at 240 sites, a round has 17 to 27 distinct deadlines on average, and the rounds already take a quarter of a site's uplink. They would need over four times that link.
 
 Such a total has K sites and its noise, is charged, and is never repeated.
 

@@ -14,4 +14,4 @@ kept out of the trainer's timeout and measured durations.
 
 **Cost.** A disconnected site can start, until its lease ends, a training that has become useless.
 
-**Test.** `test_an_import_that_ends_during_a_failover_is_not_discarded`.
+**Test.** `test_an_import_that_ends_during_a_failover_is_not_discarded`. With real processes, all 8 sites imported twice before the fix, and once with it.

@@ -10,6 +10,8 @@ A site that had only been disconnected lacked the shares too if the leader chang
 With up to 64 sites, a commit now logs the ciphertexts that no site has acknowledged, and the session table. That costs 48 (n - K) bytes per absent site and
 100 bytes per site. They are what the coordinator relays anyway, and only that session's key, which is in memory, opens them. At 240 sites, an outage would add 330 kB to every commit.
 
+With real processes at 600 ms, 12 sites, a group disconnected, and the leader and one site killed at the commit, the evaluation was abandoned before this change and released after it.
+
 In the tester's run the group finishes its handshakes only after the commit, so that run still fails. Until then the leader sees exactly K sites,
 and P4 obliges it to use them.
 
@@ -19,6 +21,9 @@ and P4 obliges it to use them.
 | Store the session key | A stolen disk and recorded traffic would open all of the session's rounds. Weakens P0. |
 | Defer such rounds to the closing window | The same faults then lose them there, and a consortium at exactly K waits a whole deadline per rung. |
 | One-time keys on disk, published ahead, and logged ciphertexts | Could work. It is a new key exchange, since K - 1 shares are derived from pair keys, and needs its own privacy review. Not built. |
+
+No option avoids a stored key. A process that starts after the commit has only its disk and what the coordinator sends it, and the K - 1 other holders know nothing of its share. If it can compute
+the share, so can anyone with a copy of that disk, for every round of the site's absence. An agent on an old copy could also confirm a second set of survivors.
 
 Tests: `test_a_round_with_exactly_k_share_holders_is_repeated_with_a_new_session`,
 `test_a_new_leader_has_shares_for_a_site_that_returns_after_the_commit`, and the expected failure
