@@ -37,6 +37,8 @@ from blindtune.search.stability import select_unverified
 
 # A study makes at most this many attempts per planned confirmation, so that it always ends.
 ATTEMPTS_PER_CONFIRMATION = 3
+# The best trials of at most this many periods are confirmed.
+MAX_PERIOD_COUNT = 4
 
 
 def find_current_confirmations(
@@ -81,8 +83,8 @@ class Finalists:
         baseline_count = len(self._baseline) * (plan_confirmations(spec) > 1)
         candidate_count = plan_confirmations(spec) - baseline_count
         # Only confirmations can compare the trials from before and after a change of the sites.
-        if candidate_count == 1 and history.is_former.any():
-            candidate_count += bool(history.release_counts[~history.is_former].any())
+        if candidate_count:
+            candidate_count = max(candidate_count, min(history.period_count, MAX_PERIOD_COUNT))
         self._baseline_count = max(min(_count_remaining(baseline_count, is_valid[is_baseline])), 0)
         missing_count, attempt_count = _count_remaining(candidate_count, is_valid[~is_baseline])
         self._candidate_count = max(min(missing_count, attempt_count), 0)
@@ -143,10 +145,8 @@ class Finalists:
     def _select_codes(self, ranking: Ranking, count: int) -> FloatArray:
         """Return up to `count` codes: the best, the baseline, then the likeliest to be better."""
         improvements = ranking.forecast.compute_improvements(ranking.incumbent_mean)
-        is_former = self._history.is_former[ranking.trials]
-        rows = np.r_[
-            0, (is_former != is_former[0]).argmax(), np.argsort(-improvements, kind="stable")
-        ]
+        leaders = np.flatnonzero(self._history.select_period_leaders(ranking.trials, 1))
+        rows = np.r_[leaders, np.argsort(-improvements, kind="stable")]
         codes = self._history.codes[ranking.trials[rows[ranking.forecast.risks[rows] < 1]]]
         codes = codes[~match_codes(codes, np.vstack([self._used_codes, self._baseline]))]
         selected = list({row.tobytes(): row for row in codes}.values())[: self._candidate_count]

@@ -196,9 +196,31 @@ class History:
         return match_codes(self.codes, self.codes[is_degenerate]) & ~has_succeeded
 
     @cached_property
-    def is_former(self) -> BoolArray:
-        """Marks the trials of a search that had confirmed its result before the sites changed."""
-        return np.arange(len(self.codes)) <= max(self.results.outdated_trials, default=-1)
+    def release_periods(self) -> IntArray:
+        """Shape (trials, rungs). A change of the sites shifts every score, and starts a period."""
+        if self.results.population_indices is None:
+            return np.zeros(self.scores.shape, np.int64)
+        return self.results.population_indices
+
+    @cached_property
+    def periods(self) -> IntArray:
+        """Per trial, the period of its latest release, or 0."""
+        return np.asarray(self.release_periods.max(axis=1))
+
+    @cached_property
+    def period_count(self) -> int:
+        """The number of periods in which a trial has its latest release."""
+        return len(np.unique(self.periods[self.release_counts > 0]))
+
+    def select_period_leaders(
+        self, trials: IntArray, count: int, rung: int | None = None
+    ) -> BoolArray:
+        """Marks the first `count` of `trials` in each period of `rung`, by default their latest."""
+        periods = self.periods[trials] if rung is None else self.release_periods[trials, rung]
+        is_selected = np.zeros(len(trials), np.bool_)
+        for period in np.unique(periods):
+            is_selected[np.flatnonzero(periods == period)[:count]] = True
+        return is_selected
 
     def find_original_trials(self, codes: FloatArray) -> IntArray:
         """Return, per row of `codes`, the trial of that configuration with the most releases."""

@@ -71,7 +71,8 @@ class Ranker:
         is_selected[history.find_trials(Outcome.WAITING)] = True
         is_eligible = history.release_counts > 0
         order = np.argsort(-self._scores)
-        is_selected[order[is_eligible[order]][:UPDATED_TRIAL_COUNT]] = True
+        order = order[is_eligible[order]]
+        is_selected[order[history.select_period_leaders(order, UPDATED_TRIAL_COUNT)]] = True
         trials = np.flatnonzero(is_selected & is_eligible)
         self._model.set_reference(history.codes[self._incumbent])
         ranking = build_ranking(history, self._model, trials, self._scores)
@@ -100,14 +101,21 @@ def build_ranking(
 def queue_promotions(
     history: History, ranking: Ranking | None, waiting: IntArray, concurrent_trials: int
 ) -> Promotions:
-    """Return the `waiting` trials to keep. The others are pruned."""
+    """Return the `waiting` trials to keep. The others are pruned.
+
+    A trial competes with the best one of its own period, whose scores are from the same sites.
+    """
     if ranking is None:
         return Promotions([waiting[:0]] * history.rung_count, [np.zeros(0)] * history.rung_count)
     forecast = ranking.forecast
     # Relative to itself the incumbent is certain, so without its own variance it would never run.
     sds = np.hypot(forecast.relative_sds, forecast.sds)
-    gains = compute_gains(forecast._replace(relative_sds=sds), ranking.incumbent_mean)
-    is_kept = forecast.means + PRUNING_SDS * forecast.relative_sds >= ranking.incumbent_mean
+    _, rows, inverse = np.unique(
+        history.periods[ranking.trials], return_index=True, return_inverse=True
+    )
+    leads = forecast.means - forecast.means[rows[inverse]]
+    gains = compute_gains(forecast._replace(means=leads, relative_sds=sds), 0.0)
+    is_kept = leads + PRUNING_SDS * forecast.relative_sds >= 0
     is_kept &= (forecast.risks < 1) & np.isin(ranking.trials, waiting)
     rows = np.flatnonzero(is_kept)[np.argsort(-gains[is_kept], kind="stable")]
     limit = max(MIN_WAITING_COUNT, concurrent_trials // 3)

@@ -41,17 +41,16 @@ def rank_candidates(
 ) -> Ranking:
     """Return `ranking` without the trials that are likely to diverge, unless no other is left.
 
-    It has the best trials from before a change of the sites, the best from after it, and the best
-    that have completed.
+    It has the best trials of each period, and the best that has completed.
     """
-    if not (history.has_collapsed | history.is_former).any():
+    if not history.has_collapsed.any() and history.period_count == 1:
         return ranking
     is_stable = ~select_unstable(SearchSpace(spec.search_space), history)
     trials = np.flatnonzero(is_stable & (history.release_counts > 0) & ~select_failed(history))
     trials = trials[np.argsort(-ranking.scores[trials], kind="stable")]
-    is_former, count = history.is_former[trials], UPDATED_TRIAL_COUNT
+    is_leading = history.select_period_leaders(trials, UPDATED_TRIAL_COUNT)
     is_complete = history.release_counts[trials] == history.rung_count
-    parts = [trials[is_former][:count], trials[~is_former][:count], trials[is_complete][:1]]
+    parts = [trials[is_leading], trials[is_complete][:1]]
     trials = np.array(list(dict.fromkeys(np.concatenate(parts))), np.int64)
     if not len(trials):
         return ranking

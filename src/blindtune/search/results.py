@@ -52,6 +52,8 @@ class StudyResults:
         unfinished_sites: By confirmation, the sites that were still training it, had failed or
             had declined when its cohort was chosen. Without an entry, any site may have.
         outdated_trials: The confirmations that closed before `population.log_index`.
+        population_indices: Shape (trials, rungs): `population.log_index` at each release. Without
+            it, the sites have never changed.
     """
 
     codes: FloatArray
@@ -67,6 +69,7 @@ class StudyResults:
     next_trials: IntArray | None = None
     unfinished_sites: dict[int, list[int]] = field(default_factory=dict)
     outdated_trials: frozenset[int] = frozenset()
+    population_indices: IntArray | None = None
 
     def unpack_cohorts(self, trials: IntArray, rungs: IntArray | int) -> BoolArray:
         """Return the sites in each of these releases, with shape (releases, sites)."""

@@ -346,6 +346,7 @@ class Study:
         trials.noise_sds[numbers, rungs] = release.noise_sds[positions]
         trials.split_weights[numbers, rungs] = release.split_weights[positions]
         trials.cohorts[numbers, rungs] = pack_rows(release.cohorts[positions])
+        trials.population_indices[numbers, rungs] = progress.population_index
         trials.outcomes[numbers, rungs] = Outcome.WAITING.value
         trials.next_trials[numbers[rungs == 0]] = len(trials)
         for position, (means, noise_sds) in release.reported.items():

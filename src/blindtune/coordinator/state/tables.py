@@ -128,11 +128,13 @@ class StudyTrials(GrowingTable):
     is_complete = Column(np.bool_)
     has_failed = Column(np.bool_)
     cohorts = Column(np.uint8)
+    population_indices = Column(np.int64)
 
     def __init__(self, spec: StudySpec) -> None:
         rung_count = len(spec.rung_epochs)
         names = ("outcomes", "means", "noise_sds", "split_weights", "is_complete", "has_failed")
         shapes: dict[str, tuple[int, ...]] = dict.fromkeys(names, (rung_count,))
+        shapes["population_indices"] = (rung_count,)
         super().__init__(shapes | {"codes": (len(spec.search_space),), "cohorts": (rung_count, 0)})
 
     def get_results(
@@ -151,6 +153,7 @@ class StudyTrials(GrowingTable):
             has_failed=self.has_failed,
             is_confirmation=self.is_confirmation,
             population=population,
+            population_indices=self.population_indices,
             next_trials=self.next_trials,
             unfinished_sites=unfinished_sites,
             outdated_trials=frozenset(np.flatnonzero(is_outdated).tolist()),

@@ -17,6 +17,7 @@ class Extrapolation:
         self.group_sds: FloatArray = self.group_offsets + np.sqrt(MEDIAN_OFFSET_VARIANCE)
         self._scores = np.where(history.is_precise, history.scores, np.nan)
         gains = np.diff(self._scores, axis=1)
+        gains[np.diff(history.release_periods, axis=1) != 0] = np.nan
         counts = np.count_nonzero(~np.isnan(gains), axis=0)
         means = np.nansum(gains, axis=0) / np.maximum(counts, 1)
         # The first rung's variance counts as one observation of each gain's variance.

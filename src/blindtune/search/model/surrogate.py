@@ -13,6 +13,7 @@ from blindtune.search.model.features import FeatureEncoder
 from blindtune.search.model.forecast import FAILURE_LOSS, Forecast
 from blindtune.search.model.kernel import Points, expand_terms
 from blindtune.search.model.offsets import estimate_offsets
+from blindtune.search.model.periods import estimate_period_shifts
 from blindtune.search.model.rung_model import REBUILD_GROWTH_FACTOR, TRIAL_NUGGET_FRACTION, Releases
 
 # New releases affect only their own trials until they are this fraction of all releases: the first
@@ -71,6 +72,7 @@ class Surrogate:
         is_new = ~np.isnan(history.scores) & ~history.has_diverged
         if not is_new[:, 0].any():
             is_new[:, 0] = ~np.isnan(history.scores[:, 0])
+        self._period_shifts = estimate_period_shifts(history, self._features)
         for rung, model in enumerate(models):
             is_new[model.trials, rung] = False
             self._refit_rung(rung, np.flatnonzero(is_new[:, rung]))
@@ -170,7 +172,7 @@ class Surrogate:
         releases = Releases(
             trials,
             points,
-            history.scores[cells] - points.shares @ self.group_offsets,
+            history.scores[cells] - self._period_shifts[cells] - points.shares @ self.group_offsets,
             history.noise_sds[cells],
             history.is_precise[cells],
             self._chain.predict_inputs(points, self._deviations[trials], rung),

@@ -1,0 +1,35 @@
+# A change of the sites in the middle of a study decided which trial won
+
+**Found by** an independent tester of the operator's tools (a model). Four sites that scored 0.3 lower at all settings joined four
+others. A configuration that led by 0.08 at every site was pruned after one epoch, and a worse one was recommended, in 6 of 6 studies.
+
+**Cause.** The search compared means over different sites directly. It told the trials from before a change from the later ones only
+if a confirmation preceded the change. The `random` sampler has no offsets. The surrogate has, but it took the first shifted
+releases for outliers, and left them out of the fit that would have found the offsets.
+
+**Fix.** Each release records its *period*: the time between two changes of the dataset's sites.
+
+- A waiting trial competes with the best trial of its own period.
+- The best trial of each period is confirmed, for at most four periods. Only those confirmations compare the periods.
+- The `random` sampler's gains between rungs omit the pairs that span a change.
+- The surrogate fits scores without the periods' levels, which a small Gaussian process on the first rung estimates.
+
+The first three alone fixed the `random` sampler, but the surrogate's proposals still left the optimum after a downward shift.
+
+| Shifts of the periods | Regret before | Regret after |
+|---|---|---|
+| No change | 0.0011 | 0.0011 |
+| 0, 0 | 0.0010 | 0.0012 |
+| 0, -0.03 | 0.0016 | 0.0016 |
+| 0, 0.15 | 0.0022 | 0.0012 |
+| 0, -0.15 | 0.0061 | 0.0012 |
+| 0, -0.15, 0.15 | 0.0441 | 0.0013 |
+
+These are means of 20 scripted studies with 80 trials over 6 settings. Their standard errors are 0.0002 or less after the fix.
+
+**Cost.** A study below 100 trials confirms one more candidate per change. Each trial stores 8 bytes more per rung.
+
+**What remains.** The surrogate smooths over an isolated good point. Without a change, that trial's own release still gets it
+confirmed. A release of a former period may be too low for that: with two changes, such a point won 7 of 10 studies, and 0 before.
+
+**Tests.** `tests/studies/test_changed_population.py`.
