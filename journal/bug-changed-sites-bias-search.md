@@ -10,26 +10,28 @@ releases for outliers, and left them out of the fit that would have found the of
 **Fix.** Each release records its *period*: the time between two changes of the dataset's sites.
 
 - A waiting trial competes with the best trial of its own period.
-- The best trial of each period is confirmed, for at most four periods. Only those confirmations compare the periods.
+- The trial with each period's best releases is confirmed too, for at most four periods.
 - The `random` sampler's gains between rungs omit the pairs that span a change.
 - The surrogate fits scores without the periods' levels, which a small Gaussian process on the first rung estimates.
 
 The first three alone fixed the `random` sampler, but the surrogate's proposals still left the optimum after a downward shift.
+Confirming each period's best *forecast* was not enough either: the surrogate took a part of the first trial's lead for the new
+period's level. In a scripted copy of the tester's case, that trial won 14 of 30 studies, and with the best *releases* 29.
 
 | Shifts of the periods | Regret before | Regret after |
 |---|---|---|
 | No change | 0.0011 | 0.0011 |
-| 0, 0 | 0.0010 | 0.0012 |
-| 0, -0.03 | 0.0016 | 0.0016 |
-| 0, 0.15 | 0.0022 | 0.0012 |
-| 0, -0.15 | 0.0061 | 0.0012 |
-| 0, -0.15, 0.15 | 0.0441 | 0.0013 |
+| 0, 0 | 0.0010 | 0.0013 |
+| 0, -0.03 | 0.0016 | 0.0014 |
+| 0, 0.15 | 0.0022 | 0.0013 |
+| 0, -0.15 | 0.0061 | 0.0013 |
+| 0, -0.15, 0.15 | 0.0441 | 0.0011 |
 
 These are means of 20 scripted studies with 80 trials over 6 settings. Their standard errors are 0.0002 or less after the fix.
 
-**Cost.** A study below 100 trials confirms one more candidate per change. Each trial stores 8 bytes more per rung.
+**Cost.** A study with one change confirms two more candidates, and with several up to four, if its budget allows. Each trial stores 8 bytes more per rung.
 
-**What remains.** The surrogate smooths over an isolated good point. Without a change, that trial's own release still gets it
-confirmed. A release of a former period may be too low for that: with two changes, such a point won 7 of 10 studies, and 0 before.
+**What remains.** The surrogate smooths over an isolated good point, and may prune its trial. With two changes, such a point
+won 8 of 10 studies, and 0 before.
 
 **Tests.** `tests/studies/test_changed_population.py`.

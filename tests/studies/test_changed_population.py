@@ -58,3 +58,15 @@ def test_the_surrogate_does_not_attribute_a_shift_to_the_settings():
 
     codes = np.array([study.trials.codes[study.recommendation.trial] for study in studies])
     assert compute_scores(codes).mean() > 0.695
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_an_isolated_optimum_at_the_start_of_a_period_is_confirmed(seed):
+    def compute_scores(codes):
+        return 0.6 - 0.5 * (codes[:, 0] - 0.6) ** 2 + 0.04 * (codes[:, 1] == 0.5)
+
+    study = run_study(
+        compute_scores, (0, -0.15), {1: {"x": 0.6, "y": 0.5}}, seed=seed, trial_count=60
+    )
+
+    assert study.trials.codes[study.recommendation.trial].tolist() == [0.6, 0.5]

@@ -25,8 +25,9 @@ from blindtune.search.final_result import (
     recommend_result,
 )
 from blindtune.search.history import History
+from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.forecast import TrialModel
-from blindtune.search.ranking import Ranking
+from blindtune.search.ranking import LOWER_BOUND_SDS, Ranking
 from blindtune.search.recommendation import (
     predict_prior,
     recommend_challenger,
@@ -83,8 +84,8 @@ class Finalists:
         baseline_count = len(self._baseline) * (plan_confirmations(spec) > 1)
         candidate_count = plan_confirmations(spec) - baseline_count
         # Only confirmations can compare the trials from before and after a change of the sites.
-        if candidate_count:
-            candidate_count = max(candidate_count, min(history.period_count, MAX_PERIOD_COUNT))
+        if candidate_count and history.period_count > 1:
+            candidate_count += min(history.period_count, MAX_PERIOD_COUNT)
         self._baseline_count = max(min(_count_remaining(baseline_count, is_valid[is_baseline])), 0)
         missing_count, attempt_count = _count_remaining(candidate_count, is_valid[~is_baseline])
         self._candidate_count = max(min(missing_count, attempt_count), 0)
@@ -145,8 +146,11 @@ class Finalists:
     def _select_codes(self, ranking: Ranking, count: int) -> FloatArray:
         """Return up to `count` codes: the best, the baseline, then the likeliest to be better."""
         improvements = ranking.forecast.compute_improvements(ranking.incumbent_mean)
-        leaders = np.flatnonzero(self._history.select_period_leaders(ranking.trials, 1))
-        rows = np.r_[leaders, np.argsort(-improvements, kind="stable")]
+        rows = np.r_[
+            0,
+            _find_period_leaders(self._history, ranking),
+            np.argsort(-improvements, kind="stable"),
+        ]
         codes = self._history.codes[ranking.trials[rows[ranking.forecast.risks[rows] < 1]]]
         codes = codes[~match_codes(codes, np.vstack([self._used_codes, self._baseline]))]
         selected = list({row.tobytes(): row for row in codes}.values())[: self._candidate_count]
@@ -223,6 +227,20 @@ def select_valid_confirmations(spec: StudySpec, results: StudyResults) -> BoolAr
     is_usable &= ~select_noisy_confirmations(results, np.ptp(spec.score_range))
     is_open = results.outcomes[:, -1] == Outcome.OPEN.value
     return np.asarray(results.is_confirmation & (is_open | is_usable))
+
+
+def _find_period_leaders(history: History, ranking: Ranking) -> IntArray:
+    """Return the rows with each period's best releases, or none if the sites have not changed.
+
+    The surrogate can attribute a trial's lead to its period's level.
+    """
+    if history.period_count == 1:
+        return np.zeros(0, np.int64)
+    model = Extrapolation()
+    model.update_model(history)
+    forecast = model.forecast_trials(ranking.trials)
+    rows = np.argsort(LOWER_BOUND_SDS * forecast.sds - forecast.means, kind="stable")
+    return np.sort(rows[history.select_period_leaders(ranking.trials[rows], 1)])
 
 
 def _count_remaining(planned_count: int, is_valid: BoolArray) -> tuple[int, int]:
