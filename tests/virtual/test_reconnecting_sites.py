@@ -7,12 +7,8 @@ from tests.deterministic.faults import ResetConnections
 from tests.virtual.support import build_cluster
 from tests.virtual.test_short_deadlines import STUDY, withhold_results
 
-COUNTS_AS_OUTAGE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="any reconnection counts as an outage"
-)
 
-
-@pytest.mark.parametrize("interval_seconds", [100, pytest.param(4, marks=COUNTS_AS_OUTAGE)])
+@pytest.mark.parametrize("interval_seconds", [100, 4])
 def test_overdue_trainings_end_the_study_although_sites_reconnect(interval_seconds):
     faults = tuple(
         ResetConnections(at_seconds=start, duration_seconds=0.01, sites=(0, 4))
@@ -23,3 +19,14 @@ def test_overdue_trainings_end_the_study_although_sites_reconnect(interval_secon
     assert cluster.run_campaign()
     (study,) = cluster.find_leader().core.state.studies
     assert study.progress.end_reason == EndReason.DEADLINE_TOO_SHORT
+
+
+@pytest.mark.parametrize(("interval_seconds", "duration_seconds"), [(1, 0.01), (6, 3.0)])
+def test_sites_that_are_hardly_connected_do_not_end_the_study(interval_seconds, duration_seconds):
+    faults = tuple(
+        ResetConnections(at_seconds=start, duration_seconds=duration_seconds, sites=(0, 4))
+        for start in range(1, 190, interval_seconds)
+    )
+    cluster = build_cluster(STUDY, faults=faults, time_limit_seconds=200.0)
+    withhold_results(cluster, range(4))
+    assert not cluster.run_campaign()

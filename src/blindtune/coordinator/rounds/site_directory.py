@@ -34,6 +34,7 @@ class SiteDirectory:
         is_prompt: It responds, and at most `max_lag` later than the K-th site.
         is_needed: An evaluation in its closing window lacks K sites in a round without it.
         joined_times: When each site was last synchronized.
+        available_times: The same, ignoring brief reconnections of an agent that kept running.
         is_inherited: The site was connected when the term began, and awaits `Sync`. It can help
             to prepare rounds, unless its `Hello` shows a new session.
         reachable_times: From when on each site's current session has received every `Open`.
@@ -57,6 +58,7 @@ class SiteDirectory:
         self._short_session_counts = np.zeros(site_count, np.int64)
         self.max_lag = QUEUE_SECONDS
         self.joined_times = np.full(site_count, -np.inf)
+        self.available_times, self._responding_times = np.full((2, site_count), -np.inf)
         self.is_inherited = np.zeros(site_count, np.bool_)
         self.reachable_times = np.full(site_count, -np.inf)
         self.silence_times = np.full(site_count, -np.inf)
@@ -94,6 +96,7 @@ class SiteDirectory:
         )
         self.is_responding = self.is_synchronized & (silent_seconds <= self.max_lag + barriers.lags)
         self.silence_times[self.is_synchronized & ~self.is_responding] = now
+        self._responding_times[self.is_responding] = now
         self._short_session_counts *= self._select_recently_joined(now)
         self.is_flapping = self._short_session_counts > _MAX_SHORT_SESSION_COUNT
         # A cut connection closes after it has gone silent. A stopped agent's closes at once.
@@ -117,6 +120,10 @@ class SiteDirectory:
         """Record that `sites` have been sent `Sync`, which ends their inheritance."""
         self.is_expected, self.is_responding = self.is_expected | sites, self.is_responding | sites
         self.may_be_cut &= ~sites
+        # A connection that is shorter than a reconnection may not even deliver an assignment.
+        seconds = _RECONNECT_SECONDS + self.barriers.base_round_trip
+        is_brief = self._responding_times >= np.maximum(now - seconds, self.joined_times + seconds)
+        self.available_times[sites & (restarted | ~is_brief | np.isinf(self.joined_times))] = now
         self._short_session_counts += restarted & self._select_recently_joined(now)
         self.joined_times[sites], self.barriers.overdue_times[sites] = now, np.inf
         self.reachable_times[sites & (restarted | ~self.is_inherited)] = now

@@ -62,7 +62,7 @@ def select_overdue(
     """
     sites, size = context.sites, context.state.roster.minimum_cohort_size
     statuses, barriers = progress.get_statuses(rows), sites.barriers
-    available = sites.joined_times <= context.state.evaluations.opened_time[rows, None]
+    available = sites.available_times <= context.state.evaluations.opened_time[rows, None]
     available &= sites.is_responding & (now < barriers.unanswered_time + barriers.hard_timeout / 2)
     # Time in a queue is not the study's fault.
     is_training = progress.select_pending(rows, statuses) & (~has_queue | (statuses & STARTED > 0))
