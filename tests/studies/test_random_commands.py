@@ -134,7 +134,7 @@ class RandomRun(ScriptedCampaign):
         self.run_to_end()
 
 
-@pytest.mark.parametrize("seed", range(40))
+@pytest.mark.parametrize("seed", [*range(40), 95, 123])
 def test_each_acknowledged_request_is_carried_out_or_named(seed):
     run = RandomRun(seed)
     run.run_actions()
@@ -159,9 +159,12 @@ def test_each_acknowledged_request_is_carried_out_or_named(seed):
             assert (values[is_confirmed] == value).sum() > run.repeat_count
 
     diverged = values[export.means < 0.01]
+    has_last_rung_success = (export.means[export.rungs == 2] > 0.01).any()
+    has_only_divergences = len(set(diverged.tolist())) > 1 and not has_last_rung_success
     if result is None:
-        assert np.isin(values[is_released], diverged).all()
+        assert np.isin(values[is_released], diverged).all() or has_only_divergences
         return
+    assert not has_only_divergences
     value = export.codes[result.trial, 0]
     assert value not in diverged and value in values[is_released]
     assert result.confirmation_count <= (values[is_confirmed] == value).sum()
