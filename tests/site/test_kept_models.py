@@ -173,6 +173,21 @@ async def test_a_damaged_model_is_not_exported(open_backend):
     assert list(Path("output").iterdir()) == []
 
 
+@pytest.mark.parametrize("is_deleted", [False, True])
+async def test_a_damaged_model_is_trained_again_after_a_restart(open_backend, is_deleted):
+    driver = await open_backend(SOURCE)
+    model = await confirm_trial(driver, 1)
+    end_study(driver, 1)
+    await driver.backend.close()
+    path = Path(get_summary().model_path)
+    (path / "model").write_text("")
+    if is_deleted:
+        shutil.rmtree(path)
+    driver = await open_backend(SOURCE)
+    assert json.loads(await wait_for_model())[:3] == json.loads(model)[:3]
+    assert (path.exists(), len(driver.alarms)) == (not is_deleted, 1)
+
+
 async def test_a_model_is_kept_across_file_systems(open_backend, monkeypatch):
     def restrict_operation(operation):
         def run_operation(source, destination, **keywords):

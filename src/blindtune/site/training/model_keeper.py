@@ -67,6 +67,13 @@ class ModelKeeper:
                 "If its study is still running, the site starts a new record instead"
             )
         for record in studies.list_records():
+            with contextlib.suppress(OSError):  # An unreadable model may be intact.
+                if model_path := studies.release_damaged_winner(record.study_id):
+                    raise_alarm(
+                        f"the model of study {record.name!r} in {model_path} was deleted or "
+                        "changed; the site trains the winner again"
+                    )
+        for record in studies.list_records():
             studies.delete_discarded_models(record.study_id)
             if winner := record.find_missing_winner():
                 self._missing_winners[record.study_id] = winner, _Backoff()

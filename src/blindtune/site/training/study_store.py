@@ -160,6 +160,23 @@ class StudyStore:
                 record.discard_models([item for item in record.models if item is not model])
         return record.find_missing_winner()
 
+    def release_damaged_winner(self, study_id: StudyId) -> Path | None:
+        """Drop the winner's model from the record if its files have changed, and return its path.
+
+        The files stay, since they can be all that is left of that training. Raises OSError.
+        """
+        record = self.find_record(study_id)
+        model = record.find_winning_model() if record else None
+        if model is None or model.listing_digest is None:
+            return None
+        path = self._get_model_path(model)
+        if path is None or (path.exists() and compute_listing_digest(path) == model.listing_digest):
+            return None
+        with self.update_record(study_id) as record:
+            name = model.directory_name
+            record.models = [item for item in record.models if item.directory_name != name]
+        return path
+
     def set_winner_problem(self, winner: Training, problem: str | None) -> None:
         """Record why the site has not trained `winner`, unless the study has another by now."""
         with self.update_record(winner.study_id) as record:
@@ -194,7 +211,8 @@ class StudyStore:
             if model.listing_digest not in (None, compute_listing_digest(partial_path)):
                 raise InputError(
                     f"the model of study {study_name!r} is damaged: the names or sizes of the "
-                    f"files in {path} have changed since its training"
+                    f"files in {path} have changed since its training; restore them, or restart "
+                    "the agent, which trains the winner again"
                 )
             partial_path.rename(destination)
             description = format_json(describe_model(model))
