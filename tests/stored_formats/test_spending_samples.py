@@ -8,11 +8,11 @@ import pytest
 
 from tests.stored_formats.create_spending_samples import CASES
 from tests.support.stepped_campaign import SteppedCampaign
+from tests.virtual.test_restored_log import list_releases
 from tests.virtual.test_spending import assert_spending
 
 
-@pytest.mark.parametrize("case", CASES)
-def test_spending_is_exact_after_the_upgrade(case, tmp_path):
+def upgrade_campaign(case):
     content = (Path(__file__).parent / "version_3/spending.msgpack.xz").read_bytes()
     sample, campaign = msgspec.msgpack.decode(lzma.decompress(content))[case], SteppedCampaign()
     if case == "restored log":
@@ -24,8 +24,21 @@ def test_spending_is_exact_after_the_upgrade(case, tmp_path):
     campaign.restart_agent(agent, payloads=sample["ledger"], revealed_rho=sample["revealed_rho"])
     campaign.elect_leader()
     campaign.run_to_end()
+    return campaign, agent
 
+
+@pytest.mark.parametrize("case", CASES)
+def test_spending_is_exact_after_the_upgrade(case, tmp_path):
+    campaign, agent = upgrade_campaign(case)
     assert_spending(campaign, agent, true_rho := sum(agent.revealed_rho.values()))
     assert campaign.run_audit(agent, tmp_path).findings == []
     campaign.restart_agent(agent, payloads=[])
     assert_spending(campaign, agent, true_rho)
+
+
+def test_a_release_that_a_restore_lost_before_the_upgrade_is_not_repeated(tmp_path):
+    campaign, agent = upgrade_campaign("restored log")
+    campaign.create_study()
+    campaign.run_to_end()
+    assert campaign.run_audit(agent, tmp_path).findings == []
+    assert min(list_releases(campaign)) == (10_000_000, 1)

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 
 from blindtune.coordinator.leader.commands import SetStudyState
 from blindtune.protocol import messages, records
+from blindtune.protocol.roster_changes import change_roster
 from blindtune.schema.study import Outcome, StudyState
 from tests.support.stepped_campaign import SteppedCampaign
 from tests.virtual.test_restored_log import STUDY, list_releases, list_repeats, run_to_backup
@@ -129,3 +130,29 @@ def test_other_studies_release_while_the_prunes_of_a_restore_await_a_lease():
     campaign.run_until(lambda: witness.core.is_synchronized)
     assert not lost_study.progress.waiting_count
     assert not any("refused" in alarm for alarm in witness.alarms)
+
+
+def test_a_report_during_the_next_roster_change_is_recorded():
+    """The witness saw a lost release, which the restored log has yet to start again."""
+    campaign = SteppedCampaign(8, 2)
+    backup = list(campaign.payloads)
+    for index in range(4):
+        campaign.disconnect_site(index)
+    campaign.create_study("lost", **STUDY)
+    campaign.run_to_end()
+    campaign.agents = dict(enumerate(campaign.sites[:4]))
+    campaign.restore_log(backup, has_marker=False)
+    campaign.run_steps(3)
+    campaign.create_study("new", **STUDY)
+    campaign.run_until(lambda: campaign.state.select_committed().any())
+    campaign.agents = {}
+    campaign.restart_agent(witness := campaign.sites[7])
+    campaign.roster = change_roster(campaign.roster)
+    campaign.elect_leader()
+    campaign.run_steps(3)
+    assert campaign.state.roster.version == 2
+
+    for agent in (*campaign.sites[:4], witness):
+        campaign.restart_agent(agent)
+    campaign.run_until(lambda: witness.core.ledger.position.roster_version == 3)
+    assert campaign.state.restored_version > 1

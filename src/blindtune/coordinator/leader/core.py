@@ -282,12 +282,13 @@ class LeaderCore:
             self._outbox.send_messages((index, table.build_shares(index)) for index in site_indices)
 
     def _synchronize_sites(self, now: float, defers_witnesses: bool) -> None:
-        """A witness of lost entries would refuse a `Sync` with a trial that they have ended."""
+        """`Sync` erases a witness's evidence, and must have no trial that lost entries ended."""
         state, sites = self.state, self.sites
         hellos = {
             index: sites.pending_hellos.pop(index)
             for index, hello in list(sites.pending_hellos.items())
-            if not (defers_witnesses and shows_lost_entry(state, hello))
+            if not shows_unrecorded_restore(state, hello)
+            and not (defers_witnesses and shows_lost_entry(state, hello))
         }
         if not hellos:
             return

@@ -22,33 +22,36 @@ from blindtune.schema.arrays import BoolArray
 
 def shows_unrecorded_restore(state: CampaignState, hello: Hello) -> bool:
     """Return whether a site has seen a lost entry that no `LogRestored` accounts for."""
-    version = hello.ledger_roster_version
-    if version >= state.roster.version:
+    if not (version := _find_lost_version(state, hello)):
         return False
-    if version < state.restored_version:
-        studies = [state.studies[index] for index in state.spared_study_indices]
-        if len(_find_unconcerned_indices(studies, hello)) == len(studies):
-            return False
-    return shows_lost_entry(state, hello)
+    studies = [state.studies[index] for index in state.spared_study_indices]
+    concerns_spared_study = len(_list_spared_studies(studies, version, hello)) < len(studies)
+    return version >= state.restored_version or concerns_spared_study
 
 
 def create_restore_record(state: CampaignState, hello: Hello) -> LogRestored:
     """Return the record for a `hello` that shows an unrecorded restore."""
     indices = np.union1d(state.evaluations.study_indices, state.waiting.study_indices)
-    if hello.ledger_roster_version < state.restored_version:
+    if (version := _find_lost_version(state, hello)) < state.restored_version:
         indices = np.intersect1d(indices, np.array(state.spared_study_indices, np.int64))
-    studies = [state.studies[index] for index in indices.tolist()]
-    spared_indices = _find_unconcerned_indices(studies, hello)
-    return LogRestored(has_new_roster=True, spared_study_indices=spared_indices)
+    studies = _list_spared_studies([state.studies[i] for i in indices.tolist()], version, hello)
+    return LogRestored(has_new_roster=True, spared_study_indices=[item.index for item in studies])
 
 
-def _find_unconcerned_indices(studies: list[Study], hello: Hello) -> list[int]:
-    """A study from after the site's roster version can repeat a trial only under a lost name."""
+def _find_lost_version(state: CampaignState, hello: Hello) -> int:
+    """Return the latest earlier roster version of which the site has seen a lost entry, or 0."""
+    if hello.ledger_roster_version < state.roster.version and shows_lost_entry(state, hello):
+        return hello.ledger_roster_version
+    return hello.lost_roster_version if hello.lost_roster_version < state.roster.version else 0
+
+
+def _list_spared_studies(studies: list[Study], lost_version: int, hello: Hello) -> list[Study]:
+    """A study from after `lost_version` can repeat a trial only under a lost name."""
     checksums = set(hello.study_name_checksums.tolist())
     return [
-        study.index
+        study
         for study in studies
-        if study.progress.created_roster_version > hello.ledger_roster_version
+        if study.progress.created_roster_version > lost_version
         and compute_name_checksum(study.spec.name) not in checksums
     ]
 

@@ -114,7 +114,9 @@ class Hello(Message, frozen=True):
         entry_hash: The hash of the entry at `log_index`, as the site has seen it.
         locked_ids: The ledger's locked evaluations, if it has an earlier roster version.
         has_trial_numbers: False for a ledger with trials from format 1 or 2.
-        study_name_checksums: Of the ledger's studies, if it has an earlier roster version.
+        study_name_checksums: Of `LedgerState.lost_study_names`, and of the ledger's studies if it
+            has an earlier roster version.
+        lost_roster_version: See `LedgerState`.
     """
 
     term: Index
@@ -129,6 +131,7 @@ class Hello(Message, frozen=True):
     locked_ids: IntArray = NO_IDS
     has_trial_numbers: bool = False
     study_name_checksums: IntArray = NO_IDS
+    lost_roster_version: Index = 0
 
 
 def compute_name_checksum(study_name: str) -> int:

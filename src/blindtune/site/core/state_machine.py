@@ -263,7 +263,8 @@ class SiteCore:
         is_same_roster = position.roster_version == self._roster.version
         locked_ids = trials.evaluation_ids[trials.flags & LOCKED > 0]
         studies = [] if is_same_roster else self.ledger.catalog.terms
-        checksums = [compute_name_checksum(terms.name) for terms in studies]
+        names = self.ledger.lost_study_names.union(terms.name for terms in studies)
+        checksums = sorted(map(compute_name_checksum, names))
         hello = messages.Hello(
             term=term,
             session=self._rounds.session.session,
@@ -277,6 +278,7 @@ class SiteCore:
             locked_ids=messages.NO_IDS if is_same_roster else locked_ids,
             has_trial_numbers=self.ledger.has_trial_numbers,
             study_name_checksums=np.array(checksums, np.int64),
+            lost_roster_version=self.ledger.lost_roster_version,
         )
         self._effects.messages.append((replica, hello))
 

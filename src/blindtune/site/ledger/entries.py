@@ -193,6 +193,8 @@ class Checkpoint(Entry, frozen=True):
     has_format_4_sync: bool = False
     study_rho: dict[int, float] = {}
     number_limits: dict[str, int] = {}
+    lost_roster_version: int = 0
+    lost_study_names: list[str] = []
 
 
 LedgerEntry: TypeAlias = (

@@ -14,6 +14,7 @@ from blindtune.protocol.rho_accounts import FORMER_FAILURE_ACCOUNT, OVERLAP_ACCO
 from blindtune.protocol.trial_table import (
     IDS_PER_ROSTER_VERSION,
     TrialTable,
+    convert_trial_ids,
     get_trial_ids,
     group_indices_by_value,
 )
@@ -58,6 +59,8 @@ class LedgerState:
         study_rho: By study index, the part of that which the study has caused.
         number_limits: By study name, a bound on the numbers of all trials that the site has seen.
         has_format_4_sync: False for as long as the entries are those of formats 1 to 3.
+        lost_roster_version: Until then, the latest version whose entries a restore has lost, or 0.
+        lost_study_names: The studies that the site had seen before such a restore.
     """
 
     def __init__(self) -> None:
@@ -68,6 +71,8 @@ class LedgerState:
         self.study_rho: dict[int, float] = {}
         self.number_limits: dict[str, int] = {}
         self.has_format_4_sync = False
+        self.lost_roster_version = 0
+        self.lost_study_names: set[str] = set()
         self.reported_scores: dict[int, list[float]] = {}
         self.highest_plan_round_id = 0
         self.rounds = OpenRounds()
@@ -172,6 +177,8 @@ class LedgerState:
         for name, stored in (entry.accounts or {}).items():
             self.accounts[name] = _parse_units(stored)
         self.has_format_4_sync = entry.has_format_4_sync
+        self.lost_roster_version = entry.lost_roster_version
+        self.lost_study_names = set(entry.lost_study_names)
         self.study_rho, self.number_limits = dict(entry.study_rho), dict(entry.number_limits)
         self.highest_plan_round_id = entry.highest_plan_round_id
         self.reported_scores = dict(entry.reported_scores)
@@ -236,6 +243,7 @@ class LedgerState:
     def _restore_accounts(self, entry: entries.AccountsRestored) -> None:
         """Take the union of the ledger's charges and the log's."""
         trials, self.has_format_4_sync = self.trials, True
+        self.lost_roster_version, self.lost_study_names = 0, set()  # The log has recorded them.
         self.study_rho |= entry.study_rho
         rows = trials.find_rows(entry.evaluation_ids)
         is_kept = self.select_permanent(rows)
@@ -269,6 +277,19 @@ class LedgerState:
         trials.cost[rows] = np.where(trials.cost[rows] > 0, trials.cost[rows], costs)
         trials.flags[rows] |= PLANNED
         trials.flags[trials.find_open_rows(entry.locked_ids)] |= LOCKED
+
+    def _detect_former_restore(self, update: Update) -> None:
+        """A log of formats 1 to 3 has no record of a restore, and would reuse the lost numbers."""
+        version = self.position.roster_version
+        if self.has_format_4_sync or update.position.roster_version == version:
+            return
+        # Before format 3, which added the numbers, each roster version restarted the trial ids.
+        has_lost_trials = bool(self.number_limits) and (
+            convert_trial_ids(update.trial_limit, version) < self.trials.trial_limit
+        )
+        if has_lost_trials or update.position.index <= self.position.index:
+            self.lost_roster_version = version
+            self.lost_study_names.update(terms.name for terms in self.catalog.terms)
 
     def _add_studies(self, update: Update) -> None:
         """Under a new roster version, the studies can be those of a restored log."""
@@ -305,6 +326,7 @@ class LedgerState:
         if self.reported_scores:
             for evaluation_id in self.reported_scores.keys() & update.closed_ids.tolist():
                 del self.reported_scores[evaluation_id]
+        self._detect_former_restore(update)
         self._add_studies(update)
         promoted_count = len(update.opened_ids) - len(update.study_indices)
         trials.close_evaluations(update.closed_ids, update.opened_ids[:promoted_count])
@@ -363,6 +385,8 @@ class LedgerState:
             has_format_4_sync=self.has_format_4_sync,
             study_rho=dict(self.study_rho),
             number_limits=dict(self.number_limits),
+            lost_roster_version=self.lost_roster_version,
+            lost_study_names=sorted(self.lost_study_names),
         )
 
 
