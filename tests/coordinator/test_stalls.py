@@ -12,6 +12,9 @@ from multiprocessing.queues import SimpleQueue
 import pytest
 
 from blindtune.coordinator.runtime import worker_process
+from blindtune.deployment.changes import change_membership
+from blindtune.deployment.kits import load_replica_kit
+from blindtune.protocol.handshake import create_roster_header
 from tests.coordinator.replicas import RunningReplicas, wait_until_closed
 from tests.support.waiting import wait_until
 
@@ -70,6 +73,27 @@ async def test_a_frozen_gateway_worker_is_reported_and_replaced(tmp_path):
         assert not replica.gateway.get_connected_mask().any()
         await running.join(0)
         assert replica.describe_problem() is None
+
+
+@pytest.mark.parametrize("has_new_kit", [False, True])
+async def test_a_killed_gateway_worker_is_replaced_with_the_running_roster(tmp_path, has_new_kit):
+    async with RunningReplicas(tmp_path) as running:
+        other_children = set(multiprocessing.active_children())
+        replica = await running.start_replica(gateway_process_count=1)
+        replica._start_workers = lambda: None
+        connection = await running.join(0)
+        if has_new_kit:
+            change_membership(tmp_path / "consortium")
+            assert (
+                load_replica_kit(replica.kit.directory).roster.digest != replica.kit.roster.digest
+            )
+        (process,) = set(multiprocessing.active_children()) - other_children
+        os.kill(process.pid, signal.SIGKILL)
+
+        await wait_until_closed(connection)
+        headers = create_roster_header(replica.kit.roster.digest)
+        await running.receive_message(await running.connect_site(1, headers=headers))
+        assert replica.gateway.get_responsive_mask().tolist() == [False, True, False, False]
 
 
 async def test_a_term_without_steps_ends(tmp_path, monkeypatch):

@@ -19,6 +19,8 @@ from blindtune.store.interface import LeadershipLostError, StorageError
 from blindtune.store.log_file import chain_payloads
 from tests.store.cluster import TIMEOUT_SECONDS, Cluster, read_payloads, wait_until
 
+OWN_TLS = dict.fromkeys(["etcd_ca_path", "etcd_certificate_path", "etcd_key_path"])
+
 
 @pytest.fixture
 async def cluster(tmp_path):
@@ -317,6 +319,45 @@ async def test_the_log_continues_under_a_key_prefix_that_it_had_left(
     assert leadership.term > term
     await external.stores[1].append(leadership.term, 3, [b"c"])
     assert await read_payloads(external.stores[2], 3) == [b"a", b"b", b"c"]
+
+
+async def test_replicas_return_to_their_own_members_after_two_disks_were_replaced(
+    cluster, tmp_path
+):
+    async with cluster.create_external_client(tmp_path / "moving", 3) as moving:
+        external_configs = moving.configs
+        moving.configs = [
+            replace(config, etcd_endpoints=(), **OWN_TLS) for config in moving.configs
+        ]
+        own_configs = moving.configs
+        await moving.start()
+        term, _ = await moving.acquire_leadership(0)
+        await moving.stores[0].append(term, 1, [b"a"])
+        await move_replicas(moving, external_configs, 1)
+        term, _ = await moving.acquire_leadership(0)
+        await moving.stores[0].append(term, 2, [b"b"])
+        for index in (1, 2):
+            await moving.stop(index)
+            moving.wipe_disk(index)
+            await moving.start(index)
+            await read_payloads(moving.stores[index], 2)
+        await move_replicas(moving, own_configs, 2)
+        term, _ = await moving.acquire_leadership(1)
+        await moving.stores[1].append(term, 3, [b"c"])
+        assert await read_payloads(moving.stores[2], 3) == [b"a", b"b", b"c"]
+
+
+async def test_a_single_replica_returns_to_an_external_etcd_from_sqlite(cluster, tmp_path):
+    async with cluster.create_external_client(tmp_path / "single", 1) as single:
+        (external_config,) = single.configs
+        sqlite_config = replace(external_config, etcd_endpoints=(), **OWN_TLS)
+        for index, config in enumerate([external_config, sqlite_config, external_config], 1):
+            single.configs = [config]
+            await single.start()
+            term, _ = await single.acquire_leadership(0)
+            await single.stores[0].append(term, index, [b"%d" % index])
+            assert await read_payloads(single.stores[0], index) == [b"1", b"2", b"3"][:index]
+            await single.stop(0)
 
 
 async def test_replicas_exit_if_the_etcd_that_they_last_used_has_lost_entries(external):

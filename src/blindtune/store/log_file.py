@@ -13,6 +13,8 @@ from blindtune.store.interface import DamagedLogError, LogEntry, StorageError
 APPLICATION_ID = int.from_bytes(b"BTLG")
 FORMAT_VERSION = 1
 TERM_COUNTER = "term"
+# See `etcd/tail_adoption.py`. A new, restored, repaired or upgraded log has `UNKNOWN_TAIL`.
+TAIL_COUNTER, UNKNOWN_TAIL, NO_TAIL = "tail_digest", 0, 1
 PAGE_ENTRY_LIMIT = 512
 PAGE_BYTE_LIMIT = 4 * 2**20
 # The statements are constant, so SQLITE_ERROR means that the schema or the header is damaged.

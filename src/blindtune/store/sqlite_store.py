@@ -13,7 +13,7 @@ from blindtune.store.interface import (
     StorageError,
 )
 from blindtune.store.local_log import LocalLog
-from blindtune.store.log_file import TERM_COUNTER, chain_payloads
+from blindtune.store.log_file import NO_TAIL, TAIL_COUNTER, TERM_COUNTER, chain_payloads
 
 
 class SqliteLogStore:
@@ -28,6 +28,8 @@ class SqliteLogStore:
 
     async def open(self) -> None:
         await self._log.open()
+        # An external etcd that this replica has used will lack the entries that follow.
+        await self._log.write_counter(TAIL_COUNTER, NO_TAIL)
 
     async def close(self) -> None:
         async with self._write_lock:

@@ -2,14 +2,16 @@
 
 import asyncio
 import logging
+import shutil
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import AsyncExitStack, suppress
 from functools import partial
 from typing import Any
 
+from blindtune.concurrency import run_thread_to_completion
 from blindtune.store.change_signal import ChangeSignal
-from blindtune.store.config import StoreConfig
+from blindtune.store.config import ETCD_DIRECTORY_NAME, StoreConfig
 from blindtune.store.etcd.channels import TlsIdentity
 from blindtune.store.etcd.client import (
     RETRY_INTERVAL_SECONDS,
@@ -226,6 +228,17 @@ class EtcdStore:
         await asyncio.sleep(FAILURE_TIMEOUT_SECONDS)
         return True
 
+    async def _delete_abandoned_member(self) -> None:
+        """After a return from an external etcd, the others would wait for this member's quorum."""
+        await self.signal.wait_until(self.election.get_leader_name)
+        directory = self._config.data_directory / ETCD_DIRECTORY_NAME
+        if directory.exists():
+            logger.info("Deleting %s, because the log continues in an external etcd", directory)
+            try:
+                await run_thread_to_completion(shutil.rmtree, directory)
+            except OSError as error:
+                logger.warning("Cannot delete %s: %s", directory, error)
+
     def _get_status(self) -> ReplicaStatus:
         member, known_generations = None, {}
         if self.supervisor is not None:
@@ -306,6 +319,8 @@ class EtcdStore:
         ]
         if self.supervisor is not None:
             coroutines += [self.supervisor.supervise_member(), self.supervisor.promote_learner()]
+        else:
+            coroutines.append(self._delete_abandoned_member())
         self._tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
         for task in self._tasks:
             task.add_done_callback(self._handle_task_exit)

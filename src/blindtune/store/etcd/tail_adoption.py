@@ -1,7 +1,7 @@
 """Decides when a replica may follow the tail in its configured etcd cluster and key prefix.
 
 A tail that the replicas have left lacks later entries, and can end with unacknowledged ones. Each
-archive therefore stores a digest of the tail that it follows, or `_MOVING`. The log moves only when
+archive therefore stores a digest of the tail that it follows, or `NO_TAIL`. The log moves only when
 no replica stores another tail's digest, so a stored digest proves that its tail is current.
 """
 
@@ -14,11 +14,7 @@ from blindtune.store.etcd.committed_log import CommittedLog
 from blindtune.store.etcd.membership import count_voters
 from blindtune.store.etcd.peers import Peer, ReplicaStatus, fetch_statuses
 from blindtune.store.etcd.tail import EtcdTail, Head, TailState
-from blindtune.store.log_file import continues_chain
-
-_TAIL_COUNTER = "tail_digest"
-# The digest of a new, restored, repaired or upgraded archive is `_UNKNOWN`.
-_UNKNOWN, _MOVING = 0, 1
+from blindtune.store.log_file import NO_TAIL, TAIL_COUNTER, UNKNOWN_TAIL, continues_chain
 
 
 class TailAdoption:
@@ -39,10 +35,10 @@ class TailAdoption:
         self._log = log
         self._peers = peers
         self._get_status = get_status
-        self.stored_digest = _UNKNOWN
+        self.stored_digest = UNKNOWN_TAIL
 
     async def load_digest(self) -> None:
-        self.stored_digest = await self._log.archive.read_counter(_TAIL_COUNTER)
+        self.stored_digest = await self._log.archive.read_counter(TAIL_COUNTER)
 
     def get_tail_id(self) -> str | None:
         cluster_id = self._client.cluster_id
@@ -60,8 +56,8 @@ class TailAdoption:
             return False
         if (digest := _compute_digest(tail_id)) == self.stored_digest:
             return True
-        if self.stored_digest != _UNKNOWN:
-            await self._store_digest(_MOVING)
+        if self.stored_digest != UNKNOWN_TAIL:
+            await self._store_digest(NO_TAIL)
         digests = [status.tail_digest for status in await self._fetch_all_statuses()]
         has_no_history = not any(digests) and len(digests) >= self._config.quorum_size
         state, _ = await self._tail.read_tail(self._log.head.index, serializable=False)
@@ -79,7 +75,7 @@ class TailAdoption:
         if not tail_id or [status.tail_id for status in statuses] != [tail_id] * replica_count:
             return
         digest = _compute_digest(tail_id)
-        followed_digests = {status.tail_digest for status in statuses} - {_UNKNOWN, _MOVING}
+        followed_digests = {status.tail_digest for status in statuses} - {UNKNOWN_TAIL, NO_TAIL}
         if followed_digests - {digest} or (state and followed_digests):
             return
         if not self._config.etcd_endpoints and await count_voters(self._client) < replica_count:
@@ -118,7 +114,7 @@ class TailAdoption:
 
     async def _store_digest(self, digest: int) -> None:
         if digest != self.stored_digest:
-            await self._log.archive.write_counter(_TAIL_COUNTER, digest)
+            await self._log.archive.write_counter(TAIL_COUNTER, digest)
             self.stored_digest = digest
 
 

@@ -195,7 +195,7 @@ class SiteGateway:
                 self._serve_channel(hub_socket, has_timeout=False),
                 serve_worker(self._kit, listener, worker_socket),
             )
-            return
+            raise BlindtuneError("the site gateway has ended")
         await run_until_first_exit(
             *(self._supervise_process(listener, configure_logging) for _ in range(process_count))
         )
@@ -208,33 +208,40 @@ class SiteGateway:
             with worker_socket:
                 process = multiprocessing.get_context("spawn").Process(
                     target=run_worker_process,
-                    args=(self._kit.directory, listener, worker_socket, configure_logging),
+                    args=(self._kit, listener, worker_socket, configure_logging),
                 )
                 process.start()
             try:
-                await self._serve_channel(hub_socket, has_timeout=True)
+                has_ended = await self._serve_channel(hub_socket, has_timeout=True)
+                if has_ended:
+                    await asyncio.to_thread(process.join, _WORKER_TIMEOUT_SECONDS)
+                    if (process.exitcode or 0) >= 0:  # Its own error would recur.
+                        raise BlindtuneError("a worker of the site gateway has ended")
             finally:
                 process.kill()
                 process.join(_BARRIER_TIMEOUT_SECONDS)
-            logger.warning("replacing a worker of the site gateway, which does not respond")
+            cause = "was killed" if has_ended else "does not respond"
+            logger.warning("replacing a worker of the site gateway, which %s", cause)
 
-    async def _serve_channel(self, hub_socket: socket.socket, has_timeout: bool) -> None:
-        """Return, without the worker's connections, once it has exceeded its timeout."""
+    async def _serve_channel(self, hub_socket: socket.socket, has_timeout: bool) -> bool:
+        """Remove the worker's connections at its end or timeout. Return True for its end."""
         with hub_socket:
-            worker = _Channel(hub_socket, channel.WorkerEvent)
+            worker, has_ended = _Channel(hub_socket, channel.WorkerEvent), asyncio.Event()
             self._workers[worker] = Silence.NONE
             await run_until_first_exit(
-                self._exchange_items(worker), self._probe_worker(worker, has_timeout)
+                self._exchange_items(worker, has_ended),
+                self._probe_worker(worker, has_timeout),
             )
         for site_index, connection in list(self._connections.items()):
             if connection.worker is worker:
                 self._remove_connection(site_index)
         del self._workers[worker]
         self._silent_seconds.pop(worker, None)
+        return has_ended.is_set()
 
-    async def _exchange_items(self, worker: _Channel) -> None:
+    async def _exchange_items(self, worker: _Channel, has_ended: asyncio.Event) -> None:
         await run_until_first_exit(self._read_events(worker), worker.write_batches())
-        raise BlindtuneError("a worker of the site gateway has ended")
+        has_ended.set()
 
     async def _probe_worker(self, worker: _Channel, has_timeout: bool) -> None:
         """Count probes instead of time, so that a blocked event loop is not blamed on a worker."""

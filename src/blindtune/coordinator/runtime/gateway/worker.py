@@ -7,7 +7,6 @@ import signal
 import socket
 import time
 from collections.abc import Callable
-from pathlib import Path
 
 import uvloop
 from aiohttp import WSMsgType, hdrs, web
@@ -19,7 +18,7 @@ from blindtune.coordinator.runtime.gateway.connection import TICK_SECONDS, SiteC
 from blindtune.coordinator.runtime.gateway.rate_limit import MeteredProtocol
 from blindtune.coordinator.runtime.gateway.silence import Silence, SilenceDetector
 from blindtune.coordinator.runtime.gateway.site_limits import SiteLimits
-from blindtune.deployment.kits import ReplicaKit, load_replica_kit
+from blindtune.deployment.kits import ReplicaKit
 from blindtune.protocol import messages, version
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.handshake import (
@@ -255,7 +254,7 @@ async def serve_worker(kit: ReplicaKit, listener: socket.socket, hub_socket: soc
 
 
 def run_worker_process(
-    kit_directory: Path,
+    kit: ReplicaKit,
     listener: socket.socket,
     hub_socket: socket.socket,
     configure_logging: Callable[[], None],
@@ -264,4 +263,4 @@ def run_worker_process(
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     configure_logging()
-    uvloop.run(serve_worker(load_replica_kit(kit_directory), listener, hub_socket))
+    uvloop.run(serve_worker(kit, listener, hub_socket))

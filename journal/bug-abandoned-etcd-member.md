@@ -1,0 +1,13 @@
+# A return to the replicas' own etcd members never started
+
+Found by an independent tester of the core (a model). While the log was in an external etcd, two replicas got empty data directories. After
+the return, no replica led.
+
+**Cause.** The third still had its member's old data, so the others waited to rejoin a cluster that could have no quorum.
+
+**Fix.** A replica deletes `etcd/` once it follows a leader in an external etcd. Adopting that etcd's tail would be too early, because a foreign
+log shows only afterwards. A return then creates a new cluster, which continues the longest archive.
+
+**Limit.** A replica that has not run since the move, or an old copy of its disk, still has the data. Delete its `etcd/` before the return.
+
+**Test.** `test_replicas_return_to_their_own_members_after_two_disks_were_replaced`.
