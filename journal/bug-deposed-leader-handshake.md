@@ -5,4 +5,8 @@ leader, and took its `Lead` for a shortened log.
 
 A message without a record left without a check of the term. `Lead` and `Lease` now wait for one, which costs a linearizable read.
 
-Test: `test_a_deposed_leader_starts_no_handshake`.
+Another tester (a model) got the same alarm from a `Lead` that a stalled link had delayed until after the successor's. A `Lead` of an earlier
+term now raises it only if the site had seen a later entry before that connection opened. A rolled-back replica has restarted, so its connection is
+new. The site still reports its position in both cases. A stall within the WebSocket handshake itself can still cause the alarm.
+
+Tests: `test_a_deposed_leader_starts_no_handshake` and `test_an_earlier_term_raises_an_alarm_unless_its_lead_can_be_delayed`.

@@ -3,7 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
-from blindtune.protocol import records
+from blindtune.protocol import messages, records
 from blindtune.schema.study import Outcome
 from tests.support.stepped_campaign import SteppedCampaign
 from tests.virtual.test_restored_log import STUDY, list_releases, list_repeats, run_to_backup
@@ -50,6 +50,25 @@ def test_one_site_cannot_stop_the_others_with_a_lost_entry():
     campaign.run_until(lambda: campaign.state.release_count)
     assert not campaign.sites[4].core.is_synchronized
     assert "its log ends at index" in campaign.sites[4].alarms[0]
+
+
+@pytest.mark.parametrize("has_reconnected", [False, True])
+def test_an_earlier_term_raises_an_alarm_unless_its_lead_can_be_delayed(has_reconnected):
+    campaign = SteppedCampaign()
+    core, roster = campaign.sites[0].core, campaign.state.roster
+    core.handle_connect(1)
+    lead = messages.Lead(
+        campaign.leader.term, campaign.state.log_index, roster.version, roster.digest
+    )
+    campaign.elect_leader()
+    run_to_backup(campaign, 0)
+    core.handle_disconnect(0)
+    if has_reconnected:
+        core.handle_connect(1)
+    core.handle_message(1, lead)
+    effects = core.collect_effects()
+    assert [type(message) for _, message in effects.messages] == [messages.Hello]
+    assert (len(effects.alarms), core.leader) == (has_reconnected, None)
 
 
 def test_a_retracted_report_of_a_lost_entry_does_not_count():

@@ -80,6 +80,7 @@ class SiteCore:
         self.leader: int | None = None
         self.is_synchronized = False
         self._term = 0
+        self._indices_at_connect: dict[int, int] = {}
         self._lease = Lease(get_time)
         self._barrier: messages.Barrier | None = None
         self._has_sent_hello = False
@@ -112,6 +113,7 @@ class SiteCore:
 
     def handle_connect(self, replica: int) -> None:
         """Start a connection. Nothing of an earlier connection to `replica` carries over."""
+        self._indices_at_connect[replica] = self.ledger.position.index
         self.handle_disconnect(replica)
 
     def handle_disconnect(self, replica: int) -> None:
@@ -244,6 +246,9 @@ class SiteCore:
         if is_same_roster and lead.log_index < position.index:
             # Unless the leader learns of its loss, K other sites can repeat a lost release (P1).
             self._send_hello(replica, lead.term, len(self.ledger.catalog.terms))
+            index_at_connect = self._indices_at_connect.get(replica, position.index)
+            if lead.term < self._term and lead.log_index >= index_at_connect:
+                return  # It can have been in flight while its successor extended the log.
             raise _ShortenedLogError(
                 f"its log ends at index {lead.log_index}, "
                 f"behind index {position.index} that this site has seen"
