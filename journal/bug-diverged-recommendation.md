@@ -48,7 +48,8 @@ which were confirmed. With no untried trial that could be better, the best score
 from the lower rungs, it would hide a fall from 0.8 to 0.5.
 
 **Cost:** With 60% of the space degenerate, 4 to 6 of 6 studies of 30 trials end without a result, and need an extension. Before, some of
-them guessed a stable trial. Overfitting that loses half of the lead costs up to two more confirmations per candidate.
+them guessed a stable trial. Overfitting that loses half of the lead costs up to two more confirmations per candidate. At 5,000 trials and 240
+sites, the regression first took 11 ms of every advice. It now runs only after a large loss, and over 256 releases.
 
 **Tests:** `test_a_collapse_is_relative_to_the_observed_scores`, `test_there_is_no_result_if_every_last_rung_is_degenerate`,
 `test_a_group_that_lower_rungs_lack_causes_no_collapse`, `test_a_running_study_withdraws_a_degenerate_recommendation`.

@@ -24,6 +24,8 @@ COLLAPSE_LEAD_FRACTION, POOR_QUANTILE = 0.5, 0.05
 CHANCE_LEAD_FRACTION = 0.75
 # Scores at chance level differ by noise, and by up to this fraction of the largest loss.
 CHANCE_TOLERANCE = 0.1
+# The cohorts' effect is estimated from this many of the latest first rungs.
+MAX_REGRESSION_COUNT = 256
 
 
 class _ReleaseBounds(NamedTuple):
@@ -100,7 +102,7 @@ class History:
         """
         has_collapsed = self._has_fallen | self.has_diverged[:, -1]
         if (self._has_fallen & self._is_lowest).any():
-            has_collapsed |= self._is_lowest & (self._losses > 0)
+            has_collapsed |= self._is_lowest & self._exceeds_cohort_effect
         return np.asarray(has_collapsed)
 
     @cached_property
@@ -133,7 +135,8 @@ class History:
         scores = np.array([self._poor_score, np.nanmax(self._earlier_bounds.scores)])
         magnitude = min(np.abs(scores + self.worst_score / self.score_span).max(), 1)
         limits = np.maximum(COLLAPSE_LEAD_FRACTION * self._leads, MIN_COLLAPSE * magnitude)
-        return np.asarray(self._losses > limits)
+        has_fallen = np.asarray(self._losses > limits)
+        return has_fallen & self._exceeds_cohort_effect if has_fallen.any() else has_fallen
 
     @cached_property
     def _is_lowest(self) -> BoolArray:
@@ -163,17 +166,21 @@ class History:
 
     @cached_property
     def _losses(self) -> FloatArray:
-        """Per trial, a lower bound of its last rung's loss. It is 0 if the cohorts explain it."""
-        earlier, first_trials = self._earlier_bounds, self._first_rung_trials
+        """Per trial, a lower bound of its last rung's loss, or 0."""
         last_scores = self.all_scores[:, -1] + DIVERGENCE_SDS * self.noise_sds[:, -1]
-        losses = np.fmax(earlier.scores - last_scores, 0)
-        if len(trials := np.flatnonzero(losses)):
-            differences = self.compute_cohort_shares(earlier.trials[trials], earlier.rungs[trials])
-            differences -= self.compute_cohort_shares(trials, np.full_like(trials, -1))
-            shares = self.compute_cohort_shares(first_trials, np.zeros_like(first_trials))
-            effects = bound_cohort_effects(differences, shares, self.scores[first_trials, 0])
-            losses[trials] *= losses[trials] > effects
-        return np.asarray(losses)
+        return np.asarray(np.fmax(self._earlier_bounds.scores - last_scores, 0))
+
+    @cached_property
+    def _exceeds_cohort_effect(self) -> BoolArray:
+        """Marks the losses that the difference between their releases' cohorts cannot explain."""
+        earlier, trials = self._earlier_bounds, np.flatnonzero(self._losses)
+        differences = self.compute_cohort_shares(earlier.trials[trials], earlier.rungs[trials])
+        differences -= self.compute_cohort_shares(trials, np.full_like(trials, -1))
+        first_trials = self._first_rung_trials[-MAX_REGRESSION_COUNT:]
+        shares = self.compute_cohort_shares(first_trials, np.zeros_like(first_trials))
+        effects = np.zeros(len(self.codes))
+        effects[trials] = bound_cohort_effects(differences, shares, self.scores[first_trials, 0])
+        return np.asarray(self._losses > effects)
 
     @cached_property
     def _earlier_bounds(self) -> _ReleaseBounds:
