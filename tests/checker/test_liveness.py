@@ -298,6 +298,7 @@ def test_a_committed_round_that_k_sites_could_finish_is_reported(monkeypatch, mi
 def test_a_returned_site_that_the_leader_left_without_shares_is_reported(monkeypatch, absence_kind):
     monkeypatch.setattr(PoolPolicy, "find_first_restart_time", lambda self, unplanned: math.inf)
     monkeypatch.setattr(SubmissionPhase, "_send_missed_shares", lambda self, sites: None)
+    monkeypatch.setattr(SubmissionPhase, "_add_unacknowledged_shares", lambda self, commit: commit)
     assert UNEXCUSED in find_violations(build_returning_site_cluster(absence_kind, True))
 
 
