@@ -4,6 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from blindtune.coordinator.leader.announcements import SyncBuilder
+from blindtune.coordinator.rounds import submission_phase
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, records
@@ -207,3 +208,9 @@ def test_no_round_without_a_spare_site_is_committed_before_a_cut_leader_hands_ov
     cluster = build_cluster(create_study(4), site_count=3, minimum_cohort_size=2, faults=(cut,))
     silence_sites(cluster, [1], messages.SealedShares, end_seconds=30.0)
     assert not run_without_failures(cluster).counts["abandoned"]
+
+
+def test_a_returned_site_gets_its_shares_with_the_plan_if_the_log_lacks_them(monkeypatch):
+    monkeypatch.setattr(submission_phase, "_MAX_LOGGED_SHARES_SITE_COUNT", 0)
+    cluster = build_returning_site_cluster(ResetConnections, has_failover=True)
+    assert run_without_failures(cluster).counts["abandoned"] == 0
