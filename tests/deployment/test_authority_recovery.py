@@ -2,10 +2,11 @@
 
 import itertools
 import shutil
+from datetime import timedelta
 
 import pytest
 
-from blindtune.deployment import changes
+from blindtune.deployment import certificates, changes
 from blindtune.deployment.authority import load_authority
 from blindtune.deployment.join_requests import create_join_request
 from blindtune.deployment.kit_install import compute_roster_fingerprint, install_kit
@@ -106,6 +107,32 @@ def test_a_members_roster_reinstates_no_site(consortium, backup, lost_requests, 
 
     install_member_kits(consortium, tmp_path)
     assert load_site_kit(tmp_path / "sites/a").roster.sites[15].revoked
+
+
+@pytest.mark.parametrize("kit", ["sites/a", "replicas/replica-1"])
+def test_a_lost_renewal_is_not_undone(tmp_path, replicas, monkeypatch, kit):
+    with monkeypatch.context() as patch:
+        patch.setattr(certificates, "CERTIFICATE_VALIDITY", timedelta(days=5))
+        consortium = provision_consortium(tmp_path / "consortium", list("abcd"), replicas)
+    directory, source = consortium.directory, consortium.directory / "kits" / kit
+    outdated = shutil.copytree(directory, tmp_path / "outdated")
+    changes.renew_certificates(directory)
+    install_kit(source, installed := tmp_path / "installed", compute_roster_fingerprint(source))
+    expiry = certificates.load_certificate(installed / "certificate.pem").not_valid_after_utc
+
+    unaware = shutil.copytree(outdated, tmp_path / "unaware")
+    changes.change_membership(unaware)
+    with pytest.raises(InputError, match="run `consortium renew`"):
+        install_kit(
+            unaware / "kits" / kit, installed, compute_roster_fingerprint(unaware / "kits" / kit)
+        )
+
+    shutil.copy(installed / "revoked-replicas.pem", outdated)
+    changes.rewrite_kits(outdated)
+    install_kit(outdated / "kits" / kit, installed)
+    assert (
+        certificates.load_certificate(installed / "certificate.pem").not_valid_after_utc >= expiry
+    )
 
 
 def test_a_roster_of_another_consortium_is_refused(consortium, tmp_path, replicas):

@@ -144,6 +144,12 @@ class Authority(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             (*(previous.serial_numbers if previous else ()), hex(server_certificate.serial_number)),
         )
 
+    def renew_certificates(self) -> None:
+        self.site_certificates.clear()
+        self.issue_missing_site_certificates()
+        for address in self.get_addresses():
+            self.issue_replica_credentials(address)
+
     def revoke_serial_numbers(self, numbers: Iterable[int]) -> None:
         """Also start a new generation of each replica that has a newly revoked number."""
         added = set(numbers) - {int(text, 16) for text in self.revoked_serial_numbers}

@@ -34,10 +34,11 @@ def recover_authority(directory: Path, authority: Authority) -> bool:
         roster = kit_files.load_roster(directory, roster_key)
         if not _is_successor(roster, authority.roster):
             authority.roster = roster
-    if authority.roster != previous[0]:
-        authority.site_certificates.clear()  # A fork has other keys at the same indices.
-        authority.issue_missing_site_certificates()
-    return previous != (authority.roster, authority.revision)
+    if previous == (authority.roster, authority.revision):
+        return False
+    # A lost change may have been a renewal, and a fork has other keys at the same indices.
+    authority.renew_certificates()
+    return True
 
 
 def require_kept_revocations(stored: Roster, adopted: Roster, current: Roster) -> None:

@@ -33,7 +33,7 @@ def load_certificate(path: Path) -> x509.Certificate:
     content = read_file_bytes(path)
     try:
         return x509.load_pem_x509_certificate(content)
-    except ValueError as error:
+    except (ValueError, x509.InvalidVersion) as error:
         raise InputError(f"{path}: not a PEM certificate") from error
 
 

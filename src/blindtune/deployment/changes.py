@@ -182,10 +182,7 @@ def revoke_user(directory: Path, name: str) -> None:
 def renew_certificates(directory: Path) -> None:
     """Issue new site and replica certificates. The previous ones stay valid until they expire."""
     with _edit_authority(directory) as authority:
-        authority.site_certificates.clear()
-        authority.issue_missing_site_certificates()
-        for address in authority.get_addresses():
-            authority.issue_replica_credentials(address)
+        authority.renew_certificates()
 
 
 def replace_replica(directory: Path, name: str, address: ReplicaAddress | None = None) -> None:

@@ -1,13 +1,15 @@
 """Installs a kit received from the operator, keeping the local key and the pinned trust roots."""
 
 import re
+from datetime import UTC, datetime
 from pathlib import Path
 
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 
 from blindtune.deployment import kit_files
 from blindtune.deployment.authority import AUTHORITY_FILE, lock_directory
-from blindtune.deployment.certificates import load_certificate
+from blindtune.deployment.certificates import CLOCK_SKEW_ALLOWANCE, load_certificate
 from blindtune.deployment.installed_kit import load_installed_manifest, load_installed_roster
 from blindtune.deployment.kit_files import KitManifest
 from blindtune.deployment.kit_revocations import validate_revocations
@@ -145,6 +147,28 @@ def _validate_update(kit: VerifiedKit, destination: Path, installed: KitManifest
             f"older than revision {installed.revision} in {destination}; {advice}"
         )
     validate_revocations(kit, destination, installed)
+    if kit.manifest.kind != "user":
+        _validate_expiry(kit, destination)
+
+
+def _validate_expiry(kit: VerifiedKit, destination: Path) -> None:
+    """Raise InputError if `kit` undoes a renewal. A damaged or postdated certificate is none."""
+    ca, received = (
+        x509.load_pem_x509_certificate(kit.contents[name])
+        for name in (kit_files.CA_FILE, kit_files.CERTIFICATE_FILE)
+    )
+    path = destination / kit_files.CERTIFICATE_FILE
+    try:
+        installed = load_certificate(path)
+        installed.verify_directly_issued_by(ca)
+    except (InputError, InvalidSignature, UnsupportedAlgorithm, TypeError, ValueError):
+        return
+    is_earlier = received.not_valid_after_utc < installed.not_valid_after_utc - CLOCK_SKEW_ALLOWANCE
+    if is_earlier and installed.not_valid_before_utc <= datetime.now(UTC):
+        raise InputError(
+            f"the certificate in {kit.directory} expires on {received.not_valid_after_utc:%F}, "
+            f"before {path}; ask the operator to run `consortium renew`"
+        )
 
 
 def _has_pinned_ca(kit: VerifiedKit, destination: Path, installed: KitManifest) -> bool:
