@@ -12,7 +12,6 @@ import numpy as np
 from blindtune.coordinator.api.views import capture_evaluations
 from blindtune.coordinator.runtime.snapshot import capture_snapshot
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.coordinator.state.study import Study
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.protocol import records
 from blindtune.protocol.messages import Plan, StudyTerms
@@ -281,22 +280,8 @@ def _check_studies(state: CampaignState, counts: Counter[str]) -> list[str]:
         if study.progress.state == StudyState.COMPLETED:
             if not finished_count <= study.spec.trial_count <= finished_count + failed_count:
                 failures.append(f"study: {name} completed with {finished_count} finished trials")
-            needs_result = np.isfinite(trials.means).any() and not _has_only_collapses(study)
-            if needs_result and not study.progress.recommendations:
+            if np.isfinite(trials.means).any() and not study.progress.recommendations:
                 failures.append(f"study: {name} completed without a recommendation")
         if len(np.unique(codes, axis=0)) != len(codes):
             failures.append(f"study: {name} repeated a proposal")
     return failures
-
-
-def _has_only_collapses(study: Study) -> bool:
-    """Return whether several configurations have a last rung, each far below its lower rungs."""
-    trials, sign = study.trials, 1 if study.spec.direction == "maximize" else -1
-    scores, rows = sign * trials.means, np.flatnonzero(np.isfinite(trials.means[:, -1]))
-    keys = np.array([code.tobytes().hex() for code in trials.codes])
-    poor_score = np.fmin.reduce(scores[:, 0])
-    for row in rows:
-        best_score = np.fmax.reduce(scores[keys == keys[row], :-1], axis=None, initial=np.nan)
-        if not scores[row, -1] < (best_score + poor_score) / 2:
-            return False
-    return len(set(keys[rows])) > 1
