@@ -25,3 +25,9 @@ and from after the change are both confirmed.
   estimates would bring back the first bug, for a runner-up that is never confirmed again.
 
 Tests: `test_a_roster_change_keeps_a_baseline_that_is_not_confirmed_again`, `test_a_roster_change_keeps_a_winner_that_is_clearly_better`.
+
+**Third round:** A tester of that fix (a model) showed that keeping the former baseline compared levels of different sites, which was the
+first bug again. The baseline is now omitted like any configuration. It still wins if it beat the later winner in its own period. Without such
+a pair, it must lead after half of its interval's allowance for the change. That half is a judgment: the worst case would drop a baseline
+of 0.94 for settings of 0.79 once a fifth site joins, and new sites that differ by more can still reverse it. No gain is claimed in either
+case. Test: `test_a_former_baseline_is_not_compared_by_its_level`.

@@ -51,5 +51,18 @@ from the lower rungs, it would hide a fall from 0.8 to 0.5.
 them guessed a stable trial. Overfitting that loses half of the lead costs up to two more confirmations per candidate. At 5,000 trials and 240
 sites, the regression first took 11 ms of every advice. It now runs only after a large loss, and over 256 releases.
 
-**Tests:** `test_a_collapse_is_relative_to_the_observed_scores`, `test_there_is_no_result_if_every_last_rung_is_degenerate`,
-`test_a_group_that_lower_rungs_lack_causes_no_collapse`, `test_a_running_study_withdraws_a_degenerate_recommendation`.
+**Tests:** `test_a_collapse_is_relative_to_the_observed_scores`, `test_there_is_no_result_if_every_last_rung_diverged`,
+`test_a_group_that_lower_rungs_lack_causes_no_collapse`, `test_a_running_study_withdraws_a_diverged_recommendation`.
+
+**Fourth round:** A tester of that fix (a model) showed that `is_degenerate` caused a worse bug. Where all settings overfit by 0.1, more than
+their lead, 8 of 8 studies discarded a correct confirmation, and ended with no result or a worse, unconfirmed one. A seed of the deterministic
+simulation had shown the same, and its check had wrongly been relaxed; that is undone. `is_degenerate` is removed: only the worst score
+refutes a candidate, and a collapsed one wins if no last rung is better. The other five rows of the table stay.
+
+Instead, a study makes two more attempts while every last rung has collapsed. With 60% of the space at chance or diverged, 42 of 48 scripted
+studies now recommend a stable trial, against 25 at first. This costs a study in which everything overfits two more confirmations.
+
+**Open:** With 85% of the space at chance, most studies still recommend such settings, with their measured score and a notice. Within the
+noise, a common fall to one level and a common overfit of similar trials give the same releases, so withholding the first result withholds
+the second. Test: `test_settings_at_chance_level_do_not_win_where_few_are_stable`, expected to fail. The tests of this round are
+`test_overfitting_that_exceeds_the_lead_leaves_a_confirmed_result` and `test_a_study_finds_the_stable_minority_of_the_settings`.

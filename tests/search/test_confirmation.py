@@ -6,7 +6,10 @@ from scipy.special import ndtri
 
 from blindtune.schema.study import Estimate, Outcome, StudySpec
 from blindtune.search.confirmation import CandidatePrior, recommend_confirmed
+from blindtune.search.final_result import recommend_result
 from blindtune.search.history import History
+from blindtune.search.model.extrapolation import Extrapolation
+from blindtune.search.ranking import Ranker
 from blindtune.search.results import Population, StudyResults
 
 SITE_COUNT = 12
@@ -270,3 +273,26 @@ def test_a_group_that_lower_rungs_lack_causes_no_collapse(
     results = replace(results, is_confirmation=np.arange(22) == 21)
     results.means[0] = np.nan
     assert History(build_spec(), results).has_collapsed[-1] == has_collapsed
+
+
+@pytest.mark.parametrize(
+    ("added_count", "shift", "later_x", "expected_x"),
+    [(4, 0.15, 2, 5), (4, -0.15, 7, 7), (3, 0, 1, 5)],
+    ids=["lost_in_the_same_period", "lower_level", "large_lead"],
+)
+def test_a_former_baseline_is_not_compared_by_its_level(added_count, shift, later_x, expected_x):
+    """The score is 0.4 + 0.04 x, and only `later_x` is confirmed after sites have joined."""
+    spec, values = build_spec(baseline={"x": 5}), np.array([5, 2, later_x])
+    is_former = np.arange(SITE_COUNT) < SITE_COUNT - added_count
+    cohorts = np.array([is_former, is_former, ALL_SITES])
+    results = build_results(values, 0.4 + 0.04 * values + [0, 0, shift], 0.002, cohorts)
+    results.means[0] = 0.3
+    results = replace(
+        results,
+        population=Population(np.ones(SITE_COUNT), 1 * ~is_former),
+        outdated_trials=frozenset([1, 2]),
+        population_indices=np.array([[0], [0], [0], [9]]),
+    )
+    history, model = History(spec, results), Extrapolation()
+    result = recommend_result(spec, history, model, Ranker(model).rank_trials(history), None)
+    assert (results.codes[result.trial, 0], result.gain) == (expected_x, None)

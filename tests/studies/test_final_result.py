@@ -209,26 +209,55 @@ def test_a_collapse_is_relative_to_the_observed_scores(lowest_score, slope, chan
 
 
 @pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
-@pytest.mark.parametrize("last_score", [0, 0.1, 0.5])
-def test_there_is_no_result_if_every_last_rung_is_degenerate(last_score, sampler):
+def test_there_is_no_result_if_every_last_rung_diverged(sampler):
     campaign, study = run_default_study(
-        lambda x, rungs: np.where(rungs == 3, last_score, 0.6 + 0.3 * x), sampler=sampler
+        lambda x, rungs: (0.6 + 0.3 * x) * (rungs < 3), sampler=sampler
     )
     assert study.recommendation is None
     assert "extend NAME --trial-count 31" in campaign.get_notice(study)
 
 
-def test_an_extension_tries_other_settings_after_every_candidate_was_degenerate():
-    campaign, study = run_default_study(
-        lambda x, rungs: np.where((rungs == 3) & (x > 0.4), 0.1, 0.6 + 0.3 * x)
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+@pytest.mark.parametrize("last_score", [0, 0.1, 0.5])
+def test_a_study_finds_the_stable_minority_of_the_settings(last_score, sampler):
+    _, study = run_default_study(
+        lambda x, rungs: np.where((rungs == 3) & (x > 0.4), last_score, 0.6 + 0.3 * x),
+        sampler=sampler,
     )
-    assert study.recommendation is None
-    campaign.execute_command(ExtendStudy("study", 31))
-    campaign.run_to_end()
-    assert get_recommended_x(study) <= 0.4
+    assert get_recommended_x(study) <= 0.4 and study.recommendation.confirmation_count
 
 
-def test_a_running_study_withdraws_a_degenerate_recommendation():
+def run_study_with_few_stable_settings():
+    return run_default_study(lambda x, rungs: np.where((rungs == 3) & (x > 0.1), 0.5, 0.6 + x / 3))
+
+
+def test_a_result_that_collapsed_has_its_measured_score_and_a_notice():
+    campaign, study = run_study_with_few_stable_settings()
+    assert study.recommendation.estimate == pytest.approx(0.5, abs=0.01)
+    assert "may be at chance level" in campaign.get_notice(study)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chance level looks like overfitting")
+def test_settings_at_chance_level_do_not_win_where_few_are_stable():
+    _, study = run_study_with_few_stable_settings()
+    assert study.recommendation is None or get_recommended_x(study) <= 0.1
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("fields", [{"max_epochs": 90}, {"total_noise": 0.04}])
+def test_overfitting_that_exceeds_the_lead_leaves_a_confirmed_result(fields, seed):
+    _, study = run_default_study(
+        lambda x, rungs: 0.3 + 0.1 * (x - 0.3) ** 2 + 0.1 * (rungs == 3),
+        direction="minimize",
+        trial_count=24,
+        seed=seed,
+        **fields,
+    )
+    assert study.recommendation.confirmation_count
+    assert abs(get_recommended_x(study) - 0.3) < 0.15
+
+
+def test_a_running_study_withdraws_a_diverged_recommendation():
     campaign = create_campaign(lambda x, rungs: (0.6 + 0.3 * x) * (rungs < 3))
     study = campaign.create_study(search_space=LINE, rung_epochs=RUNG_EPOCHS, total_noise=0.01)
     while study.trials.is_confirmation.sum() < 3:

@@ -148,18 +148,13 @@ def list_candidates(
 ) -> list[IntArray]:
     """Return the released confirmations, as one array of trials per configuration.
 
-    Noisy ones, and those of a former population, count only if there are no others. Any result must
-    beat the baseline, so its former ones count until it has a later one itself.
+    Noisy ones, and those of a former population, count only if there are no others.
     """
     is_used = results.is_confirmation & is_eligible & ~np.isnan(results.means[:, -1])
     is_noisy = select_noisy_confirmations(results, np.ptp(spec.score_range))
-    if (is_used & ~is_noisy).any():
-        is_used &= ~is_noisy
-    if (is_current := is_used & ~select_outdated_confirmations(results)).any():
-        rows = np.flatnonzero(is_used)
-        baseline_rows = rows[match_codes(results.codes[rows], encode_baseline(spec))]
-        is_used = is_current
-        is_used[baseline_rows] |= not is_current[baseline_rows].any()
+    for is_inferior in (is_noisy, select_outdated_confirmations(results)):
+        if (is_used & ~is_inferior).any():
+            is_used &= ~is_inferior
     trials_by_code: dict[bytes, list[int]] = {}
     for trial in np.flatnonzero(is_used).tolist():
         trials_by_code.setdefault(results.codes[trial].tobytes(), []).append(trial)

@@ -7,7 +7,7 @@ from scipy.special import ndtri
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Recommendation, StudySpec
-from blindtune.search.confirmation import list_candidates, match_codes
+from blindtune.search.confirmation import encode_baseline, list_candidates, match_codes
 from blindtune.search.coverage import compute_weight_factors
 from blindtune.search.history import History
 from blindtune.search.intervals import QUANTILES
@@ -78,7 +78,8 @@ def bound_scores_by_releases(
     check the trial, a complete evaluation counts as lacking none.
     """
     results, weights = history.results, history.results.population.weights
-    is_excluded = select_failed(history) | select_unstable(SearchSpace(spec.search_space), history)
+    is_unstable = select_unstable(SearchSpace(spec.search_space), history)
+    is_excluded = select_failed(history) | is_unstable & np.isnan(history.scores[:, -1])
     trials = np.flatnonzero((history.release_counts > 0) & ~is_excluded)
     rungs = history.release_counts[trials] - 1
     margins = ndtri(QUANTILES[0] / max(len(trials), 1)) * history.noise_sds[trials, rungs]
@@ -112,8 +113,27 @@ def _find_best_confirmed(
     is_omitted[trials] = ~match_codes(history.codes[trials], listed_codes)
     if (omitted := recommend_finalist(spec, history, model, is_omitted)) is None:
         return winner
-    is_better = _scale_bounds(history, omitted).min() > compute_best_bound(history, winner)
-    return omitted if is_better else winner
+    if _scale_bounds(history, omitted).min() > compute_best_bound(history, winner):
+        return omitted
+    is_baseline = is_omitted & match_codes(history.codes, encode_baseline(spec))
+    baseline = recommend_finalist(spec, history, model, is_baseline)
+    return baseline if baseline and _has_baseline_lead(history, baseline, winner) else winner
+
+
+def _has_baseline_lead(history: History, baseline: Recommendation, winner: Recommendation) -> bool:
+    """Return whether a baseline that only other sites have confirmed is better than `winner`.
+
+    Confirmations of both in the baseline's period decide. Without any, the change of the sites is
+    assumed to cost the baseline half of what its interval allows.
+    """
+    trials = np.flatnonzero(history.results.is_confirmation & ~np.isnan(history.all_scores[:, -1]))
+    trials = trials[history.periods[trials] == history.periods[baseline.trial]]
+    trials = trials[match_codes(history.codes[trials], history.codes[[winner.trial]])]
+    score = (baseline.estimate - history.worst_score) / history.score_span
+    if len(trials) and history.periods[baseline.trial] != history.periods[winner.trial]:
+        return bool(score >= history.all_scores[trials, -1].mean())
+    lowest_score = _scale_bounds(history, baseline).min()
+    return bool((score + lowest_score) / 2 > compute_best_bound(history, winner))
 
 
 def _find_winner(
@@ -153,7 +173,7 @@ def _find_better_trial(spec: StudySpec, history: History, threshold: float) -> i
     is_released = ~np.isnan(results.means[:, -1])
     last_rung_limits = [
         find_best_release(is_released & ~history.has_collapsed),
-        find_best_release(is_released & ~history.is_degenerate, first_rung=-1),
+        find_best_release(is_released & ~history.has_diverged[:, -1], first_rung=-1),
     ]
     is_comparable = np.where(
         history.release_counts == history.rung_count,

@@ -24,7 +24,7 @@ from blindtune.search.final_result import (
     list_confirmed_codes,
     recommend_result,
 )
-from blindtune.search.history import History
+from blindtune.search.history import MIN_COLLAPSE, History
 from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.forecast import TrialModel
 from blindtune.search.ranking import LOWER_BOUND_SDS, Ranking
@@ -38,6 +38,8 @@ from blindtune.search.stability import select_unverified
 
 # A study makes at most this many attempts per planned confirmation, so that it always ends.
 ATTEMPTS_PER_CONFIRMATION = 3
+# It makes this many more while every last rung has collapsed, and so it has no usable result.
+COLLAPSE_ATTEMPT_COUNT = 2
 # The best trials of at most this many periods are confirmed.
 MAX_PERIOD_COUNT = 4
 
@@ -88,6 +90,9 @@ class Finalists:
             candidate_count += min(history.period_count, MAX_PERIOD_COUNT)
         self._baseline_count = max(min(_count_remaining(baseline_count, is_valid[is_baseline])), 0)
         missing_count, attempt_count = _count_remaining(candidate_count, is_valid[~is_baseline])
+        is_released = ~np.isnan(history.all_scores[:, -1])
+        if is_released.any() and history.has_collapsed[is_released].all():
+            attempt_count += COLLAPSE_ATTEMPT_COUNT
         self._candidate_count = max(min(missing_count, attempt_count), 0)
         self._has_candidate = missing_count < candidate_count
         self.missing_count = self._baseline_count + self._candidate_count
@@ -175,7 +180,10 @@ class Finalists:
         expected = expected - np.clip(shortfall, 0, RELEASE_MARGIN / 2)
         scores = bound_scores_by_releases(self._spec, history, is_confirmable)
         np.maximum.at(scores, ranking.trials, (1 - forecast.risks) * expected)
-        is_eligible = is_confirmable | ~select_unverified(history)
+        # A small collapse can be the overfitting of all settings, which no lower rung shows.
+        may_be_common = history.has_collapsed[winner.trial] and shortfall <= MIN_COLLAPSE
+        is_unverified = may_be_common & np.isnan(history.scores[:, -1])
+        is_eligible = is_confirmable | ~(is_unverified | select_unverified(history))
         trials = np.flatnonzero(
             is_eligible & (scores.clip(max=1) > compute_best_bound(history, winner))
         )

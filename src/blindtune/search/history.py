@@ -20,8 +20,6 @@ MIN_OFFSET_RELEASE_COUNT = 3
 MIN_COLLAPSE = 0.15
 # It also loses this fraction of the lead over this quantile of the first rung.
 COLLAPSE_LEAD_FRACTION, POOR_QUANTILE = 0.5, 0.05
-# A loss of this fraction of the lead needs no second collapse as evidence of chance level.
-CHANCE_LEAD_FRACTION = 0.75
 # Scores at chance level differ by noise, and by up to this fraction of the largest loss.
 CHANCE_TOLERANCE = 0.1
 # The cohorts' effect is estimated from this many of the latest first rungs.
@@ -106,29 +104,6 @@ class History:
         return np.asarray(has_collapsed)
 
     @cached_property
-    def is_degenerate(self) -> BoolArray:
-        """Marks the trials whose last rung diverged, or collapsed to chance level.
-
-        Overfitting can make every last rung collapse, but it preserves the order of their scores.
-        Once every configuration has a last rung, the scores alone decide between them.
-        """
-        has_diverged = self.has_diverged[:, -1]
-        if not len(trials := np.flatnonzero(self.has_collapsed & self._is_lowest)):
-            return has_diverged
-        measured_codes = self.codes[~np.isnan(self.all_scores[:, -1])]
-        if match_codes(self.codes[self.release_counts > 0], measured_codes).all():
-            return has_diverged
-        pair = trials[np.argsort(self._earlier_bounds.scores[trials])[[0, -1]]]
-        (earlier_gap,) = np.diff(self._earlier_bounds.scores[pair])
-        (last_gap,) = np.diff(self.all_scores[pair, -1])
-        noise = 2 * np.hypot(*self.noise_sds[pair, -1])
-        if last_gap > max(earlier_gap / 2, noise):
-            return has_diverged
-        is_at_chance = self._losses > CHANCE_LEAD_FRACTION * self._leads
-        is_at_chance |= earlier_gap > 2 * (self._chance_tolerance + noise)
-        return np.asarray(has_diverged | (is_at_chance & self.has_collapsed & self._is_lowest))
-
-    @cached_property
     def _has_fallen(self) -> BoolArray:
         if not (self._losses > 0).any():
             return np.zeros(len(self.codes), np.bool_)
@@ -195,12 +170,12 @@ class History:
 
     @cached_property
     def is_refuted(self) -> BoolArray:
-        """Marks the trials whose configuration was degenerate in each released confirmation."""
+        """Marks the trials whose configuration diverged in each of its released confirmations."""
         is_confirmed = self.results.is_confirmation & ~np.isnan(self.results.means[:, -1])
-        if not is_confirmed.any() or not (is_degenerate := is_confirmed & self.is_degenerate).any():
-            return np.zeros_like(is_confirmed)
-        has_succeeded = match_codes(self.codes, self.codes[is_confirmed & ~is_degenerate])
-        return match_codes(self.codes, self.codes[is_degenerate]) & ~has_succeeded
+        if not (has_diverged := is_confirmed & self.has_diverged[:, -1]).any():
+            return np.asarray(has_diverged)
+        has_succeeded = match_codes(self.codes, self.codes[is_confirmed & ~has_diverged])
+        return match_codes(self.codes, self.codes[has_diverged]) & ~has_succeeded
 
     @cached_property
     def release_periods(self) -> IntArray:

@@ -30,7 +30,7 @@ from blindtune.search.ranking import (
     build_ranking,
     select_failed,
 )
-from blindtune.search.stability import select_degenerate, select_unstable, select_unverified
+from blindtune.search.stability import select_unstable, select_unverified
 
 # A trial replaces the provisional recommendation if it leads by this many standard deviations.
 MIN_LEAD_SDS = 0.25
@@ -66,10 +66,10 @@ def recommend_provisional(
 ) -> Recommendation | None:
     """Return the trial of `current`, unless it has failed or the best of `ranking` leads it.
 
-    A trial that is degenerate or unverified is never returned. One whose trainers failed before any
+    A trial that diverged or is unverified is never returned. One whose trainers failed before any
     release of its last rung, in a confirmation too, is returned only if there is no other.
     """
-    is_excluded = select_degenerate(history) | select_unverified(history)
+    is_excluded = history.has_diverged.any(axis=1) | history.is_refuted | select_unverified(history)
     if not len(trials := ranking.trials[~is_excluded[ranking.trials]]):
         return None
     has_failed = match_codes(history.codes[trials], history.codes[history.has_failed.any(axis=1)])

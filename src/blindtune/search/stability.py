@@ -33,21 +33,16 @@ def select_unstable(space: SearchSpace, history: History) -> BoolArray:
     return np.asarray((diverged < succeeded) & (diverged <= radius) & ~has_succeeded)
 
 
-def select_degenerate(history: History) -> BoolArray:
-    """Return the trials that diverged at any rung or ended at chance, in confirmations too."""
-    return np.asarray(history.has_diverged.any(axis=1) | history.is_degenerate | history.is_refuted)
-
-
 def select_unverified(history: History) -> BoolArray:
     """Return the trials that need a last-rung release of their own to be a result, and lack it.
 
-    All need one once several configurations were degenerate at the last rung, if one of those was
-    confirmed or no last rung has succeeded. Their distance from those is then no evidence.
+    All need one once several configurations diverged at the last rung, if one of those was
+    confirmed or every last rung diverged. Their distance from those is then no evidence.
     """
     is_released = ~np.isnan(history.results.means[:, -1])
-    is_degenerate = history.is_degenerate
-    has_cliff = len({row.tobytes() for row in history.codes[is_degenerate]}) > 1
-    has_cliff &= bool(history.is_refuted.any() or is_degenerate[is_released].all())
+    has_diverged = history.has_diverged[:, -1]
+    has_cliff = len({row.tobytes() for row in history.codes[has_diverged]}) > 1
+    has_cliff &= bool(history.is_refuted.any() or has_diverged[is_released].all())
     return np.asarray(has_cliff & ~is_released)
 
 

@@ -59,12 +59,18 @@ def _describe_repeats(study: Study) -> Iterator[str]:
 
 def _describe_confirmations(study: Study) -> Iterator[str]:
     results, result = study.get_reported_results(), study.recommendation
+    has_collapsed = History(study.spec, results).has_collapsed
+    problem = None
     if result is None and study.progress.release_count:
-        yield "No released trial can be recommended."
+        problem = "No released trial can be recommended."
+    elif result is not None and has_collapsed[result.trial]:
+        problem = "The result lost much of its score at the last rung, and may be at chance level."
+    if problem:
+        yield problem
         if study.progress.state != StudyState.CANCELLED:
             count = study.spec.trial_count + 1
             yield f"`blindtune study extend NAME --trial-count {count}` tries other settings."
-    has_diverged = History(study.spec, results).has_collapsed[results.is_confirmation]
+    has_diverged = has_collapsed[results.is_confirmation]
     if count := has_diverged.sum():
         yield f"Confirmations that diverged or lost much of their score: {count}."
     lacks_gain = study.spec.baseline is not None and not (result and result.gain)
