@@ -1,3 +1,4 @@
+import shutil
 import sqlite3
 from contextlib import closing
 
@@ -6,8 +7,10 @@ import pytest
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.schema.errors import InputError
 from blindtune.store.archive import back_up_log, iterate_log_entries, restore_log
-from blindtune.store.interface import StorageError
+from blindtune.store.interface import DamagedLogError, StorageError
 from blindtune.store.log_file import LogFile, chain_payloads
+from blindtune.store.sqlite_store import SqliteLogStore
+from blindtune.store.synced_head import write_synced_index
 
 ENTRIES = chain_payloads(GENESIS_HASH, 1, [b"%d" % number for number in range(1200)])
 
@@ -116,3 +119,47 @@ def test_an_empty_log_is_not_restored(tmp_path):
     with pytest.raises(InputError, match="no entries"):
         restore_log(path, tmp_path / "data")
     assert not (tmp_path / "data" / "log.sqlite").exists()
+
+
+@pytest.mark.parametrize("damage", ["cell count", "cell count of 0.3.0", "write-ahead log", "file"])
+async def test_a_single_replica_refuses_a_log_that_has_lost_its_last_entries(tmp_path, damage):
+    path, directory = tmp_path / "running" / "log.sqlite", tmp_path / "damaged"
+    store = SqliteLogStore(path, "r0")
+    await store.open()
+    term, _ = await store.acquire_leadership()
+    for index in (1, 2, 3):
+        await store.append(term, index, [b"entry %d" % index])
+    if damage != "write-ahead log":
+        await store.close()
+    shutil.copytree(path.parent, directory, ignore=shutil.ignore_patterns("*-shm"))
+    await store.close()
+    path = directory / path.name
+    if damage == "write-ahead log":
+        wal_path = directory / "log.sqlite-wal"
+        wal_path.write_bytes(wal_path.read_bytes().replace(b"entry 3", b"Entry 3"))
+    elif damage == "file":
+        path.unlink()
+    else:
+        with path.open("r+b") as file:
+            file.seek(16384 + 4)  # The low byte of the cell count of `entries`.
+            file.write(b"\x02")
+    if damage.endswith("0.3.0"):
+        path.with_suffix(".head").unlink(missing_ok=True)
+
+    with pytest.raises((DamagedLogError, InputError)):
+        back_up_log(directory, tmp_path / "backup.sqlite")
+    store = SqliteLogStore(path, "r0")
+    with pytest.raises(DamagedLogError):
+        await store.open()
+    await store.close()
+
+
+async def test_a_restore_replaces_the_synced_index_of_the_lost_log(log_path, tmp_path):
+    path = tmp_path / "replica" / "log.sqlite"
+    path.parent.mkdir()
+    write_synced_index(path, len(ENTRIES) + 10)
+    restore_log(log_path, path.parent)
+    store = SqliteLogStore(path, "r0")
+    await store.open()
+    assert store.get_head()[0] == len(ENTRIES)
+    await store.close()

@@ -18,6 +18,11 @@ from blindtune.store.log_file import (
     chain_payloads,
     find_chain_break,
 )
+from blindtune.store.synced_head import (
+    read_synced_index,
+    require_synced_entries,
+    write_synced_index,
+)
 
 # Returns a payload to append after the given last one. The returned index does not count it.
 MarkerFactory = Callable[[bytes], bytes]
@@ -123,7 +128,15 @@ def restore_log(
             backup.verify_structure()
             if not backup.read_head()[0]:
                 raise InputError(f"The backup {backup_path} has no entries")
+        write_synced_index(log_path, 0)
         return back_up_log(backup_path, log_path, create_marker)
+
+
+def _require_last_entries(log_file: LogFile) -> None:
+    """The hash chain cannot show that they are lost."""
+    synced_index = read_synced_index(log_file.path)
+    require_synced_entries(log_file.path, log_file.read_head()[0], synced_index)
+    log_file.verify_structure()
 
 
 def _copy_verified_log(
@@ -134,6 +147,7 @@ def _copy_verified_log(
         _open_log_file(source_path) as source,
         closing(LogFile(target_path, is_writable=True)) as target,
     ):
+        _require_last_entries(source)
         for page in _iterate_pages(source, 0):
             if (broken_index := find_chain_break(last_hash, page)) is not None:
                 raise StorageError(

@@ -13,6 +13,11 @@ from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.locking import acquire_directory_lock
 from blindtune.store.interface import DamagedLogError, LogEntry, StorageError
 from blindtune.store.log_file import PAGE_ENTRY_LIMIT, LogFile
+from blindtune.store.synced_head import (
+    read_synced_index,
+    require_synced_entries,
+    write_synced_index,
+)
 
 T = TypeVar("T")
 
@@ -37,8 +42,10 @@ class LocalLog:
         last_index, last_hash: The last entry that is synced to disk.
     """
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, *, is_only_copy: bool = False) -> None:
+        """With `is_only_copy`, nothing else would show lost last entries, so `open` checks that."""
         self.path = path
+        self._is_only_copy = is_only_copy
         self.last_index = 0
         self.last_hash = GENESIS_HASH
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="log-file")
@@ -53,6 +60,11 @@ class LocalLog:
                 self._file = LogFile(self.path, is_writable=True)
                 resources.callback(self._file.close)
                 head = self._file.read_verified_head()
+                if self._is_only_copy:
+                    if (synced_index := read_synced_index(self.path)) is None:
+                        self._file.verify_structure()
+                    require_synced_entries(self.path, head[0], synced_index)
+                    write_synced_index(self.path, head[0])
                 self._inodes = self._list_inodes()
                 self._resources = resources.pop_all()
             return head
@@ -95,6 +107,8 @@ class LocalLog:
             if self._list_inodes() != self._inodes:
                 raise DamagedLogError(f"{self.path} or its write-ahead log was deleted or replaced")
             self._file.insert_entries(entries)
+            if self._is_only_copy:
+                write_synced_index(self.path, entries[-1].index)
 
         await self._run_in_thread(write_entries)
         self.last_index, self.last_hash = entries[-1].index, entries[-1].entry_hash

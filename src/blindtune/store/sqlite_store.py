@@ -20,7 +20,7 @@ class SqliteLogStore:
     """A LogStore on one SQLite file. A file lock excludes other processes."""
 
     def __init__(self, path: Path, replica_name: str) -> None:
-        self._log = LocalLog(path)
+        self._log = LocalLog(path, is_only_copy=True)
         self._replica_name = replica_name
         self._signal = ChangeSignal()
         self._write_lock = asyncio.Lock()
