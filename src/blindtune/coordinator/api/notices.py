@@ -19,6 +19,10 @@ _RETRY = (
     " If the cause has passed, `blindtune study extend NAME --trial-count {spec.trial_count}` "
     "continues the study."
 )
+_UNPLANNED_WEIGHT = (
+    " A site also declines if it has joined since `create` with fewer records than record_cap = "
+    "{spec.record_cap}. A new study with warm_start can include it."
+)
 # A rung looks clipped if the mean of this many releases or more is within this many standard errors
 # of the best bound, and the standard error is below this fraction of the score range.
 _MIN_SATURATED_COUNT, _SATURATION_SDS, _MAX_SATURATION_ERROR = 3, 2.0, 0.02
@@ -80,6 +84,8 @@ def build_notice(replica: ReplicaInterface, study: Study, abandoned_count: int) 
         return _describe_stall(replica, study, abandoned_count)
     if progress.end_reason is not None:
         notice = _END_NOTICES[progress.end_reason]
+        if progress.end_reason == EndReason.SITE_POLICIES and study.spec.record_cap:
+            notice += _UNPLANNED_WEIGHT
         return notice.format(spec=study.spec, detail=progress.end_detail) or None
     if progress.state in (StudyState.BUDGET_EXHAUSTED, StudyState.INSUFFICIENT_SITES):
         return f"The study ended because {progress.end_detail}."

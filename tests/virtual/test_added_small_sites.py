@@ -1,0 +1,46 @@
+"""Four sites join four others during a study, and K rises from 3 to 6."""
+
+from types import SimpleNamespace
+
+import pytest
+
+from blindtune.coordinator.api.notices import build_notice
+from tests.lying_coordinator.sites import create_roster
+from tests.support.stepped_campaign import RECORD_COUNT, Agent, SteppedCampaign
+from tests.virtual.test_spending import PLANNED
+
+TRIAL_COUNT = 30
+SMALL_RECORD_COUNT = 40
+SMALL_SITES_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-small-sites-end-study.md"
+)
+
+
+def run_study_with_added_sites(record_count, record_cap):
+    campaign = SteppedCampaign(4, 3)
+    campaign.create_study(
+        trial_count=TRIAL_COUNT, budget_fraction=0.3, record_cap=record_cap, **PLANNED
+    )
+    campaign.run_until(lambda: campaign.state.release_count >= 4)
+    larger, campaign.keys = create_roster(8, 6, 0)
+    added_keys = {site.name: site.identity_key for site in larger.sites[4:]}
+    campaign.change_roster(added_keys=added_keys, minimum_cohort_size=6)
+    for index in range(4, 8):
+        campaign.connect_agent(Agent(campaign, index, record_count))
+    campaign.run_to_end()
+    return campaign
+
+
+@pytest.mark.parametrize("record_cap", [None, RECORD_COUNT])
+@pytest.mark.parametrize(
+    "record_count", [RECORD_COUNT, pytest.param(SMALL_RECORD_COUNT, marks=SMALL_SITES_XFAIL)]
+)
+def test_a_study_finishes_after_smaller_sites_have_raised_k(record_count, record_cap):
+    (study,) = run_study_with_added_sites(record_count, record_cap).state.studies
+    assert study.progress.finished_count == TRIAL_COUNT
+
+
+def test_the_notice_names_record_cap_as_a_cause_of_declines():
+    campaign = run_study_with_added_sites(SMALL_RECORD_COUNT, RECORD_COUNT)
+    notice = build_notice(SimpleNamespace(kit=campaign), campaign.state.studies[0], 0)
+    assert "record_cap = 100" in notice and "warm_start" in notice
