@@ -8,7 +8,7 @@ guard against such rounds also counts a site whose connection went silent and ha
 
 A site that had only been disconnected lacked the shares too if the leader changed, because they were in the old leader's memory (seeds 60000579 and 81001342).
 With up to 64 sites, a commit now logs the ciphertexts that no site has acknowledged, and the session table. That costs 48 (n - K) bytes per absent site and
-100 bytes per site. They are what the coordinator relays anyway, and only that session's key, which is in memory, opens them. At 240 sites, an outage would add 330 kB to every commit.
+100 bytes per site. They are what the coordinator relays anyway, and only the session keys of their dealer and their receiver, which are in memory, open them. An independent tester of the rounds (a model) reviewed that against P0 and P1. At 240 sites, an outage would add 330 kB to every commit.
 
 With real processes at 600 ms, 12 sites, a group disconnected, and the leader and one site killed at the commit, the evaluation was abandoned before this change and released after it.
 

@@ -4,11 +4,14 @@ The promise checker reported these stalls in the fault scenarios (independent-pr
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
-| After an outage, only the largest studies stalled, for 19 s | A small study, which needs less than its share, held the fair queue's virtual time back. In the model of `exactly_k160`, the largest were 3,400 offers in debt after 40 s. Once offers were scarce, they got none until the others had caught up. | Only backlogged studies hold it back | `test_a_study_owes_nothing_for_offers_that_no_other_study_needed`: 24 offers against 122 before the fix |
+| After an outage, only the largest studies stalled, for 19 s | A small study, which needs less than its share, held the fair queue's virtual time back. In the model of `exactly_k160`, the largest were 3,400 offers in debt after 40 s. Once offers were scarce, they got none until the others had caught up. | A study without queued steps holds it back by at most two batches | `test_a_study_owes_nothing_for_offers_that_no_other_study_needed`: 24 offers against 122 before the fix |
 | Offers resumed slowly after an outage | A round that waited for K sites counted as a slow round. The capacity for plans fell from 9,626 to 512. | If sites had to reconnect to reach K, the capacity from before is restored. Silence alone does not count, because overload looks the same. | `test_offers_resume_at_their_earlier_rate_after_an_outage` |
 | `budget_exhaustion` released nothing for 75 s | A study that awaits refunds waited for every evaluation that was open at the decline. One that has lost too many sites stays open until its deadline. With 24 sites in virtual time, 2 of them held up all studies for 70 s. | Up to a tenth of them is not awaited, if they lack K sites | `test_refunds_are_used_while_one_evaluation_without_k_sites_awaits_its_deadline` |
 
 **Failed attempts.** The first change to the virtual time also took the lead of an ending study, and small studies on single slots then ended together.
+The second erased the lead of every study without queued steps. An independent tester of the scheduler (a model) found that priorities of
+10, 1, 1 and 1 then gave a share of 0.47 instead of 0.77, since each offer empties a short queue
+(`test_a_high_priority_keeps_its_share_although_each_offer_empties_its_proposals`).
 The first change to the capacity reacted to closed connections, which a silent cut leaves open for 30 s.
 
 **Cost.** A study can end as `budget_exhausted` without the refunds of those few evaluations. `extend` can use them later.

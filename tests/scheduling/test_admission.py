@@ -116,3 +116,9 @@ def test_offers_resume_at_their_earlier_rate_after_an_outage():
     times = np.r_[result.state.history.opened_time, result.state.evaluations.opened_time]
     counts, _ = np.histogram(times - result.start_time, [6, 9, 40, 43])
     assert counts[2] > 0.7 * counts[0]
+
+
+def test_a_high_priority_keeps_its_share_although_each_offer_empties_its_proposals():
+    studies = [{"seconds_per_epoch": 1.0, "priority": priority} for priority in (10, 1, 1, 1)]
+    history = run_campaign([1] * 4, 4, 150, studies=studies, training_slots=1).state.history
+    assert np.mean(history.study_index == 0) == pytest.approx(10 / 13, rel=0.12)

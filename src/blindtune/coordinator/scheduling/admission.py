@@ -22,6 +22,8 @@ _BATCH_SLOT_FRACTION = 0.25
 _STARVED_RATE_FRACTION = 0.1
 # A study is ending once its unstarted trials have the epochs of this many complete trainings.
 _ENDING_TRAINING_COUNT, _ENDING_PRIORITY_FACTOR = 4, 16
+# A study without queued steps keeps a lead of this many batches of the others.
+_MAX_LEAD_BATCH_COUNT = 2
 
 
 @dataclass
@@ -59,6 +61,7 @@ class Admission:
         self.window = Window(context, progress)
         self._virtual_times: dict[int, float] = {}
         self._virtual_time = 0.0
+        self._step_costs: dict[int, float] = {}
         self.needs_absent_sites = False
 
     def _get_median_slot_count(self) -> float:
@@ -101,6 +104,7 @@ class Admission:
             driver.study.index: max(times.get(driver.study.index, 0), self._virtual_time)
             for driver in drivers
         }
+        self._step_costs = {index: self._step_costs.get(index, 0) for index in self._virtual_times}
         studies, can_serve = [], self._context.serving.can_serve
         for driver in drivers:
             with self._drivers.failures.confine_errors(study := driver.study):
@@ -128,7 +132,8 @@ class Admission:
             if not admitted_count or study.admitted_count == len(study.steps):
                 del waiting[index]
         # A study that needs less than its share must not put the others in debt for the rest.
-        # An ending study has few steps at a time, and keeps its lead.
+        # It keeps a bounded lead, because one offer can empty a busy study's short queue of steps.
+        # An ending study has few steps at a time, and keeps all of its lead.
         finish_times = [times[study.driver.study.index] for study in studies]
         backlog_times = (
             time
@@ -136,7 +141,10 @@ class Admission:
             if study.admitted_count < len(study.steps) or study.priority_factor > 1
         )
         latest_time = max(finish_times, default=self._virtual_time)
-        self._virtual_time = min(backlog_times, default=latest_time)
+        lead_step_count = _MAX_LEAD_BATCH_COUNT * (max(size, 1) if assigner.has_queues else 1)
+        max_lead = lead_step_count * max(self._step_costs.values(), default=0)
+        earliest_time = min(finish_times, default=self._virtual_time)
+        self._virtual_time = max(earliest_time, min(backlog_times, default=latest_time) - max_lead)
         return count
 
     def _admit_batch(self, assigner: Assigner, pending: _StudySteps, size: int, demand: int) -> int:
@@ -152,7 +160,9 @@ class Admission:
         assigner.add_load(sites, work)
         # Without queues, studies compete for the links, on which all offers cost the same.
         cost = float(work.sum(axis=0) @ sites) if assigner.has_queues else len(steps)
-        self._virtual_times[study.index] += cost / (study.spec.priority * pending.priority_factor)
+        cost /= study.spec.priority * pending.priority_factor
+        self._virtual_times[study.index] += cost
+        self._step_costs[study.index] = cost / len(steps)
         return len(steps)
 
     def _compute_work(self, driver: StudyDriver, steps: Steps) -> FloatArray:
