@@ -18,14 +18,24 @@ step if their clocks have moved too. A step of over 60 s only makes the time unc
 | Follow every step of the local wall clock below 60 s | Not built: one wrong clock would then end studies and abandon evaluations |
 | Compare each site's answer with the reading of its current connection | After a pause of 45 s the sites had reconnected, so that their clocks showed no step |
 | Compare it with the site's first reading since the previous check | Kept |
+| Count the step as elapsed time | A third tester (a model) let NTP step the clock 8 s after the pause. Evaluations that had opened in between were abandoned |
+| Move open deadlines with the step, and add no running time | Kept |
 
 On real processes, with the replicas stopped and their monotonic clocks set back by the pause, a later study with `max_seconds = 30` ended
 after 12 s. It now ends after 30 to 31 s, with pauses of 45 and 70 s, and with one or three replicas.
 
 **Cost.** No step runs for 1.5 s after a forward step of the wall clock. Sites add their time to the pong of one kind of ping.
 
-**Limits.** If no site or replica answers, a wrong step below 60 s counts as a pause. If the wall clock is corrected only some time after the pause,
-the pause also counts for studies that started in between.
+**Open.** An evaluation that was open during the pause can be released after its deadline in real time. Until the wall clock steps, no local clock
+shows the pause, and afterwards none shows when it was. A fix would have to read other machines' clocks before each release, which costs a round
+trip. `test_a_pause_counts_only_for_what_was_open_in_it` has both histories, and that one is expected to fail.
 
-Tests: `test_the_log_time_includes_a_suspension_of_the_machine`, `test_only_a_pause_of_the_machine_moves_the_log_time_with_the_wall_clock` and
+## A new leader's clock
+
+The third tester also failed over to a replica that was 30 s ahead, which is within the tolerance. The new term jumped, and abandoned the open
+evaluations. The leader now takes the replica's clock that is nearest to the median of all machines. The median itself would be early, because
+a site reads its clock before the handshake. A single replica that restarts with such an error still follows it.
+
+Tests: `test_a_new_leader_takes_the_replica_clock_that_most_machines_support`,
+`test_the_log_time_includes_a_suspension_of_the_machine`, `test_only_a_pause_of_the_machine_moves_the_log_time_with_the_wall_clock` and
 `test_a_site_that_reconnects_before_the_wall_clock_steps_confirms_the_pause`.

@@ -4,15 +4,19 @@ import asyncio
 import time
 from types import SimpleNamespace
 
+import numpy as np
 import pytest
 from aiohttp import WSMsgType
 
 from blindtune.coordinator.leader.clock import find_agreed_time, find_provisional_time
 from blindtune.coordinator.leader.commands import CreateStudy
 from blindtune.coordinator.runtime import leader_clock
+from blindtune.coordinator.runtime.gateway.hub import SiteGateway
+from blindtune.protocol import records
 from blindtune.protocol.handshake import create_clock_header, create_pong_payload
 from blindtune.protocol.records import decode_record
 from blindtune.schema.study import StudyState
+from blindtune.store.sqlite_store import SqliteLogStore
 from tests.coordinator.replicas import RunningReplicas
 from tests.deterministic.scenario import build_study_spec
 from tests.support.waiting import wait_until
@@ -211,6 +215,50 @@ async def test_only_a_pause_of_the_machine_moves_the_log_time_with_the_wall_cloc
             connections += [await running.connect_site(index, headers=headers) for index in (0, 1)]
             await wait_until(lambda: len(replica.gateway.list_site_times()) == 2)
             assert await get_running_seconds(replica) < 30
+
+
+@pytest.mark.parametrize(
+    "was_open_in_pause",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="both cases have equal local clocks: journal/bug-suspended-leader-clock.md",
+            ),
+        ),
+    ],
+)
+async def test_a_pause_counts_only_for_what_was_open_in_it(
+    tmp_path, monkeypatch, was_open_in_pause
+):
+    """The wall clock steps by 45 s after a pause, which can have preceded the study."""
+    async with RunningReplicas(tmp_path) as running:
+        replica = await start_leader(running, monkeypatch, 0)
+        await replica.execute_command(CreateStudy(build_study_spec(deadline_base_seconds=40.0)))
+        state, now = replica._loader.state, replica._clock.get_time()
+        trial = records.TrialsStarted(state.evaluations.trial_limit, np.zeros(1, int), np.ones(2))
+        replica._core.log_events([trial], now)
+        replica._core.log_events([records.DeadlinesStarted(state.evaluations.evaluation_ids)], now)
+        state.is_time_confirmed = replica._clock._clock.is_confirmed = True
+
+        monkeypatch.setattr(leader_clock.time, "time", lambda: time.time() + 45)
+        running_seconds = await get_running_seconds(replica)
+        assert (running_seconds > 45, not len(state.evaluations)) == (was_open_in_pause,) * 2
+
+
+@pytest.mark.parametrize("error", [30, -30])
+async def test_a_new_leader_takes_the_replica_clock_that_most_machines_support(
+    tmp_path, monkeypatch, error
+):
+    monkeypatch.setattr(SqliteLogStore, "list_peer_times", lambda _: [time.time()])
+    monkeypatch.setattr(SiteGateway, "list_site_times", lambda _: [time.time() - 2] * 4)
+    async with RunningReplicas(tmp_path) as running:
+        replica = await start_leader(running, monkeypatch, error)
+        await replica.execute_command(CreateStudy(build_study_spec()))
+        assert replica._clock.get_time() == pytest.approx(time.time(), abs=15)
 
 
 async def test_a_site_that_reconnects_before_the_wall_clock_steps_confirms_the_pause(tmp_path):

@@ -317,10 +317,13 @@ class ClockCorrected(Event, frozen=True):
     Attributes:
         is_confirmed: Most machines agree with this record's time. A jump adds to the running time
             of studies only once that holds. None before format 4.
+        is_lag: The log's time had lagged since an unknown instant. So the jump adds to no running
+            time, and open deadlines move with it.
     """
 
     seconds: float
     is_confirmed: bool | None = None
+    is_lag: bool = False
 
 
 LogEvent: TypeAlias = (

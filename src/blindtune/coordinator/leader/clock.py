@@ -10,6 +10,8 @@ from collections.abc import Sequence
 
 # A site reads its clock before a handshake that may take 20 s.
 CLOCK_TOLERANCE_SECONDS = 60.0
+# Smaller steps of a wall clock, and differences between replicas, are ignored.
+MIN_CLOCK_ERROR_SECONDS = 1.0
 
 
 def find_agreed_time(
@@ -22,6 +24,22 @@ def find_agreed_time(
         if 2 * agreeing_count > machine_count:
             return candidate
     return None
+
+
+def select_replica_time(
+    local_time: float, peer_times: Sequence[float], remote_times: Sequence[float]
+) -> float:
+    """Return `local_time`, or a peer's within the tolerance that is nearer to the median of all.
+
+    A site's reading is too coarse to be taken itself. `remote_times` includes `peer_times`.
+    """
+    median = statistics.median_low([local_time, *remote_times])
+    candidates = [
+        time
+        for time in peer_times
+        if MIN_CLOCK_ERROR_SECONDS < abs(time - local_time) <= CLOCK_TOLERANCE_SECONDS
+    ]
+    return min([local_time, *candidates], key=lambda time: abs(time - median))
 
 
 def find_provisional_time(local_time: float, remote_times: Sequence[float]) -> float:

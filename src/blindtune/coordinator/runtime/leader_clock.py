@@ -8,10 +8,12 @@ from collections.abc import Awaitable, Callable
 from blindtune.clocks import read_boot_time
 from blindtune.coordinator.leader.clock import (
     CLOCK_TOLERANCE_SECONDS,
+    MIN_CLOCK_ERROR_SECONDS,
     TermClock,
     find_agreed_time,
     find_earlier_time,
     find_provisional_time,
+    select_replica_time,
 )
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol.records import ClockCorrected
@@ -19,13 +21,18 @@ from blindtune.protocol.records import ClockCorrected
 logger = logging.getLogger(__name__)
 
 _CHECK_INTERVAL_SECONDS = 1.0
-_MIN_STEP_SECONDS = 1.0
 
 
 class LeaderClock:
     """The source of `now` for the leader core. `start_term` precedes all other calls."""
 
-    def __init__(self, list_remote_times: Callable[[], list[float]], machine_count: int) -> None:
+    def __init__(
+        self,
+        list_remote_times: Callable[[], list[float]],
+        machine_count: int,
+        list_peer_times: Callable[[], list[float]] = list,
+    ) -> None:
+        self._list_peer_times = list_peer_times
         self._list_remote_times = list_remote_times
         self._machine_count = machine_count
         self._next_check_time = 0.0
@@ -39,13 +46,13 @@ class LeaderClock:
         return self._clock.is_ahead
 
     async def detect_pause(self, measure_steps: Callable[[], Awaitable[list[float]]]) -> None:
-        """After a forward step of the wall clock, find out whether that time has elapsed.
+        """After a forward step of the wall clock, find out whether the term's clock lags.
 
         A hypervisor's pause can stop the boot clock. The other machines' clocks then step against
         it too, by the seconds that `measure_steps` returns. `adjust_time` applies the result.
         """
         offset = time.time() - read_boot_time()
-        if abs(seconds := offset - self._wall_offset) < _MIN_STEP_SECONDS:
+        if abs(seconds := offset - self._wall_offset) < MIN_CLOCK_ERROR_SECONDS:
             return
         self._wall_offset = offset
         if seconds > 0 and statistics.median_high(await measure_steps() or [seconds]) > seconds / 2:
@@ -54,8 +61,8 @@ class LeaderClock:
 
     def start_term(self, state: CampaignState) -> tuple[float, ClockCorrected | None]:
         """Return the term's first time, and the event that must be logged at that time, if any."""
-        local_time, monotonic_time = time.time(), read_boot_time()
-        remote_times, self._pause_seconds = self._list_remote_times(), 0.0
+        local_time, remote_times = self._read_wall_clocks()
+        monotonic_time, self._pause_seconds = read_boot_time(), 0.0
         agreed_time = self._find_agreed_time(local_time, remote_times)
         # Without another clock nothing is released, so the time waits for one, or for a command.
         provisional_time = find_provisional_time(
@@ -82,16 +89,19 @@ class LeaderClock:
 
     def adjust_time(self, state: CampaignState, has_commands: bool) -> ClockCorrected | None:
         """Compare the clocks again. Return the event that must be logged first, if any."""
-        clock, local_time, monotonic_time = self._clock, time.time(), read_boot_time()
+        clock, monotonic_time = self._clock, read_boot_time()
         pause_seconds, self._pause_seconds = self._pause_seconds, 0.0
         if clock.is_confirmed and not pause_seconds and monotonic_time < self._next_check_time:
             return self._create_event(state, 0.0)
         self._next_check_time = monotonic_time + _CHECK_INTERVAL_SECONDS
-        previous_time, remote_times = clock.get_time(monotonic_time), self._list_remote_times()
+        previous_time = clock.get_time(monotonic_time)
+        local_time, remote_times = self._read_wall_clocks()
         if pause_seconds > CLOCK_TOLERANCE_SECONDS:
             clock.is_confirmed = False
         elif pause_seconds:
             clock.advance_to(min(previous_time + pause_seconds, local_time), monotonic_time)
+            seconds = clock.get_time(monotonic_time) - previous_time
+            return ClockCorrected(seconds, state.is_time_confirmed, is_lag=True)
         if (agreed_time := self._find_agreed_time(local_time, remote_times)) is not None:
             clock.confirm_time(agreed_time, monotonic_time)
         elif not clock.is_confirmed and (remote_times or has_commands):
@@ -100,6 +110,11 @@ class LeaderClock:
             if provisional_time > previous_time + CLOCK_TOLERANCE_SECONDS:
                 clock.advance_to(provisional_time, monotonic_time)
         return self._create_event(state, clock.get_time(monotonic_time) - previous_time)
+
+    def _read_wall_clocks(self) -> tuple[float, list[float]]:
+        """Return the best time among the replicas', and the times of all other machines."""
+        local_time, remote_times = time.time(), self._list_remote_times()
+        return select_replica_time(local_time, self._list_peer_times(), remote_times), remote_times
 
     def _create_event(self, state: CampaignState, seconds: float) -> ClockCorrected | None:
         is_confirmed = self._clock.is_confirmed and not self._clock.is_ahead

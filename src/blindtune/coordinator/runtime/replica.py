@@ -79,6 +79,7 @@ class Replica:
         self._clock = LeaderClock(
             lambda: store.list_peer_times() + self.gateway.list_site_times(),
             len(kit.replicas) + kit.roster.active_count,
+            store.list_peer_times,
         )
         self._has_events = asyncio.Event()
         self._commands: list[

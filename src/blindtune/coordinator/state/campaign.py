@@ -475,12 +475,16 @@ class CampaignState:
         durations = [item.get_running_seconds(self.time - event.seconds) for item in progresses]
         if event.seconds < 0:
             self._correct_times(event.seconds)
+        if event.is_lag:
+            self.evaluations.opened_time[:] += event.seconds
+            self.evaluations.deadline_time[:] += event.seconds
+        elapsed_seconds = 0.0 if event.is_lag else event.seconds
         for progress, running_seconds in zip(progresses, durations, strict=True):
             is_active = progress.state == StudyState.RUNNING and not progress.is_queued
             if self.is_time_confirmed and is_active:
                 progress.unconfirmed_seconds = 0.0
             if progress.unconfirmed_seconds is not None:
-                progress.unconfirmed_seconds += event.seconds
+                progress.unconfirmed_seconds += elapsed_seconds
                 if event.is_confirmed:
                     running_seconds += max(progress.unconfirmed_seconds, 0.0)
                     progress.unconfirmed_seconds = None
