@@ -35,3 +35,6 @@ These are means of 20 scripted studies with 80 trials over 6 settings. Their sta
 won 8 of 10 studies, and 0 before.
 
 **Tests.** `tests/studies/test_changed_population.py`.
+
+**Second round:** A tester of the fix (a model) showed that the periods' confirmations took 108 of `max_epochs = 130`, and left no
+promotion. They now count towards the half that confirmations may take. Test: `test_the_periods_confirmations_get_at_most_half_of_max_epochs`.

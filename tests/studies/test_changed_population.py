@@ -70,3 +70,12 @@ def test_an_isolated_optimum_at_the_start_of_a_period_is_confirmed(seed):
     )
 
     assert study.trials.codes[study.recommendation.trial].tolist() == [0.6, 0.5]
+
+
+def test_the_periods_confirmations_get_at_most_half_of_max_epochs():
+    fields = {"baseline": {"x": 0.7, "y": 0.5}, "sampler": "random", "max_epochs": 60}
+    study = run_study(
+        lambda codes: 0.6 - 0.3 * (codes[:, 0] - 0.3) ** 2, (0, 0), **fields | {"trial_count": 16}
+    )
+
+    assert 9 * study.trials.is_confirmation.sum() <= 30

@@ -29,10 +29,10 @@ LAST_STEP_TIME_FRACTION = 0.9
 OVERLAP_SHARE = 0.15
 
 
-def plan_confirmations(spec: StudySpec) -> int:
+def plan_confirmations(spec: StudySpec, extra_count: int = 0) -> int:
     """Return the number of confirmations, which get at most half of `max_epochs`."""
     limit = (spec.max_epochs or math.inf) / (2 * spec.rung_epochs[-1])
-    return int(min(count_confirmations(spec), limit))
+    return int(min(count_confirmations(spec) + extra_count, limit))
 
 
 def count_overlapping_trials(spec: StudySpec, is_extended: bool) -> int:

@@ -84,10 +84,9 @@ class Finalists:
 
         # With only one confirmation, it is a candidate's.
         baseline_count = len(self._baseline) * (plan_confirmations(spec) > 1)
-        candidate_count = plan_confirmations(spec) - baseline_count
         # Only confirmations can compare the trials from before and after a change of the sites.
-        if candidate_count and history.period_count > 1:
-            candidate_count += min(history.period_count, MAX_PERIOD_COUNT)
+        extra_count = min(history.period_count, MAX_PERIOD_COUNT) * (history.period_count > 1)
+        candidate_count = plan_confirmations(spec, extra_count) - baseline_count
         self._baseline_count = max(min(_count_remaining(baseline_count, is_valid[is_baseline])), 0)
         missing_count, attempt_count = _count_remaining(candidate_count, is_valid[~is_baseline])
         is_released = ~np.isnan(history.all_scores[:, -1])
