@@ -3,6 +3,7 @@
 from contextlib import closing
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 
 from blindtune.schema.study import StudyState
@@ -20,7 +21,10 @@ def train(params, epochs, completed_epochs, checkpoint_directory, study_name):
 """
 
 
-def test_a_study_outlasts_a_trainer_outage_at_its_first_promotions(run_cli, monkeypatch):
+@pytest.mark.parametrize("restarts_sites", [False, True])
+def test_a_study_outlasts_a_trainer_outage_at_its_first_promotions(
+    run_cli, monkeypatch, restarts_sites
+):
     monkeypatch.setattr(live_consortium, "TRAINER", TRAINER)
     with closing(live_consortium.LiveConsortium(run_cli)) as live:
         live.start_consortium("ab", replica_count=1)
@@ -29,7 +33,11 @@ def test_a_study_outlasts_a_trainer_outage_at_its_first_promotions(run_cli, monk
         live.client.create_study(replace(live_consortium.STUDY, **fields))
         for path in (Path("a.log"), Path("b.log")):
             live.wait_until(lambda path=path: "fails its health check" in path.read_text())
+        if restarts_sites:
+            live.stop_members("a", "b")
         Path("recovered").touch()
+        if restarts_sites:
+            live.restart_members("a", "b")
         live.wait_until(lambda: live.client.get_study("tuning").state.is_terminal)
 
         export = live.client.export_study("tuning")

@@ -55,6 +55,7 @@ class Site:
             ROSTER, 0, KEYS[0], rules, ledger or LedgerState(), get_time=lambda: self.now
         )
         self.started_ids, self.cancelled_ids, self.reports = [], [], []
+        self.batches = []
         trials = {"studies": [create_terms()], "study_indices": [0] * 3, "codes": [0.5] * 3}
         update = build_update(assignments, opened_ids=IDS, **{} if ledger else trials)
         self.core.handle_message(0, messages.Lead(1, 1, 1, ROSTER.digest))
@@ -65,6 +66,7 @@ class Site:
     def collect_effects(self):
         self.cancelled_ids += self.core.collect_cancelled_ids().tolist()
         effects = self.core.collect_effects()
+        self.batches += effects.trainings
         self.started_ids += [
             evaluation_id for batch in effects.trainings for evaluation_id in batch.evaluation_ids
         ]
@@ -175,6 +177,32 @@ def test_a_failed_training_is_neither_repeated_after_a_restart_nor_refunded():
     site = Site(build_assignment(FIRST), ledger=site.core.ledger)
     assert site.started_ids == []
     assert site.reports[-1].reason == messages.DeclineReason.TRAINER_FAILURE
+    site.apply_update(closed_ids=[FIRST], outcomes=[Outcome.ABANDONED])
+    assert site.core.ledger.spent_units > 0
+
+
+@pytest.mark.parametrize("event", ["interruption", "reassignment", "restart"])
+def test_a_failed_attempt_leaves_exactly_one_retry(event):
+    def restart_training(site, event):
+        if event == "restart":
+            return Site(build_assignment(FIRST), ledger=site.core.ledger)
+        site.batches.clear()
+        if event == "interruption":
+            site.core.handle_interruptions(np.array([FIRST]))
+        else:
+            site.apply_update(assignments=[build_assignment(FIRST, OTHER_SITES)])
+        site.apply_update(assignments=[build_assignment(FIRST)])
+        return site
+
+    site = Site(build_assignment(FIRST))
+    assert [batch.is_retry.tolist() for batch in site.batches] == [[False]]
+    site.core.handle_failed_attempt(0, FIRST, is_confirmation=False)
+    site = restart_training(site, event)
+    assert [batch.is_retry.tolist() for batch in site.batches] == [[True]]
+    site.core.handle_failed_retry(FIRST)
+    for later_event in ("reassignment", "restart"):
+        site = restart_training(site, later_event)
+        assert site.batches == []
     site.apply_update(closed_ids=[FIRST], outcomes=[Outcome.ABANDONED])
     assert site.core.ledger.spent_units > 0
 

@@ -51,7 +51,16 @@ class VirtualSite:
         ids = trial_ids * 8 + (epochs > 1)
         numbers, is_confirmation = np.zeros_like(ids), np.zeros(len(ids), np.bool_)
         self.trainer.start_trainings(
-            TrainingBatch(terms, ids, trial_ids, codes, total_epochs, numbers, is_confirmation)
+            TrainingBatch(
+                terms,
+                ids,
+                trial_ids,
+                codes,
+                total_epochs,
+                numbers,
+                is_confirmation,
+                is_retry=np.zeros(len(ids), np.bool_),
+            )
         )
 
     def collect_trials(self, time):

@@ -15,13 +15,14 @@ FAILURE, INTERRUPTION = "failure", "interruption"
 class BackendDriver:
     def __init__(self, policy, directory):
         self.alarms, self.results, self.reported_scores = [], {}, {}
-        self.charged_failures = []
+        self.charged_failures, self.failed_retries = [], []
         self.backend = SubprocessBackend(
             policy,
             directory,
             directory / "data",
             self.alarms.append,
             on_first_failure=self.charged_failures.append,
+            on_failed_retry=self.failed_retries.append,
         )
         (self.health,) = self.backend.health.values()
         self.terms = create_terms(search_space=policy.trainers["model"].settings)
@@ -41,7 +42,7 @@ class BackendDriver:
         params = {"behavior": params} if isinstance(params, str) else params
         codes = SearchSpace(self.terms.search_space).encode_params([params])
         trial_ids, epochs = np.array([trial_id]), np.array([self.terms.rung_epochs[rung]])
-        columns = {"trial_numbers": 0, "is_confirmation": False} | columns
+        columns = {"trial_numbers": 0, "is_confirmation": False, "is_retry": False} | columns
         columns = {name: np.array([value]) for name, value in columns.items()}
         batch = TrainingBatch(self.terms, trial_ids * 8 + rung, trial_ids, codes, epochs, **columns)
         self.results.pop(trial_id * 8 + rung, None)

@@ -227,12 +227,12 @@ async def test_score_file_of_three_bytes_is_a_failed_training(open_backend):
 async def test_unexpected_error_is_a_failed_training_and_is_not_quoted(
     open_backend, monkeypatch, caplog
 ):
-    read_scores, errors = training_slot.read_scores, [MemoryError("0.731592")] * 2
+    read_scores, is_failing = training_slot.read_scores, [True, False, True]
 
     def raise_error(*arguments):
-        """Fail both attempts. An error in the health check too would be an outage."""
-        if errors:
-            raise errors.pop()
+        """Fail both attempts. An error in the check between them would be an outage."""
+        if is_failing and is_failing.pop():
+            raise MemoryError("0.731592")
         return read_scores(*arguments)
 
     driver = await open_backend()

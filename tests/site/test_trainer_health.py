@@ -202,8 +202,8 @@ async def test_outage_during_the_first_check_blocks_nothing(open_backend, tmp_pa
 async def test_failure_is_retried_once(open_backend, tmp_path):
     driver = await open_backend("""
         from pathlib import Path
-        def train(**_):
-            for path in Path().glob("fault-*"):
+        def train(study_name, **_):
+            for path in Path().glob("fault-*") if study_name else ():
                 path.unlink()
                 raise OSError
             return 0.5

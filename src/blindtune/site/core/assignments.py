@@ -31,7 +31,7 @@ from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.effects import ConfigurationFilter, SiteEffects, SiteRules, TrainingBatch
 from blindtune.site.core.update_rules import find_continued_trials
 from blindtune.site.ledger.entries import LedgerEntry, ScoresStored
-from blindtune.site.ledger.state import FAILED, LOCKED, SCORED, LedgerState, LedgerTrials
+from blindtune.site.ledger.state import FAILED, LOCKED, RETRIED, SCORED, LedgerState, LedgerTrials
 
 
 class _Status(enum.IntEnum):
@@ -298,6 +298,7 @@ class Assignments:
         trial_ids, codes = get_stable_trial_ids(evaluation_ids), trials.codes.take(rows, axis=0)
         epochs = catalog.rung_epochs[study_indices, get_rungs(evaluation_ids)]
         trial_numbers, is_confirmation = trials.trial_number[rows], trials.is_confirmation[rows]
+        is_retry = self._ledger.select_flag(rows, RETRIED)
         return [
             TrainingBatch(
                 terms=catalog.terms[study_index],
@@ -307,6 +308,7 @@ class Assignments:
                 epochs=epochs[indices],
                 trial_numbers=trial_numbers[indices],
                 is_confirmation=is_confirmation[indices],
+                is_retry=is_retry[indices],
             )
             for study_index, indices in group_indices_by_value(study_indices)
         ]

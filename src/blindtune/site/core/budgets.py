@@ -30,7 +30,7 @@ from blindtune.schema.errors import InputError
 from blindtune.site.core.effects import SiteRules
 from blindtune.site.core.study_shares import ShareLimits
 from blindtune.site.ledger import entries
-from blindtune.site.ledger.state import LedgerState
+from blindtune.site.ledger.state import RETRIED, LedgerState
 
 
 class Spending(NamedTuple):
@@ -228,10 +228,12 @@ class SiteBudgets:
             is_affordable &= (study_indices != index) | (costs <= convert_units_to_amount(units))
         return is_affordable
 
-    def record_failures(self, evaluation_ids: IntArray) -> None:
+    def record_failures(self, evaluation_ids: IntArray, *, may_retry: bool = False) -> None:
         """Keep the charges of failed trainings permanently: a failure can depend on a record."""
         if len(evaluation_ids):
-            self._persist(entries.TrainingsFailed(evaluation_ids, account=self._account))
+            self._persist(
+                entries.TrainingsFailed(evaluation_ids, account=self._account, may_retry=may_retry)
+            )
             self._queue_report(evaluation_ids)
 
     def charge_failed_attempt(
@@ -240,7 +242,7 @@ class SiteBudgets:
         """Keep the charge, or repeat it within the budget if a close has already freed it."""
         ledger, ids = self._ledger, np.array([evaluation_id])
         if ledger.trials.cost[ledger.trials.find_open_rows(ids)].any():
-            self.record_failures(ids)
+            self.record_failures(ids, may_retry=True)
             return
         costs = self._compute_costs(np.array([study_index]), ids, np.array([is_confirmation]))
         name = ledger.catalog.terms[study_index].dataset
@@ -250,6 +252,12 @@ class SiteBudgets:
             )
             self._queue_report(NO_IDS)
             self._unreported_study_indices.add(study_index)
+
+    def record_failed_retry(self, evaluation_id: int) -> None:
+        """Forbid a further attempt. The first failure has kept the charge."""
+        ledger = self._ledger
+        rows = ledger.trials.find_open_rows(np.array([evaluation_id]))
+        self.record_failures(ledger.trials.evaluation_ids[rows[ledger.select_flag(rows, RETRIED)]])
 
     def _get_accounts(self) -> dict[str, dict[int, float]]:
         return {

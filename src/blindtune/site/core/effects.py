@@ -47,7 +47,10 @@ class SiteRules:
 
 
 class TrainingBatch(NamedTuple):
-    """Charged evaluations of one study. `epochs` is the total that each trial must reach."""
+    """Charged evaluations of one study. `epochs` is the total that each trial must reach.
+
+    `is_retry` marks those whose first attempt has failed, before an outage or a restart.
+    """
 
     terms: StudyTerms
     evaluation_ids: IntArray
@@ -56,6 +59,7 @@ class TrainingBatch(NamedTuple):
     epochs: IntArray
     trial_numbers: IntArray
     is_confirmation: BoolArray
+    is_retry: BoolArray
 
     def select_rows(self, rows: BoolArray | IntArray) -> "TrainingBatch":
         """Return a part of the batch."""

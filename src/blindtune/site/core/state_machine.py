@@ -145,6 +145,10 @@ class SiteCore:
         """Charge a training that failed and will be retried."""
         self._budgets.charge_failed_attempt(study_index, evaluation_id, is_confirmation)
 
+    def handle_failed_retry(self, evaluation_id: int) -> None:
+        """Never start an evaluation again, even if it is reassigned before `handle_failures`."""
+        self._budgets.record_failed_retry(evaluation_id)
+
     def handle_message(self, replica: int, message: messages.CoordinatorMessage) -> None:
         """Process one message from a replica."""
         try:

@@ -85,17 +85,19 @@ class ExposureCharged(Entry, frozen=True):
 
 
 class TrainingsFailed(Entry, frozen=True):
-    """The charges of these evaluations can no longer be freed, and they are not started again.
+    """The charges of these evaluations can no longer be freed.
 
     Attributes:
         closed_costs: By dataset, the cost of a training that failed after its charge was freed.
         study_index: That training's study.
+        may_retry: They have one attempt left. Otherwise they are not started again.
     """
 
     evaluation_ids: IntArray
     closed_costs: dict[str, float] = {}
     account: int = FORMER_FAILURE_ACCOUNT
     study_index: int | None = None
+    may_retry: bool = False
 
 
 class FailureChargesRestored(Entry, frozen=True):

@@ -40,7 +40,7 @@ class LedgerTrials(TrialTable):
     Attributes:
         cost: Its rho, or 0 if it is not charged.
         flags: `SCORED`, `PLANNED` (a plan had this site in the cohort), `LOCKED`, `FAILED` and
-            `RETRIED` (it has a score after a failed attempt).
+            `RETRIED` (an attempt has failed, so the next one is the last).
     """
 
     cost = Column(np.float64)
@@ -141,7 +141,7 @@ class LedgerState:
             case entries.TrainingsFailed():
                 rows = trials.find_open_rows(entry.evaluation_ids)
                 self._keep_charges(entry.account, rows)
-                trials.flags[rows] |= FAILED
+                trials.flags[rows] |= RETRIED if entry.may_retry else FAILED
                 for name, cost in entry.closed_costs.items():
                     self.rho_units[name] += (units := count_rho_units(np.array([cost])))
                     self.accounts[name][entry.account] += units
@@ -154,7 +154,9 @@ class LedgerState:
                 rows = trials.find_rows(entry.evaluation_ids)
                 trials.score[rows] = entry.scores
                 trials.flags[rows] |= SCORED
-                trials.flags[rows[self.select_flag(rows, FAILED)]] ^= FAILED | RETRIED
+                # Up to format 3, a first failure also set FAILED.
+                rows = rows[self.select_flag(rows, FAILED)]
+                trials.flags[rows] = trials.flags[rows] ^ FAILED | RETRIED
                 self.reported_scores |= entry.reported_scores
             case entries.PlanAccepted():
                 self.highest_plan_round_id = max(self.highest_plan_round_id, entry.round_id)

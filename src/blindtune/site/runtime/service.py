@@ -79,6 +79,7 @@ def create_agent_with_backend(
         on_change=lambda: agent.request_effects(),
         may_start=lambda evaluation: agent.core.may_call_trainer(evaluation.evaluation_id),
         on_first_failure=charge_failed_attempt,
+        on_failed_retry=lambda evaluation: agent.core.handle_failed_retry(evaluation.evaluation_id),
     )
     rules = SiteRules(
         budget=None,

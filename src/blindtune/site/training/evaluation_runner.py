@@ -18,7 +18,9 @@ from blindtune.site.training.training_slot import TrainingSlot
 
 logger = logging.getLogger(__name__)
 
-ATTEMPT_COUNT = 2
+
+class TrainingInterruptedError(Exception):
+    """The trainer is suspended, and the evaluation has an attempt left."""
 
 
 @dataclass
@@ -34,15 +36,16 @@ class EvaluationRunner:
     may_start: Callable[[], bool]
 
     async def run_evaluation(self) -> Scores | None:
-        """Return the scores, or None after a failure. Raises TrainingCancelledError.
+        """Return the scores, or None after a failure.
 
-        After a TrainingDeferredError, a new runner can continue with `self.evaluation`. After None,
-        `health.error` tells an outage of the trainer from a failure of the evaluation.
+        Raises TrainingCancelledError, TrainingInterruptedError or TrainingDeferredError. After the
+        last, a new runner can continue with `self.evaluation`.
 
         The trainer is called once for each rung that the site has missed. Otherwise the coordinator
         could give the sites of a group different values of `completed_epochs`.
         """
         training, rung_epochs = self.evaluation.training, self.evaluation.rung_epochs
+        self._require_no_suspension()
         if any(
             self.health.is_blocked(training.params, epochs, is_resumed=index > 0)
             for index, epochs in enumerate(rung_epochs)
@@ -65,6 +68,10 @@ class EvaluationRunner:
             raise TrainingCancelledError
         return scores
 
+    def _require_no_suspension(self) -> None:
+        if self.health.error and self.health.is_offered:
+            raise TrainingInterruptedError
+
     async def _run_rung(self, request: Observation) -> Scores | None:
         health, training = self.health, replace(self.evaluation.training, epochs=request.epochs)
 
@@ -77,7 +84,11 @@ class EvaluationRunner:
                         await self.cancellation.wait()
                     raise TrainingCancelledError
 
-        for attempt in range(self.evaluation.failed_epochs == request.epochs, ATTEMPT_COUNT):
+        while True:
+            if self.evaluation.is_retry:
+                # An outage must not use up the only retry: a third attempt would be uncharged.
+                await health.detect_outage(self.slot, self.cancellation)
+            self._require_no_suspension()
             try:
                 scores = await self.slot.run_training(
                     training,
@@ -90,13 +101,13 @@ class EvaluationRunner:
                 logger.warning(
                     "study %r, trial %d: %s", training.study_name, training.trial_number, error
                 )
-                if not attempt:
-                    self.evaluation = self.evaluation._replace(failed_epochs=request.epochs)
-                    self.on_first_failure(self.evaluation)
-                    health.count_failure()
-                    health.record_failure(request)
+                health.record_failure(request)
+                if self.evaluation.is_retry:
+                    return None
+                self.evaluation = self.evaluation._replace(is_retry=True)
+                self.on_first_failure(self.evaluation)
+                health.count_failure()
             else:
+                self.evaluation = self.evaluation._replace(is_retry=False)
                 health.record_scores(request, scores)
                 return scores
-        await health.detect_outage(self.slot, self.cancellation)
-        return None

@@ -21,7 +21,7 @@ from blindtune.site.policy import SitePolicy
 from blindtune.site.training.backend import ResultSink
 from blindtune.site.training.checkpoint_migration import migrate_checkpoints
 from blindtune.site.training.checkpoints import CheckpointStore
-from blindtune.site.training.evaluation_runner import EvaluationRunner
+from blindtune.site.training.evaluation_runner import EvaluationRunner, TrainingInterruptedError
 from blindtune.site.training.local_queue import LocalQueue
 from blindtune.site.training.model_keeper import ModelKeeper
 from blindtune.site.training.model_migration import complete_migrated_records
@@ -67,6 +67,7 @@ class SubprocessBackend:
         on_change: Callable[[], None] = lambda: None,
         may_start: Callable[[Evaluation], bool] = lambda evaluation: True,
         on_first_failure: Callable[[Evaluation], None] = lambda evaluation: None,
+        on_failed_retry: Callable[[Evaluation], None] = lambda evaluation: None,
     ) -> None:
         self._policy = policy
         self._working_directory = working_directory
@@ -75,6 +76,7 @@ class SubprocessBackend:
         self._on_change = on_change
         self._may_start = may_start
         self._on_first_failure = on_first_failure
+        self._on_failed_retry = on_failed_retry
         self.health = {
             trainer_id: TrainerHealth(trainer_id, policy, data_directory, raise_alarm)
             for trainer_id in map(TrainerId._make, policy.list_trainers())
@@ -197,7 +199,7 @@ class SubprocessBackend:
     def select_blocked(self, terms: StudyTerms, codes: FloatArray) -> BoolArray:
         """Return whether each configuration is blocked at every rung of the study."""
         health = self.health[TrainerId(terms.dataset, terms.trainer)]
-        if not health.list_blocked_regions():
+        if not health.error and not health.list_blocked_regions():
             return np.zeros(len(codes), np.bool_)
         configurations = SearchSpace(terms.search_space).decode_params(codes)
         epochs = min(terms.rung_epochs)
@@ -302,11 +304,13 @@ class SubprocessBackend:
                 self._queue.insert(0, runner.evaluation)
         except TrainingCancelledError:
             self._counts["cancelled"] += 1
+        except TrainingInterruptedError:
+            self._sink.report_interruptions(ids)
         else:
             self._counts["completed" if scores else "failed"] += 1
-            if scores is None and health.error and health.is_offered:
-                self._sink.report_interruptions(ids)
-            elif scores is None:
+            if scores is None:
+                if runner.evaluation.is_retry:
+                    self._on_failed_retry(evaluation)
                 self._sink.report_failures(ids)
             else:
                 if evaluation.is_confirmation:

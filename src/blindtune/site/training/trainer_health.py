@@ -51,6 +51,12 @@ KEPT_SUCCESS_COUNT = 256
 CHECK_INTERVAL_SECONDS = 24 * 3600.0
 MIN_SUSPENSION_SECONDS = 5.0
 MAX_SUSPENSION_SECONDS = 3600.0
+# One spurious failure must not suspend a trainer.
+OUTAGE_ATTEMPT_COUNT = 2
+
+
+class _DiagnosisInterruptedError(TrainingError):
+    """Another slot has detected an outage, so the failures of the probes prove nothing."""
 
 
 class HealthRecord(msgspec.Struct):
@@ -125,9 +131,7 @@ class TrainerHealth:
         return bool(self._record.failures)
 
     def list_blocked_regions(self) -> list[Region]:
-        """Return what the trainer does not serve now."""
-        if self.error:
-            return [Region()]
+        """Return the stored regions. A suspension is not among them."""
         if self._record.regions:
             self._consume_cleared_marker()
         return self._record.regions
@@ -141,11 +145,15 @@ class TrainerHealth:
             marker_path.unlink(missing_ok=True)
 
     def is_blocked(self, params: dict[str, Any], epochs: int, is_resumed: bool = False) -> bool:
+        """Return whether the trainer does not serve a training now, as during a suspension."""
+        return self.error is not None or self._is_in_region(params, epochs, is_resumed)
+
+    def _is_in_region(self, params: Params, epochs: int, is_resumed: bool) -> bool:
         regions = self.list_blocked_regions()
         return any(item.contains_training(params, epochs, is_resumed) for item in regions)
 
     def _is_failure_blocked(self, failure: Observation) -> bool:
-        return self.is_blocked(failure.params, failure.epochs, failure.completed_epochs > 0)
+        return self._is_in_region(failure.params, failure.epochs, failure.completed_epochs > 0)
 
     def is_deferred(self, params: Params) -> bool:
         """Return whether `params` must wait until an idle slot has diagnosed some failures.
@@ -192,7 +200,7 @@ class TrainerHealth:
     async def detect_outage(self, slot: TrainingSlot, cancellation: asyncio.Event) -> None:
         """Set `error` if the health check's first training fails. Raises TrainingCancelledError.
 
-        It runs in the slot of a failed evaluation, whose report cannot wait for an idle one.
+        It runs in the slot of a failed evaluation, whose retry cannot wait for an idle one.
         """
         if self.error or (reference := self._record.reference) is None:
             return
@@ -202,12 +210,15 @@ class TrainerHealth:
             epochs=reference.completed_epochs or reference.epochs,
             metrics=slot.policy.get_trainer(*self.trainer_id).metrics,
         )
-        try:
-            with slot.checkpoints.open_scratch_directory() as directory:
-                await slot.run_training(training, directory, cancellation)
-        except TrainingError as error:
-            self.error = f"with {reference.params}: {error}"
-            self._has_new_failure.set()
+        for _ in range(OUTAGE_ATTEMPT_COUNT):
+            try:
+                with slot.checkpoints.open_scratch_directory() as directory:
+                    await slot.run_training(training, directory, cancellation)
+                return
+            except TrainingError as error:
+                cause = f"with {reference.params}: {error}"
+        self.error = cause
+        self._has_new_failure.set()
 
     def count_failure(self) -> None:
         """Limit all failures that the coordinator can see, also those that no region explains."""
@@ -240,22 +251,10 @@ class TrainerHealth:
         """Run the health check. If it passes, block the region of the oldest failure."""
         record, self.is_checking = self._record, True
         try:
-            if record.reference is None:
-                await self._check_new_trainer(queue)
-            else:
-                await run_local_training(queue, self.trainer_id, record.reference)
-            self.error = None
-            if record.failures and record.reference:
-                region_count = len(self.list_blocked_regions()) - record.initial_region_count
-                failure, successes = record.failures[0], self._list_successes()
-                await self._block_failure(
-                    queue, failure, record.reference, successes, region_count < MAX_REGION_COUNT
-                )
-                record.failures = [
-                    item
-                    for item in record.failures
-                    if item != failure and not self._is_failure_blocked(item)
-                ]
+            try:
+                await self._check_and_diagnose(queue)
+            except _DiagnosisInterruptedError:  # Only once: the probes can cause the outage.
+                await self._check_and_diagnose(queue)
         except TrainingError as error:
             logger.error("trainer %s fails its health check %s", self.trainer_id, error)
             record.failures, self.error = [], str(error)
@@ -265,6 +264,29 @@ class TrainerHealth:
         self.is_checking = False
         if self.is_offered:
             self.save_record()
+
+    async def _check_and_diagnose(self, queue: LocalQueue) -> None:
+        record = self._record
+        if record.reference is None:
+            await self._check_new_trainer(queue)
+        else:
+            await run_local_training(queue, self.trainer_id, record.reference)
+        self.error = None
+        if record.failures and record.reference:
+            region_count = len(self.list_blocked_regions()) - record.initial_region_count
+            failure, successes = record.failures[0], self._list_successes()
+            await self._block_failure(
+                queue, failure, record.reference, successes, region_count < MAX_REGION_COUNT
+            )
+            record.failures = [
+                item
+                for item in record.failures
+                if item != failure and not self._is_failure_blocked(item)
+            ]
+
+    def _require_no_outage(self) -> None:
+        if self.error:
+            raise _DiagnosisInterruptedError(self.error)
 
     def save_record(self) -> None:
         with contextlib.suppress(OSError):  # The ledger reports a full disk.
@@ -300,9 +322,9 @@ class TrainerHealth:
 
         async def reproduces_failure(training: Observation, params: Params) -> bool:
             params = drop_inactive_settings(queue.policy.get_trainer(*self.trainer_id), params)
-            return not await probe_training(
-                queue, self.trainer_id, replace(training, params=params)
-            )
+            scores = await probe_training(queue, self.trainer_id, replace(training, params=params))
+            self._require_no_outage()
+            return not scores
 
         is_new = not self._is_failure_blocked(failure)
         if not is_new or not await reproduces_failure(failure, failure.params):
@@ -330,6 +352,7 @@ class TrainerHealth:
                 region = replace(region, excludes_resumed=True)
         # During an outage, every probe fails.
         await run_local_training(queue, self.trainer_id, reference)
+        self._require_no_outage()
         self._consume_cleared_marker()
         self._record.regions = [*self.list_blocked_regions(), region]
         self._raise_alarm(

@@ -108,7 +108,7 @@ class Evaluation(NamedTuple):
     """`rung_epochs` has the `epochs` of each call of the trainer since the trial's start.
 
     Attributes:
-        failed_epochs: The `epochs` of the latest call that has failed once, or 0.
+        is_retry: The next call follows a failed one, so its failure is final.
     """
 
     evaluation_id: int
@@ -117,7 +117,7 @@ class Evaluation(NamedTuple):
     training: Training
     study_index: int
     rung_epochs: tuple[int, ...]
-    failed_epochs: int = 0
+    is_retry: bool = False
 
 
 def create_training(
@@ -177,9 +177,10 @@ def list_evaluations(batch: TrainingBatch) -> list[Evaluation]:
         training = create_training(terms, params, epochs, number, is_confirmation, trial_id)
         is_one_call = is_confirmation and epochs == terms.rung_epochs[-1]
         earlier = [] if is_one_call else [end for end in terms.rung_epochs if end < epochs]
+        calls, is_retry = (*earlier, epochs), bool(batch.is_retry[row])
         evaluations.append(
             Evaluation(
-                evaluation_id, trial_id, is_confirmation, training, terms.index, (*earlier, epochs)
+                evaluation_id, trial_id, is_confirmation, training, terms.index, calls, is_retry
             )
         )
     return evaluations

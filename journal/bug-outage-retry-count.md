@@ -1,0 +1,24 @@
+# After an outage, an evaluation had no retry, or endless ones
+
+**Found by:** an independent tester of [the outage fix](bug-trainer-outage-ends-study.md) (a model).
+
+**How it showed:** Agents that were restarted during an outage declined their queued promotions as failures, and the study ended after 10 of 60
+trials. A trial whose crash left the device unusable for 2 s was queued again after every suspension, and another study had 0 of 20 trials after 180 s.
+
+**Cause:** Nothing counted an evaluation's attempts across a suspension. The ledger said "never again" from the first failure on, and the
+running agent gave it two new attempts each time, all under one charge.
+
+**Fix:** The health check's epoch now comes between the first attempt and the retry, so an outage postpones the retry instead of using it up.
+The ledger records a first failure as `RETRIED`, and only the retry's as `FAILED`. A charge thus covers two failed calls of a rung, as in 0.3.0,
+through any number of suspensions, restarts and reassignments. The epoch must fail twice to suspend the trainer, as one spurious failure
+would otherwise do. Both studies now complete, the second in 41 s, with two crashes per site.
+
+**What lost** (not built): Queueing an evaluation again once, after both attempts. That makes four calls per charge, and a restart before the
+repair uses up the second pair.
+
+**Cost:** One epoch before every retry, also a successful one. A field in the ledger's `TrainingsFailed`. A retry that a second outage hits
+counts as a failure. A crash that breaks the device causes a suspension per attempt, each twice as long as the last. As in 0.3.0, it blocks no
+region, because every probe after it fails too. `max_failed_trainings` limits such crashes.
+
+**Test:** `test_a_study_outlasts_a_trainer_outage_at_its_first_promotions` with a restart, `test_a_failed_attempt_leaves_exactly_one_retry`,
+`test_retry_waits_for_the_end_of_an_outage`, `test_crash_that_causes_an_outage_is_retried_once`.

@@ -1,0 +1,83 @@
+"""An outage of a trainer blocks no settings, and gives no evaluation a further attempt."""
+
+import pytest
+
+from blindtune.site.training import trainer_health
+from blindtune.site.training.failure_regions import Region
+from tests.site.backend_driver import FAILURE, INTERRUPTION
+from tests.support.waiting import wait_until
+
+SETTINGS = {"x": {"type": "float", "low": 0, "high": 1}}
+
+
+@pytest.mark.parametrize("blocking_x", [0.75, 0.8125])
+async def test_outage_that_ends_during_a_diagnosis_does_not_widen_its_region(
+    open_backend, tmp_path, blocking_x
+):
+    """The probe of `blocking_x` waits until the outage has been detected in the other slot."""
+    source = f"""
+        import time
+        from pathlib import Path
+        def train(params, study_name, **_):
+            is_probe = not study_name and params["x"] == {blocking_x}
+            if is_probe and not Path("recovered").exists():
+                Path("outage").touch()
+                while not Path("recovered").exists():
+                    time.sleep(0.01)
+                raise OSError
+            assert Path("recovered").exists() or not Path("outage").exists()
+            assert not 0.7 < params["x"] < 0.8
+            return 0.5
+    """
+    driver = await open_backend(source, settings=SETTINGS, training_slots=2)
+    assert await driver.train_trial({"x": 0.75}) == FAILURE
+    await wait_until((tmp_path / "outage").exists)
+    assert await driver.train_trial({"x": 0.2}, trial_id=1) == INTERRUPTION
+    (tmp_path / "recovered").touch()
+    await driver.wait_for_checks()
+    assert driver.health.list_problems() == ["not served with x > 0.6875 and x < 0.8125"]
+
+
+async def test_failure_limit_is_enforced_during_a_suspension(open_backend):
+    health = (await open_backend()).health
+    health.error = "outage"
+    for _ in range(200):
+        health.count_failure()
+    health.error = None
+    assert health.list_blocked_regions() == [Region()]
+
+
+async def test_retry_waits_for_the_end_of_an_outage(open_backend, tmp_path):
+    """As after a restart, the back end does not know of the outage."""
+    driver = await open_backend("""
+        from pathlib import Path
+        def train(study_name, **_):
+            if study_name:
+                Path("retried").touch()
+            assert not Path("outage").exists()
+            return 0.5
+    """)
+    (tmp_path / "outage").touch()
+    assert await driver.train_trial(is_retry=True) == INTERRUPTION
+    assert not (tmp_path / "retried").exists()
+    assert driver.charged_failures == driver.failed_retries == []
+
+
+async def test_crash_that_causes_an_outage_is_retried_once(open_backend, tmp_path, monkeypatch):
+    monkeypatch.setattr(trainer_health, "MIN_SUSPENSION_SECONDS", 0.02)
+    driver = await open_backend("""
+        from pathlib import Path
+        def train(study_name, **_):
+            if study_name:
+                Path(f"crash-{len(list(Path().glob('crash-*')))}").touch()
+                Path("outage").touch()
+            assert not Path("outage").exists()
+            return 0.5
+    """)
+    assert await driver.train_trial() == INTERRUPTION
+    await driver.wait_for_checks()
+    (tmp_path / "outage").unlink()
+    await wait_until(lambda: not driver.health.error)
+    assert await driver.train_trial(is_retry=True) == FAILURE
+    assert len(list(tmp_path.glob("crash-*"))) == 2
+    assert (len(driver.charged_failures), len(driver.failed_retries)) == (1, 1)
