@@ -10,7 +10,9 @@ with another etcd, the longest archive lacked the entry.
 **Rejected, not built.** Draining the old etcd needs it to run, although its loss is a reason to move. Waiting only for the leader's archive would
 make every append as slow as that one disk.
 
-**Cost.** One more sync in series per append, not measured. While the leader's disk is slow, an append waits for a follower's next status.
+**Cost.** One more sync in series per append. With three stores in one process on three shared cores, and 300 appends of 10 kB per run, the
+median of three alternating runs rose from 5.9, 6.5 and 8.0 ms to 8.3, 8.6 and 10.7 ms, and the 99th percentile from 12 to 16 ms to about 21 ms.
+While the leader's disk is slow, an append waits for a follower's next status.
 
 **Limit.** A data directory that is discarded during the move can have the only archived copy of the last entries.
 
