@@ -17,8 +17,12 @@ would otherwise do. Both studies now complete, the second in 41 s, with two cras
 repair uses up the second pair.
 
 **Cost:** One epoch before every retry, also a successful one. A field in the ledger's `TrainingsFailed`. A retry that a second outage hits
-counts as a failure. A crash that breaks the device causes a suspension per attempt, each twice as long as the last. As in 0.3.0, it blocks no
-region, because every probe after it fails too. `max_failed_trainings` limits such crashes.
+counts as a failure. A crash that breaks the device causes a suspension per attempt, each twice as long as the last.
+
+**Still open**, as in 0.3.0: such a crash blocks no region, because every probe after it fails too. Only `max_failed_trainings` limits it. With 4 slots,
+its retry also failed those of three healthy trials, and their studies completed. Two remedies were rejected on paper. A diagnosis that awaits
+the recovery after each probe would break the device several more times under the other slots. Retries one at a time would make every slot wait for
+the others after a real outage. `test_crash_that_causes_an_outage_blocks_its_region` is expected to fail.
 
 **Test:** `test_a_study_outlasts_a_trainer_outage_at_its_first_promotions` with a restart, `test_a_failed_attempt_leaves_exactly_one_retry`,
 `test_retry_waits_for_the_end_of_an_outage`, `test_crash_that_causes_an_outage_is_retried_once`.

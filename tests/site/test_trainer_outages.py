@@ -81,3 +81,27 @@ async def test_crash_that_causes_an_outage_is_retried_once(open_backend, tmp_pat
     assert await driver.train_trial(is_retry=True) == FAILURE
     assert len(list(tmp_path.glob("crash-*"))) == 2
     assert (len(driver.charged_failures), len(driver.failed_retries)) == (1, 1)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="every probe after it fails too")
+async def test_crash_that_causes_an_outage_blocks_its_region(open_backend, monkeypatch):
+    monkeypatch.setattr(trainer_health, "MIN_SUSPENSION_SECONDS", 0.02)
+    source = """
+        from pathlib import Path
+        def train(params, **_):
+            for path in Path().glob("fault-*"):
+                path.unlink()
+                raise OSError
+            if 0.7 < params["x"] < 0.8:
+                for index in range(8):
+                    Path(f"fault-{index}").touch()
+                raise OSError
+            return 0.5
+    """
+    monkeypatch.setattr(trainer_health, "MAX_SUSPENSION_SECONDS", 0.02)
+    driver = await open_backend(source, settings=SETTINGS)
+    for is_retry in (False, True):
+        await driver.train_trial({"x": 0.75}, is_retry=is_retry)
+        await driver.wait_for_checks()
+        await wait_until(lambda: not driver.health.error)
+    assert driver.health.is_blocked({"x": 0.75}, 1)
