@@ -9,4 +9,8 @@ Another tester (a model) got the same alarm from a `Lead` that a stalled link ha
 term now raises it only if the site had seen a later entry before that connection opened. A rolled-back replica has restarted, so its connection is
 new. The site still reports its position in both cases. A stall within the WebSocket handshake itself can still cause the alarm.
 
-Tests: `test_a_deposed_leader_starts_no_handshake` and `test_an_earlier_term_raises_an_alarm_unless_its_lead_can_be_delayed`.
+Seed 82007403 of the deterministic simulation showed a third alarm. A leader was paused just after its election, and its successor died. A site
+then followed the first one, and refused its `Open` for an old round id. It still refuses, but only with a notice if it has followed a later term.
+The seeds' verdict no longer exempts the alarm about a shortened log.
+
+Tests: that seed, `test_a_deposed_leader_starts_no_handshake` and `test_an_earlier_term_raises_an_alarm_unless_its_lead_can_be_delayed`.

@@ -35,8 +35,6 @@ from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.faults import DuplicateMessages
 
-# A leader of an earlier term is refused without having lied.
-_EXPECTED_ALARM = "its log ends at index"
 # A site traces an alarm with its next batch of effects.
 _ALARM_DELAY_SECONDS = 0.01
 
@@ -94,7 +92,6 @@ def _list_alarms(cluster: VirtualCluster) -> list[str]:
             f"alarm: site {site_index}: {event.text}"
             for event in site_events
             if isinstance(event, Alarm)
-            and _EXPECTED_ALARM not in event.text
             and not any(
                 start <= event.time <= end + _ALARM_DELAY_SECONDS for start, end in replay_times
             )

@@ -77,6 +77,7 @@ def test_seeds_replay_exactly_under_any_hash_seed():
         pytest.param(7001775, id="three leaders are cut in a row"),
         pytest.param(5004184, id="the last of four cuts leaves two round trips"),
         pytest.param(900509, id="a crash loses a traced Submit with its exposure charge"),
+        pytest.param(82007403, id="a paused leader opens a round after its successor has died"),
         pytest.param(251, id="sites install a roster during a committed round"),
     ],
 )

@@ -44,6 +44,10 @@ def _check_plan_form(plan: messages.Plan, min_version: int = messages.PLAN_VERSI
         raise RuleViolationError("the plan's evaluations are repeated or out of order")
 
 
+class OldRoundIdError(RuleViolationError):
+    """An `Open` has a round id below one that the site has accepted."""
+
+
 class SiteRounds:
     """Answers round requests. In a round of an earlier session, it only confirms and reveals."""
 
@@ -157,7 +161,7 @@ class SiteRounds:
                 raise RuleViolationError("a round id was reused with another session table")
             return site_round.escrow
         if request.round_id <= self._history.highest_round_id:
-            raise RuleViolationError(f"the round id is not above {self._history.highest_round_id}")
+            raise OldRoundIdError(f"the round id is not above {self._history.highest_round_id}")
         self._table = table
         return self._create_round(request.round_id, table).escrow
 

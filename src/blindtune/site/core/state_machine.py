@@ -24,7 +24,7 @@ from blindtune.site.core.assignments import Assignments
 from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.effects import SiteEffects, SiteRules
 from blindtune.site.core.lease import Lease
-from blindtune.site.core.rounds import SiteRounds
+from blindtune.site.core.rounds import OldRoundIdError, SiteRounds
 from blindtune.site.core.update_rules import (
     check_restored_charges,
     check_update,
@@ -79,7 +79,7 @@ class SiteCore:
         self.ledger = ledger
         self.leader: int | None = None
         self.is_synchronized = False
-        self._term = 0
+        self._term = self._highest_term = 0
         self._indices_at_connect: dict[int, int] = {}
         self._lease = Lease(get_time)
         self._barrier: messages.Barrier | None = None
@@ -258,6 +258,7 @@ class SiteCore:
                 f"behind index {position.index} that this site has seen"
             )
         self.leader, self._term, self.is_synchronized = replica, lead.term, False
+        self._highest_term = max(self._highest_term, lead.term)
         study_count = len(self.ledger.catalog.terms) if is_same_roster else 0
         study_count += len(self._paged_studies)
         if lead.studies and lead.studies[0].index == study_count < MAX_STUDY_COUNT:
@@ -406,6 +407,8 @@ class SiteCore:
                 self._effects.messages.append((replica, error.response))
                 # If the coordinator lied to that one site instead, that site raises the alarm.
                 reports = self._effects.notices if error.sender_count == 1 else reports
+            elif isinstance(error, OldRoundIdError) and self._term < self._highest_term:
+                reports = self._effects.notices  # A leader that was paused can still open a round.
             reports.append(f"refused {type(request).__name__} of round {request.round_id}: {error}")
         else:
             self._effects.messages.extend((replica, response) for response in responses)
