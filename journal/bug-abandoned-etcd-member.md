@@ -5,8 +5,10 @@ the return, no replica led.
 
 **Cause.** The third still had its member's old data, so the others waited to rejoin a cluster that could have no quorum.
 
-**Fix.** A replica deletes `etcd/` once it follows a leader in an external etcd. Adopting that etcd's tail would be too early, because a foreign
+**Fix.** A replica marks its member as abandoned in `etcd/state.json` once it follows a leader in an external etcd. Adopting that etcd's tail would be too early, because a foreign
 log shows only afterwards. A return then creates a new cluster, which continues the longest archive.
+
+**First version.** It deleted `etcd/`. A tester (a model) kept the external etcd's own files there, and lost them.
 
 **Limit.** A replica that has not run since the move, or an old copy of its disk, still has the data. Delete its `etcd/` before the return.
 

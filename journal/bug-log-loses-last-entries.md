@@ -6,13 +6,17 @@ started at an earlier index without a warning. `log backup` copied that short lo
 **Cause.** Every prefix of a hash chain is valid, and nothing outside SQLite's files recorded the end.
 
 **Fix.** A single replica writes its last synced index, with a checksum, to `log.head`. It refuses a shorter log, as do backup and restore. Without a
-valid `log.head`, as after an upgrade, it runs SQLite's `quick_check`. A backup always does. Several replicas get lost last entries from etcd
+valid `log.head`, as after an upgrade, each runs SQLite's `quick_check` on the table of entries. Several replicas get lost last entries from etcd
 or from each other.
+
+**Regressions.** A tester (a model) broke the first version in four ways. It checked the whole file, and so refused a log whose entries were intact. Nothing
+could restore the entries before lost ones, as `--allow-lost-entries` now does. A backup `log.bak` was compared with `log.head`. Each append opened
+that file, so a lack of descriptors ended the replica.
 
 **Rejected, not built.** `quick_check` at every start reads the whole log, and misses the write-ahead log. Parsing that log for valid frames after
 an invalid one misses damage in the last transaction.
 
-**Cost.** One unsynced write of 12 bytes per append. A backup reads the log twice. A deleted `log.sqlite` no longer looks like a first start.
+**Cost.** One unsynced write of 12 bytes per append. A backup without `log.head` reads the log twice. A deleted `log.sqlite` no longer looks like a first start.
 
 **Limit.** After a power loss, `log.head` can be some seconds old, so damage to just those seconds' entries still passes.
 

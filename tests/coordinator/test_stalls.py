@@ -96,6 +96,23 @@ async def test_a_killed_gateway_worker_is_replaced_with_the_running_roster(tmp_p
         assert replica.gateway.get_responsive_mask().tolist() == [False, True, False, False]
 
 
+async def test_a_gateway_worker_gets_no_roster_through_its_start_pipe(tmp_path, monkeypatch):
+    """A write above the pipe's capacity would block the replica if the worker died before it."""
+    sizes, dump = [], multiprocessing.reduction.dump
+
+    def record_size(value, file):
+        dump(value, file)
+        sizes.append(file.tell())
+
+    monkeypatch.setattr(multiprocessing.reduction, "dump", record_size)
+    async with RunningReplicas(tmp_path) as running:
+        replica = await running.start_replica(gateway_process_count=1)
+        replica._start_workers = lambda: None
+        object.__setattr__(replica.kit, "padding", bytes(2**17))
+        await running.join(0)
+    assert 0 < max(sizes) < 2**16
+
+
 async def test_a_term_without_steps_ends(tmp_path, monkeypatch):
     monkeypatch.setattr("blindtune.coordinator.runtime.replica._STEP_TIMEOUT_SECONDS", 2.0)
     async with RunningReplicas(tmp_path) as running:

@@ -1,3 +1,4 @@
+import resource
 import shutil
 import sqlite3
 from contextlib import closing
@@ -10,7 +11,7 @@ from blindtune.store.archive import back_up_log, iterate_log_entries, restore_lo
 from blindtune.store.interface import DamagedLogError, StorageError
 from blindtune.store.log_file import LogFile, chain_payloads
 from blindtune.store.sqlite_store import SqliteLogStore
-from blindtune.store.synced_head import write_synced_index
+from blindtune.store.synced_head import SyncedIndexFile
 
 ENTRIES = chain_payloads(GENESIS_HASH, 1, [b"%d" % number for number in range(1200)])
 
@@ -157,9 +158,48 @@ async def test_a_single_replica_refuses_a_log_that_has_lost_its_last_entries(tmp
 async def test_a_restore_replaces_the_synced_index_of_the_lost_log(log_path, tmp_path):
     path = tmp_path / "replica" / "log.sqlite"
     path.parent.mkdir()
-    write_synced_index(path, len(ENTRIES) + 10)
+    with closing(SyncedIndexFile(path)) as file:
+        file.write_index(len(ENTRIES) + 10)
     restore_log(log_path, path.parent)
     store = SqliteLogStore(path, "r0")
     await store.open()
     assert store.get_head()[0] == len(ENTRIES)
     await store.close()
+
+
+def test_an_intact_backup_beside_the_log_is_restored(log_path, tmp_path):
+    with closing(SyncedIndexFile(tmp_path / "log.sqlite")) as file:
+        file.write_index(len(ENTRIES) + 10)
+    back_up_log(log_path, tmp_path / "log.bak")
+    assert restore_log(tmp_path / "log.bak", tmp_path / "data") == len(ENTRIES)
+
+
+def test_damage_outside_the_entries_prevents_no_backup_or_restore(log_path, tmp_path):
+    content = bytearray(log_path.read_bytes())
+    content[39] ^= 1  # The header's count of free pages.
+    log_path.write_bytes(content)
+    assert back_up_log(log_path, tmp_path / "backup.sqlite") == len(ENTRIES)
+    assert restore_log(log_path, tmp_path / "data") == len(ENTRIES)
+
+
+def test_the_entries_before_lost_ones_are_restored_on_request(log_path, tmp_path):
+    content = bytearray(log_path.read_bytes())
+    content[-16384 + 4] -= 1
+    log_path.write_bytes(content)
+    assert restore_log(log_path, tmp_path / "data", allow_lost_entries=True) == len(ENTRIES) - 1
+
+
+async def test_an_append_needs_no_free_file_descriptor(tmp_path):
+    store, limits = (
+        SqliteLogStore(tmp_path / "log.sqlite", "r0"),
+        resource.getrlimit(resource.RLIMIT_NOFILE),
+    )
+    await store.open()
+    term, _ = await store.acquire_leadership()
+    await store.append(term, 1, [b"a"])
+    resource.setrlimit(resource.RLIMIT_NOFILE, (0, limits[1]))
+    try:
+        await store.append(term, 2, [b"b"])
+    finally:
+        resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+        await store.close()

@@ -11,6 +11,7 @@ import pytest
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.store import local_log
 from blindtune.store.etcd.client import Endpoint, EtcdRequestError
+from blindtune.store.etcd.member_state import MemberStateFile
 from blindtune.store.etcd.messages import TXN
 from blindtune.store.etcd.replay import MAX_LAG_SECONDS, ReplayProgress
 from blindtune.store.etcd.tail import EtcdTail
@@ -336,6 +337,9 @@ async def test_replicas_return_to_their_own_members_after_two_disks_were_replace
         await move_replicas(moving, external_configs, 1)
         term, _ = await moving.acquire_leadership(0)
         await moving.stores[0].append(term, 2, [b"b"])
+        state_directory = own_configs[0].data_directory / "etcd"
+        await wait_until(lambda: not MemberStateFile(state_directory).get_member_with_data())
+        assert (state_directory / "data" / "member" / "wal").is_dir()
         for index in (1, 2):
             await moving.stop(index)
             moving.wipe_disk(index)

@@ -32,7 +32,14 @@ def back_up_log(data_directory: DataDirectory, backup_file: BackupFile) -> None:
 
 
 @app.command("restore")
-def restore_log(backup_file: BackupFile, data_directory: DataDirectory) -> None:
+def restore_log(
+    backup_file: BackupFile,
+    data_directory: DataDirectory,
+    allow_lost_entries: Annotated[
+        bool,
+        typer.Option("--allow-lost-entries", help="Accept a file whose last entries may be lost."),
+    ] = False,
+) -> None:
     """Fill an empty data directory from a backup, after a majority of replicas lost their disks."""
     from blindtune.protocol import records
     from blindtune.store import archive
@@ -43,7 +50,10 @@ def restore_log(backup_file: BackupFile, data_directory: DataDirectory) -> None:
             records.decode_record(last_payload).time, records.LogRestored()
         )
 
-    print(f"Restored {archive.restore_log(backup_file, data_directory, create_marker)} entries.")
+    entry_count = archive.restore_log(
+        backup_file, data_directory, create_marker, allow_lost_entries=allow_lost_entries
+    )
+    print(f"Restored {entry_count} entries.")
     print(
         "A restored log runs trials only under a new roster. Before you start the replicas, "
         "run `blindtune consortium reissue-roster` and install the new kits. With an external "

@@ -18,11 +18,7 @@ from blindtune.store.log_file import (
     chain_payloads,
     find_chain_break,
 )
-from blindtune.store.synced_head import (
-    read_synced_index,
-    require_synced_entries,
-    write_synced_index,
-)
+from blindtune.store.synced_head import get_head_path, require_last_entries
 
 # Returns a payload to append after the given last one. The returned index does not count it.
 MarkerFactory = Callable[[bytes], bytes]
@@ -95,6 +91,12 @@ def back_up_log(path: Path, backup_path: Path, create_marker: MarkerFactory | No
     """
     if backup_path.exists():
         raise InputError(f"{backup_path} already exists")
+    with _open_log_file(path) as log_file:
+        require_last_entries(log_file)
+    return _write_copy(path, backup_path, create_marker)
+
+
+def _write_copy(path: Path, backup_path: Path, create_marker: MarkerFactory | None) -> int:
     try:
         backup_path.parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=backup_path.parent, prefix=".backup-") as directory:
@@ -109,7 +111,11 @@ def back_up_log(path: Path, backup_path: Path, create_marker: MarkerFactory | No
 
 
 def restore_log(
-    backup_path: Path, data_directory: Path, create_marker: MarkerFactory | None = None
+    backup_path: Path,
+    data_directory: Path,
+    create_marker: MarkerFactory | None = None,
+    *,
+    allow_lost_entries: bool = False,
 ) -> int:
     """Make an unused data directory continue a backup, and return the last index.
 
@@ -125,18 +131,12 @@ def restore_log(
                     "Restore into an empty directory."
                 )
         with _open_log_file(backup_path) as backup:
-            backup.verify_structure()
+            if not allow_lost_entries:
+                require_last_entries(backup)
             if not backup.read_head()[0]:
                 raise InputError(f"The backup {backup_path} has no entries")
-        write_synced_index(log_path, 0)
-        return back_up_log(backup_path, log_path, create_marker)
-
-
-def _require_last_entries(log_file: LogFile) -> None:
-    """The hash chain cannot show that they are lost."""
-    synced_index = read_synced_index(log_file.path)
-    require_synced_entries(log_file.path, log_file.read_head()[0], synced_index)
-    log_file.verify_structure()
+        get_head_path(log_path).unlink(missing_ok=True)
+        return _write_copy(backup_path, log_path, create_marker)
 
 
 def _copy_verified_log(
@@ -147,7 +147,6 @@ def _copy_verified_log(
         _open_log_file(source_path) as source,
         closing(LogFile(target_path, is_writable=True)) as target,
     ):
-        _require_last_entries(source)
         for page in _iterate_pages(source, 0):
             if (broken_index := find_chain_break(last_hash, page)) is not None:
                 raise StorageError(

@@ -13,11 +13,7 @@ from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.locking import acquire_directory_lock
 from blindtune.store.interface import DamagedLogError, LogEntry, StorageError
 from blindtune.store.log_file import PAGE_ENTRY_LIMIT, LogFile
-from blindtune.store.synced_head import (
-    read_synced_index,
-    require_synced_entries,
-    write_synced_index,
-)
+from blindtune.store.synced_head import SyncedIndexFile, require_last_entries
 
 T = TypeVar("T")
 
@@ -61,10 +57,10 @@ class LocalLog:
                 resources.callback(self._file.close)
                 head = self._file.read_verified_head()
                 if self._is_only_copy:
-                    if (synced_index := read_synced_index(self.path)) is None:
-                        self._file.verify_structure()
-                    require_synced_entries(self.path, head[0], synced_index)
-                    write_synced_index(self.path, head[0])
+                    require_last_entries(self._file)
+                    self._index_file = SyncedIndexFile(self.path)
+                    resources.callback(self._index_file.close)
+                    self._index_file.write_index(head[0])
                 self._inodes = self._list_inodes()
                 self._resources = resources.pop_all()
             return head
@@ -108,7 +104,7 @@ class LocalLog:
                 raise DamagedLogError(f"{self.path} or its write-ahead log was deleted or replaced")
             self._file.insert_entries(entries)
             if self._is_only_copy:
-                write_synced_index(self.path, entries[-1].index)
+                self._index_file.write_index(entries[-1].index)
 
         await self._run_in_thread(write_entries)
         self.last_index, self.last_hash = entries[-1].index, entries[-1].entry_hash

@@ -109,7 +109,7 @@ class LogFile:
     def verify_structure(self) -> None:
         """Raise `DamagedLogError` for damage that hides the last entries from the hash chain."""
         with self._translate_errors():
-            (result,) = self._connection.execute("PRAGMA quick_check(1)").fetchone()
+            (result,) = self._connection.execute("PRAGMA quick_check(entries)").fetchone()
         if result != "ok":
             raise DamagedLogError(f"{self.path} is damaged: {' '.join(result.split())}")
 

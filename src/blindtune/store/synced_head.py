@@ -10,28 +10,40 @@ import zlib
 from pathlib import Path
 
 from blindtune.store.interface import DamagedLogError, StorageError
+from blindtune.store.log_file import LogFile
 
 _RECORD = struct.Struct("<QI")
 
 
 def get_head_path(log_path: Path) -> Path:
-    return log_path.with_suffix(".head")
+    return log_path.with_name(log_path.name.removesuffix(".sqlite") + ".head")
 
 
 def _encode_index(index: int) -> bytes:
     return _RECORD.pack(index, zlib.crc32(index.to_bytes(8)))
 
 
-def write_synced_index(log_path: Path, index: int) -> None:
-    path = get_head_path(log_path)
-    try:
-        with os.fdopen(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "wb") as file:
-            file.write(_encode_index(index))
-    except OSError as error:
-        raise StorageError(f"Cannot write {path}: {error}") from error
+class SyncedIndexFile:
+    """Stays open, so that an append needs no free file descriptor."""
+
+    def __init__(self, log_path: Path) -> None:
+        self._path = get_head_path(log_path)
+        try:
+            self._descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
+        except OSError as error:
+            raise StorageError(f"Cannot open {self._path}: {error}") from error
+
+    def write_index(self, index: int) -> None:
+        try:
+            os.pwrite(self._descriptor, _encode_index(index), 0)
+        except OSError as error:
+            raise StorageError(f"Cannot write {self._path}: {error}") from error
+
+    def close(self) -> None:
+        os.close(self._descriptor)
 
 
-def read_synced_index(log_path: Path) -> int | None:
+def _read_synced_index(log_path: Path) -> int | None:
     """Return None if the file is missing or damaged."""
     path = get_head_path(log_path)
     try:
@@ -44,10 +56,12 @@ def read_synced_index(log_path: Path) -> int | None:
     return index if content == _encode_index(index) else None
 
 
-def require_synced_entries(log_path: Path, last_index: int, synced_index: int | None) -> None:
-    """Raise `DamagedLogError` if the log ends before a result of `read_synced_index`."""
-    if synced_index is not None and last_index < synced_index:
+def require_last_entries(log_file: LogFile) -> None:
+    """Raise `DamagedLogError` if they are lost, which the hash chain cannot show."""
+    if (synced_index := _read_synced_index(log_file.path)) is None:
+        log_file.verify_structure()
+    elif (last_index := log_file.read_head()[0]) < synced_index:
         raise DamagedLogError(
-            f"{log_path} ends at index {last_index}, but {get_head_path(log_path).name} shows that "
-            f"it had {synced_index} entries"
+            f"{log_file.path} ends at index {last_index}, but "
+            f"{get_head_path(log_file.path).name} shows that it had {synced_index} entries"
         )

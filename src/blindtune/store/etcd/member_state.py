@@ -17,6 +17,7 @@ from blindtune.store.etcd.process import EtcdVersion
 from blindtune.store.interface import StorageError
 
 FORMAT_VERSION = 1
+STATE_FILE_NAME = "state.json"
 
 
 class MemberState(msgspec.Struct, frozen=True):
@@ -24,6 +25,7 @@ class MemberState(msgspec.Struct, frozen=True):
 
     `etcd_version` is the major and minor version of the program that last ran on the data, and
     `etcd_full_version` includes its patch number. Release 0.2 stored only the former.
+    `is_abandoned` means that the log has moved to an external etcd, so the data counts as absent.
     """
 
     generation: int = 0
@@ -31,6 +33,7 @@ class MemberState(msgspec.Struct, frozen=True):
     peer_url: str = ""
     etcd_version: EtcdVersion | None = None
     etcd_full_version: EtcdVersion = ()
+    is_abandoned: bool = False
 
 
 class _StateDocument(msgspec.Struct):
@@ -44,7 +47,7 @@ class MemberStateFile:
 
     def __init__(self, directory: Path) -> None:
         self.etcd_data_directory = directory / "data"
-        self._path = directory / "state.json"
+        self._path = directory / STATE_FILE_NAME
         try:
             directory.mkdir(mode=0o700, exist_ok=True)
             document = msgspec.json.decode(self._path.read_bytes(), type=_StateDocument)
@@ -61,8 +64,9 @@ class MemberStateFile:
         self.known_generations = document.known_generations
 
     def get_member_with_data(self) -> MemberState | None:
-        """Return `member`, or None if etcd has no write-ahead log."""
-        return self.member if (self.etcd_data_directory / "member" / "wal").is_dir() else None
+        """Return `member`, or None if it is abandoned or etcd has no write-ahead log."""
+        has_data = (self.etcd_data_directory / "member" / "wal").is_dir()
+        return self.member if has_data and not self.member.is_abandoned else None
 
     def record_generations(self, generations: Mapping[str, int]) -> None:
         for name, generation in generations.items():
@@ -81,6 +85,10 @@ class MemberStateFile:
 
     async def mark_stale(self) -> None:
         await self._save_member(msgspec.structs.replace(self.member, may_resume=False))
+
+    async def mark_abandoned(self) -> None:
+        if not self.member.is_abandoned:
+            await self._save_member(msgspec.structs.replace(self.member, is_abandoned=True))
 
     async def _save_member(self, member: MemberState) -> None:
         data = msgspec.json.encode(_StateDocument(FORMAT_VERSION, member, self.known_generations))

@@ -2,14 +2,12 @@
 
 import asyncio
 import logging
-import shutil
 import time
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from contextlib import AsyncExitStack, suppress
 from functools import partial
 from typing import Any
 
-from blindtune.concurrency import run_thread_to_completion
 from blindtune.store.change_signal import ChangeSignal
 from blindtune.store.config import ETCD_DIRECTORY_NAME, StoreConfig
 from blindtune.store.etcd.channels import TlsIdentity
@@ -24,6 +22,7 @@ from blindtune.store.etcd.comparison import LogComparison, MemberComparison
 from blindtune.store.etcd.damage import DamageHandler
 from blindtune.store.etcd.election import FAILURE_TIMEOUT_SECONDS, Election
 from blindtune.store.etcd.follower import Follower
+from blindtune.store.etcd.member_state import STATE_FILE_NAME, MemberStateFile
 from blindtune.store.etcd.peers import (
     ReplicaStatus,
     create_peers,
@@ -228,16 +227,12 @@ class EtcdStore:
         await asyncio.sleep(FAILURE_TIMEOUT_SECONDS)
         return True
 
-    async def _delete_abandoned_member(self) -> None:
+    async def _mark_member_abandoned(self) -> None:
         """After a return from an external etcd, the others would wait for this member's quorum."""
         await self.signal.wait_until(self.election.get_leader_name)
         directory = self._config.data_directory / ETCD_DIRECTORY_NAME
-        if directory.exists():
-            logger.info("Deleting %s, because the log continues in an external etcd", directory)
-            try:
-                await run_thread_to_completion(shutil.rmtree, directory)
-            except OSError as error:
-                logger.warning("Cannot delete %s: %s", directory, error)
+        if (directory / STATE_FILE_NAME).exists():
+            await MemberStateFile(directory).mark_abandoned()
 
     def _get_status(self) -> ReplicaStatus:
         member, known_generations = None, {}
@@ -320,7 +315,7 @@ class EtcdStore:
         if self.supervisor is not None:
             coroutines += [self.supervisor.supervise_member(), self.supervisor.promote_learner()]
         else:
-            coroutines.append(self._delete_abandoned_member())
+            coroutines.append(self._mark_member_abandoned())
         self._tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]
         for task in self._tasks:
             task.add_done_callback(self._handle_task_exit)

@@ -9,6 +9,7 @@ import contextlib
 import logging
 import multiprocessing
 import os
+import pickle
 import socket
 from collections.abc import Callable
 from typing import NamedTuple, Protocol, TypeAlias
@@ -203,12 +204,15 @@ class SiteGateway:
     async def _supervise_process(
         self, listener: socket.socket, configure_logging: Callable[[], None]
     ) -> None:
+        context = multiprocessing.get_context("spawn")
+        # `start` would block forever on a large argument if the process died before it read that.
+        pickled_kit = context.RawArray("B", pickle.dumps(self._kit))
         while True:
             hub_socket, worker_socket = socket.socketpair()
             with worker_socket:
-                process = multiprocessing.get_context("spawn").Process(
+                process = context.Process(
                     target=run_worker_process,
-                    args=(self._kit, listener, worker_socket, configure_logging),
+                    args=(pickled_kit, listener, worker_socket, configure_logging),
                 )
                 process.start()
             try:

@@ -1,8 +1,10 @@
 """Terminates TLS and WebSocket for a share of the sites, and exchanges frames with the hub."""
 
 import asyncio
+import ctypes
 import itertools
 import logging
+import pickle
 import signal
 import socket
 import time
@@ -254,7 +256,7 @@ async def serve_worker(kit: ReplicaKit, listener: socket.socket, hub_socket: soc
 
 
 def run_worker_process(
-    kit: ReplicaKit,
+    pickled_kit: "ctypes.Array[ctypes.c_ubyte]",
     listener: socket.socket,
     hub_socket: socket.socket,
     configure_logging: Callable[[], None],
@@ -263,4 +265,4 @@ def run_worker_process(
     signal.signal(signal.SIGINT, signal.SIG_IGN)
     signal.signal(signal.SIGTERM, signal.SIG_IGN)
     configure_logging()
-    uvloop.run(serve_worker(kit, listener, hub_socket))
+    uvloop.run(serve_worker(pickle.loads(bytes(pickled_kit)), listener, hub_socket))
