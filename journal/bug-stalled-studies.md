@@ -11,7 +11,8 @@ The promise checker reported these stalls in the fault scenarios (independent-pr
 **Failed attempts.** The first change to the virtual time also took the lead of an ending study, and small studies on single slots then ended together.
 The second erased the lead of every study without queued steps. An independent tester of the scheduler (a model) found that priorities of
 10, 1, 1 and 1 then gave a share of 0.47 instead of 0.77, since each offer empties a short queue
-(`test_a_high_priority_keeps_its_share_although_each_offer_empties_its_proposals`).
+(`test_a_high_priority_keeps_its_share_although_each_offer_empties_its_proposals`). With the bounded lead, that script measures 0.75. The same tester saw a study of
+0.4 s trainings get 0.08 of the slot time beside three of 3 s, also on 0.3.0. It now got 0.21 of its 0.25, in one run.
 The first change to the capacity reacted to closed connections, which a silent cut leaves open for 30 s.
 
 **Cost.** A study can end as `budget_exhausted` without the refunds of those few evaluations. `extend` can use them later.
