@@ -13,5 +13,17 @@ version, side by side on shared cores. The values are a minute's mean resident s
 Trimming returns an early peak, but the size still grows, by about 100 kB per study. In the unchanged run that peak probably hides the growth. The
 call was not kept.
 
+A second attempt fixed glibc's `MALLOC_MMAP_THRESHOLD_` at 128 KiB, so that large arrays never fragment the heap. The same scenario ran with 2,500
+trials per study and arrivals every 3 s, once per version, side by side on shared cores.
+
+| Archived studies | 100 | 205 | 245 | 339 |
+|---|---|---|---|---|
+| Unchanged | 194 | 206 | 218 | 227 |
+| With the fixed threshold | 186 | 190 | 204 | 206 |
+
+The growth fell from 140 to 85 kB per study. Both runs have a step after 205 studies, when they had slowed down; without it, the rates are about 110 and
+30 kB. So fragmentation explains much of the growth, but the size still exceeds 17 kB per study. The setting was not kept, because its cost in page
+faults at 240 sites was not measured.
+
 `tracemalloc` shows 16.5 kB of live objects for an archived study of 30 trials and 12 settings. Its history of recommendations stays in memory too, so a
 long study keeps more. `test_an_ended_study_keeps_about_17_kilobytes` shows that part, and is expected to fail. It does not show fragmentation.
