@@ -8,7 +8,8 @@
 `kit install` compared no expiry, so any outdated state that reached the installed revision could do the same.
 
 **Fix.** A recovery renews all certificates. `kit install` refuses a certificate that expires over a day before the installed one, unless
-that one is damaged or not yet valid.
+that one is damaged, or outlasts what a renewal could issue now. The first version exempted only a certificate that was not yet valid, and
+so refused every renewal of the upgrade tests' kits, which last 100 years.
 
 **Cost.** A recovery gives the replicas new keys; the previous ones stay valid.
 

@@ -9,7 +9,11 @@ from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 
 from blindtune.deployment import kit_files
 from blindtune.deployment.authority import AUTHORITY_FILE, lock_directory
-from blindtune.deployment.certificates import CLOCK_SKEW_ALLOWANCE, load_certificate
+from blindtune.deployment.certificates import (
+    CERTIFICATE_VALIDITY,
+    CLOCK_SKEW_ALLOWANCE,
+    load_certificate,
+)
 from blindtune.deployment.installed_kit import load_installed_manifest, load_installed_roster
 from blindtune.deployment.kit_files import KitManifest
 from blindtune.deployment.kit_revocations import validate_revocations
@@ -152,7 +156,7 @@ def _validate_update(kit: VerifiedKit, destination: Path, installed: KitManifest
 
 
 def _validate_expiry(kit: VerifiedKit, destination: Path) -> None:
-    """Raise InputError if `kit` undoes a renewal. A damaged or postdated certificate is none."""
+    """Raise InputError if `kit` undoes a renewal, which another renewal can make up for."""
     ca, received = (
         x509.load_pem_x509_certificate(kit.contents[name])
         for name in (kit_files.CA_FILE, kit_files.CERTIFICATE_FILE)
@@ -164,7 +168,8 @@ def _validate_expiry(kit: VerifiedKit, destination: Path) -> None:
     except (InputError, InvalidSignature, UnsupportedAlgorithm, TypeError, ValueError):
         return
     is_earlier = received.not_valid_after_utc < installed.not_valid_after_utc - CLOCK_SKEW_ALLOWANCE
-    if is_earlier and installed.not_valid_before_utc <= datetime.now(UTC):
+    renewed_expiry = datetime.now(UTC) + CERTIFICATE_VALIDITY + CLOCK_SKEW_ALLOWANCE
+    if is_earlier and installed.not_valid_after_utc <= renewed_expiry:
         raise InputError(
             f"the certificate in {kit.directory} expires on {received.not_valid_after_utc:%F}, "
             f"before {path}; ask the operator to run `consortium renew`"
