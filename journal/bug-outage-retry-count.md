@@ -11,13 +11,19 @@ running agent gave it two new attempts each time, all under one charge.
 **Fix:** The health check's epoch now comes between the first attempt and the retry, so an outage postpones the retry instead of using it up.
 The ledger records a first failure as `RETRIED`, and only the retry's as `FAILED`. A charge thus covers two failed calls of a rung, as in 0.3.0,
 through any number of suspensions, restarts and reassignments. The epoch must fail twice to suspend the trainer, as one spurious failure
-would otherwise do. Both studies now complete, the second in 41 s, with two crashes per site.
+would otherwise do. Both studies then completed, the second in 41 s, with two crashes per site.
 
 **What lost** (not built): Queueing an evaluation again once, after both attempts. That makes four calls per charge, and a restart before the
 repair uses up the second pair.
 
-**Cost:** One epoch before every retry, also a successful one. A field in the ledger's `TrainingsFailed`. A retry that a second outage hits
-counts as a failure. A crash that breaks the device causes a suspension per attempt, each twice as long as the last.
+**Cost:** One epoch before every retry, also a successful one. A field in the ledger's `TrainingsFailed`. A crash that breaks the device causes a suspension per attempt, each twice as long as the last.
+
+**Second round:** A tester of this fix (a model) ended a study with two outages of 2 s, one in each attempt of its first promotions. A failed retry
+is now followed by the check's epoch too. If that fails, the site charges the evaluation again for one last attempt, and counts another failure.
+That study now completes, and the one beside the crashing trial takes 89 s, with three crashes per site. Three outages still count as a failure:
+a site cannot tell them from a crash that breaks the device, and each further attempt doubles the suspension that such a crash causes. Declining
+without a label was rejected on paper, because the coordinator would offer a crashing configuration again without end. Tests:
+`test_evaluation_outlasts_an_outage_in_each_attempt`, expected to fail with three, and `test_each_further_retry_is_charged_within_the_budget`.
 
 **Still open**, as in 0.3.0: such a crash blocks no region, because every probe after it fails too. Only `max_failed_trainings` limits it. With 4 slots,
 its retry also failed those of three healthy trials, and their studies completed. Two remedies were rejected on paper. A diagnosis that awaits
@@ -25,4 +31,4 @@ the recovery after each probe would break the device several more times under th
 the others after a real outage. `test_crash_that_causes_an_outage_blocks_its_region` is expected to fail.
 
 **Test:** `test_a_study_outlasts_a_trainer_outage_at_its_first_promotions` with a restart, `test_a_failed_attempt_leaves_exactly_one_retry`,
-`test_retry_waits_for_the_end_of_an_outage`, `test_crash_that_causes_an_outage_is_retried_once`.
+`test_retry_waits_for_the_end_of_an_outage`, `test_crash_that_causes_an_outage_has_one_retry_and_one_charged_retry`.

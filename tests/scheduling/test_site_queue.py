@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 
 from blindtune.crypto.keys import IdentityKey
+from blindtune.privacy.accounting import convert_budget_to_units
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages
 from blindtune.protocol.codec import RemoteProtocolError
@@ -205,6 +206,24 @@ def test_a_failed_attempt_leaves_exactly_one_retry(event):
         assert site.batches == []
     site.apply_update(closed_ids=[FIRST], outcomes=[Outcome.ABANDONED])
     assert site.core.ledger.spent_units > 0
+
+
+def test_each_further_retry_is_charged_within_the_budget():
+    site = Site(build_assignment(FIRST))
+    units, charge_count = site.core.ledger.spent_units, 1
+    assert not site.core.charge_retry(FIRST)
+    site.core.handle_failed_attempt(0, FIRST, is_confirmation=False)
+    site.core.handle_failed_retry(FIRST)
+    while site.core.charge_retry(FIRST):
+        charge_count += 1
+        if charge_count == 2:
+            site = Site(build_assignment(FIRST), ledger=site.core.ledger)
+            assert [batch.is_retry.tolist() for batch in site.batches] == [[True]]
+        site.core.handle_failed_retry(FIRST)
+    assert charge_count == convert_budget_to_units(1.0) // units > 1
+    assert Site(build_assignment(FIRST), ledger=site.core.ledger).batches == []
+    site.apply_update(closed_ids=[FIRST], outcomes=[Outcome.ABANDONED])
+    assert site.core.ledger.spent_units == charge_count * units
 
 
 def test_an_assignment_with_an_invalid_bitmap_is_refused():

@@ -16,6 +16,7 @@ class BackendDriver:
     def __init__(self, policy, directory):
         self.alarms, self.results, self.reported_scores = [], {}, {}
         self.charged_failures, self.failed_retries = [], []
+        self.is_retry_affordable = True
         self.backend = SubprocessBackend(
             policy,
             directory,
@@ -23,6 +24,7 @@ class BackendDriver:
             self.alarms.append,
             on_first_failure=self.charged_failures.append,
             on_failed_retry=self.failed_retries.append,
+            charge_retry=lambda evaluation: self.is_retry_affordable,
         )
         (self.health,) = self.backend.health.values()
         self.terms = create_terms(search_space=policy.trainers["model"].settings)

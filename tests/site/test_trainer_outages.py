@@ -1,4 +1,4 @@
-"""An outage of a trainer blocks no settings, and gives no evaluation a further attempt."""
+"""An outage of a trainer blocks no settings, and gives no evaluation an uncharged attempt."""
 
 import pytest
 
@@ -63,7 +63,10 @@ async def test_retry_waits_for_the_end_of_an_outage(open_backend, tmp_path):
     assert driver.charged_failures == driver.failed_retries == []
 
 
-async def test_crash_that_causes_an_outage_is_retried_once(open_backend, tmp_path, monkeypatch):
+@pytest.mark.parametrize("is_affordable", [False, True])
+async def test_crash_that_causes_an_outage_has_one_retry_and_one_charged_retry(
+    open_backend, tmp_path, monkeypatch, is_affordable
+):
     monkeypatch.setattr(trainer_health, "MIN_SUSPENSION_SECONDS", 0.02)
     driver = await open_backend("""
         from pathlib import Path
@@ -74,13 +77,15 @@ async def test_crash_that_causes_an_outage_is_retried_once(open_backend, tmp_pat
             assert not Path("outage").exists()
             return 0.5
     """)
-    assert await driver.train_trial() == INTERRUPTION
-    await driver.wait_for_checks()
-    (tmp_path / "outage").unlink()
-    await wait_until(lambda: not driver.health.error)
+    driver.is_retry_affordable = is_affordable
+    for attempt in range(1 + is_affordable):
+        assert await driver.train_trial(is_retry=attempt > 0) == INTERRUPTION
+        await driver.wait_for_checks()
+        (tmp_path / "outage").unlink()
+        await wait_until(lambda: not driver.health.error)
     assert await driver.train_trial(is_retry=True) == FAILURE
-    assert len(list(tmp_path.glob("crash-*"))) == 2
-    assert (len(driver.charged_failures), len(driver.failed_retries)) == (1, 1)
+    assert len(list(tmp_path.glob("crash-*"))) == 2 + is_affordable
+    assert (len(driver.charged_failures), len(driver.failed_retries)) == (1, 1 + is_affordable)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="every probe after it fails too")
@@ -100,8 +105,38 @@ async def test_crash_that_causes_an_outage_blocks_its_region(open_backend, monke
     """
     monkeypatch.setattr(trainer_health, "MAX_SUSPENSION_SECONDS", 0.02)
     driver = await open_backend(source, settings=SETTINGS)
-    for is_retry in (False, True):
+    for is_retry in (False, True, True):
         await driver.train_trial({"x": 0.75}, is_retry=is_retry)
         await driver.wait_for_checks()
         await wait_until(lambda: not driver.health.error)
     assert driver.health.is_blocked({"x": 0.75}, 1)
+
+
+@pytest.mark.parametrize(
+    "outage_count",
+    [
+        2,
+        pytest.param(
+            3, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="as a crash")
+        ),
+    ],
+)
+async def test_evaluation_outlasts_an_outage_in_each_attempt(
+    open_backend, tmp_path, monkeypatch, outage_count
+):
+    monkeypatch.setattr(trainer_health, "MIN_SUSPENSION_SECONDS", 0.02)
+    driver = await open_backend("""
+        from pathlib import Path
+        def train(study_name, **_):
+            if study_name and Path("next-outage").exists():
+                Path("next-outage").rename("outage")
+            assert not Path("outage").exists()
+            return 0.5
+    """)
+    for attempt in range(outage_count):
+        (tmp_path / "next-outage").touch()
+        assert await driver.train_trial(is_retry=attempt > 0) == INTERRUPTION
+        await driver.wait_for_checks()
+        (tmp_path / "outage").unlink()
+        await wait_until(lambda: not driver.health.error)
+    assert await driver.train_trial(is_retry=True) == 0.5

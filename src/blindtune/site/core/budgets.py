@@ -30,7 +30,7 @@ from blindtune.schema.errors import InputError
 from blindtune.site.core.effects import SiteRules
 from blindtune.site.core.study_shares import ShareLimits
 from blindtune.site.ledger import entries
-from blindtune.site.ledger.state import RETRIED, LedgerState
+from blindtune.site.ledger.state import LOCKED, RETRIED, LedgerState
 
 
 class Spending(NamedTuple):
@@ -258,6 +258,26 @@ class SiteBudgets:
         ledger = self._ledger
         rows = ledger.trials.find_open_rows(np.array([evaluation_id]))
         self.record_failures(ledger.trials.evaluation_ids[rows[ledger.select_flag(rows, RETRIED)]])
+
+    def charge_retry(self, evaluation_id: int) -> bool:
+        """Charge an open evaluation again, for one more attempt. Return False if it cannot be."""
+        ledger, ids = self._ledger, np.array([evaluation_id])
+        rows = ledger.trials.find_open_rows(ids)
+        if not ledger.select_flag(rows, RETRIED).any() or ledger.select_flag(rows, LOCKED).any():
+            return False
+        study_index, costs = int(ledger.trials.study_indices[rows[0]]), ledger.trials.cost[rows]
+        name = ledger.catalog.terms[study_index].dataset
+        share_units = self.shares.count_remaining_units(rows, after_refunds=False).values()
+        if count_rho_units(costs) > min([self._count_remaining_units(name), *share_units]):
+            return False
+        self._persist(
+            entries.TrainingsFailed(
+                ids, {name: float(costs[0])}, self._account, study_index, may_retry=True
+            )
+        )
+        self._queue_report(NO_IDS)
+        self._unreported_study_indices.add(study_index)
+        return True
 
     def _get_accounts(self) -> dict[str, dict[int, float]]:
         return {

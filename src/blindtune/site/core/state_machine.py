@@ -146,8 +146,12 @@ class SiteCore:
         self._budgets.charge_failed_attempt(study_index, evaluation_id, is_confirmation)
 
     def handle_failed_retry(self, evaluation_id: int) -> None:
-        """Never start an evaluation again, even if it is reassigned before `handle_failures`."""
+        """Forbid another attempt, even if a reassignment precedes `handle_failures`."""
         self._budgets.record_failed_retry(evaluation_id)
+
+    def charge_retry(self, evaluation_id: int) -> bool:
+        """Undo `handle_failed_retry` for another charge. Return False if that is unaffordable."""
+        return self._budgets.charge_retry(evaluation_id)
 
     def handle_message(self, replica: int, message: messages.CoordinatorMessage) -> None:
         """Process one message from a replica."""

@@ -88,7 +88,8 @@ class TrainingsFailed(Entry, frozen=True):
     """The charges of these evaluations can no longer be freed.
 
     Attributes:
-        closed_costs: By dataset, the cost of a training that failed after its charge was freed.
+        closed_costs: By dataset, the cost of a training that failed after its charge was freed,
+            or with `may_retry`, that of another attempt after a failed retry.
         study_index: That training's study.
         may_retry: They have one attempt left. Otherwise they are not started again.
     """

@@ -142,6 +142,8 @@ class LedgerState:
                 rows = trials.find_open_rows(entry.evaluation_ids)
                 self._keep_charges(entry.account, rows)
                 trials.flags[rows] |= RETRIED if entry.may_retry else FAILED
+                if entry.may_retry and entry.closed_costs:
+                    trials.flags[rows] &= ~np.uint8(FAILED)
                 for name, cost in entry.closed_costs.items():
                     self.rho_units[name] += (units := count_rho_units(np.array([cost])))
                     self.accounts[name][entry.account] += units

@@ -53,6 +53,10 @@ def create_agent_with_backend(
         )
         agent.request_effects()
 
+    def record_failed_retry(evaluation: Evaluation) -> None:
+        agent.core.handle_failed_retry(evaluation.evaluation_id)
+        agent.request_effects()
+
     def handle_study_end(terms: StudyTerms, end: StudyEnd) -> None:
         """The policy has no say in which models are kept, only in whether one is trained."""
         study_id = StudyId(terms.name, terms.creation_id)
@@ -79,7 +83,8 @@ def create_agent_with_backend(
         on_change=lambda: agent.request_effects(),
         may_start=lambda evaluation: agent.core.may_call_trainer(evaluation.evaluation_id),
         on_first_failure=charge_failed_attempt,
-        on_failed_retry=lambda evaluation: agent.core.handle_failed_retry(evaluation.evaluation_id),
+        on_failed_retry=record_failed_retry,
+        charge_retry=lambda evaluation: agent.core.charge_retry(evaluation.evaluation_id),
     )
     rules = SiteRules(
         budget=None,

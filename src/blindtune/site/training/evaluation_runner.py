@@ -25,7 +25,7 @@ class TrainingInterruptedError(Exception):
 
 @dataclass
 class EvaluationRunner:
-    """`on_first_failure` precedes the retry, during which the evaluation can be closed."""
+    """The callbacks run at once, because the evaluation can be closed during what follows."""
 
     slot: TrainingSlot
     health: TrainerHealth
@@ -33,6 +33,7 @@ class EvaluationRunner:
     trial_directory: Path
     cancellation: asyncio.Event
     on_first_failure: Callable[[Evaluation], None]
+    on_failed_retry: Callable[[Evaluation], None]
     may_start: Callable[[], bool]
 
     async def run_evaluation(self) -> Scores | None:
@@ -86,7 +87,7 @@ class EvaluationRunner:
 
         while True:
             if self.evaluation.is_retry:
-                # An outage must not use up the only retry: a third attempt would be uncharged.
+                # An outage must not use up the retry: a third attempt needs another charge.
                 await health.detect_outage(self.slot, self.cancellation)
             self._require_no_suspension()
             try:
@@ -103,6 +104,8 @@ class EvaluationRunner:
                 )
                 health.record_failure(request)
                 if self.evaluation.is_retry:
+                    self.on_failed_retry(self.evaluation)
+                    await health.detect_outage(self.slot, self.cancellation)
                     return None
                 self.evaluation = self.evaluation._replace(is_retry=True)
                 self.on_first_failure(self.evaluation)

@@ -68,6 +68,7 @@ class SubprocessBackend:
         may_start: Callable[[Evaluation], bool] = lambda evaluation: True,
         on_first_failure: Callable[[Evaluation], None] = lambda evaluation: None,
         on_failed_retry: Callable[[Evaluation], None] = lambda evaluation: None,
+        charge_retry: Callable[[Evaluation], bool] = lambda evaluation: False,
     ) -> None:
         self._policy = policy
         self._working_directory = working_directory
@@ -77,6 +78,8 @@ class SubprocessBackend:
         self._may_start = may_start
         self._on_first_failure = on_first_failure
         self._on_failed_retry = on_failed_retry
+        self._charge_retry = charge_retry
+        self._recharged_ids: set[int] = set()
         self.health = {
             trainer_id: TrainerHealth(trainer_id, policy, data_directory, raise_alarm)
             for trainer_id in map(TrainerId._make, policy.list_trainers())
@@ -288,6 +291,19 @@ class SubprocessBackend:
             self.wake_slots()
             self._on_change()
 
+    def _obtain_charged_retry(self, evaluation: Evaluation, health: TrainerHealth) -> bool:
+        """Return whether a retry that failed in an outage may be repeated.
+
+        It may only once, because its own crash can be the outage's cause.
+        """
+        is_outage = evaluation.is_retry and health.error and health.is_offered
+        is_repeated = evaluation.evaluation_id in self._recharged_ids
+        if not is_outage or is_repeated or not self._charge_retry(evaluation):
+            return False
+        self._recharged_ids.add(evaluation.evaluation_id)
+        health.count_failure()
+        return True
+
     async def _run_evaluation(self, slot: TrainingSlot, evaluation: Evaluation) -> None:
         training, cancellation, start_time = evaluation.training, asyncio.Event(), time.monotonic()
         health, ids = self.health[training.trainer_id], np.array([evaluation.evaluation_id])
@@ -295,7 +311,14 @@ class SubprocessBackend:
         self._running[cancellation] = evaluation
         may_start = functools.partial(self._may_start, evaluation)
         runner = EvaluationRunner(
-            slot, health, evaluation, directory, cancellation, self._on_first_failure, may_start
+            slot,
+            health,
+            evaluation,
+            directory,
+            cancellation,
+            self._on_first_failure,
+            self._on_failed_retry,
+            may_start,
         )
         try:
             scores = await runner.run_evaluation()
@@ -308,9 +331,9 @@ class SubprocessBackend:
             self._sink.report_interruptions(ids)
         else:
             self._counts["completed" if scores else "failed"] += 1
-            if scores is None:
-                if runner.evaluation.is_retry:
-                    self._on_failed_retry(evaluation)
+            if scores is None and self._obtain_charged_retry(runner.evaluation, health):
+                self._sink.report_interruptions(ids)
+            elif scores is None:
                 self._sink.report_failures(ids)
             else:
                 if evaluation.is_confirmation:
