@@ -35,9 +35,7 @@ time that no record influences, also when there is no score yet.
 So no agent can hide a duration that depends on a record at the charged noise. Limiting early cancellations would not help either:
 successful trainings show their times too. Only the trainer can close this.
 
-A late site's training can also outlast its evaluation's release, which has freed its charge. If it then fails, it is charged only if the budget still
-allows that. No decline follows, so the coordinator sees just when it ended. Seed 342 of `test_random_histories_neither_forget_nor_repeat_a_charge`,
-the only one of 400, counts such a failure as revealed, and so reaches 108% of the budget. The releases and the ledger stay within it.
+A failure after the evaluation's release has [its own entry](bug-late-failure-uncharged.md).
 
 **Cost.** A flaky trainer stops until `site clear-alarms`.
 

@@ -177,9 +177,12 @@ class VirtualSite:
             except RemoteProtocolError:
                 connection.close()
                 self.handle_close(connection)
-            for evaluation_id in self.core.collect_cancelled_ids().tolist():
-                self._finish_times.pop(evaluation_id, None)
+            self._cancel_trainings()
             self._request_flush()
+
+    def _cancel_trainings(self) -> None:
+        for evaluation_id in self.core.collect_cancelled_ids().tolist():
+            self._finish_times.pop(evaluation_id, None)
 
     def _request_flush(self) -> None:
         if not self._is_flush_due:
@@ -191,6 +194,7 @@ class VirtualSite:
         if self.core is None:
             return
         effects = self.core.collect_effects()
+        self._cancel_trainings()
         self._record_contributions(effects.entries)
         if effects.entries:
             if self.crash_point.is_reached():

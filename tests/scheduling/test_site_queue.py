@@ -49,8 +49,8 @@ def build_update(assignments=(), outcomes=(), studies=(), codes=(), **ids):
 class Site:
     """Site 0, with one slot. It has synchronized with a log that has three open trials."""
 
-    def __init__(self, *assignments, ledger=None):
-        rules = SiteRules(SiteBudget(1.0, 100, 0.2), 1, lambda terms: None)
+    def __init__(self, *assignments, ledger=None, rho_budget=1.0, slot_count=1):
+        rules = SiteRules(SiteBudget(rho_budget, 100, 0.2), slot_count, lambda terms: None)
         self.now = 0.0
         self.core = SiteCore(
             ROSTER, 0, KEYS[0], rules, ledger or LedgerState(), get_time=lambda: self.now
@@ -65,8 +65,8 @@ class Site:
         self.collect_effects()
 
     def collect_effects(self):
-        self.cancelled_ids += self.core.collect_cancelled_ids().tolist()
         effects = self.core.collect_effects()
+        self.cancelled_ids += self.core.collect_cancelled_ids().tolist()
         self.batches += effects.trainings
         self.started_ids += [
             evaluation_id for batch in effects.trainings for evaluation_id in batch.evaluation_ids
@@ -224,6 +224,22 @@ def test_each_further_retry_is_charged_within_the_budget():
     assert Site(build_assignment(FIRST), ledger=site.core.ledger).batches == []
     site.apply_update(closed_ids=[FIRST], outcomes=[Outcome.ABANDONED])
     assert site.core.ledger.spent_units == charge_count * units
+
+
+@pytest.mark.parametrize("is_promoted", [False, True])
+@pytest.mark.parametrize(("charge_count", "expected_ids"), [(1.5, [FIRST]), (2.5, [])])
+def test_a_late_training_runs_only_while_its_failure_is_affordable(
+    charge_count, expected_ids, is_promoted
+):
+    cost = float(Site(build_assignment(FIRST)).core.ledger.trials.cost[0])
+    site = Site(build_assignment(FIRST), rho_budget=charge_count * cost, slot_count=2)
+    if is_promoted:
+        site.apply_update(closed_ids=[FIRST], outcomes=[Outcome.PROMOTED], opened_ids=[FIRST + 1])
+    else:
+        site.apply_update(waiting_ids=[FIRST])
+    assert site.cancelled_ids == []
+    site.apply_update(assignments=[build_assignment(SECOND)])
+    assert (site.started_ids, site.cancelled_ids) == ([FIRST, SECOND], expected_ids)
 
 
 def test_an_assignment_with_an_invalid_bitmap_is_refused():

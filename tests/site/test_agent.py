@@ -6,12 +6,14 @@ import functools
 import threading
 
 import aiohttp
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from blindtune.deployment.addresses import ReplicaAddress
 from blindtune.deployment.kits import load_site_kit
 from blindtune.protocol.handshake import DISPLACED_CLOSE_CODE
-from blindtune.protocol.messages import Decline
+from blindtune.protocol.messages import Assignment, Decline
 from blindtune.protocol.version import VERSION_HEADER
 from blindtune.site.ledger import store as ledger
 from blindtune.site.ledger.entries import EvaluationsCharged
@@ -37,11 +39,11 @@ def leader(replica, site_kit):
 
 @pytest.fixture
 def start_agent(site_kit, replica, tmp_path, start_task):
-    def start(ports=(replica.port,), kit=site_kit):
+    def start(ports=(replica.port,), kit=site_kit, **policy_fields):
         addresses = tuple(ReplicaAddress(f"r{port}", LOOPBACK, port, 2, 3, 4, 5) for port in ports)
         kit = dataclasses.replace(kit, replicas=addresses)
         agent, _ = create_agent_with_backend(
-            kit, create_policy(tmp_path), tmp_path, tmp_path / "data"
+            kit, replace(create_policy(tmp_path), **policy_fields), tmp_path, tmp_path / "data"
         )
         for connection in agent.connections:
             connection.endpoint = dataclasses.replace(connection.endpoint, server_name=REPLICA_HOST)
@@ -98,6 +100,26 @@ async def test_close_during_a_retry_keeps_the_charge(leader, start_agent, tmp_pa
     await leader.prune_evaluation(evaluation_id)
     await wait_until(lambda: agent.backend.get_counts()["cancelled"])
     assert agent.ledger.state.spent_units > 0
+
+
+async def test_late_training_stops_once_its_freed_charge_is_reused(replica, site_kit, start_agent):
+    # The budget covers one evaluation at this noise.
+    leader = MockLeader(replica, site_kit.roster, total_noise=(0.2,) * 3)
+    agent, _ = start_agent(training_slots=2, validation_records=10)
+    late_id = leader.add_trial("hang")
+    await leader.synchronize()
+    await wait_until(lambda: agent.backend.get_counts()["running"])
+    await leader.send_update(waiting_ids=np.array([late_id]))
+    await wait_until(lambda: not agent.ledger.state.spent_units)
+    ids = np.array([leader.add_trial("hang")])
+    await leader.send_update(
+        opened_ids=ids,
+        study_indices=np.array([0]),
+        codes=np.array([leader.open_trials[ids[0] // 8]]),
+        trial_numbers=np.array([1]),
+        assignments=[Assignment(ids, b"\x07")],
+    )
+    await wait_until(lambda: agent.backend.get_counts()["cancelled"] == 1)
 
 
 @pytest.mark.parametrize("checkpoint_interval", [1, 3, 2000])

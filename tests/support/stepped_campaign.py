@@ -38,13 +38,14 @@ class Agent:
     Attributes:
         running: The study index of each unfinished training, by evaluation id.
         revealed_rho: By evaluation id, the highest cost of a submitted score or a failure.
+        retry_rho: The cost of all attempts that followed a failed retry.
     """
 
     def __init__(self, campaign, index, record_count=RECORD_COUNT, rho_budget=1.0):
         self._campaign, self.index = campaign, index
         self.record_count, self.rho_budget = record_count, rho_budget
         self.payloads, self.alarms, self.notices = [], [], []
-        self.revealed_rho = {}
+        self.revealed_rho, self.retry_rho = {}, 0.0
         self.restart_process()
 
     def restart_process(self):
@@ -76,6 +77,17 @@ class Agent:
             self.core.handle_failed_attempt(study_index, evaluation_id, False)
             self._reveal_evaluation(evaluation_id, self.record_count)
 
+    def fail_retries(self):
+        """Fail each retry in an outage. A further attempt costs as much as an evaluation."""
+        for evaluation_id in list(self.running):
+            self.core.handle_failed_retry(evaluation_id)
+            del self.running[evaluation_id]
+            if self.core.charge_retry(evaluation_id):
+                self.retry_rho += compute_rho(self.record_count)
+                self.core.handle_interruptions(np.array([evaluation_id]))
+            else:
+                self.core.handle_failures(np.array([evaluation_id]))
+
     def _reveal_evaluation(self, evaluation_id, record_count):
         """A score from before a policy edit costs at least what the current policy declares."""
         earlier_rho = self.revealed_rho.get(evaluation_id, 0)
@@ -84,9 +96,9 @@ class Agent:
         )
 
     def collect_messages(self):
+        effects, trials = self.core.collect_effects(), self.core.ledger.trials
         for evaluation_id in self.core.collect_cancelled_ids().tolist():
             self.running.pop(evaluation_id, None)
-        effects, trials = self.core.collect_effects(), self.core.ledger.trials
         self.payloads += map(entries.encode_entry, effects.entries)
         self.alarms += effects.alarms
         self.notices += effects.notices

@@ -316,7 +316,8 @@ def test_audit_passes_split_releases_that_a_ledger_has_restored(kept_fraction, t
 class RandomHistory:
     """Applies random faults to site 0. One of the ledger and the log is lost at a time."""
 
-    def __init__(self, seed):
+    def __init__(self, seed, has_outages):
+        self._has_outages = has_outages
         self.rng, self.campaign = random.Random(seed), SteppedCampaign()
         self.rho_budget = self.rng.choice([15, 40, 1000]) * compute_rho()
         self.agents = [Agent(self.campaign, 0, rho_budget=self.rho_budget) for _ in range(2)]
@@ -341,6 +342,8 @@ class RandomHistory:
                 self.agents[1].restart_process()
             case "retry":
                 agent.fail_attempts()
+                if self._has_outages:
+                    agent.fail_retries()
                 campaign.run_steps(1, is_training=False)
             case "ledger":
                 self.exchange_charges()
@@ -364,12 +367,16 @@ class RandomHistory:
 
     def sum_revealed_rho(self):
         first, second = (agent.revealed_rho for agent in self.agents)
-        return sum(max(first.get(key, 0), second.get(key, 0)) for key in first | second)
+        rho = sum(max(first.get(key, 0), second.get(key, 0)) for key in first | second)
+        return rho + sum(agent.retry_rho for agent in self.agents)
 
 
-@pytest.mark.parametrize("seed", range(24))
-def test_random_histories_neither_forget_nor_repeat_a_charge(seed, tmp_path):
-    history = RandomHistory(seed)
+@pytest.mark.parametrize(
+    ("seed", "has_outages"),
+    [(seed, False) for seed in (*range(24), 342)] + [(seed, True) for seed in range(8)],
+)
+def test_random_histories_neither_forget_nor_repeat_a_charge(seed, has_outages, tmp_path):
+    history = RandomHistory(seed, has_outages)
     for _ in range(20):
         history.apply_action()
     campaign, agent = history.campaign, history.agents[0]
@@ -379,6 +386,6 @@ def test_random_histories_neither_forget_nor_repeat_a_charge(seed, tmp_path):
     assert 0 < history.sum_revealed_rho() <= history.rho_budget
     assert_spending(campaign, agent, agent.spent_rho)
     # If both agents have revealed a training of one evaluation, each of the two may be charged.
-    upper_rho = sum(sum(item.revealed_rho.values()) for item in history.agents)
+    upper_rho = sum(sum(item.revealed_rho.values(), item.retry_rho) for item in history.agents)
     assert history.sum_revealed_rho() <= agent.spent_rho <= upper_rho * 1.001
     assert campaign.run_audit(agent, tmp_path).findings == []

@@ -64,7 +64,8 @@ class Assignments:
     """Turns assignments into charges and trainings, and results into reports.
 
     A running training whose evaluation is released goes on, because the trial's next rung resumes
-    from its checkpoint. It stops when its trial ends, or when another trial needs its slot.
+    from its checkpoint. It stops when its trial ends, or when another evaluation needs its slot or
+    its freed charge.
     """
 
     def __init__(
@@ -155,6 +156,15 @@ class Assignments:
         cancelled_ids = unneeded_ids[: max(needed_count - slot_count, 0)]
         self._end_trainings(cancelled_ids, _Status.UNASSIGNED.value)
         return cancelled_ids
+
+    def cancel_unaffordable_trainings(self) -> IntArray:
+        """Return the trainings of released evaluations whose failure could not be charged (P2)."""
+        trials, rows = self._ledger.trials, self._find_rows(_Status.RUNNING)
+        ids = np.append(self._trailing_ids, trials.evaluation_ids[rows[trials.cost[rows] == 0]])
+        if len(ids):
+            ids = ids[~self._budgets.select_affordable_failures(ids)]
+            self._end_trainings(ids, _Status.UNASSIGNED.value)
+        return ids
 
     def _end_trainings(self, evaluation_ids: IntArray, status: int) -> BoolArray:
         """Free the slots of trainings. Return which of their evaluations the ledger still has."""

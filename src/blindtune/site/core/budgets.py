@@ -253,6 +253,25 @@ class SiteBudgets:
             self._queue_report(NO_IDS)
             self._unreported_study_indices.add(study_index)
 
+    def select_affordable_failures(self, evaluation_ids: IntArray) -> BoolArray:
+        """Return which of these uncharged trainings of unfinished trials may all fail together."""
+        ledger, is_affordable = self._ledger, np.ones(len(evaluation_ids), np.bool_)
+        rows = ledger.trials.find_trial_rows(evaluation_ids)
+        study_indices = ledger.trials.study_indices[rows]
+        is_confirmation = ledger.trials.is_confirmation[rows]
+        costs = self._compute_costs(study_indices, evaluation_ids, is_confirmation)
+        for index, units in self.shares.count_remaining_units(rows, after_refunds=False).items():
+            is_selected = study_indices == index
+            is_affordable[is_selected] = _select_affordable(costs[is_selected], units)
+        claimed_units: dict[str, int] = {}
+        for name, indices in ledger.catalog.group_by_dataset(study_indices):
+            units = self._count_remaining_units(name)
+            units -= self._profile.sum_spending(claimed_units, name)
+            indices = indices[is_affordable[indices]]
+            is_affordable[indices] = _select_affordable(costs[indices], units)
+            claimed_units[name] = count_rho_units((costs * is_affordable)[indices])
+        return is_affordable
+
     def record_failed_retry(self, evaluation_id: int) -> None:
         """Forbid a further attempt. The first failure has kept the charge."""
         ledger = self._ledger

@@ -188,9 +188,12 @@ class SiteCore:
                 raise
 
     def collect_effects(self) -> SiteEffects:
-        """Return what the events since the last call require."""
-        if self.leader is not None and self.is_synchronized:
+        """Return the effects since the last call. Call `collect_cancelled_ids` next."""
+        if self.is_synchronized:
             self._assignments.accept_evaluations(self._effects)
+        unaffordable_ids = self._assignments.cancel_unaffordable_trainings()
+        self._cancelled_ids = np.append(self._cancelled_ids, unaffordable_ids)
+        if self.leader is not None and self.is_synchronized:
             if self._lease.is_valid:
                 self._effects.trainings += self._assignments.start_trainings()
             for report in self._assignments.create_reports():

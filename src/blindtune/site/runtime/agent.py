@@ -182,10 +182,13 @@ class SiteAgent:
             self.core.handle_message(replica, message)
         except RemoteProtocolError as error:
             raise ConnectionDroppedError(f"protocol error: {str(error)!r}") from error
-        if len(cancelled_ids := self.core.collect_cancelled_ids()):
-            self.backend.cancel_evaluations(cancelled_ids)
+        self._cancel_trainings()
         self._has_traffic.set()
         self._has_new_sync |= isinstance(message, Sync) and self.core.is_synchronized
+
+    def _cancel_trainings(self) -> None:
+        if len(cancelled_ids := self.core.collect_cancelled_ids()):
+            self.backend.cancel_evaluations(cancelled_ids)
 
     async def _ping_replicas(self) -> None:
         """Find dead connections during traffic, and for a while after it: a failure ends it too.
@@ -213,6 +216,7 @@ class SiteAgent:
             await self._has_effects.wait()
             self._has_effects.clear()
             effects = self.core.collect_effects()
+            self._cancel_trainings()
             # A message belongs to the connection that it answers, not to one that opens during
             # the write.
             outboxes = [connection.outbox for connection in self.connections]
