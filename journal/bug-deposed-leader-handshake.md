@@ -13,4 +13,7 @@ Seed 82007403 of the deterministic simulation showed a third alarm. A leader was
 then followed the first one, and refused its `Open` for an old round id. It still refuses, but only with a notice if it has followed a later term.
 The seeds' verdict no longer exempts the alarm about a shortened log.
 
-Tests: that seed, `test_a_deposed_leader_starts_no_handshake` and `test_an_earlier_term_raises_an_alarm_unless_its_lead_can_be_delayed`.
+Seeds 82013674, 82015017 and 82019760 then had that alarm. In each, a site connected to a deposed leader after its pause. The virtual replica
+sent `Lead` without the check of the term that a real one makes. Both now use `LeaderEffects.asserts_term`, and the three seeds pass with an unchanged verdict.
+
+Tests: seeds 82007403 and 82015017, `test_a_deposed_leader_starts_no_handshake` and `test_an_earlier_term_raises_an_alarm_unless_its_lead_can_be_delayed`.

@@ -251,6 +251,10 @@ class VirtualReplica:
         executed: list[Command],
     ) -> Iterator[None]:
         """Yield before each effect, where the process can crash or be paused."""
+        is_unconfirmed = self.is_isolated or core.term != self._log.term
+        if effects.asserts_term and not effects.payloads and is_unconfirmed:
+            self.end_term(core)
+            return
         for index, payload in enumerate(effects.payloads, effects.first_index):
             yield
             if self.is_isolated or not self._log.append_payload(core.term, index, payload):

@@ -78,6 +78,7 @@ def test_seeds_replay_exactly_under_any_hash_seed():
         pytest.param(5004184, id="the last of four cuts leaves two round trips"),
         pytest.param(900509, id="a crash loses a traced Submit with its exposure charge"),
         pytest.param(82007403, id="a paused leader opens a round after its successor has died"),
+        pytest.param(82015017, id="a restarted site connects to a deposed leader that was paused"),
         pytest.param(251, id="sites install a roster during a committed round"),
     ],
 )

@@ -8,7 +8,7 @@ import numpy as np
 from blindtune.coordinator.state.archive import LocalStateError
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol.mask_removal import MaskRemoval
-from blindtune.protocol.messages import CoordinatorMessage
+from blindtune.protocol.messages import CoordinatorMessage, Lead, Lease, Sync
 from blindtune.protocol.records import LogEvent, encode_record
 from blindtune.schema.arrays import AnyArray, BoolArray, IntArray
 from blindtune.schema.study import StudySpec
@@ -80,6 +80,15 @@ class LeaderEffects:
     messages: list[tuple[list[int], CoordinatorMessage]] = field(default_factory=list)
     proposal_requests: list[ProposalRequest] = field(default_factory=list)
     mask_removals: list[MaskRemoval] = field(default_factory=list)
+
+    @property
+    def asserts_term(self) -> bool:
+        """Whether the caller must confirm the term before `messages`, even without `payloads`.
+
+        A deposed leader's `Lead` would look like a shortened log, and a lease, also that of a
+        `Sync`, could follow a prune.
+        """
+        return any(isinstance(message, Lead | Lease | Sync) for _, message in self.messages)
 
 
 class Outbox:

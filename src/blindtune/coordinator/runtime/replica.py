@@ -33,7 +33,7 @@ from blindtune.deployment.kits import ReplicaKit
 from blindtune.protocol import records
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.mask_removal import MaskRemoval
-from blindtune.protocol.messages import Lead, Lease, SiteMessage, Sync
+from blindtune.protocol.messages import SiteMessage
 from blindtune.protocol.roster_changes import validate_successor
 from blindtune.schema.api import ERROR_TYPES_BY_STATUS, InternalError, UnavailableError
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
@@ -374,12 +374,7 @@ class Replica:
                 break
         effects = core.run_step(now)
         # A command that logs nothing may have been judged on a deposed leader's state.
-        # Its `Lead` would look like a shortened log, and a lease, also that of a `Sync`, could
-        # follow a prune.
-        asserts_term = any(
-            isinstance(message, Lead | Lease | Sync) for _, message in effects.messages
-        )
-        if effects.payloads or errors or asserts_term:
+        if effects.payloads or errors or effects.asserts_term:
             writer.add_payloads(effects.payloads)
         for error in errors:
             if not (future := self._commands.pop(0)[1]).done():
