@@ -38,3 +38,8 @@ won 8 of 10 studies, and 0 before.
 
 **Second round:** A tester of the fix (a model) showed that the periods' confirmations took 108 of `max_epochs = 130`, and left no
 promotion. They now count towards the half that confirmations may take. Test: `test_the_periods_confirmations_get_at_most_half_of_max_epochs`.
+
+**Third round:** With that limit, a study may confirm only the first trial of its ranking, and the `random` sampler still ranked by raw
+scores. A tester (a model) showed the first bug again in 3 of 3 studies. That sampler now subtracts the periods' levels too, which costs one small
+Gaussian process per advice after a change. Confirming the latest period's leader first would fail if the best trial is an earlier one.
+Test: `test_the_only_candidate_is_the_best_trial_of_all_periods`.

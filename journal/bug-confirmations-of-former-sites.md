@@ -31,3 +31,27 @@ first bug again. The baseline is now omitted like any configuration. It still wi
 a pair, it must lead after half of its interval's allowance for the change. That half is a judgment: the worst case would drop a baseline
 of 0.94 for settings of 0.79 once a fifth site joins, and new sites that differ by more can still reverse it. No gain is claimed in either
 case. Test: `test_a_former_baseline_is_not_compared_by_its_level`.
+
+**Fourth round:** A tester of that fix (a model) doubled the sites with identical ones. Half of the allowance then turned a baseline of 0.60
+into 0.35, and settings of 0.45 won. Any fixed allowance is wrong for some shift, so the rule is now: *levels of different periods are
+compared only after a shift that the releases show.*
+
+| Comparison | Evidence |
+|---|---|
+| A former winner or baseline against a later winner | The least favorable change among the settings that both periods confirmed, or else the first rungs' estimate |
+| Trials of the `random` sampler | The first rungs' estimate, as for the surrogate |
+| The baseline against the best trial, for the last confirmation | The baseline gets it if it led the former candidates by more than that trial does |
+| An unconfirmed trial against a baseline that is confirmed again | The trial must be from the later period, if the baseline had won the former one |
+
+A former winner other than the baseline had the same bug. It needs a lead of 5% of the range, so that a near tie keeps a current confirmation and its gain.
+
+What lost: the first rungs' estimate alone cannot separate a shift from two new categorical choices, which is the third round's case. Always
+confirming the baseline first would leave better settings unconfirmed wherever scores rise with the epochs. Both were rejected on paper. A first
+version measured the baseline's lead at the last rung only, and an unconfirmed trial that overfits then replaced it.
+
+In 1,200 scripted studies with one change, random shifts, limits and learning curves, the results that are over 0.05 below the best tried settings
+fell from 37 to 10. 32 results improved by over 0.03, and none got worse by as much. The three testers' cases pass on real processes.
+
+Cost: the last confirmation can go to the baseline, and better settings are then recommended unconfirmed, or not at all. With few trials in a period, the estimate can be wrong.
+Tests: `test_only_better_settings_replace_a_former_baseline`, `test_only_better_settings_replace_a_former_winner`.
+`test_a_former_baseline_is_not_compared_by_its_level` now has first rungs: without them, its lower level had the releases of worse settings at identical sites.

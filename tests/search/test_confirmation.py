@@ -277,21 +277,23 @@ def test_a_group_that_lower_rungs_lack_causes_no_collapse(
 
 @pytest.mark.parametrize(
     ("added_count", "shift", "later_x", "expected_x"),
-    [(4, 0.15, 2, 5), (4, -0.15, 7, 7), (3, 0, 1, 5)],
-    ids=["lost_in_the_same_period", "lower_level", "large_lead"],
+    [(4, 0.15, 2, 5), (4, -0.15, 7, 7), (3, 0, 1, 5), (6, 0, 4, 5)],
+    ids=["lost_in_the_same_period", "lower_level", "large_lead", "identical_sites"],
 )
 def test_a_former_baseline_is_not_compared_by_its_level(added_count, shift, later_x, expected_x):
     """The score is 0.4 + 0.04 x, and only `later_x` is confirmed after sites have joined."""
-    spec, values = build_spec(baseline={"x": 5}), np.array([5, 2, later_x])
+    spec, values = build_spec(baseline={"x": 5}), np.array([0, 2, 3, 4, later_x, 5, 2, later_x])
+    is_later = np.isin(np.arange(8), [3, 4, 7])
     is_former = np.arange(SITE_COUNT) < SITE_COUNT - added_count
-    cohorts = np.array([is_former, is_former, ALL_SITES])
-    results = build_results(values, 0.4 + 0.04 * values + [0, 0, shift], 0.002, cohorts)
-    results.means[0] = 0.3
+    cohorts = is_former | is_later[:, None]
+    results = build_results(values, 0.4 + 0.04 * values + shift * is_later, 0.002, cohorts)
+    results.means[0] = np.nan
     results = replace(
         results,
+        is_confirmation=np.arange(9) > 5,
         population=Population(np.ones(SITE_COUNT), 1 * ~is_former),
-        outdated_trials=frozenset([1, 2]),
-        population_indices=np.array([[0], [0], [0], [9]]),
+        outdated_trials=frozenset([6, 7]),
+        population_indices=9 * np.r_[0, is_later][:, None],
     )
     history, model = History(spec, results), Extrapolation()
     result = recommend_result(spec, history, model, Ranker(model).rank_trials(history), None)

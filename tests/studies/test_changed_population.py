@@ -3,7 +3,7 @@
 import numpy as np
 import pytest
 
-from blindtune.coordinator.leader.commands import EnqueueTrials
+from blindtune.coordinator.leader.commands import EnqueueTrials, ExtendStudy
 from blindtune.protocol import records
 from blindtune.protocol.roster_changes import change_roster
 from tests.studies.support import SPACE, ScriptedCampaign
@@ -79,3 +79,113 @@ def test_the_periods_confirmations_get_at_most_half_of_max_epochs():
     )
 
     assert 9 * study.trials.is_confirmation.sum() <= 30
+
+
+@pytest.mark.parametrize(("shift", "best_period"), [(-0.15, 1), (0.15, 0), (-0.15, 0), (0.15, 1)])
+def test_the_only_candidate_is_the_best_trial_of_all_periods(shift, best_period):
+    study = run_study(
+        lambda codes: 0.6 - 0.5 * (codes[:, 0] - 0.6) ** 2 + 0.08 * (codes[:, 1] == 0.5),
+        (0, shift),
+        {best_period: {"x": 0.6, "y": 0.5}},
+        baseline={"x": 0.2, "y": 0.2},
+        sampler="random",
+        rung_epochs=(1, 3, 9, 27),
+        trial_count=40,
+        max_epochs=150,
+    )
+
+    assert study.trials.is_confirmation.sum() == 2
+    assert study.trials.codes[study.recommendation.trial].tolist() == [0.6, 0.5]
+
+
+def extend_after_a_change(slope, shift, epoch_gain, **fields):
+    """x = 0.125 wins with 0.6 at the last rung. The extension has epochs for one confirmation."""
+
+    def compute_scores(codes):
+        x, is_confirmation = codes[:, 0], campaign.state.evaluations.is_confirmation
+        scores = np.where((x == 0.125) & is_confirmation, 0.6, 0.3 + slope * x)
+        return scores + shift * (campaign.state.roster.version > 1) - epoch_gain * ~is_confirmation
+
+    campaign = ScriptedCampaign(site_count=20)
+    campaign.compute_scores = compute_scores
+    defaults = {"baseline": {"x": 0.125}, "enqueued": ({"x": 0.02}, {"x": 0.05}), "trial_count": 2}
+    study = campaign.create_study(
+        search_space={"x": SPACE["x"]}, rung_epochs=(1, 27), total_noise=0.01, **defaults | fields
+    )
+    campaign.run_to_end()
+    assert study.trials.codes[study.recommendation.trial, 0] == 0.125
+    roster = change_roster(campaign.state.roster, revoked_indices=range(12, 20))
+    campaign.log_event(records.RosterAdopted(roster))
+    max_epochs = study.progress.assigned_epochs + 40
+    campaign.execute_command(ExtendStudy("study", 8, max_epochs=max_epochs))
+    campaign.run_to_end()
+    return study.trials.codes[study.recommendation.trial, 0]
+
+
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+@pytest.mark.parametrize("epoch_gain", [-0.12, 0, 0.1])
+@pytest.mark.parametrize("shift", [-0.15, 0, 0.15])
+@pytest.mark.parametrize("slope", [0.22, 0.55])
+def test_only_better_settings_replace_a_former_baseline(slope, shift, epoch_gain, sampler):
+    x = extend_after_a_change(slope, shift, epoch_gain, sampler=sampler)
+
+    assert x == 0.125 if slope < 0.3 else 0.3 + slope * x > 0.6
+
+
+@pytest.mark.parametrize("shift", [-0.15, 0, 0.15])
+@pytest.mark.parametrize("slope", [0.15, 0.55])
+def test_only_better_settings_replace_a_former_winner(slope, shift):
+    enqueued = ({"x": 0.02}, {"x": 0.125})
+    x = extend_after_a_change(slope, shift, 0.1, baseline=None, enqueued=enqueued)
+
+    assert x == 0.125 if slope < 0.3 else 0.3 + slope * x > 0.6
+
+
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+def test_a_trial_of_the_former_sites_does_not_replace_the_baseline_that_beat_it(sampler):
+    campaign = ScriptedCampaign(site_count=20)
+    campaign.compute_scores = lambda codes: (
+        np.where(codes[:, 0] == 0, 0.7, 0.6 + 0.05 * codes[:, 0])
+        - 0.15 * (campaign.state.roster.version > 1)
+    )
+    study = campaign.create_study(baseline={"x": 0, "y": 0}, sampler=sampler, total_noise=0.01)
+    campaign.run_to_end()
+    roster = change_roster(campaign.state.roster, revoked_indices=range(12, 20))
+    campaign.log_event(records.RosterAdopted(roster))
+    max_epochs = study.progress.assigned_epochs + 9
+    campaign.execute_command(ExtendStudy("study", 31, max_epochs=max_epochs))
+    campaign.run_to_end()
+
+    assert study.trials.is_confirmation.sum() == 3
+    assert study.recommendation.is_baseline
+
+
+@pytest.mark.parametrize(("shift", "later_x", "expected_x"), [(0.15, 0.3, 0.5), (-0.15, 0.7, 0.7)])
+def test_a_former_baseline_is_confirmed_again_where_no_trial_shows_the_shift(
+    shift, later_x, expected_x
+):
+    choices, campaign = np.array([0.1, 0.2, 0.5, later_x]), ScriptedCampaign(site_count=20)
+    campaign.compute_scores = lambda codes: (
+        0.4
+        + 0.4 * choices[codes[:, 0].astype(int)]
+        + shift * (campaign.state.roster.version > 1)
+        - 0.005 * campaign.state.evaluations.is_confirmation
+    )
+    study = campaign.create_study(
+        search_space={"x": {"type": "categorical", "choices": choices.tolist()}},
+        baseline={"x": 0.5},
+        enqueued=({"x": 0.1}, {"x": 0.2}),
+        rung_epochs=(1, 27),
+        trial_count=2,
+        max_epochs=108,
+        total_noise=0.01,
+    )
+    campaign.run_to_end()
+    roster = change_roster(campaign.state.roster, revoked_indices=range(12, 20))
+    campaign.log_event(records.RosterAdopted(roster))
+    campaign.execute_command(ExtendStudy("study", 4))
+    campaign.run_to_end()
+
+    result = study.recommendation
+    assert choices[int(study.trials.codes[result.trial, 0])] == expected_x
+    assert result.is_baseline == (expected_x == 0.5)

@@ -342,7 +342,7 @@ def test_a_roster_change_keeps_a_winner_that_is_clearly_better(changes, later_sc
     campaign.compute_scores = lambda codes: np.where(
         campaign.state.evaluations.is_confirmation,
         np.where(codes[:, 0] == 0, 0.94, later_score),
-        np.where(codes[:, 0] == 0, 0.2, 0.3),
+        0.2 + 0.5 * codes[:, 0],
     )
     fields = {"enqueued": ({"x": 0.0},), "sampler": "random", "total_noise": 0.01}
     study = campaign.create_study(search_space=LINE, trial_count=1, rung_epochs=(1, 9), **fields)
@@ -355,3 +355,35 @@ def test_a_roster_change_keeps_a_winner_that_is_clearly_better(changes, later_sc
     result = study.recommendation
     assert get_recommended_x(study) == 0
     assert (result.lower_bound > 0.93) == (changes is KEY_REPLACEMENT)
+
+
+def test_confirmations_whose_noise_reaches_the_worst_score_leave_a_result():
+    """Each last rung is 0.33 with a noise of 0.13."""
+    _, study = run_default_study(
+        lambda x, rungs: np.where(rungs < 3, 0.9 + 0.1 * x, 0.33),
+        sampler="random",
+        total_noise=0.12 * 8,
+        allow_high_noise=True,
+    )
+    assert study.recommendation is not None
+
+
+def run_study_with_a_late_loss(radius):
+    """Settings within `radius` of the lower rungs' optimum, x = 0.3, lose 0.2 at the last rung."""
+    return run_default_study(
+        lambda x, rungs: 0.7 - 0.1 * (x - 0.3) ** 2 - 0.2 * (rungs == 3) * (abs(x - 0.3) < radius),
+        trial_count=24,
+        concurrent_trials=4,
+        max_epochs=90,
+    )[1]
+
+
+def test_a_local_collapse_has_the_releases_of_a_common_overfit_and_does_not_win():
+    study, overfitting_study = map(run_study_with_a_late_loss, (0.1, 1))
+    np.testing.assert_equal(study.trials.means, overfitting_study.trials.means)
+    assert abs(get_recommended_x(study) - 0.3) >= 0.1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a local collapse")
+def test_a_large_common_overfit_leaves_the_confirmed_optimum():
+    assert run_study_with_a_late_loss(1).recommendation.confirmation_count

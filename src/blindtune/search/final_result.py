@@ -9,6 +9,7 @@ from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Recommendation, StudySpec
 from blindtune.search.confirmation import encode_baseline, list_candidates, match_codes
 from blindtune.search.coverage import compute_weight_factors
+from blindtune.search.former_result import compute_baseline_leads, estimate_former_lead
 from blindtune.search.history import History
 from blindtune.search.intervals import QUANTILES
 from blindtune.search.model.forecast import TrialModel
@@ -43,6 +44,10 @@ def recommend_result(
         return recommend_challenger(spec, history, model, trial, winner)
     if winner.is_baseline and len(list_confirmed_codes(spec, history, ~history.is_refuted)) == 1:
         rival = recommend_provisional(spec, history, model, ranking, current)
+        if rival and _cannot_beat_baseline(
+            spec, history, rival.trial, history.periods[winner.trial]
+        ):
+            return winner
         if rival and (rival.estimate - history.worst_score) / history.score_span > threshold:
             is_complete = history.release_counts[rival.trial] == history.rung_count
             if is_complete or not _has_last_rung_failure(history):
@@ -104,7 +109,10 @@ def _compute_measured_shares(history: History, trials: IntArray) -> FloatArray:
 def _find_best_confirmed(
     spec: StudySpec, history: History, model: TrialModel
 ) -> Recommendation | None:
-    """A configuration with only noisy or outdated confirmations wins if it is clearly better."""
+    """A configuration with only noisy or outdated confirmations wins if it is clearly better.
+
+    For the baseline, any lead suffices.
+    """
     if (winner := recommend_finalist(spec, history, model)) is None:
         return None
     trials = np.flatnonzero(history.results.is_confirmation)
@@ -115,25 +123,24 @@ def _find_best_confirmed(
         return winner
     if _scale_bounds(history, omitted).min() > compute_best_bound(history, winner):
         return omitted
+    has_failed = match_codes(
+        history.codes[[omitted.trial]], history.codes[history.has_failed[:, -1]]
+    )
+    if not has_failed[0] and estimate_former_lead(spec, history, omitted, winner) > RELEASE_MARGIN:
+        return replace(omitted, gain=None)
     is_baseline = is_omitted & match_codes(history.codes, encode_baseline(spec))
     baseline = recommend_finalist(spec, history, model, is_baseline)
-    return baseline if baseline and _has_baseline_lead(history, baseline, winner) else winner
+    if baseline and estimate_former_lead(spec, history, baseline, winner) >= 0:
+        return baseline
+    return winner
 
 
-def _has_baseline_lead(history: History, baseline: Recommendation, winner: Recommendation) -> bool:
-    """Return whether a baseline that only other sites have confirmed is better than `winner`.
-
-    Confirmations of both in the baseline's period decide. Without any, the change of the sites is
-    assumed to cost the baseline half of what its interval allows.
-    """
-    trials = np.flatnonzero(history.results.is_confirmation & ~np.isnan(history.all_scores[:, -1]))
-    trials = trials[history.periods[trials] == history.periods[baseline.trial]]
-    trials = trials[match_codes(history.codes[trials], history.codes[[winner.trial]])]
-    score = (baseline.estimate - history.worst_score) / history.score_span
-    if len(trials) and history.periods[baseline.trial] != history.periods[winner.trial]:
-        return bool(score >= history.all_scores[trials, -1].mean())
-    lowest_score = _scale_bounds(history, baseline).min()
-    return bool((score + lowest_score) / 2 > compute_best_bound(history, winner))
+def _cannot_beat_baseline(spec: StudySpec, history: History, trial: int, period: int) -> bool:
+    """Return whether `trial` has the baseline's settings, or lost to it at the former sites."""
+    codes, _ = compute_baseline_leads(spec, history)
+    is_former = len(codes) > 0 and history.periods[trial] < period
+    codes = np.vstack([codes, encode_baseline(spec)])
+    return bool(is_former or match_codes(history.codes[[trial]], codes)[0])
 
 
 def _find_winner(

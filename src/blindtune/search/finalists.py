@@ -24,6 +24,7 @@ from blindtune.search.final_result import (
     list_confirmed_codes,
     recommend_result,
 )
+from blindtune.search.former_result import compute_baseline_leads
 from blindtune.search.history import MIN_COLLAPSE, History
 from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.forecast import TrialModel
@@ -158,8 +159,18 @@ class Finalists:
         codes = self._history.codes[ranking.trials[rows[ranking.forecast.risks[rows] < 1]]]
         codes = codes[~match_codes(codes, np.vstack([self._used_codes, self._baseline]))]
         selected = list({row.tobytes(): row for row in codes}.values())[: self._candidate_count]
-        selected.insert(int(not self._has_candidate), self._baseline[: self._baseline_count])
+        is_baseline_first = self._has_candidate or not selected
+        is_baseline_first = is_baseline_first or self._expects_baseline_lead(ranking, selected[0])
+        selected.insert(int(not is_baseline_first), self._baseline[: self._baseline_count])
         return np.vstack(selected)[:count]
+
+    def _expects_baseline_lead(self, ranking: Ranking, code: FloatArray) -> bool:
+        """Return whether the baseline led the former candidates by more than `code` does."""
+        codes, leads = compute_baseline_leads(self._spec, self._history)
+        if not len(codes):
+            return False
+        scores = ranking.scores[self._history.find_original_trials(np.vstack([code, codes]))]
+        return bool((scores[1:] + leads >= scores[0]).all())
 
     def _find_challenger(
         self, winner: Recommendation, model: TrialModel, ranking: Ranking, is_confirmable: bool

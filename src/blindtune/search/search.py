@@ -164,11 +164,10 @@ class Search:
         return bool(np.count_nonzero(later_counts) >= spec.plateau_trials)
 
     def _reset_models(self) -> None:
-        surrogate = None
+        surrogate, encoder = None, FeatureEncoder(self._space, self._predictors)
         if self._spec.sampler != "random":
-            encoder = FeatureEncoder(self._space, self._predictors)
             surrogate = Surrogate(encoder, self._spec.rung_epochs)
-        self._surrogate, self._model = surrogate, surrogate or Extrapolation()
+        self._surrogate, self._model = surrogate, surrogate or Extrapolation(encoder)
         self._deferred, self._first_release_count = None, np.inf
         self._ranker = Ranker(self._model)
         self._proposer = Proposer(self._space, surrogate, self._predictors)

@@ -6,6 +6,7 @@ rung only a few times. This rule needs one. See journal/bug-diverged-recommendat
 
 import numpy as np
 
+from blindtune.privacy.planner import MAX_USEFUL_NOISE
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.search.history import History
@@ -37,10 +38,11 @@ def select_unverified(history: History) -> BoolArray:
     """Return the trials that need a last-rung release of their own to be a result, and lack it.
 
     All need one once several configurations diverged at the last rung, if one of those was
-    confirmed or every last rung diverged. Their distance from those is then no evidence.
+    confirmed or every last rung diverged. Their distance from those is then no evidence. A release
+    with more than `MAX_USEFUL_NOISE` does not count, since it may be an ordinary low score.
     """
     is_released = ~np.isnan(history.results.means[:, -1])
-    has_diverged = history.has_diverged[:, -1]
+    has_diverged = history.has_diverged[:, -1] & (history.noise_sds[:, -1] <= MAX_USEFUL_NOISE)
     has_cliff = len({row.tobytes() for row in history.codes[has_diverged]}) > 1
     has_cliff &= bool(history.is_refuted.any() or has_diverged[is_released].all())
     return np.asarray(has_cliff & ~is_released)

@@ -188,5 +188,5 @@ def _describe_confirmation(study: Study, best: RecommendedTrial | None) -> str:
             "to tell."
         )
     elif has_ended and study.spec.baseline is not None and best.gain is None:
-        summary += " The baseline has no released confirmation, so the gain over it is unknown."
+        summary += " The baseline has no comparable confirmation, so the gain over it is unknown."
     return summary

@@ -4,18 +4,30 @@ import numpy as np
 
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.search.history import History
+from blindtune.search.model.features import FeatureEncoder
 from blindtune.search.model.forecast import Forecast
 from blindtune.search.model.likelihood import MEDIAN_OFFSET_VARIANCE
+from blindtune.search.model.periods import estimate_period_shifts
 
 
 class Extrapolation:
-    """Adds the mean gain of the remaining rungs to a trial's latest score."""
+    """Adds the mean gain of the remaining rungs to a trial's latest score.
+
+    Args:
+        encoder: With one, the scores of earlier periods are shifted to the latest one's level.
+    """
+
+    def __init__(self, encoder: FeatureEncoder | None = None) -> None:
+        self._encoder = encoder
 
     def update_model(self, history: History) -> None:
         self._history = history
         self.group_offsets: FloatArray = np.zeros(len(history.population_shares))
         self.group_sds: FloatArray = self.group_offsets + np.sqrt(MEDIAN_OFFSET_VARIANCE)
         self._scores = np.where(history.is_precise, history.scores, np.nan)
+        if self._encoder is not None and history.periods.any():
+            features = self._encoder.encode_codes(history.codes)
+            self._scores -= estimate_period_shifts(history, features)
         gains = np.diff(self._scores, axis=1)
         gains[np.diff(history.release_periods, axis=1) != 0] = np.nan
         counts = np.count_nonzero(~np.isnan(gains), axis=0)

@@ -1,0 +1,68 @@
+"""Compares a result from before a change of the sites with later releases.
+
+A change shifts every score, so levels of different periods are never compared without an estimate
+of that shift. See journal/bug-confirmations-of-former-sites.md.
+"""
+
+import numpy as np
+
+from blindtune.schema.arrays import FloatArray
+from blindtune.schema.space import SearchSpace
+from blindtune.schema.study import Recommendation, StudySpec
+from blindtune.search.confirmation import (
+    encode_baseline,
+    match_codes,
+    select_outdated_confirmations,
+)
+from blindtune.search.history import History
+from blindtune.search.model.features import FeatureEncoder
+from blindtune.search.model.periods import estimate_period_shifts
+
+
+def estimate_former_lead(
+    spec: StudySpec, history: History, former: Recommendation, winner: Recommendation
+) -> float:
+    """Return the lead of `former` at the sites of `winner`, less the noise of its release.
+
+    The configurations that both periods have confirmed give the shift. Without any, the first rungs
+    do. The lead is on the scale of `History.scores`.
+    """
+    before, after = (_average_confirmations(history, item.trial) for item in (former, winner))
+    if keys := before.keys() & after.keys():
+        shift = min(after[key] - before[key] for key in keys)
+    else:
+        features = FeatureEncoder(SearchSpace(spec.search_space)).encode_codes(history.codes)
+        shifts = estimate_period_shifts(history, features)[:, -1]
+        shift = shifts[winner.trial] - shifts[former.trial]
+    lead = (former.estimate - winner.estimate) / history.score_span + shift
+    return float(lead - history.noise_sds[former.trial, -1])
+
+
+def compute_baseline_leads(spec: StudySpec, history: History) -> tuple[FloatArray, FloatArray]:
+    """Return the codes that the baseline beat at the former sites, and its lead over each.
+
+    Both are empty unless it had the best score in the period of its latest outdated confirmation.
+    A lead is over the best release at any rung, since lower rungs can be higher than the last.
+    """
+    results, baseline = history.results, encode_baseline(spec)
+    is_former = results.is_confirmation & select_outdated_confirmations(results)
+    trials = np.flatnonzero(is_former & ~np.isnan(history.all_scores[:, -1]))
+    if len(trials := trials[match_codes(history.codes[trials], baseline)]):
+        scores = _average_confirmations(history, int(trials[-1]))
+        score = scores.pop(baseline.tobytes())
+        if scores and score >= max(scores.values()):
+            codes = np.array([np.frombuffer(key) for key in scores])
+            is_in_period = history.release_periods == history.periods[trials[-1]]
+            releases = np.where(is_in_period, history.all_scores, np.nan)
+            peaks = [np.nanmax(releases[match_codes(history.codes, row)]) for row in codes[:, None]]
+            return codes, score - np.array(peaks)
+    return history.codes[:0], np.zeros(0)
+
+
+def _average_confirmations(history: History, trial: int) -> dict[bytes, float]:
+    """Return, by code, the mean score of the confirmations in the period of `trial`."""
+    scores, is_selected = history.all_scores[:, -1], history.periods == history.periods[trial]
+    scores_by_code: dict[bytes, list[float]] = {}
+    for row in np.flatnonzero(is_selected & history.results.is_confirmation & ~np.isnan(scores)):
+        scores_by_code.setdefault(history.codes[row].tobytes(), []).append(scores[row])
+    return {key: float(np.mean(values)) for key, values in scores_by_code.items()}
