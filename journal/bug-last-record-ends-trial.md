@@ -22,7 +22,7 @@ for less. The minimum of two functions has the larger of their sensitivities. A 
 **Cost.** A model that recovers from NaN predictions is underrated for the rest of its trial. Its confirmation is a new trial, and has no limit. Only
 NaN counts, since an infinite prediction can be a valid sort key, so a result of only infinite values no longer ends its trial.
 
-**What it assumes.** If `validation_records` grows during a trial, f keeps the former n. A trainer keeps its state in `checkpoint_directory`:
-for one that writes nothing there, the record at 50% NaN decides `completed_epochs`.
+**What it assumes.** If `validation_records` grows during a trial, f keeps the former n.
+The record at 50% NaN still [decided `completed_epochs`](bug-nan-threshold-decides-epochs.md), which was fixed later.
 
 **Test.** `test_one_nan_prediction_moves_no_later_rung_by_more_than_its_charge`. It replaces a test that required a full recovery at any count of NaN.

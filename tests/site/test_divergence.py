@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from blindtune.metrics.catalog import count_effective_records, parse_metric
 from tests.site.backend_driver import BackendDriver
 from tests.site.builders import create_policy
 
@@ -96,6 +97,79 @@ async def test_one_nan_prediction_moves_no_later_rung_by_more_than_its_charge(tm
     losses = table / 5 if metric == "log_loss" else 1 - table
     for rung in range(metric == "auc", 3):  # At rung 0, an AUC's loss is not linear in the count.
         assert losses[:, rung] == pytest.approx(np.array(nan_counts) / 100, abs=1e-6)
+
+
+@pytest.mark.parametrize("saving", ["True", "not is_diverging", "False"])
+@pytest.mark.parametrize(("class_count", "nan_epochs"), [(2, 1), (2, 3), (3, 1)])
+async def test_adjacent_nan_counts_differ_by_at_most_the_charged_sensitivity(
+    tmp_path, saving, class_count, nan_epochs
+):
+    """`trial_number` is the count of NaN rows at `nan_epochs`. Each trained epoch adds 4 hits."""
+    source = f"""
+        import numpy as np
+        def train(epochs, completed_epochs, checkpoint_directory, study_name, trial_number, **_):
+            path = checkpoint_directory / "epochs"
+            saved_epochs = int(path.read_text()) if path.exists() else 0
+            trained_epochs = saved_epochs + epochs - completed_epochs
+            is_diverging = bool(study_name) and epochs == {nan_epochs}
+            if {saving}:
+                path.write_text(str(trained_epochs))
+            labels = np.arange(100) % {class_count}
+            classes = (labels + (np.arange(100) < 100 - 4 * trained_epochs)) % {class_count}
+            rows = np.eye({class_count})[classes]
+            rows[: trial_number * is_diverging] = np.nan
+            return dict(predictions=rows[:, 1] if {class_count} == 2 else rows, labels=labels)
+    """
+    metrics = ("accuracy", "log_loss", "brier")
+    if class_count == 2:
+        metrics = ("balanced_accuracy", "sensitivity", "auc", *metrics)
+    (tmp_path / "trainer.py").write_text(textwrap.dedent(source))
+    policy = create_policy(tmp_path, function="trainer:train")
+    trainers = {"model": replace(policy.trainers["model"], metrics=metrics)}
+    policy = replace(policy, trainers=trainers, positive_records=50, negative_records=50)
+    driver, scores = BackendDriver(policy, tmp_path), {}
+    # A confirmation below the last rung has reported metrics, and one call per rung.
+    driver.terms = replace(
+        driver.terms,
+        metric=metrics[0],
+        reported_metrics=metrics[1:],
+        reported_noise=(0.5,) * len(metrics[1:]),
+        rung_epochs=(1, 3, 9, 27),
+        total_noise=(0.5,) * 4,
+    )
+    await driver.backend.open(driver)
+    try:
+        for count in (0, 1, 50, 51, 99, 100):
+            score = await driver.train_trial(
+                trial_id=count, trial_numbers=count, rung=2, is_confirmation=True
+            )
+            scores[count] = np.array([score, *driver.reported_scores.popitem()[1]])
+    finally:
+        await driver.backend.close()
+    (dataset,) = policy.get_datasets().values()
+    for (index, name), count in itertools.product(enumerate(metrics), (0, 50, 99)):
+        record_count = count_effective_records(name, dataset.get_record_counts())
+        sensitivity = np.ptp(parse_metric(name).score_range) / record_count
+        assert abs(scores[count + 1] - scores[count])[index] <= sensitivity + 1e-9, (name, count)
+
+
+@pytest.mark.parametrize(
+    ("saving", "expected"),
+    [("False", [0, 1, 3]), ("not completed_epochs", [0, 1, 3]), ("epochs != 3", [0, 1, 1])],
+)
+async def test_unsaved_epochs_are_completed_only_if_the_trainer_never_updates_a_checkpoint(
+    open_backend, saving, expected
+):
+    source = f"""
+        def train(epochs, completed_epochs, checkpoint_directory, **_):
+            if {saving}:
+                (checkpoint_directory / f"epoch-{{epochs}}").touch()
+            return completed_epochs / 100
+    """
+    for rung, completed_epochs in enumerate(expected):
+        driver = await open_backend(source)
+        assert await driver.train_trial(rung=rung) == completed_epochs / 100
+        await driver.backend.close()
 
 
 async def test_infinite_predictions_do_not_limit_later_rungs(open_with_metric):

@@ -40,7 +40,7 @@ class CheckpointManifest(msgspec.Struct, frozen=True):
 
     Attributes:
         key: Covers the trial, and what the policy runs as its trainer.
-        content: None, or of fewer epochs than `training`, if the trainer diverged without saving.
+        content: None, or of fewer epochs than `training`, if the trainer diverged or did not save.
         scoring_key: Covers the policy's values on which `scores` and their charge depend.
         trainer_params: `training.params` in the types that the trainer got.
     """
@@ -89,13 +89,9 @@ class TrialCheckpoint:
         self._directory = trial_directory
         self._training = training
         self._trainer = trainer
-        self._key = compute_path_key(
-            training.trial_key,
-            training.is_confirmation,
-            trainer.function,
-            trainer.command,
-            sorted(trainer.environment.items()),
-        )
+        program = trainer.function, trainer.command, sorted(trainer.environment.items())
+        self._key = compute_path_key(training.trial_key, training.is_confirmation, *program)
+        self.trainer_key = compute_path_key(training.trainer_id, *program)
         self._scoring_key = compute_path_key(counts, training.metrics)
         self.working_path = trial_directory / "checkpoint"
         self.lock_path = trial_directory / "lock"

@@ -9,7 +9,7 @@ from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 
 from blindtune.concurrency import run_thread_to_completion
-from blindtune.schema.files import create_private_directory
+from blindtune.schema.files import create_private_directory, sync_path
 from blindtune.site.policy import SitePolicy
 from blindtune.site.training.checkpoints import CheckpointStore, TrialCheckpoint
 from blindtune.site.training.directories import list_modification_times
@@ -41,6 +41,7 @@ class TrainingSlot:
         self.policy = policy
         self._working_directory = working_directory
         self._failure_directory = data_directory / "failed-trainings"
+        self._save_marker_directory = data_directory / "save-markers"
         self.checkpoints = checkpoints
         self.processes: dict[TrainerId, TrainerProcess] = {}
 
@@ -121,14 +122,29 @@ class TrainingSlot:
             await before_commit(scores)
         if scores.has_lost_model:
             await run_thread_to_completion(checkpoint.commit_scores, scores, None)
-        # One record can decide `has_diverged`, so it must not discard what a trainer has saved.
-        elif scores.has_diverged and initial_times == await asyncio.to_thread(
-            list_modification_times, checkpoint.working_path
+        elif await run_thread_to_completion(
+            self._detect_skipped_save, checkpoint, initial_times, content is not None
         ):
             await run_thread_to_completion(checkpoint.commit_scores, scores, content)
         else:
             await run_thread_to_completion(checkpoint.commit_working_copy, scores)
         return scores._replace(seconds=time.monotonic() - start_time)
+
+    def _detect_skipped_save(
+        self, checkpoint: TrialCheckpoint, initial_times: dict[Path, int], is_resumed: bool
+    ) -> bool:
+        """Return whether the trainer wrote nothing, unlike in an earlier call with `is_resumed`.
+
+        It decides the next call's `completed_epochs`, so it must not depend on the predictions.
+        """
+        marker_path = self._save_marker_directory / f"{checkpoint.trainer_key}-{is_resumed:d}"
+        if initial_times == list_modification_times(checkpoint.working_path):
+            return marker_path.exists()
+        if not marker_path.exists():
+            create_private_directory(marker_path.parent)
+            marker_path.touch(mode=0o600)
+            sync_path(marker_path.parent)
+        return False
 
     async def _compute_scores(
         self,

@@ -1,0 +1,23 @@
+# One NaN prediction decided the next rung's `completed_epochs`
+
+**Found by:** an independent tester of the search and the trainers (a model). No release had this bug.
+
+**How it showed:** A trainer saved nothing when it diverged. With 500 of 1,000 NaN predictions, the next rung released 0.200, and with 501 it
+released 0.400. Each site was charged for 0.001.
+
+**Cause:** An unchanged checkpoint kept its epochs only if the training counted as diverged, and one record decides that.
+
+**Fix:** The predictions no longer take part. A call that changes nothing keeps the checkpoint's epochs if the trainer has ever saved in a call of
+that kind: from epoch 0, or resumed. The first health check makes one of each, and `save-markers/` records the result. Both studies now release 0.400.
+
+**Rejected** (not built): Keeping the epochs after every call that changes nothing. A trainer without a checkpoint, or with only a reference to
+remote state in it, would then repeat epochs that it did not repeat in 0.3.0.
+
+**Cost:** A second directory listing per training, and two empty files per trainer. A trainer that skips a save repeats those epochs in the next rung.
+After an upgrade, or the loss of the markers, a skipped save counts as completed, as in 0.3.0, until the trainer's next save.
+
+**What it assumes:** Whether a trainer saves does not depend on its validation records, as the charge assumes for the model itself.
+
+**Test:** `test_adjacent_nan_counts_differ_by_at_most_the_charged_sensitivity` compares six metrics, tuned and reported, with their charges, for binary
+and multiclass rows, and for trainers that always, sometimes and never save. Four of its nine cases failed. Also
+`test_unsaved_epochs_are_completed_only_if_the_trainer_never_updates_a_checkpoint`.
