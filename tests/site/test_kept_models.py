@@ -188,6 +188,39 @@ async def test_a_damaged_model_is_trained_again_after_a_restart(open_backend, is
     assert (path.exists(), len(driver.alarms)) == (not is_deleted, 1)
 
 
+@pytest.mark.parametrize("is_retrained", [False, True])
+async def test_a_confirmed_model_is_exported_again_once_its_files_are_restored(
+    open_backend, is_retrained
+):
+    driver = await open_backend(SOURCE)
+    model = await confirm_trial(driver, 1)
+    end_study(driver, 1)
+    await driver.backend.close()
+    (extra_path := Path(get_summary().model_path, ".DS_Store")).touch()
+    driver = await open_backend(SOURCE, max_epochs=9 if is_retrained else 3)
+    if is_retrained:
+        assert await wait_for_model() != model
+    end_study(driver, 1)
+    extra_path.unlink()
+    assert (export_model(), get_summary().problem) == (model, None)
+    await driver.backend.close()
+    driver = await open_backend(SOURCE)
+    end_study(driver, 1)
+    assert (export_model(), driver.alarms) == (model, [])
+    assert not driver.backend.is_training_winner()
+
+
+async def test_a_damaged_model_is_restored_from_its_remaining_checkpoint(open_backend):
+    driver = await open_backend(SOURCE)
+    await driver.train_trial("succeed", 1, 2, is_confirmation=True, trial_numbers=1)
+    end_study(driver, 1)
+    await driver.backend.close()
+    shutil.rmtree(get_summary().model_path)
+    driver = await open_backend(SOURCE)
+    await wait_until(lambda: not driver.backend._models.unkept_confirmations)
+    assert [export_model()] == list_calls()
+
+
 async def test_a_model_is_kept_across_file_systems(open_backend, monkeypatch):
     def restrict_operation(operation):
         def run_operation(source, destination, **keywords):

@@ -68,10 +68,11 @@ class ModelKeeper:
             )
         for record in studies.list_records():
             with contextlib.suppress(OSError):  # An unreadable model may be intact.
-                if model_path := studies.release_damaged_winner(record.study_id):
+                while model_path := studies.release_damaged_winner(record.study_id):
                     raise_alarm(
                         f"the model of study {record.name!r} in {model_path} was deleted or "
-                        "changed; the site trains the winner again"
+                        "changed; the site trains the winner again unless it has another model of "
+                        "it, and exports that one until these files are restored"
                     )
         for record in studies.list_records():
             studies.delete_discarded_models(record.study_id)

@@ -19,7 +19,7 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
     """The result of one training.
 
     Attributes:
-        directory_name: None if the training diverged and left no model.
+        directory_name: None if the training left no model.
         listing_digest: Format 3 has none.
         migrated_number: Only from format 3, whose trial ids are unreliable: the number of the
             trial that the model stands for.
@@ -60,6 +60,8 @@ class StudyRecord(msgspec.Struct):
 
     Attributes:
         models: The winner at the study's latest end, and every confirmation since.
+        damaged_models: Former winners whose files have changed. They return to `models` once
+            their `listing_digest` matches again.
         discarded_names: The directories of former `models`. No others are ever deleted.
         confirmation_numbers: The released confirmations of the winner's settings.
         winner_problem: Why the site has not trained a missing winner.
@@ -72,6 +74,7 @@ class StudyRecord(msgspec.Struct):
     training_count: int = 0
     training_seconds: float = 0.0
     models: list[KeptModel] = []
+    damaged_models: list[KeptModel] = []
     discarded_names: list[str] = []
     winner: Training | None = None
     confirmation_numbers: list[int] = []
@@ -103,7 +106,9 @@ class StudyRecord(msgspec.Struct):
         """Return why the winner has no model, unless the site only waits for an idle slot."""
         if (model := self.find_winning_model()) is None:
             return self.winner_problem
-        return None if model.directory_name else "its training diverged at this site"
+        return (
+            None if model.directory_name else "its training diverged at this site, or saved nothing"
+        )
 
     def list_directory_names(self) -> list[str | None]:
         return [*self.discarded_names, *(model.directory_name for model in self.models)]

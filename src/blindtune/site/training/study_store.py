@@ -66,7 +66,7 @@ class StudyStore:
 
     def list_records(self, study_name: str | None = None) -> list[StudyRecord]:
         """Omit the records of `list_damaged_paths`."""
-        records = map(_read_intact_record, self._list_record_paths(study_name))
+        records = map(self._load_record, self._list_record_paths(study_name))
         return sorted(filter(None, records), key=lambda record: (record.name, record.created_time))
 
     def list_damaged_paths(self, study_name: str | None = None) -> list[Path]:
@@ -82,7 +82,27 @@ class StudyStore:
 
     def find_record(self, study_id: StudyId) -> StudyRecord | None:
         """Return None if the record is missing or damaged."""
-        return _read_intact_record(self._get_directory(study_id) / RECORD_FILE_NAME)
+        return self._load_record(self._get_directory(study_id) / RECORD_FILE_NAME)
+
+    def _load_record(self, path: Path) -> StudyRecord | None:
+        """Move restored `damaged_models` to `models`. A confirmation precedes its replacement."""
+        record = _read_intact_record(path)
+        if record and (restored := list(filter(self._is_restored, record.damaged_models))):
+            record.damaged_models = [item for item in record.damaged_models if item not in restored]
+            record.models += restored
+            record.models.sort(key=lambda model: not model.training.is_confirmation)
+        return record
+
+    def _is_restored(self, model: KeptModel) -> bool:
+        try:
+            return not self._is_damaged(model)
+        except OSError:  # An unreadable former model must not make its replacement unavailable.
+            return False
+
+    def _is_damaged(self, model: KeptModel) -> bool:
+        if model.listing_digest is None or (path := self._get_model_path(model)) is None:
+            return False
+        return not path.exists() or compute_listing_digest(path) != model.listing_digest
 
     def summarize_studies(self) -> list[StudySummary]:
         summaries = []
@@ -140,6 +160,8 @@ class StudyStore:
                 delete_tree(path)
                 raise
         with self.update_record(training.study_id) as record:
+            if model.directory_name and model.directory_name in record.list_directory_names():
+                return  # The copy has restored one of `damaged_models`.
             if training.is_confirmation:
                 record.discard_models([item for item in record.models if item.is_of(training)])
             is_missing = (winner := record.find_missing_winner()) and model.is_of(winner)
@@ -161,21 +183,19 @@ class StudyStore:
         return record.find_missing_winner()
 
     def release_damaged_winner(self, study_id: StudyId) -> Path | None:
-        """Drop the winner's model from the record if its files have changed, and return its path.
+        """Move the winner's model to `damaged_models` if its files have changed. Return its path.
 
         The files stay, since they can be all that is left of that training. Raises OSError.
         """
         record = self.find_record(study_id)
         model = record.find_winning_model() if record else None
-        if model is None or model.listing_digest is None:
-            return None
-        path = self._get_model_path(model)
-        if path is None or (path.exists() and compute_listing_digest(path) == model.listing_digest):
+        if model is None or not self._is_damaged(model):
             return None
         with self.update_record(study_id) as record:
             name = model.directory_name
             record.models = [item for item in record.models if item.directory_name != name]
-        return path
+            record.damaged_models.append(model)
+        return self._get_model_path(model)
 
     def set_winner_problem(self, winner: Training, problem: str | None) -> None:
         """Record why the site has not trained `winner`, unless the study has another by now."""
