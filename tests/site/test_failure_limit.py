@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from blindtune.site.training import trainer_health
 from blindtune.site.training.training import TrainerId
-from tests.site.backend_driver import FAILURE, BackendDriver
+from tests.site.backend_driver import FAILURE, INTERRUPTION, BackendDriver
 from tests.site.builders import create_policy
 from tests.support.waiting import wait_until
 
@@ -50,6 +50,24 @@ async def test_failures_that_no_retry_reproduces_block_the_trainer(tmp_path):
     assert alarms == ["trainer model has failed in 2 trainings, so the site no longer serves it"]
 
 
+async def test_a_failure_counts_if_its_evaluation_is_cancelled_during_the_outage_detection(
+    open_backend, tmp_path
+):
+    driver = await open_backend("""
+        import pathlib, time
+        def train(study_name, **_):
+            if study_name:
+                pathlib.Path("failed").touch()
+                raise ValueError
+            if pathlib.Path("failed").exists():
+                pathlib.Path("started-0").touch()
+                time.sleep(300)
+            return 0.5
+    """)
+    await cancel_hanging_training(driver, tmp_path)
+    assert driver.health._record.failure_count == 1
+
+
 @pytest.mark.xfail(
     strict=True,
     raises=AssertionError,
@@ -73,3 +91,63 @@ def test_clearing_the_alarms_resets_the_failure_count_once(tmp_path, cleared_fai
         health.count_failure()
         assert health.is_blocked({}, 1) == is_block_expected
     assert alarms == ["trainer model has failed in 3 trainings, so the site no longer serves it"]
+
+
+@pytest.mark.parametrize(
+    "outage_count",
+    [
+        2,
+        pytest.param(
+            3, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="as a crash")
+        ),
+    ],
+)
+async def test_outages_do_not_block_the_trainer(run_outages, outage_count):
+    driver = await run_outages(outage_count)
+    assert (await driver.train_trial(is_retry=True), driver.alarms) == (0.5, [])
+
+
+async def test_each_outage_counts_as_one_failure_because_a_crash_can_cause_it(run_outages):
+    driver = await run_outages(3)
+    assert await driver.train_trial(is_retry=True) == FAILURE
+    assert driver.health._record.failure_count == 3
+
+
+@pytest.fixture
+def run_outages(tmp_path, monkeypatch, exit_stack):
+    """With `max_failed_trainings = 3`, each outage fails the trainings of both slots."""
+    monkeypatch.setattr(trainer_health, "MIN_SUSPENSION_SECONDS", 0.02)
+    source = """
+        import time
+        from pathlib import Path
+        def train(params, study_name, trial_number, **_):
+            if study_name and params["behavior"] == "wait for file":
+                Path(f"started-{trial_number}").touch()
+                while not Path("outage").exists():
+                    time.sleep(0.01)
+            assert not Path("outage").exists()
+            return 0.5
+    """
+    (tmp_path / "trainer.py").write_text(textwrap.dedent(source))
+    policy = create_policy(tmp_path, training_slots=2, function="trainer:train")
+    driver = BackendDriver(replace(policy, max_failed_trainings=3), tmp_path)
+
+    async def run_outage(numbers):
+        ids = [driver.start_trial("wait for file", item, trial_numbers=item) for item in numbers]
+        await wait_until(lambda: all((tmp_path / f"started-{item}").exists() for item in numbers))
+        (tmp_path / "outage").touch()
+        await wait_until(lambda: all(driver.results.get(item) == INTERRUPTION for item in ids))
+        await driver.wait_for_checks()
+        (tmp_path / "outage").unlink()
+        await wait_until(lambda: not driver.health.error)
+
+    async def run_all_outages(outage_count):
+        await driver.backend.open(driver)
+        exit_stack.push_async_callback(driver.backend.close)
+        for index in range(outage_count):
+            assert not driver.health.list_blocked_regions()
+            await run_outage([2 * index + 1, 2 * index + 2])
+        assert len(driver.charged_failures) == 2 * outage_count
+        return driver
+
+    return run_all_outages

@@ -85,10 +85,10 @@ class EvaluationRunner:
                         await self.cancellation.wait()
                     raise TrainingCancelledError
 
+        # An outage must not use up the retry: a third attempt needs another charge.
+        if self.evaluation.is_retry:
+            await health.detect_outage(self.slot, self.cancellation)
         while True:
-            if self.evaluation.is_retry:
-                # An outage must not use up the retry: a third attempt needs another charge.
-                await health.detect_outage(self.slot, self.cancellation)
             self._require_no_suspension()
             try:
                 scores = await self.slot.run_training(
@@ -109,7 +109,10 @@ class EvaluationRunner:
                     return None
                 self.evaluation = self.evaluation._replace(is_retry=True)
                 self.on_first_failure(self.evaluation)
-                health.count_failure()
+                try:
+                    await health.detect_outage(self.slot, self.cancellation)
+                finally:  # A cancellation must not evade `max_failed_trainings`.
+                    health.count_failure_once_per_outage()
             else:
                 self.evaluation = self.evaluation._replace(is_retry=False)
                 health.record_scores(request, scores)

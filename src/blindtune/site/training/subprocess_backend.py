@@ -301,7 +301,7 @@ class SubprocessBackend:
         if not is_outage or is_repeated or not self._charge_retry(evaluation):
             return False
         self._recharged_ids.add(evaluation.evaluation_id)
-        health.count_failure()
+        health.count_failure_once_per_outage()
         return True
 
     async def _run_evaluation(self, slot: TrainingSlot, evaluation: Evaluation) -> None:

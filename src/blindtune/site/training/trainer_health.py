@@ -69,7 +69,8 @@ class HealthRecord(msgspec.Struct):
         check_version: The first check is repeated if it was that of an earlier release.
         policy_key: Covers the trainer's entry and the record counts. Another one repeats the first
             check, and keeps the regions.
-        failure_count: The failed evaluations since the regions were last cleared.
+        failure_count: The failed evaluations since the regions were last cleared. Those of one
+            outage count as one.
         returns_logits: A training has shown that predictions within [0, 1] can be small logits.
     """
 
@@ -119,6 +120,7 @@ class TrainerHealth:
         self._has_new_failure = asyncio.Event()
         self.is_checking = False
         self._suspension_seconds = 0.0
+        self._has_counted_outage = False
         self.error: str | None = None
         self.warning: str | None = None
 
@@ -220,6 +222,12 @@ class TrainerHealth:
         self.error = cause
         self._has_new_failure.set()
 
+    def count_failure_once_per_outage(self) -> None:
+        """Call it after `detect_outage`. An outage fails every slot, but one crash can cause it."""
+        if not self._has_counted_outage:
+            self._has_counted_outage = self.error is not None
+            self.count_failure()
+
     def count_failure(self) -> None:
         """Limit all failures that the coordinator can see, also those that no region explains."""
         self._consume_cleared_marker()
@@ -271,7 +279,7 @@ class TrainerHealth:
             await self._check_new_trainer(queue)
         else:
             await run_local_training(queue, self.trainer_id, record.reference)
-        self.error = None
+        self.error, self._has_counted_outage = None, False
         if record.failures and record.reference:
             region_count = len(self.list_blocked_regions()) - record.initial_region_count
             failure, successes = record.failures[0], self._list_successes()
