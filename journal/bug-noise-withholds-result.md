@@ -13,3 +13,8 @@ them at all was rejected, since a real divergence could then win.
 **Cost:** With such noise, a study in which everything diverges recommends an unconfirmed trial, whose interval reaches the worst score.
 
 **Test:** `test_confirmations_whose_noise_reaches_the_worst_score_leave_a_result`.
+
+**Second case:** Seeds 84003716 and 84007466 have two trials, and both counted as diverged, with confirmations of 0.17 and 0.12 at a noise of 0.07 and
+0.06. If there is no other result, a confirmation now is one if it exceeds the worst score by a tenth of the range and by its 90% margin. At such noise,
+up to 5% of real divergences do too. A score below those limits cannot be told from a divergence, and still gives no result.
+Test: `test_the_only_trial_is_the_result_if_its_noisy_confirmation_is_above_the_worst`.

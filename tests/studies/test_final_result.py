@@ -387,3 +387,15 @@ def test_a_local_collapse_has_the_releases_of_a_common_overfit_and_does_not_win(
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a local collapse")
 def test_a_large_common_overfit_leaves_the_confirmed_optimum():
     assert run_study_with_a_late_loss(1).recommendation.confirmation_count
+
+
+@pytest.mark.parametrize("last_score", [0, 0.16])
+def test_the_only_trial_is_the_result_if_its_noisy_confirmation_is_above_the_worst(last_score):
+    _, study = run_default_study(
+        lambda x, rungs: np.where(rungs < 3, 0.9, last_score),
+        trial_count=1,
+        total_noise=0.5,
+        allow_high_noise=True,
+    )
+    assert 0.16 < 3 * study.trials.noise_sds[-1, -1] < 0.25
+    assert (study.recommendation is not None) == (last_score > 0)

@@ -17,6 +17,7 @@ from blindtune.search.ranking import Ranking, select_failed
 from blindtune.search.recommendation import (
     recommend_challenger,
     recommend_finalist,
+    recommend_noisy_finalist,
     recommend_provisional,
 )
 from blindtune.search.stability import select_unstable, select_unverified
@@ -38,7 +39,8 @@ def recommend_result(
     Without a confirmation that is not refuted, it is the best of `ranking`.
     """
     if (winner := _find_winner(spec, history, model, is_repeated)) is None:
-        return recommend_provisional(spec, history, model, ranking, current)
+        provisional = recommend_provisional(spec, history, model, ranking, current)
+        return provisional or recommend_noisy_finalist(spec, history, model)
     threshold = compute_best_bound(history, winner)
     if (trial := _find_better_trial(spec, history, threshold)) is not None:
         return recommend_challenger(spec, history, model, trial, winner)

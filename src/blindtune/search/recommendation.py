@@ -34,6 +34,8 @@ from blindtune.search.stability import select_unstable, select_unverified
 
 # A trial replaces the provisional recommendation if it leads by this many standard deviations.
 MIN_LEAD_SDS = 0.25
+# A confirmation above this fraction of the range is a better result than none.
+MAX_DIVERGED_SCORE = 0.1
 
 
 def rank_candidates(
@@ -95,6 +97,15 @@ def recommend_finalist(
     predictor = partial(predict_prior, history, model)
     result = recommend_confirmed(spec, history.results, predictor, is_eligible)
     return None if result is None or is_refuted[result.trial] else result
+
+
+def recommend_noisy_finalist(
+    spec: StudySpec, history: History, model: TrialModel
+) -> Recommendation | None:
+    """Return the best confirmation that only its high noise puts near the worst score, if any."""
+    limits = np.maximum(-ndtri(QUANTILES[0]) * history.noise_sds[:, -1], MAX_DIVERGED_SCORE)
+    predictor = partial(predict_prior, history, model)
+    return recommend_confirmed(spec, history.results, predictor, history.all_scores[:, -1] > limits)
 
 
 def recommend_challenger(
