@@ -38,6 +38,9 @@ class Campaign:
     log_path: Path
     data_directory: Path
 
+    def get_site_log_path(self, site_name):
+        return self.log_path.with_name(f"{site_name}.sqlite")
+
 
 class InstantBackend:
     async def open(self, sink):
@@ -101,6 +104,10 @@ def run_campaign(directory, replica_addresses, python_arguments=("-m", "blindtun
     with subprocess.Popen([*command, "--data-directory", directory / "replica"]) as replica:
         try:
             asyncio.run(run_study(consortium, directory))
+            export = [sys.executable, "-m", "blindtune", "export-log"]
+            export += ["--kit", consortium.user_kit_directories["researcher"]]
+            for name in ("alder", "birch"):
+                subprocess.run([*export, directory / f"{name}.sqlite", "--site", name], check=True)
         finally:
             replica.terminate()
     return Campaign(directory / "log.sqlite", directory / "alder")

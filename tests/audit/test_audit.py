@@ -4,6 +4,7 @@ import sqlite3
 import subprocess
 import sys
 from contextlib import closing
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -11,16 +12,19 @@ from msgspec.structs import replace
 
 from blindtune.audit.spending import LogSpending
 from blindtune.audit.verification import audit_log
-from blindtune.crypto.hash_chain import GENESIS_HASH
+from blindtune.crypto.hash_chain import GENESIS_HASH, compute_entry_hash
+from blindtune.crypto.redaction import SALT_SIZE, redact_payload
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import records
 from blindtune.protocol.messages import DatasetProfile, SiteProfile
 from blindtune.schema.study import Outcome
 from blindtune.site.ledger import entries
 from blindtune.site.ledger.file import LedgerFile
-from blindtune.store.archive import iterate_log_entries
+from blindtune.store.archive import iterate_log_entries, restore_log
+from blindtune.store.interface import StorageError
 from blindtune.store.log_file import LogFile, chain_payloads
 from tests.support.ledgers import read_ledger_entries
+from tests.support.stepped_campaign import SteppedCampaign
 
 
 class Forgery:
@@ -303,15 +307,73 @@ def test_log_of_another_consortium_is_recognized(forgery):
     assert "the roster lacks this site" in forgery.run_audit().findings[0].message
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the hash chain covers the profiles")
-def test_an_exported_log_has_no_profile_of_another_site(campaign):
-    log_entries = iterate_log_entries(campaign.log_path)
-    events = [records.decode_record(entry.payload).event for entry in log_entries]
-    disclosed_site_indices = {
+def list_disclosed_sites(payloads):
+    events = [records.decode_record(payload).event for payload in payloads]
+    return {
         site_index
         for event in events
         if isinstance(event, records.SitesJoined)
         for site_index, profile in zip(event.site_indices, event.profiles, strict=True)
-        if profile.datasets
+        if profile != SiteProfile(None, 0)
     }
-    assert len(disclosed_site_indices) <= 1
+
+
+def test_an_exported_log_has_no_profile_of_another_site(campaign):
+    path = campaign.get_site_log_path("alder")
+    assert list_disclosed_sites(entry.payload for entry in iterate_log_entries(path)) == {0}
+    result, expected = (run_command(item, campaign, "--json") for item in (path, campaign.log_path))
+    assert (result.returncode, result.stdout) == (0, expected.stdout)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its hash chain covers the profiles")
+def test_an_export_omits_the_profiles_that_an_earlier_release_logged():
+    path = Path(__file__).parents[1] / "stored_formats/version_3/log.sqlite"
+    payloads = (redact_payload(entry.payload, [0]) for entry in iterate_log_entries(path))
+    assert list_disclosed_sites(payloads) == {0}
+
+
+def test_an_export_for_another_site_fails_the_audit(campaign):
+    result = run_command(campaign.get_site_log_path("birch"), campaign)
+    assert result.returncode == 1 and "export with --site alder" in result.stdout
+
+
+def test_an_export_for_a_site_is_not_restored(campaign, tmp_path):
+    with pytest.raises(StorageError, match="breaks at index"):
+        restore_log(campaign.get_site_log_path("alder"), tmp_path / "refused")
+    assert restore_log(campaign.log_path, tmp_path / "restored")
+
+
+@pytest.mark.parametrize("kept_site_indices", [(), (0,), range(4)])
+def test_the_hash_covers_every_bit_of_a_record_with_or_without_redaction(
+    forgery, kept_site_indices
+):
+    _, joined = forgery.find_event(records.SitesJoined)
+    salts = [bytes(SALT_SIZE)]
+    for event in (
+        records.SitesJoined([0, 1], joined.sessions[:1] * 2, joined.profiles[:1] * 2, salts * 2),
+        records.ChargesReported(0, {"default": {1: 0.5}}, np.arange(2), {0: 0.5}, salts),
+    ):
+        payload = records.encode_record(1.0, event)
+        expected_hash = compute_entry_hash(GENESIS_HASH, 1, payload)
+        payload = redact_payload(payload, kept_site_indices)
+        assert compute_entry_hash(GENESIS_HASH, 1, payload) == expected_hash
+        for bit in range(8 * len(payload)):
+            damaged = (int.from_bytes(payload) ^ 1 << bit).to_bytes(len(payload))
+            assert compute_entry_hash(GENESIS_HASH, 1, damaged) != expected_hash
+
+
+def test_an_export_omits_the_charges_that_another_site_reported(tmp_path):
+    campaign = SteppedCampaign()
+    campaign.create_study()
+    campaign.run_until(lambda: campaign.sites[1].running, is_training=False)
+    for agent in campaign.sites:
+        agent.fail_attempts()
+    campaign.run_to_end()
+    campaign.payloads = [redact_payload(payload, [0]) for payload in campaign.payloads]
+    events = [records.decode_record(payload).event for payload in campaign.payloads]
+    reports = [event for event in events if isinstance(event, records.ChargesReported)]
+    assert len(reports) == 6
+    assert {item.site_index for item in reports if item.rho_accounts or item.study_rho} == {0}
+    salts = [salt for event in events for salt in getattr(event, "salts", ())]
+    assert len(set(salts)) == 12  # Equal values have different digests.
+    assert campaign.run_audit(campaign.sites[0], tmp_path).findings == []

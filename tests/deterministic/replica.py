@@ -120,7 +120,9 @@ class VirtualReplica:
         """Lead the log's current term."""
         state = self.load_state()
         self._clock_offset = max(self._clock_skew, state.time - self._loop.now + 1e-9)
-        self.core = LeaderCore(state, self._roster, self._log.term, self._get_time())
+        self.core = LeaderCore(
+            state, self._roster, self._log.term, self._get_time(), random_bytes=bytes
+        )
         self._resignation.start_term(self._loop.now)
         self._worker = ProposalWorker()
         for site_index in self._connections:

@@ -7,6 +7,7 @@ from blindtune.audit.log_rules import LogRules, describe_evaluation
 from blindtune.audit.lost_releases import RepeatCheck
 from blindtune.audit.report import AuditReport, RecordError
 from blindtune.audit.spending import LogSpending, PlanCharges, compute_plan_charges
+from blindtune.crypto.redaction import SALT_SIZE
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.protocol.messages import Plan
@@ -42,8 +43,13 @@ class SiteLogRules:
             case records.RosterAdopted():
                 self._locate_site()
             case records.SitesJoined() if self._site_index in event.site_indices:
-                profile = event.profiles[event.site_indices.index(self._site_index)]
-                self.spending.declarations.append((log_index, profile))
+                position = event.site_indices.index(self._site_index)
+                if event.salts and len(event.salts[position]) != SALT_SIZE:
+                    option = f"--site {self._owner.site_name}"
+                    raise RecordError(
+                        "ledger", f"this site's profile is omitted; export with {option}"
+                    )
+                self.spending.declarations.append((log_index, event.profiles[position]))
             case records.RoundPlanned():
                 self._check_plan(log_index, event.plan)
             case records.RoundCommitted():

@@ -58,8 +58,12 @@ def export_log(
     output: Annotated[Path, typer.Argument(help="The SQLite file to create.")],
     kit: KitOption,
     allow_stale: StaleOption = False,
+    site: Annotated[
+        str | None,
+        typer.Option(help="The site that audits. Omits the other sites' profiles and charges."),
+    ] = None,
 ) -> None:
     """Download the coordinator's hash-chained log for `blindtune audit`."""
     with open_client(kit, allow_stale) as client:
-        entry_count = client.download_log(output)
+        entry_count = client.download_log(output, site)
     print(f"Wrote {entry_count:,} log entries to {output}")

@@ -12,6 +12,7 @@ import msgspec
 from blindtune.client.export import StudyExport
 from blindtune.client.log_download import write_log_file
 from blindtune.client.transport import FailoverTransport
+from blindtune.crypto.redaction import redact_payload
 from blindtune.deployment.kits import UserKit, load_user_kit
 from blindtune.schema.api import (
     ConfirmRequest,
@@ -153,12 +154,25 @@ class AsyncClient:
         recommendations = await self.list_recommendations(name)
         return StudyExport(study, recommendations, columns.build_records(study.spec))
 
-    async def download_log(self, path: str | os.PathLike[str]) -> int:
-        """Write the committed log to a new file for `blindtune audit`. Return its entry count."""
+    async def download_log(self, path: str | os.PathLike[str], site: str | None = None) -> int:
+        """Write the committed log to a new file for `blindtune audit`. Return its entry count.
+
+        With the name of a `site`, the file omits the other sites' profiles and reported charges.
+        """
+        sites = [] if site is None else await self.list_sites()
+        site_indices = {item.index for item in sites if item.name == site}
+        if site is not None and not site_indices:
+            raise InputError(f"site is {site!r}; the roster has no site of that name")
 
         async def read_page(after_index: int) -> LogPage:
             data = await self._transport.send_request("GET", f"/log?after_index={after_index}")
-            return msgspec.msgpack.decode(data, type=LogPage)
+            page = msgspec.msgpack.decode(data, type=LogPage)
+            if site is not None:
+                page.entries[:] = [
+                    (index, redact_payload(payload, site_indices), entry_hash)
+                    for index, payload, entry_hash in page.entries
+                ]
+            return page
 
         return await write_log_file(Path(path), read_page)
 

@@ -62,11 +62,16 @@ class LogRestored(Event, frozen=True):
 
 
 class SitesJoined(Event, frozen=True):
-    """New sessions replace these sites' earlier ones in the session table."""
+    """New sessions replace these sites' earlier ones in the session table.
+
+    Attributes:
+        salts: One per site, with which `crypto.redaction` can omit its profile. From format 4 on.
+    """
 
     site_indices: list[int]
     sessions: list[Session]
     profiles: list[SiteProfile]
+    salts: list[bytes] = []
 
 
 class FailuresCharged(Event, frozen=True):
@@ -76,12 +81,13 @@ class FailuresCharged(Event, frozen=True):
 
 
 class ChargesReported(Event, frozen=True):
-    """What a site's ledger has and the log lacked. The fields are those of `Decline`."""
+    """What a site's ledger has and the log lacked. See `Decline`, and `SitesJoined.salts`."""
 
     site_index: int
     rho_accounts: dict[str, dict[int, float]]
     charged_ids: IntArray
     study_rho: dict[int, float] = {}
+    salts: list[bytes] = []
 
 
 class StudyCreated(Event, frozen=True):

@@ -7,6 +7,7 @@ from contextlib import closing, contextmanager
 from pathlib import Path
 
 from blindtune.crypto.hash_chain import GENESIS_HASH, compute_entry_hash
+from blindtune.crypto.redaction import is_redacted
 from blindtune.schema.sqlite_files import connect_database, connect_read_only
 from blindtune.store.interface import DamagedLogError, LogEntry, StorageError
 
@@ -49,9 +50,13 @@ def chain_payloads(
 
 
 def find_chain_break(previous_hash: bytes, entries: Sequence[LogEntry]) -> int | None:
-    """Return the index of the first entry whose hash does not follow from `previous_hash`."""
+    """Return the index of the first entry whose hash does not follow from `previous_hash`.
+
+    A redacted entry counts too: a replica that applied it would forget charges.
+    """
     for entry in entries:
-        if entry.entry_hash != compute_entry_hash(previous_hash, entry.index, entry.payload):
+        expected_hash = compute_entry_hash(previous_hash, entry.index, entry.payload)
+        if entry.entry_hash != expected_hash or is_redacted(entry.payload):
             return entry.index
         previous_hash = entry.entry_hash
     return None

@@ -1,5 +1,8 @@
 """The leader's state machine for one term. It does no I/O: see `LeaderEffects`."""
 
+import os
+from collections.abc import Callable
+
 import numpy as np
 from msgspec.structs import replace
 
@@ -27,6 +30,7 @@ from blindtune.coordinator.scheduling.serving import Serving
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.studies.decisions import Pruner
 from blindtune.coordinator.studies.drivers import StudyDrivers
+from blindtune.crypto.redaction import SALT_SIZE
 from blindtune.protocol import messages, records
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_changes import validate_successor
@@ -51,12 +55,13 @@ class LeaderCore:
         term: int,
         now: float,
         collectors: RoundCollectors = SECURE_COLLECTORS,
+        random_bytes: Callable[[int], bytes] = os.urandom,
     ) -> None:
         validate_successor(state.adopted_roster or roster, roster)
         self.state = state
         self.term = term
         self._announced_index, self._next_update_time = state.log_index, now
-        self._roster, self._collectors = roster, collectors
+        self._roster, self._collectors, self._random_bytes = roster, collectors, random_bytes
         self._connected_indices: set[int] = set()
         self._charge_reports = ChargeReports(state)
         self._outbox = Outbox(state)
@@ -183,7 +188,7 @@ class LeaderCore:
             self._announce_changes(now)
             return self._outbox.collect_effects()
         for event in self._charge_reports.collect_events():
-            self._outbox.log_event(event, now)
+            self._outbox.log_event(replace(event, salts=[self._random_bytes(SALT_SIZE)]), now)
         self.scheduler.close_evaluations(now)
         if not has_restored_trials:  # A study would promote them.
             self.scheduler.assign_evaluations(now)
@@ -312,6 +317,7 @@ class LeaderCore:
                 list(changed),
                 [hello.session for hello in changed.values()],
                 [hello.profile for hello in changed.values()],
+                [self._random_bytes(SALT_SIZE) for _ in changed],
             )
             self._outbox.log_event(event, now)
         times = sites.hello_times.tolist()

@@ -96,7 +96,8 @@ class ModelReplica:
             arrays = capture_snapshot(context.state)
             context.state = restore_snapshot({name: array.copy() for name, array in arrays.items()})
         collectors = context.aggregation.create_collectors(context.state)
-        self.core = LeaderCore(context.state, context.roster, context.term, now, collectors)
+        # Salts of zeros keep the model's log reproducible.
+        self.core = LeaderCore(context.state, context.roster, context.term, now, collectors, bytes)
         self._resignation.start_term(now)
         for site_index in context.network.list_connected_sites(self.index):
             self.core.handle_connect(site_index)
