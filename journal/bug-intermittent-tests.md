@@ -1,8 +1,8 @@
-# Three tests failed now and then
+# Tests that failed now and then
 
 **Found by** the full test run, and by 18 repetitions of the sign-out tests on 5 loaded cores, of which 4 failed.
 
-All three causes were in the tests.
+All causes were in the tests.
 
 | Symptom | Cause | Fix |
 |---|---|---|
