@@ -13,10 +13,23 @@ their last roster version; otherwise an upgraded site would refuse its honest co
 **What remains.** A second release needs K sites of which none confirmed the first. With quorums of K1 and K2 among the m sites of
 both rosters, that is impossible if K1 + K2 > m + c. When 4 sites grow to 12, the 8 new ones are a quorum. All that they know of the
 past comes from the coordinator, so a history with the first release and one without look the same to them, and no rule of theirs can
-refuse only the former. Such a repeat has disjoint confirmers, and is charged. New sites could refuse every trial number from before their
-roster version. That was not built: each addition would cost the running trials those sites, and the coordinator would get the same total under a new number.
+refuse only the former. Such a repeat has disjoint confirmers, and is charged.
+
+**Failed attempt** (`experiments/first_trial_version.patch`, a prototype). A roster whose quorums need not intersect the previous one's names its own
+version, and sites refuse every trial number of an earlier range. The leader must then end those trials, as after a restore. With 4 sites that grow to 12:
+
+| | Now | Attempt |
+|---|---|---|
+| Sites that train the released trial again under its number; K is 8 | 8 | 0 |
+| Sites that train the same settings under a new number | 12 | 12 |
+| Open evaluations that an honest coordinator abandons while every site responds | 0 of 4 | 4 of 4 |
+| Waiting trials that it promotes | 8 of 8 | 0 of 8 |
+
+The attempt hides nothing: the coordinator chooses the numbers, and gets the same total from the same sites for the same charge. In exchange it
+breaks P4 for every honest coordinator, and prunes trials whatever their scores. That bug is worse than this one, so the attempt was dropped.
+An operator who needs P1 across that change passes `--minimum-cohort-size 11`, which the test covers.
 
 **Cost.** One integer per study in the ledger (format 4).
 
-**Tests.** `test_a_trial_is_not_released_again_under_the_next_roster`, whose case with 8 new sites is expected to fail, and
+**Tests.** `test_a_trial_is_not_released_again_under_the_next_roster`, whose case with 8 new sites and the default K is expected to fail, and
 `test_sites_and_audit_catch_a_leader_that_conceals_the_restore`.

@@ -25,23 +25,27 @@ def test_a_score_stays_hidden_where_all_mates_diverge():
 
 
 @pytest.mark.parametrize(
-    "added_count",
+    ("added_count", "cohort_size"),
     [
-        0,
+        (0, None),
+        (8, 11),
         pytest.param(
             8,
+            None,
             marks=pytest.mark.xfail(
                 strict=True, raises=AssertionError, reason="K new sites know no earlier commit"
             ),
         ),
     ],
 )
-def test_a_trial_is_not_released_again_under_the_next_roster(added_count):
+def test_a_trial_is_not_released_again_under_the_next_roster(added_count, cohort_size):
     coordinator = LyingCoordinator(4, 3, 0, group_size=4)
     coordinator.run_round(coordinator.start_trials())
     larger, coordinator.keys = create_roster(4 + added_count, 3, 0)
     added_keys = {site.name: site.identity_key for site in larger.sites[4:]}
-    roster = coordinator.roster = change_roster(coordinator.roster, added_keys=added_keys)
+    roster = coordinator.roster = change_roster(
+        coordinator.roster, added_keys=added_keys, minimum_cohort_size=cohort_size
+    )
     for index, key in enumerate(coordinator.keys):
         site = coordinator.sites.setdefault(index, ObservedSite(roster, index, key, 0))
         site.roster = roster

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from blindtune.coordinator.api.notices import build_notice
 from blindtune.coordinator.leader.announcements import ShareTable
-from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy
+from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy, SetStudyState
 from blindtune.coordinator.leader.free_budget import compute_extended_fraction
 from blindtune.coordinator.leader.study_creation import create_study
 from blindtune.privacy.planner import SiteBudget
@@ -16,6 +16,7 @@ from blindtune.protocol import records
 from blindtune.protocol.messages import SiteProfile
 from blindtune.protocol.roster_changes import change_roster
 from blindtune.schema.api import StudyConflictError
+from blindtune.schema.study import StudyState
 from blindtune.site.core.assignments import Assignments
 from tests.deterministic.scenario import build_study_spec
 from tests.support.stepped_campaign import RECORD_COUNT, Agent, SteppedCampaign, compute_rho
@@ -123,6 +124,19 @@ def test_a_lower_record_count_costs_the_difference_and_declines_nothing(campaign
     campaign.run_steps(5, is_training=False)
     campaign.run_to_end()
     assert_spending(campaign, agent, campaign.state.release_count * compute_rho(RECORD_COUNT - 1))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a charge is permanent as a whole")
+def test_a_retry_without_a_plan_keeps_only_the_charge_of_its_failure(campaign):
+    agent = campaign.sites[0]
+    start_trainings(campaign, agent)
+    agent.fail_attempts()
+    campaign.run_steps(2, is_training=False)
+    campaign.restart_agent(agent, record_count=RECORD_COUNT // 2)
+    campaign.run_steps(5, is_training=False)
+    campaign.execute_command(SetStudyState("study", StudyState.CANCELLED))
+    campaign.run_steps(5, is_training=False)
+    assert_spending(campaign, agent, sum(agent.revealed_rho.values()))
 
 
 @pytest.mark.parametrize("loses_ledger", [False, True])
