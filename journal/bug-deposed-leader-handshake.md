@@ -15,5 +15,6 @@ The seeds' verdict no longer exempts the alarm about a shortened log.
 
 Seeds 82013674, 82015017 and 82019760 then had that alarm. In each, a site connected to a deposed leader after its pause. The virtual replica
 sent `Lead` without the check of the term that a real one makes. Both now use `LeaderEffects.asserts_term`, and the three seeds pass with an unchanged verdict.
+The virtual replica also acknowledged a command without that check. In seed 84007089, a deposed one that had not seen a pause acknowledged the resume, so the study stayed paused.
 
-Tests: seeds 82007403 and 82015017, `test_a_deposed_leader_starts_no_handshake` and `test_an_earlier_term_raises_an_alarm_unless_its_lead_can_be_delayed`.
+Tests: seeds 82007403, 82015017 and 84007089, `test_a_deposed_leader_starts_no_handshake` and `test_an_earlier_term_raises_an_alarm_unless_its_lead_can_be_delayed`.

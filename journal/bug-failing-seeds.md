@@ -11,6 +11,7 @@ An independent analysis (by a model) traced 23 failing seeds of 0.3.0 to eight c
 | A deadline ran while the K-th site had the evaluation queued | Only synchronized sites' results start a deadline | Reduced |
 | Each term restarts the timeout of a roster's adoption | None | Open |
 | Only followers reach an idle site that admission needs | The leader reports that it needs absent sites, and so hands over (5005573) | Fixed |
+| A leader with spare sites waited 3 s more for a silent site, although declines or dropouts made an open evaluation need it | It hands over as soon as one without spare sites (82005759, 82015381). With 14 real site processes, the next leader's `Lead` came 4.3 and 5.1 s after the cut, instead of 7.3 and 7.7 s. The cost is a failover for a cut that ends in those 3 s. | Fixed |
 | With K = n and dropouts, studies need longer than the seeds' time limit | The limit follows from the probability that K sites respond | The test's limit was wrong |
 
 Any added message shifts a seed's schedule, and many of the 23 already passed before these changes. Besides those in the table,
@@ -30,6 +31,30 @@ Any added message shifts a seed's schedule, and many of the 23 already passed be
 | 60000021 | A last attempt awaits two delayed members, while a site outside its round could have replaced one |
 | 81001100 | A stall: a confirmation waits for room at two slow sites, so that it can have every site |
 | 81003854 | A stall: a new roster waits 10 s for the share holders of a committed round |
+
+## 29,000 further seeds
+
+Seeds 82000000 to 82019999 and 84000000 to 84008999 ran on 13 successive commits, and 123 failed. None broke P0 to P3 or had a wrong total. All 123 were replayed.
+*Classified* means that a script counted the leader faults around the deadline of a seed's first abandoned evaluation, and a model read that evaluation's log entries.
+That does not rule out a further cause. *Traced* means that the rounds, the messages or the leader's state were read too, or that a fix of the cause made the seed pass.
+
+| Count | Cause | Evidence | Seeds |
+|---|---|---|---|
+| 81 | [Several leader faults](bug-repeated-leader-faults.md) in one deadline. All but two have `deadline_base_seconds = 5`. | Classified; 82012417 and 82014080 traced | 82001261, 82001935, 82003205, 82003362, 82003702, 82003763, 82003884, 82004108, 82005470, 82006170, 82006913, 82007152, 82007728, 82007729, 82007907, 82008365, 82008530, 82009060, 82009196, 82009301, 82009867, 82010381, 82010675, 82010692, 82010739, 82011334, 82011375, 82011528, 82011648, 82012417, 82012942, 82013324, 82013373, 82013400, 82013834, 82014080, 82014207, 82014365, 82014811, 82015790, 82016159, 82016722, 82016745, 82016861, 82017371, 82017495, 82018585, 82018941, 82019108, 82019731, 82019806, 84000180, 84000789, 84000814, 84001115, 84001263, 84001467, 84001550, 84001582, 84001735, 84001861, 84001908, 84002511, 84002667, 84003747, 84003874, 84003979, 84004113, 84004148, 84004374, 84004559, 84004825, 84004987, 84005175, 84005346, 84005926, 84006232, 84006356, 84006741, 84008442, 84008453 |
+| 17 | One cut of the leader, with `deadline_base_seconds = 5`. Its detection, or a reconnection of up to 6 round trips until the site's report, leaves no time for a round. | Classified; 82003079 traced | 82003079, 82005017, 82005416, 82005777, 82006948, 82009059, 82009391, 82009454, 82009677, 82009717, 82014324, 82014830, 82015914, 84001696, 84004839, 84008585, 84008952 |
+| 8 | One failover at a round trip of 0.6 s or more leaves too few round trips | Classified; 82011410 traced | 82001224, 82002353, 82002370, 82003310, 82004344, 82011410, 82013883, 82018939 |
+| 1 | [Degraded links](bug-late-in-fault-scenarios.md): a round trip of 1.8 s, and a deadline of 6 s | Classified | 84006965 |
+| 5 | [A restarted site joins after the commit](bug-restarted-site-lacks-shares.md) | Traced | 82001011, 82009257, 82012776, 84000537, 84000538 |
+| 1 | A stall: a new roster waits 10 s for the share holders of a committed round, after five sites lost their disks | Traced | 82013302 |
+| 2 | The late handover of the first table. Fixed. | Traced | 82005759, 82015381 |
+| 1 | [An alarm about a paused leader's round id](bug-deposed-leader-handshake.md). Fixed. | Traced | 82007403 |
+| 4 | [The virtual replica did not confirm its term](bug-deposed-leader-handshake.md): three alarms, and a study that stayed paused. Fixed in the harness. | Traced | 82013674, 82015017, 82019760, 84007089 |
+| 3 | A study completed without a recommendation. P4 held. | Not examined for this entry | 82004732, 84003716, 84007466 |
+
+An interrupted batch had two more. 82020110 is classified as one cut. 82020070 is also reported as open 10 s after its deadline: one replica was down and the other two were cut
+from all sites, so no site could see the closing. The checker counts those sites as responding.
+
+No small fix was found for the first three rows. A failover takes 0.7 to 2 s, and a partial cut 4.25 s. Each is followed by 2 to 4 round trips, so two of them can fill a deadline of 6 s.
 
 ## What cannot be met
 

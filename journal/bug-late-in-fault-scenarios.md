@@ -43,4 +43,25 @@ After the later changes, in virtual time (first 90 s, random sampler, one seed).
 
 The last difference is within the spread between seeds.
 
+## A run with 339 violations
+
+A whole run of `short_deadline_cuts` on 6f4396b, on shared cores, had 5,215 abandonments, of which 339 were unexcused. Its traces were not kept. All but 2 of the abandonments followed
+the outage of all sites from 50 to 54 s, and 2,190 came after 60 s. The probable cause is a lack of CPU time, which is inferred from these runs:
+
+| Virtual time, first 72 s, random sampler: abandonments, excused ones included | 0.3.0 | 384d6ba |
+|---|---|---|
+| All, seeds 1 to 5 | 1,854, 1,836, 1,908, 1,526, 1,884 | 1,608, 1,858, 1,666, 1,811, 1,346 |
+| From 62 s, when a closing window no longer overlaps the outage | 1, 0, 0, 15, 0 | 11, 0, 0, 0, 0 |
+| With three times the leader's costs: all, seeds 1 to 3 | 9,207, 6,384, 4,701 | 9,410, 5,601, 6,124 |
+| From 62 s | 2,360, 214, 448 | 966, 414, 711 |
+
+So the count follows the leader's speed, and the two versions differ by less than the seeds do. The model has no site's computing, so it cannot show a regression there.
+Real processes on 14 cores, at a load average of 120 on 32, had 6,437 violations in 76 s, and abandoned 2,068 evaluations before the first fault.
+
+The sites have reconnected by 57.6 s. At the usual costs, 11,280 evaluations are planned at 58.3 s and released by 60.4 s. At three times the costs, the first
+plans leave at 59 to 60 s, and the backlog lasts until 64 or 65 s.
+
+**Failed attempt.** New offers leave while that backlog is released. `experiments/expiring_backlog.patch` stops them while many evaluations have no time for a retry.
+At three times the costs, 534, 1,639 and 0 evaluations were abandoned from 62 s, against 966, 414 and 711. The longest time without an offer grew from 9 to 11 s to 13 to 17 s.
+
 Test: no test runs these files. The expected failures of `test_a_schedule_keeps_p4_without_a_stall` have the same faults at a few sites.

@@ -25,6 +25,12 @@ and P4 obliges it to use them.
 No option avoids a stored key. A process that starts after the commit has only its disk and what the coordinator sends it, and the K - 1 other holders know nothing of its share. If it can compute
 the share, so can anyone with a copy of that disk, for every round of the site's absence. An agent on an old copy could also confirm a second set of survivors.
 
+Five of 29,000 seeds fail this way ([the list](bug-failing-seeds.md)). In four, the round had exactly K participants and was planned in its closing window. The first restarted site joined
+0 to 1.5 s after the commit. A delay of the plan by d seconds would only move the failure to the sites that join d seconds later, and take d from the time for a failover.
+
+For disconnected sites in a roster of over 64, the limit is the log's rate. With n = 240 and K = 160, a commit without spare holders needs 80 x 48 x 80 + 24,000 = 331,200 bytes, about twice a second.
+Each hour of such an outage would log 2.2 GB. The leader cannot know which site will return, so the shares of s of the 80 cover s/80 of the cases in which one does. Not built.
+
 Tests: `test_a_round_with_exactly_k_share_holders_is_repeated_with_a_new_session`,
 `test_a_new_leader_has_shares_for_a_site_that_returns_after_the_commit`, and the expected failure
 `test_a_session_from_after_the_commit_replaces_a_dropout`.

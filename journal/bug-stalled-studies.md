@@ -18,4 +18,21 @@ The first change to the capacity reacted to closed connections, which a silent c
 **Cost.** A study can end as `budget_exhausted` without the refunds of those few evaluations. `extend` can use them later.
 
 **Not fixed.** With 2% packet loss, a round of any size takes about 3.5 s of the 3.75 s that the capacity allows, so it shrinks without a queue. At 1,000 sites, a plan leaves
-every 3.2 s and a round takes 3 s, against the checker's 5.6 s. Neither was run again, and the three fixes have run only in virtual time.
+every 3.2 s and a round takes 3 s, against the checker's 5.6 s. Neither was run again with real processes, and the three fixes have run only in virtual time.
+
+## Failed attempts for packet loss
+
+For these runs, the model's links lost each packet of 1,448 bytes with a probability of 2%, and a retransmission took 1.25 round trips. A round of `consortium.toml` then took 3.55 s,
+as over real TCP. The stall comes at the start: 11,000 offers leave before any large round has ended, the capacity admits 3,000 to 5,000 deadlines, and the rest drains at about 800 a second.
+Releases continue meanwhile. The figures are for the first 90 s of seeds 1 and 2, with the random sampler. The checker allows 5.6 s.
+
+| Change to `scheduling/window.py` | Longest time without an offer, s | Releases |
+|---|---|---|
+| None | 10.3, 7.2 | 97,862, 88,101 |
+| Two round trips and 0.5 s of a round count as fixed, so the capacity grows faster | 10.0, 7.2 | 91,694, 97,415 |
+| A round's limit follows the smoothed round trip, up to twice the shortest (`experiments/lossy_round_trip.patch`) | 9.2, 5.8 | 99,785, 101,451 |
+| `_EARLY_OFFER_COUNT` is 3,000 | 7.2, 6.9 | 92,893, 95,773 |
+| It is 0 | 7.0, 6.7 | 67,323, 63,814 |
+
+None removes the stall. Without loss, the last two cost 8% and 18% of the first 45 s of releases. The longer limit risks P4, since the leader cannot tell loss from a queue:
+with 2% loss, the first 50 s of `short_deadline_failover` abandoned 28 and 7,909 evaluations with it, against 1 and 165.

@@ -254,7 +254,7 @@ class VirtualReplica:
     ) -> Iterator[None]:
         """Yield before each effect, where the process can crash or be paused."""
         is_unconfirmed = self.is_isolated or core.term != self._log.term
-        if effects.asserts_term and not effects.payloads and is_unconfirmed:
+        if (executed or effects.asserts_term) and not effects.payloads and is_unconfirmed:
             self.end_term(core)
             return
         for index, payload in enumerate(effects.payloads, effects.first_index):

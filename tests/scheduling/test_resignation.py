@@ -28,8 +28,10 @@ def test_a_replica_with_whole_groups_outranks_one_with_k_sites_of_split_groups()
     assert too_few < split < whole < everyone
 
 
-def create_core(connected, needs_absent_sites=False):
-    scheduler = Mock(needs_absent_sites=lambda: needs_absent_sites)
+def create_core(connected, needs_absent_sites=False, lacks_cohort_sites=False):
+    scheduler = Mock(
+        needs_absent_sites=lambda: needs_absent_sites, lacks_cohort_sites=lambda: lacks_cohort_sites
+    )
     return Mock(scheduler=scheduler, sites=Mock(is_connected=connected))
 
 
@@ -55,6 +57,17 @@ def test_a_leader_with_few_spare_sites_waits_for_closed_connections_but_not_for_
 ):
     (policy, state), sites = create_policy(), select_sites(*range(responsive_count))
     policy.compute_priority(state, sites, create_core(select_sites(*range(connected_count)), True))
+    times = (now for now in np.arange(0, 9, 0.5) if policy.should_resign(True, sites, now))
+    assert next(times) == expected_seconds
+
+
+@pytest.mark.parametrize(("connected_count", "expected_seconds"), [(6, 0.5), (5, 3.5)])
+def test_a_leader_does_not_wait_for_a_silent_site_that_an_open_evaluation_needs(
+    connected_count, expected_seconds
+):
+    (policy, state), sites = create_policy(), select_sites(*range(5))
+    core = create_core(select_sites(*range(connected_count)), True, lacks_cohort_sites=True)
+    policy.compute_priority(state, sites, core)
     times = (now for now in np.arange(0, 9, 0.5) if policy.should_resign(True, sites, now))
     assert next(times) == expected_seconds
 

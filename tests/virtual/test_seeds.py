@@ -79,6 +79,9 @@ def test_seeds_replay_exactly_under_any_hash_seed():
         pytest.param(900509, id="a crash loses a traced Submit with its exposure charge"),
         pytest.param(82007403, id="a paused leader opens a round after its successor has died"),
         pytest.param(82015017, id="a restarted site connects to a deposed leader that was paused"),
+        pytest.param(82005759, id="declines make an offer need a site that is silently cut"),
+        pytest.param(82015381, id="an evaluation needs a silently cut site despite spare sites"),
+        pytest.param(84007089, id="a deposed leader gets a resume, and has not seen the pause"),
         pytest.param(251, id="sites install a roster during a committed round"),
     ],
 )

@@ -59,7 +59,9 @@ class ResignationPolicy:
         is_sufficient = core and not is_short and not core.scheduler.needs_absent_sites()
         # The gateway has already waited for a site that is connected, but not in `sites`.
         connected_indices = np.flatnonzero(core.sites.is_connected if core else [])
-        self._is_urgent = is_short and not sites[connected_indices].all()
+        self._is_urgent = not sites[connected_indices].all() and (
+            is_short or bool(core and core.scheduler.lacks_cohort_sites())
+        )
         site_count = MAX_SITE_COUNT if is_sufficient else int(sites.sum())
         rank = self._compute_rank(state, sites)
         return rank and rank * (MAX_SITE_COUNT + 1) + site_count

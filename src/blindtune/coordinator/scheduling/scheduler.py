@@ -71,11 +71,9 @@ class Scheduler:
         self.slots.reset_sites(sites)
         self._needs_barrier = True
 
-    def needs_absent_sites(self) -> bool:
-        """Return whether some work needs them, because present sites refuse it or are full."""
-        if self.admission.needs_absent_sites:
-            return True
-        can_serve, present = self._context.serving.can_serve, self._context.sites.is_responding
+    def lacks_cohort_sites(self) -> bool:
+        """Return whether declines or dropouts make an open evaluation need an absent site."""
+        present = self._context.sites.is_responding
         size, progress = self._context.state.roster.minimum_cohort_size, self.progress
         for groups, rows in self._context.split_by_dataset(np.flatnonzero(progress.lost_count)):
             members = groups.dataset.active_mask
@@ -83,6 +81,13 @@ class Scheduler:
             viable = members & (progress.get_statuses(rows) & (ENDED & ~READY) == 0)
             if ((viable.sum(axis=1) >= size) & ((viable & present).sum(axis=1) < size)).any():
                 return True
+        return False
+
+    def needs_absent_sites(self) -> bool:
+        """Return whether some work needs them, because present sites refuse it or are full."""
+        if self.admission.needs_absent_sites or self.lacks_cohort_sites():
+            return True
+        can_serve, present = self._context.serving.can_serve, self._context.sites.is_responding
         return self._context.engine.lacks_shares() or any(
             can_serve(study, serving) and can_serve(study, present)
             for study in self._context.state.running_studies.values()
