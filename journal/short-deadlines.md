@@ -41,6 +41,7 @@ Congested links suspend the count. No test covers that condition.
 
 The count is volatile, so a failover restarts it. Sites that reconnect during every rung are never counted. Sites that
 are connected and slow for the first 3 deadlines of a study cannot be told from a wrong `seconds_per_epoch`.
+All three were [revised](bug-slow-start-ends-study.md) later, and the rule for reconnections [again](bug-reconnections-end-study.md).
 
 ## A race in the other early end
 

@@ -2,9 +2,10 @@
 
 import pytest
 
+from blindtune.protocol import records
 from blindtune.schema.study import EndReason
 from tests.deterministic.faults import ResetConnections
-from tests.virtual.support import build_cluster
+from tests.virtual.support import build_cluster, list_events
 from tests.virtual.test_short_deadlines import STUDY, withhold_results
 
 
@@ -30,3 +31,23 @@ def test_sites_that_are_hardly_connected_do_not_end_the_study(interval_seconds, 
     cluster = build_cluster(STUDY, faults=faults, time_limit_seconds=200.0)
     withhold_results(cluster, range(4))
     assert not cluster.run_campaign()
+
+
+def test_rounds_that_reconnections_interrupt_count_as_no_overdue_trainings():
+    """Trainings take 0.5 s of a deadline of 4 s. Each second, the next site reconnects."""
+    faults = tuple(
+        ResetConnections(at_seconds=start, duration_seconds=0.01, sites=(start % 4, start % 4 + 1))
+        for start in range(1, 60)
+    )
+    cluster = build_cluster(
+        STUDY | {"trial_count": 60, "concurrent_trials": 4, "deadline_base_seconds": 3.0},
+        faults=faults,
+        latency=0.125,
+        handshake_round_trips=3,
+        time_limit_seconds=120.0,
+    )
+    assert cluster.run_campaign()
+    (study,) = cluster.find_leader().core.state.studies
+    assert study.progress.end_reason == EndReason.TRIAL_COUNT
+    assert len(study.trials) > study.progress.release_count
+    assert list_events(cluster, records.TrainingsOverdue) == []
