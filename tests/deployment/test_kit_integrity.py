@@ -45,6 +45,7 @@ def write_kit(directory, contents):
 def convert_to_format_1(path):
     fields = json.loads(path.read_bytes())
     fields = {name: value for name, value in fields.items() if name not in SIGNED_FIELDS}
+    fields.pop("checksum", None)
     path.write_text(json.dumps(fields | {"format_version": 1}))
 
 

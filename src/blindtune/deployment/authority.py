@@ -5,6 +5,7 @@ write. No site's private key is in it.
 """
 
 import fcntl
+import hashlib
 import os
 import secrets
 from collections.abc import Iterable, Iterator
@@ -14,6 +15,7 @@ from typing import Literal
 
 import msgspec
 from cryptography import x509
+from cryptography.exceptions import InvalidSignature, UnsupportedAlgorithm
 from cryptography.hazmat.primitives.asymmetric import ec
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
@@ -82,6 +84,7 @@ class Authority(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
             revision, none is reused after a restore of this state.
         user_revocation_ids: The same per revocation of a user.
         replica_generations: By name, the generation of each replica that has been replaced.
+        checksum: Of the file's other fields, as last saved. Format 1 has none.
     """
 
     format_version: Literal[1, 2] = 2
@@ -98,6 +101,7 @@ class Authority(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     replica_revocation_ids: tuple[str, ...] = ()
     user_revocation_ids: tuple[str, ...] = ()
     replica_generations: dict[str, int] = msgspec.field(default_factory=dict)
+    checksum: str = ""
 
     def update_token_revisions(self) -> None:
         """Assign the current revision to the tokens that have none."""
@@ -181,8 +185,56 @@ def create_ca_credential(purpose: str) -> Credential:
     return Credential.encode_pem(ca.key, ca.certificate)
 
 
+def _compute_checksum(content: bytes) -> str:
+    """The checksum does not depend on the formatting, or on fields that later releases add."""
+    fields = msgspec.json.decode(content) | {"checksum": ""}
+    return hashlib.sha256(msgspec.json.encode(fields, order="sorted")).hexdigest()
+
+
+def _verify_credential(name: str, certificate: str, issuer: Credential, key: str | None) -> None:
+    try:
+        decoded = x509.load_pem_x509_certificate(certificate.encode())
+        decoded.verify_directly_issued_by(
+            x509.load_pem_x509_certificate(issuer.certificate.encode())
+        )
+        if key is not None:
+            private_key = kit_files.decode_private_key(key.encode(), AUTHORITY_FILE)
+            if private_key.public_key() != decoded.public_key():
+                raise ValueError("the key does not match the certificate")
+    except (
+        ValueError,
+        TypeError,
+        InvalidSignature,
+        UnsupportedAlgorithm,
+        x509.InvalidVersion,
+    ) as error:
+        raise InputError(
+            f"{AUTHORITY_FILE}: the key or certificate of {name} is damaged. Restore the file's "
+            "latest backup or, unless that is a CA, run `blindtune consortium renew`"
+        ) from error
+
+
+def verify_credentials(authority: Authority) -> None:
+    """Raise `InputError` unless each certificate has its CA's signature, and matches its key."""
+    ca, peer_ca = authority.ca, authority.peer_ca
+    credentials = [("the CA", ca, ca), ("the peer CA", peer_ca, peer_ca)]
+    for name, record in authority.replicas.items():
+        credentials += [(repr(name), record.server, ca), (repr(name), record.peer, peer_ca)]
+    for name, credential, issuer in credentials:
+        _verify_credential(name, credential.certificate, issuer, credential.key)
+    for index, certificate in enumerate(authority.site_certificates):
+        _verify_credential(f"site index {index}", certificate, ca, None)
+
+
 def load_authority(directory: Path) -> Authority:
-    authority = kit_files.load_json_file(directory / AUTHORITY_FILE, Authority, MAX_AUTHORITY_BYTES)
+    path = directory / AUTHORITY_FILE
+    authority = kit_files.load_json_file(path, Authority, MAX_AUTHORITY_BYTES)
+    content = kit_files.read_kit_file(path, MAX_AUTHORITY_BYTES)
+    if authority.checksum and authority.checksum != _compute_checksum(content):
+        raise InputError(
+            f"{path} is damaged: its checksum does not match. Restore its latest backup. "
+            "If you have repaired or edited it, delete its checksum field"
+        )
     authority.format_version = 2
     authority.update_token_revisions()
     return authority
@@ -191,6 +243,7 @@ def load_authority(directory: Path) -> Authority:
 def save_authority(directory: Path, authority: Authority) -> None:
     authority.revision += 1
     authority.update_token_revisions()
+    authority.checksum = _compute_checksum(msgspec.json.encode(authority))
     write_file_atomically(directory / AUTHORITY_FILE, msgspec.json.encode(authority))
 
 

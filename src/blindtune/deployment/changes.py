@@ -12,6 +12,7 @@ from blindtune.deployment.authority import (
     load_authority,
     lock_directory,
     save_authority,
+    verify_credentials,
 )
 from blindtune.deployment.authority_recovery import recover_authority, require_kept_revocations
 from blindtune.deployment.certificates import load_revocation_list
@@ -57,6 +58,8 @@ def _edit_authority(
         adopted_roster = authority.roster
         yield authority
         require_kept_revocations(stored_roster, adopted_roster, authority.roster)
+        if not authority.checksum:  # After the body, since a renewal replaces damaged ones.
+            verify_credentials(authority)
         if is_modified or is_recovered:
             save_authority(directory, authority)
         export_kits(directory, authority, include_sites=include_sites or is_recovered)
