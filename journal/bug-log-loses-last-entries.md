@@ -13,6 +13,10 @@ or from each other.
 could restore the entries before lost ones, as `--allow-lost-entries` now does. A backup `log.bak` was compared with `log.head`. Each append opened
 that file, so a lack of descriptors ended the replica.
 
+**Later cases.** A tester of the operator's tools (a model) found that `log.head` stayed outdated under etcd, and then disabled the check. So
+`log backup` copied a short log of a replica that had moved to etcd, or of a cluster's last disk. Every replica now writes the file, and never lowers its index.
+`--allow-lost-entries` refused a damaged last entry or page, and now copies the entries before the first damaged one.
+
 **Rejected, not built.** `quick_check` at every start reads the whole log, and misses the write-ahead log. Parsing that log for valid frames after
 an invalid one misses damage in the last transaction.
 
@@ -20,4 +24,5 @@ an invalid one misses damage in the last transaction.
 
 **Limit.** After a power loss, `log.head` can be some seconds old, so damage to just those seconds' entries still passes.
 
-**Test.** `test_a_single_replica_refuses_a_log_that_has_lost_its_last_entries`.
+**Tests.** `test_a_single_replica_refuses_a_log_that_has_lost_its_last_entries`,
+`test_an_archive_of_etcd_is_not_backed_up_until_it_has_its_lost_entries_again` and `test_the_entries_before_a_damaged_end_are_restored_on_request`.

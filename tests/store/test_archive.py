@@ -9,6 +9,7 @@ from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.schema.errors import InputError
 from blindtune.store.archive import back_up_log, iterate_log_entries, restore_log
 from blindtune.store.interface import DamagedLogError, StorageError
+from blindtune.store.local_log import LocalLog
 from blindtune.store.log_file import LogFile, chain_payloads
 from blindtune.store.sqlite_store import SqliteLogStore
 from blindtune.store.synced_head import SyncedIndexFile
@@ -187,6 +188,39 @@ def test_the_entries_before_lost_ones_are_restored_on_request(log_path, tmp_path
     content[-16384 + 4] -= 1
     log_path.write_bytes(content)
     assert restore_log(log_path, tmp_path / "data", allow_lost_entries=True) == len(ENTRIES) - 1
+
+
+@pytest.mark.parametrize("damage", ["last entry", "zeroed page", "truncated page"])
+def test_the_entries_before_a_damaged_end_are_restored_on_request(log_path, tmp_path, damage):
+    content = log_path.read_bytes()
+    if damage == "last entry":
+        log_path.write_bytes(content.replace(ENTRIES[-1].entry_hash, bytes(32)))
+    else:
+        log_path.write_bytes(content[:-16384] + bytes(16384 * (damage == "zeroed page")))
+    content = log_path.read_bytes()
+    expected_entries = [entry for entry in ENTRIES if entry.entry_hash in content]
+
+    restore_log(log_path, tmp_path / "data", allow_lost_entries=True)
+    assert list(iterate_log_entries(tmp_path / "data")) == expected_entries
+
+
+async def test_an_archive_of_etcd_is_not_backed_up_until_it_has_its_lost_entries_again(tmp_path):
+    path = tmp_path / "log.sqlite"
+
+    async def insert_entries(entries, is_only_copy=False):
+        log = LocalLog(path, is_only_copy=is_only_copy)
+        await log.open()
+        await log.insert_entries(entries)
+        await log.close()
+
+    await insert_entries(ENTRIES[:1], is_only_copy=True)
+    await insert_entries(ENTRIES[1:4])
+    execute_statement(path, "DELETE FROM entries WHERE entry_index > 2")
+    for entry in ENTRIES[2:4]:
+        with pytest.raises(DamagedLogError, match="had 4 entries"):
+            back_up_log(path, tmp_path / "backup.sqlite")
+        await insert_entries([entry])
+    assert back_up_log(path, tmp_path / "backup.sqlite") == 4
 
 
 async def test_an_append_needs_no_free_file_descriptor(tmp_path):

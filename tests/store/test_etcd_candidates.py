@@ -280,17 +280,22 @@ async def test_lagging_replicas_do_not_continue_a_tail_that_the_log_has_left(ext
     assert (await acquisition).last_index == 2
 
 
-async def test_a_replica_returns_from_a_wrong_key_prefix_while_another_is_down(external):
+@pytest.mark.parametrize("moved_indices", [[1], [0, 1]])
+async def test_a_replica_returns_from_a_wrong_key_prefix_while_another_is_down(
+    external, moved_indices
+):
     configs = external.configs
     await read_payloads(external.stores[1], 1)
-    await external.stop(1, 2)
+    await external.stop(*moved_indices, 2)
     external.configs = change_key_prefix(configs)
-    await external.start(1)
-    leader, adoption = external.stores[0].store, external.stores[1].store._adoption
-    await wait_until(lambda: adoption.stored_digest != leader._adoption.stored_digest)
-    await external.stop(1)
+    await external.start(*moved_indices)
+    for index in moved_indices:
+        adoption = external.stores[index].store._adoption
+        await wait_until(adoption.get_tail_id)
+        assert not await run_in_store_loop(adoption.try_adoption())
+    await external.stop(*moved_indices)
     external.configs = configs
-    await external.start(1)
+    await external.start(*moved_indices)
     await external.stores[0].resign_leadership()
     assert (await external.acquire_leadership(1)).last_index == 1
 

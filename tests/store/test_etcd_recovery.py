@@ -11,7 +11,7 @@ from unittest import mock
 import pytest
 
 from blindtune.store.archive import iterate_log_entries
-from blindtune.store.etcd import membership
+from blindtune.store.etcd import damage, membership
 from blindtune.store.etcd import store as etcd_store
 from blindtune.store.etcd.client import EtcdRequestError
 from blindtune.store.etcd.peers import Peer
@@ -206,6 +206,22 @@ async def test_a_damaged_archive_stops_only_its_own_store_and_is_repaired(cluste
     await cluster.stop(0)
     await repair_log_file(cluster.configs[0])
     assert [entry.payload for entry in iterate_log_entries(cluster.configs[0].log_path)] == PAYLOADS
+
+
+@pytest.mark.parametrize("is_running", [False, True])
+async def test_a_damaged_entry_that_no_caller_reads_is_found(cluster, monkeypatch, is_running):
+    await archive_and_trim_payloads(cluster)
+    await cluster.stop(0)
+    if is_running:
+        monkeypatch.setattr(damage, "SCRUB_INTERVAL_SECONDS", 0.2)
+    else:
+        damage_entry(cluster.configs[0], 40)
+    await cluster.start(0)
+    if is_running:
+        await cluster.wait_for_voter(0)
+        damage_entry(cluster.configs[0], 7)
+    with pytest.raises(DamagedLogError, match="hash chain"):
+        await asyncio.wait_for(cluster.stores[0].read_entries(len(PAYLOADS)), TIMEOUT_SECONDS)
 
 
 async def test_a_repair_keeps_the_file_until_another_replica_has_the_entry(cluster, caplog):

@@ -24,11 +24,11 @@ from blindtune.store.synced_head import get_head_path, require_last_entries
 MarkerFactory = Callable[[bytes], bytes]
 
 
-def _open_log_file(path: Path) -> closing[LogFile]:
+def _open_log_file(path: Path, *, allow_truncation: bool = False) -> closing[LogFile]:
     log_path = path / LOG_FILE_NAME if path.is_dir() else path
     if not log_path.is_file():
         raise InputError(f"The log file {log_path} does not exist")
-    return closing(LogFile(log_path, is_writable=False))
+    return closing(LogFile(log_path, is_writable=False, allow_truncation=allow_truncation))
 
 
 def _iterate_pages(log_file: LogFile, after_index: int) -> Iterator[list[LogEntry]]:
@@ -74,13 +74,26 @@ def read_intact_entries(
 ) -> list[LogEntry]:
     """Return a verified page above `after_index` that ends before the first damaged entry."""
     # The damage can prevent opening the file.
-    with suppress(BlindtuneError), _open_log_file(path) as log_file:
-        while entry_limit > 0:
-            try:
-                return log_file.read_verified_page(after_index, entry_limit)
-            except DamagedLogError:
-                entry_limit //= 2
+    with suppress(BlindtuneError), _open_log_file(path, allow_truncation=True) as log_file:
+        return _read_intact_page(log_file, after_index, entry_limit)
     return []
+
+
+def _read_intact_page(log_file: LogFile, after_index: int, entry_limit: int) -> list[LogEntry]:
+    while entry_limit > 0:
+        try:
+            return log_file.read_verified_page(after_index, entry_limit)
+        except DamagedLogError:
+            entry_limit //= 2
+    return []
+
+
+def _iterate_intact_pages(log_file: LogFile, after_index: int) -> Iterator[list[LogEntry]]:
+    """Read up to the first damaged entry. Raises `DamagedLogError` if no entry precedes it."""
+    page = log_file.read_verified_page(after_index, entry_limit=1)
+    while page:
+        yield page
+        page = _read_intact_page(log_file, page[-1].index, PAGE_ENTRY_LIMIT)
 
 
 def back_up_log(path: Path, backup_path: Path, create_marker: MarkerFactory | None = None) -> int:
@@ -96,13 +109,18 @@ def back_up_log(path: Path, backup_path: Path, create_marker: MarkerFactory | No
     return _write_copy(path, backup_path, create_marker)
 
 
-def _write_copy(path: Path, backup_path: Path, create_marker: MarkerFactory | None) -> int:
+def _write_copy(
+    path: Path,
+    backup_path: Path,
+    create_marker: MarkerFactory | None,
+    allow_lost_entries: bool = False,
+) -> int:
     try:
         backup_path.parent.mkdir(parents=True, exist_ok=True)
         with tempfile.TemporaryDirectory(dir=backup_path.parent, prefix=".backup-") as directory:
             temporary_path = Path(directory) / LOG_FILE_NAME
             temporary_path.touch(mode=0o600)
-            last_index = _copy_verified_log(path, temporary_path, create_marker)
+            last_index = _copy_verified_log(path, temporary_path, create_marker, allow_lost_entries)
             temporary_path.rename(backup_path)
         sync_path(backup_path.parent)
     except OSError as error:
@@ -130,24 +148,28 @@ def restore_log(
                     f"data_directory {data_directory} already contains {name}. "
                     "Restore into an empty directory."
                 )
-        with _open_log_file(backup_path) as backup:
+        with _open_log_file(backup_path, allow_truncation=allow_lost_entries) as backup:
             if not allow_lost_entries:
                 require_last_entries(backup)
-            if not backup.read_head()[0]:
+            if not backup.read_page(0, entry_limit=1):
                 raise InputError(f"The backup {backup_path} has no entries")
         get_head_path(log_path).unlink(missing_ok=True)
-        return _write_copy(backup_path, log_path, create_marker)
+        return _write_copy(backup_path, log_path, create_marker, allow_lost_entries)
 
 
 def _copy_verified_log(
-    source_path: Path, target_path: Path, create_marker: MarkerFactory | None
+    source_path: Path,
+    target_path: Path,
+    create_marker: MarkerFactory | None,
+    allow_lost_entries: bool,
 ) -> int:
+    iterate_pages = _iterate_intact_pages if allow_lost_entries else _iterate_pages
     last_index, last_hash = 0, GENESIS_HASH
     with (
-        _open_log_file(source_path) as source,
+        _open_log_file(source_path, allow_truncation=allow_lost_entries) as source,
         closing(LogFile(target_path, is_writable=True)) as target,
     ):
-        for page in _iterate_pages(source, 0):
+        for page in iterate_pages(source, 0):
             if (broken_index := find_chain_break(last_hash, page)) is not None:
                 raise StorageError(
                     f"The hash chain of {source.path} breaks at index {broken_index}"

@@ -58,8 +58,9 @@ class LocalLog:
                 head = self._file.read_verified_head()
                 if self._is_only_copy:
                     require_last_entries(self._file)
-                    self._index_file = SyncedIndexFile(self.path)
-                    resources.callback(self._index_file.close)
+                self._index_file = SyncedIndexFile(self.path)
+                resources.callback(self._index_file.close)
+                if self._is_only_copy:  # Otherwise `head` can precede lost entries.
                     self._index_file.write_index(head[0])
                 self._inodes = self._list_inodes()
                 self._resources = resources.pop_all()
@@ -103,8 +104,7 @@ class LocalLog:
             if self._list_inodes() != self._inodes:
                 raise DamagedLogError(f"{self.path} or its write-ahead log was deleted or replaced")
             self._file.insert_entries(entries)
-            if self._is_only_copy:
-                self._index_file.write_index(entries[-1].index)
+            self._index_file.write_index(entries[-1].index)
 
         await self._run_in_thread(write_entries)
         self.last_index, self.last_hash = entries[-1].index, entries[-1].entry_hash

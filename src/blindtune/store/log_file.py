@@ -85,13 +85,16 @@ def take_page(entries: Iterable[LogEntry]) -> list[LogEntry]:
 class LogFile:
     """One connection to a log file. SQLite errors are raised as StorageError."""
 
-    def __init__(self, path: Path, *, is_writable: bool) -> None:
+    def __init__(self, path: Path, *, is_writable: bool, allow_truncation: bool = False) -> None:
         self.path = path
         with self._translate_errors():
             self._connection = (
                 connect_database(path, "mode=rwc") if is_writable else connect_read_only(path)
             )
             try:
+                if allow_truncation:
+                    # SQLite then accepts a file with fewer pages than its header states.
+                    self._connection.execute("PRAGMA writable_schema = ON")
                 self._initialize_file(is_writable)
             except BaseException:
                 self._connection.close()

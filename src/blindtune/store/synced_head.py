@@ -28,12 +28,16 @@ class SyncedIndexFile:
 
     def __init__(self, log_path: Path) -> None:
         self._path = get_head_path(log_path)
+        self._initial_index = _read_synced_index(log_path) or 0
         try:
             self._descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
         except OSError as error:
             raise StorageError(f"Cannot open {self._path}: {error}") from error
 
     def write_index(self, index: int) -> None:
+        """Keep a higher stored index until a replica has fetched its lost entries again."""
+        if index < self._initial_index:
+            return
         try:
             os.pwrite(self._descriptor, _encode_index(index), 0)
         except OSError as error:

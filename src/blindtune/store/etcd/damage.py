@@ -1,9 +1,12 @@
-"""Keeps a store with a damaged archive running until the others have a quorum without it."""
+"""Finds damage to an archive, and keeps its store running until the others have a quorum."""
 
 import asyncio
 import logging
+import time
+from contextlib import suppress
 
 from blindtune.store.archive import read_intact_entries
+from blindtune.store.change_signal import ChangeSignal
 from blindtune.store.config import StoreConfig
 from blindtune.store.etcd.client import EtcdClient
 from blindtune.store.etcd.committed_log import CommittedLog
@@ -14,6 +17,9 @@ from blindtune.store.interface import DamagedLogError, LogEntry
 logger = logging.getLogger(__name__)
 
 _RETRY_INTERVAL_SECONDS = 1.0
+SCRUB_INTERVAL_SECONDS = 6 * 3600.0
+# A scrub shares the archive's thread with the appends, so it reads small pages and then pauses.
+_SCRUB_ENTRY_LIMIT, _SCRUB_PAUSE_FACTOR, _MAX_SCRUB_PAUSE_SECONDS = 32, 20, 0.25
 
 
 class DamageHandler:
@@ -26,12 +32,14 @@ class DamageHandler:
         log: CommittedLog,
         peers: list[Peer],
         comparison: LogComparison,
+        signal: ChangeSignal,
     ) -> None:
         self._config = config
         self._client = client
         self._log = log
         self._peers = peers
         self._comparison = comparison
+        self._signal = signal
 
     async def read_entries(self, after_index: int) -> list[LogEntry]:
         """See `LogStore.read_entries`. Until a repair can start, peers supply damaged entries."""
@@ -39,12 +47,28 @@ class DamageHandler:
             try:
                 return await self._log.read_entries(after_index)
             except DamagedLogError:
+                self._signal.raise_if_failed()
                 if not self._peers or await self._can_start_repair(after_index + 1):
                     raise
             if page := await self._find_intact_page(after_index):
                 return page
             logger.warning("Waiting for a replica with an intact log entry %d", after_index + 1)
             await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
+
+    async def scrub_archive(self) -> None:
+        """Verify the whole archive, at the start and periodically, until damage is found.
+
+        Nothing else reads the entries before a snapshot, so all their copies could be lost in turn.
+        """
+        with suppress(DamagedLogError):  # `request_repair` gets it from `CommittedLog.damage`.
+            while self._peers:
+                index, last_index = 0, self._log.archive.last_index
+                while index < last_index:
+                    start_time = time.monotonic()
+                    index += len(await self._log.read_archived_page(index, _SCRUB_ENTRY_LIMIT))
+                    pause_seconds = _SCRUB_PAUSE_FACTOR * (time.monotonic() - start_time)
+                    await asyncio.sleep(min(pause_seconds, _MAX_SCRUB_PAUSE_SECONDS))
+                await asyncio.sleep(SCRUB_INTERVAL_SECONDS)
 
     async def request_repair(self) -> None:
         """Raise the archive's damage once a repair can start."""

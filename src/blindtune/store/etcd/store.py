@@ -80,7 +80,7 @@ class EtcdStore:
             self._reclaimer = SpaceReclaimer(self.client)
             self._logs = LogComparison(self.log, self.peers, config.quorum_size)
             self.damage_handler = DamageHandler(
-                config, self.client, self.log, self.peers, self._logs
+                config, self.client, self.log, self.peers, self._logs, self.signal
             )
             self._members = MemberComparison(
                 self.tail, [*self.client.endpoints], config.quorum_size
@@ -306,6 +306,7 @@ class EtcdStore:
             *(peer.poll_status(self.election.is_heartbeat_late) for peer in self.peers),
             *map(self._logs.compare_logs, self.peers),
             self.log.archive_entries(),
+            self.damage_handler.scrub_archive(),
             self.damage_handler.request_repair(),
             self.election.send_heartbeats(),
             follower.follow_log(),

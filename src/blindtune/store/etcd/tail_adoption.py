@@ -56,9 +56,11 @@ class TailAdoption:
             return False
         if (digest := _compute_digest(tail_id)) == self.stored_digest:
             return True
-        if self.stored_digest != UNKNOWN_TAIL:
+        statuses = await self._fetch_all_statuses()
+        # While the log cannot move, the old digest lets a majority return to its tail.
+        if self.stored_digest != UNKNOWN_TAIL and self._is_used_by_all(tail_id, statuses):
             await self._store_digest(NO_TAIL)
-        digests = [status.tail_digest for status in await self._fetch_all_statuses()]
+        digests = [status.tail_digest for status in statuses]
         has_no_history = not any(digests) and len(digests) >= self._config.quorum_size
         state, _ = await self._tail.read_tail(self._log.head.index, serializable=False)
         if state and (digest in digests or has_no_history):
@@ -72,7 +74,7 @@ class TailAdoption:
         """Continue the longest archive, once all replicas use this etcd and all members vote."""
         statuses = await self._fetch_all_statuses()
         tail_id, replica_count = statuses[0].tail_id, len(self._config.replicas)
-        if not tail_id or [status.tail_id for status in statuses] != [tail_id] * replica_count:
+        if not tail_id or not self._is_used_by_all(tail_id, statuses):
             return
         digest = _compute_digest(tail_id)
         followed_digests = {status.tail_digest for status in statuses} - {UNKNOWN_TAIL, NO_TAIL}
@@ -108,6 +110,9 @@ class TailAdoption:
         if state and state.head != tail_head:
             return head  # Another replica has initialized the tail, so the transaction will fail.
         raise self._log.create_divergence_error(f"etcd, at index {tail_head.index}")
+
+    def _is_used_by_all(self, tail_id: str, statuses: list[ReplicaStatus]) -> bool:
+        return [status.tail_id for status in statuses] == [tail_id] * len(self._config.replicas)
 
     async def _fetch_all_statuses(self) -> list[ReplicaStatus]:
         return [self._get_status(), *await fetch_statuses(self._peers)]
