@@ -13,4 +13,4 @@ so refused every renewal of the upgrade tests' kits, which last 100 years.
 
 **Cost.** A recovery gives the replicas new keys; the previous ones stay valid.
 
-**Test.** `test_a_lost_renewal_is_not_undone` in `tests/deployment/test_authority_recovery.py`.
+**Test.** `test_a_lost_renewal_is_not_undone` and `test_a_certificate_that_outlasts_any_renewal_is_replaced` in `tests/deployment/test_authority_recovery.py`.

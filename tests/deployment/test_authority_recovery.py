@@ -182,3 +182,26 @@ def test_the_fingerprint_refuses_every_lost_kit_in_any_order(
         changes.renew_certificates(directory)
         with pytest.raises(InputError, match="lacks a revocation"):
             install_kit(lost_kit, tmp_path / "first", compute_roster_fingerprint(source))
+
+
+def test_a_certificate_that_outlasts_any_renewal_is_replaced(consortium, tmp_path, monkeypatch):
+    source, installed = consortium.replica_kit_directories["replica-1"], tmp_path / "installed"
+    with monkeypatch.context() as patch:
+        patch.setattr(certificates, "CERTIFICATE_VALIDITY", timedelta(days=3650))
+        changes.renew_certificates(consortium.directory)
+    install_kit(source, installed)
+    changes.renew_certificates(consortium.directory)
+    install_kit(source, installed)
+    assert (installed / "certificate.pem").read_text() == (source / "certificate.pem").read_text()
+
+
+def test_a_postdated_certificate_replaces_no_valid_one(consortium, tmp_path, monkeypatch):
+    source, installed = consortium.replica_kit_directories["replica-1"], tmp_path / "installed"
+    install_kit(source, installed)
+    with monkeypatch.context() as patch:
+        patch.setattr(certificates, "CLOCK_SKEW_ALLOWANCE", timedelta(days=-30))
+        changes.renew_certificates(consortium.directory)
+    with pytest.raises(InputError, match="not valid before"):
+        install_kit(source, installed)
+    changes.renew_certificates(consortium.directory)
+    install_kit(source, installed)

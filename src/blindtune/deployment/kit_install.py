@@ -156,7 +156,7 @@ def _validate_update(kit: VerifiedKit, destination: Path, installed: KitManifest
 
 
 def _validate_expiry(kit: VerifiedKit, destination: Path) -> None:
-    """Raise InputError if `kit` undoes a renewal, which another renewal can make up for."""
+    """Raise InputError if `kit` is postdated, or undoes a renewal that another can repeat."""
     ca, received = (
         x509.load_pem_x509_certificate(kit.contents[name])
         for name in (kit_files.CA_FILE, kit_files.CERTIFICATE_FILE)
@@ -167,6 +167,12 @@ def _validate_expiry(kit: VerifiedKit, destination: Path) -> None:
         installed.verify_directly_issued_by(ca)
     except (InputError, InvalidSignature, UnsupportedAlgorithm, TypeError, ValueError):
         return
+    if installed.not_valid_before_utc <= datetime.now(UTC) < received.not_valid_before_utc:
+        raise InputError(
+            f"the certificate in {kit.directory} is not valid before "
+            f"{received.not_valid_before_utc:%F %T} UTC; correct this machine's clock, or ask the "
+            "operator to correct theirs and to run `consortium renew`"
+        )
     is_earlier = received.not_valid_after_utc < installed.not_valid_after_utc - CLOCK_SKEW_ALLOWANCE
     renewed_expiry = datetime.now(UTC) + CERTIFICATE_VALIDITY + CLOCK_SKEW_ALLOWANCE
     if is_earlier and installed.not_valid_after_utc <= renewed_expiry:
