@@ -6,6 +6,7 @@ selected the candidates. journal/confirmation-interval.md compares other interva
 """
 
 from collections.abc import Callable
+from itertools import product
 from typing import NamedTuple
 
 import numpy as np
@@ -17,17 +18,22 @@ from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Estimate, Recommendation, StudySpec
 from blindtune.search.coverage import (
     MIN_MEASURED_WEIGHT,
+    UNKNOWN_GROUP_SD,
     Coverage,
+    compute_mismatch_sd,
     compute_weight_factors,
     convert_to_shares,
     measure_coverage,
     select_dropouts,
+    select_finished_sites,
 )
 from blindtune.search.intervals import build_estimate, estimate_seed_variance
 from blindtune.search.results import StudyResults
 
 # A confirmation with this multiple of its study's lowest noise had an outage.
 OUTAGE_NOISE_RATIO = 4.0
+# Unequal unfinished sites can reverse a lead of this many of their standard deviations.
+MISMATCH_SDS = 2.0
 # The sites that releases often lack, the slow ones, differ from the others in a common direction.
 # This share of the variance between groups is linear in their participation.
 PARTICIPATION_VARIANCE_SHARE = 1 / 3
@@ -55,9 +61,9 @@ def recommend_confirmed(
 ) -> Recommendation | None:
     """Return the best configuration, or None if no eligible confirmation has been released.
 
-    The baseline wins unless the best other candidate has a better estimate. There is no gain
-    without confirmations of both. The intervals allow for any score at a missing site, unless it is
-    a dropout that another release has measured.
+    The baseline wins unless another candidate leads it by more than their `compute_mismatch_sd`.
+    There is no gain without confirmations of both. The intervals allow for any score at a missing
+    site, unless it is a dropout that another release has measured.
     """
     candidates = list_candidates(spec, results, is_eligible)
     if not candidates:
@@ -79,7 +85,13 @@ def recommend_confirmed(
             pair = [row, baseline][:: int(sign)]
             return _estimate_gain(spec, scores[pair], variance, [coverages[item] for item in pair])
 
-        if sign * scores[winner] > sign * scores[baseline]:
+        # A wide `score_range` would otherwise put the margin above any gain.
+        group_sds = np.hypot(prior.group_sds, prior.group_effects)
+        group_sds = group_sds.clip(max=UNKNOWN_GROUP_SD * np.abs(scores).max())
+        pairs = [(trials, candidates[baseline]) for trials in candidates]
+        margins = [compute_mismatch_sd(results, pair, group_sds) for pair in pairs]
+        if (is_better := sign * (scores - scores[baseline]) > margins).any():
+            winner = int(np.where(is_better, sign * scores, -np.inf).argmax())
             gain = estimate_gain(winner, variances[[winner, baseline]].sum())
         else:
             winner = baseline
@@ -137,6 +149,24 @@ def select_noisy_confirmations(results: StudyResults, score_span: float) -> Bool
 def select_outdated_confirmations(results: StudyResults) -> BoolArray:
     """Return, by trial, the confirmations from before a change of the sites. They are repeated."""
     return np.isin(np.arange(len(results.codes)), list(results.outdated_trials))
+
+
+def select_mismatched_confirmations(spec: StudySpec, results: StudyResults) -> BoolArray:
+    """Return, by trial, the first confirmations that are repeated for their unfinished sites.
+
+    The other one of a baseline and a candidate has those sites, and they can reverse the order.
+    """
+    is_mismatched = np.zeros(len(results.codes), np.bool_)
+    trials = np.array([row[0] for row in list_candidates(spec, results)], np.int64)
+    is_baseline = match_codes(results.codes[trials], encode_baseline(spec))
+    group_sd = float(UNKNOWN_GROUP_SD * np.ptp(spec.score_range))
+    for pair in product(trials[is_baseline, None], trials[~is_baseline, None]):
+        pair_trials = np.concatenate(pair)
+        margin = MISMATCH_SDS * compute_mismatch_sd(results, pair, group_sd)
+        if np.ptp(results.means[pair_trials, -1]) < margin:
+            is_finished = np.array([select_finished_sites(results, row) for row in pair])
+            is_mismatched[pair_trials] |= (is_finished[::-1] & ~is_finished).any(axis=1)
+    return is_mismatched
 
 
 def _get_sign(spec: StudySpec) -> float:

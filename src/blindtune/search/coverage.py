@@ -78,6 +78,28 @@ def measure_coverage(results: StudyResults, shares: FloatArray) -> Coverage:
     return Coverage(float(1 - measured_share), float(shares[~is_active].sum()))
 
 
+def select_finished_sites(results: StudyResults, trials: IntArray) -> BoolArray:
+    """Return the sites that a confirmation in `trials` has measured, or lacks as dropouts."""
+    is_measured = compute_weight_factors(results, trials) >= MIN_MEASURED_WEIGHT
+    return np.asarray((is_measured | select_dropouts(results, trials)).any(axis=0))
+
+
+def compute_mismatch_sd(
+    results: StudyResults, pair: tuple[IntArray, IntArray], group_sds: FloatArray | float
+) -> float:
+    """Return the standard deviation that unequal unfinished sites add to a difference of scores.
+
+    Args:
+        pair: The confirmations of each of the two configurations.
+        group_sds: The standard deviation of each group's offset.
+    """
+    is_finished = np.array([select_finished_sites(results, trials) for trials in pair])
+    first_shares, second_shares = convert_to_shares(results, 1.0 * is_finished)
+    groups = results.population.group_indices
+    site_sds = group_sds if isinstance(group_sds, float) else group_sds[groups]
+    return float(np.linalg.norm(np.bincount(groups, (first_shares - second_shares) * site_sds)))
+
+
 def bound_cohort_effects(
     differences: FloatArray, shares: FloatArray, scores: FloatArray
 ) -> FloatArray:

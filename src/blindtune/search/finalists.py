@@ -14,6 +14,7 @@ from blindtune.search.budget import (
 from blindtune.search.confirmation import (
     encode_baseline,
     match_codes,
+    select_mismatched_confirmations,
     select_noisy_confirmations,
     select_outdated_confirmations,
 )
@@ -72,6 +73,7 @@ class Finalists:
         is_confirmation = history.results.is_confirmation
         trials = find_current_confirmations(spec, is_confirmation, limits.is_extended)
         is_valid = select_valid_confirmations(spec, history.results)
+        is_valid &= ~select_mismatched_confirmations(spec, history.results) | history.has_collapsed
         trials = trials[is_valid[trials] | (trials >= limits.first_attempt_trial)]
         queued_codes = limits.queued.codes[limits.queued.is_confirmation]
         codes, is_queued = (

@@ -1,0 +1,84 @@
+"""Sites that finish only one of two confirmations must not decide between them."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from blindtune.search.results import Population
+from tests.search.driver import DrivenStudy, build_spec
+
+BASELINE_X = 0.125
+GROUP_INDICES = np.arange(12) // 4
+
+
+class TwoLevels:
+    """All other settings lead the baseline by `gain`, and the last group scores `offset` higher."""
+
+    site_costs = np.ones(12)
+
+    def __init__(self, gain, offset, direction):
+        self.search_space = {"x": {"type": "float", "low": 0, "high": 1}}
+        self.gain, self.offset, self.direction = gain, offset, direction
+
+    def compute_scores(self, site_index, params, epochs):
+        scores = 0.5 + self.gain * (params["x"] != BASELINE_X) + self.offset * (site_index >= 8)
+        return scores if self.direction == "maximize" else 1 - scores
+
+
+class InterruptedStudy(DrivenStudy):
+    """The last group does not finish the first `count` confirmations that `select_x` marks."""
+
+    def __init__(self, objective, select_x, count, **fields):
+        defaults = {"baseline": {"x": BASELINE_X}, "trial_count": 12, "rung_epochs": (1, 3, 9)}
+        super().__init__(objective, build_spec(objective, **defaults | fields))
+        self._population = Population(np.ones(12), GROUP_INDICES)
+        self._select_x, self._interrupted_count = select_x, count
+
+    def get_results(self):
+        results = super().get_results()
+        is_selected = results.is_confirmation & self._select_x(results.codes[:, 0])
+        trials = np.flatnonzero(is_selected & ~np.isnan(results.means[:, -1]))
+        trials, means = trials[: self._interrupted_count], results.means.copy()
+        means[trials, -1] = self.objective.compute_scores(0, {"x": results.codes[trials, 0]}, 9)
+        results.cohorts[trials, -1] = np.packbits(GROUP_INDICES < 2, bitorder="little")
+        return replace(results, means=means)
+
+
+@pytest.mark.parametrize("direction", ["maximize", "minimize"])
+@pytest.mark.parametrize("is_baseline", [False, True])
+@pytest.mark.parametrize("offset", [-0.2, 0.2])
+@pytest.mark.parametrize("gain", [-0.03, 0.03])
+def test_a_confirmation_is_repeated_if_its_missing_group_can_reverse_the_order(
+    gain, offset, is_baseline, direction
+):
+    objective = TwoLevels(gain, offset, direction)
+    study = InterruptedStudy(objective, lambda x: (x == BASELINE_X) == is_baseline, 1).run_study()
+    result = study.advice.recommendation
+    assert result.is_baseline == (gain < 0)
+    assert result.gain.estimate == pytest.approx(max(gain, 0), abs=0.01)
+
+
+@pytest.mark.parametrize("direction", ["maximize", "minimize"])
+@pytest.mark.parametrize(("gain", "max_count"), [(-0.03, 4), (0.2, 2)])
+def test_a_candidate_that_always_lacks_a_low_group_needs_a_larger_lead(gain, max_count, direction):
+    objective = TwoLevels(gain, -0.2, direction)
+    study = InterruptedStudy(objective, lambda x: x != BASELINE_X, 99).run_study()
+    assert study.advice.recommendation.is_baseline == (gain < 0)
+    assert study.get_results().is_confirmation.sum() <= max_count
+
+
+def test_a_group_that_both_confirmations_lack_causes_no_repeat_and_no_margin():
+    study = InterruptedStudy(TwoLevels(0.02, -0.2, "maximize"), lambda x: x >= 0, 99).run_study()
+    assert not study.advice.recommendation.is_baseline
+    assert study.get_results().is_confirmation.sum() == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed site looks like a late one")
+def test_settings_that_one_site_cannot_train_do_not_win_without_a_baseline():
+    objective = TwoLevels(0.01, -0.2, "maximize")
+    enqueued = ({"x": BASELINE_X},)
+    study = InterruptedStudy(
+        objective, lambda x: x != BASELINE_X, 99, baseline=None, enqueued=enqueued
+    )
+    assert not study.run_study().advice.recommendation.missing_site_indices
