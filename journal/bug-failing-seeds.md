@@ -49,12 +49,17 @@ That does not rule out a further cause. *Traced* means that the rounds, the mess
 | 2 | The late handover of the first table. Fixed. | Traced | 82005759, 82015381 |
 | 1 | [An alarm about a paused leader's round id](bug-deposed-leader-handshake.md). Fixed. | Traced | 82007403 |
 | 4 | [The virtual replica did not confirm its term](bug-deposed-leader-handshake.md): three alarms, and a study that stayed paused. Fixed in the harness. | Traced | 82013674, 82015017, 82019760, 84007089 |
-| 3 | A study completed without a recommendation. P4 held. | Not examined for this entry | 82004732, 84003716, 84007466 |
+| 3 | A study completed without a recommendation. P4 held, and the three seeds now pass. | Not examined for this entry | 82004732, 84003716, 84007466 |
 
 An interrupted batch had two more. 82020110 is classified as one cut. 82020070 is also reported as open 10 s after its deadline: one replica was down and the other two were cut
 from all sites, so no site could see the closing. The checker counts those sites as responding.
 
 No small fix was found for the first three rows. A failover takes 0.7 to 2 s, and a partial cut 4.25 s. Each is followed by 2 to 4 round trips, so two of them can fill a deadline of 6 s.
+
+Of seeds 84009000 to 84015999, 18 failed, all by an abandonment. Only the script classified them:
+
+- Several leader faults: 84009202, 84009992, 84010910, 84011269, 84011519, 84011641, 84011673, 84012081, 84012359, 84012911
+- One cut: 84009825, 84010006, 84012142, 84012760, 84013213, 84013868, 84015274, 84015545
 
 ## What cannot be met
 
