@@ -337,9 +337,10 @@ def test_an_export_for_another_site_fails_the_audit(campaign):
     assert result.returncode == 1 and "export with --site alder" in result.stdout
 
 
-def test_an_export_for_a_site_is_not_restored(campaign, tmp_path):
-    with pytest.raises(StorageError, match="breaks at index"):
-        restore_log(campaign.get_site_log_path("alder"), tmp_path / "refused")
+@pytest.mark.parametrize("options", [{}, {"allow_lost_entries": True}])
+def test_an_export_for_a_site_is_not_restored(campaign, tmp_path, options):
+    with pytest.raises(StorageError, match="export for one site"):
+        restore_log(campaign.get_site_log_path("alder"), tmp_path / "refused", **options)
     assert restore_log(campaign.log_path, tmp_path / "restored")
 
 

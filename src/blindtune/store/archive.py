@@ -6,6 +6,7 @@ from contextlib import closing, suppress
 from pathlib import Path
 
 from blindtune.crypto.hash_chain import GENESIS_HASH
+from blindtune.crypto.redaction import is_redacted
 from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.files import sync_path
 from blindtune.store.config import ETCD_DIRECTORY_NAME, LOG_FILE_NAME
@@ -157,6 +158,18 @@ def restore_log(
         return _write_copy(backup_path, log_path, create_marker, allow_lost_entries)
 
 
+def _reject_site_export(source: LogFile, index: int) -> None:
+    """Raise `StorageError` if the hash chain ends at `index` because that entry is redacted."""
+    page: list[LogEntry] = []
+    with suppress(StorageError):  # An unreadable entry is damage.
+        page = source.read_page(index - 1, entry_limit=1)
+    if page and isinstance(page[0].payload, bytes) and is_redacted(page[0].payload):
+        raise StorageError(
+            f"{source.path} is an export for one site, which lacks the other sites' charges. "
+            "Use a backup, or an export without --site."
+        )
+
+
 def _copy_verified_log(
     source_path: Path,
     target_path: Path,
@@ -171,11 +184,14 @@ def _copy_verified_log(
     ):
         for page in iterate_pages(source, 0):
             if (broken_index := find_chain_break(last_hash, page)) is not None:
+                _reject_site_export(source, broken_index)
                 raise StorageError(
                     f"The hash chain of {source.path} breaks at index {broken_index}"
                 )
             target.insert_entries(page)
             last_index, last_hash = page[-1].index, page[-1].entry_hash
+        if allow_lost_entries:
+            _reject_site_export(source, last_index + 1)
         if create_marker and last_index:
             marker = create_marker(page[-1].payload)
             target.insert_entries(chain_payloads(last_hash, last_index + 1, [marker]))
