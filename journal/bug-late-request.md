@@ -19,6 +19,14 @@ concurrent callers do not conflict.
 The first version let the client read the revision again after a conflict, and resend. A tester (a model) showed that a slow call then undoes the one
 that overtook it. The client now raises, and only commands on the same state or limit conflict.
 
+A later tester (a model) delayed a first attempt past the refusal of its retry. A refused `confirm` then started 20 confirmations, and a refused `pause`
+stopped a study that `extend` had restarted. The client now marks retries, and the leader logs their refusal, so the other copies get 412. Logging every
+refusal was rejected, because a plain mistake would change the study's revision. A command that restarts a study also counts as a change of its state.
+`create` and `enqueue` have no revision and undo nothing. After a failed attempt, their refusal says that it may still take effect, as a timeout does.
+
+That tester once read a command's effect with the previous revision, between its two records. That command was not yet acknowledged, so a conflicting
+change is concurrent with it, and gets the documented 412. This is unchanged: with the revision first, a lost second record would make a retry succeed without effect.
+
 ## Cost
 
 One more round trip and one more record per change.

@@ -10,7 +10,7 @@ import numpy as np
 from aiohttp import web
 
 from blindtune.coordinator.api.app import create_api_application
-from blindtune.coordinator.leader.command_order import convert_to_events
+from blindtune.coordinator.leader.command_order import convert_to_events, list_refusal_events
 from blindtune.coordinator.leader.commands import NotLeaderError
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.hash_chain import GENESIS_HASH
@@ -19,6 +19,7 @@ from blindtune.deployment.kits import load_replica_kit, load_user_kit
 from blindtune.deployment.provisioning import provision_consortium
 from blindtune.deployment.users import User
 from blindtune.protocol.records import RosterAdopted, encode_record
+from blindtune.schema.errors import BlindtuneError
 from blindtune.store.log_file import chain_payloads
 
 USERS = [User("researcher", "researcher"), User("viewer", "viewer"), User("operator", "operator")]
@@ -72,7 +73,13 @@ class MockReplica:
         if not self.is_leader:
             raise NotLeaderError("not the leader")
         self.apply_entries()
-        for event in convert_to_events(self.state, command, time.time()):
+        try:
+            events = convert_to_events(self.state, command, time.time())
+        except BlindtuneError as error:
+            for event in list_refusal_events(self.state, command, error):
+                self.cluster.append_event(event)
+            raise
+        for event in events:
             self.cluster.append_event(event)
             if self.fails_after_commit:
                 raise NotLeaderError("leadership was lost during the append")

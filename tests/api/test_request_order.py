@@ -6,7 +6,9 @@ import contextlib
 import pytest
 
 from blindtune.client import AsyncClient
-from blindtune.schema.api import RevisionConflictError, UnavailableError
+from blindtune.protocol.records import StudyStateChanged
+from blindtune.schema.api import RevisionConflictError, StudyConflictError, UnavailableError
+from blindtune.schema.study import EndReason, StudyState
 from tests.api.campaign import build_spec
 
 REQUESTS = {
@@ -105,3 +107,53 @@ async def test_a_client_that_allows_stale_reads_changes_the_current_revision(clu
         await stale_client.pause_study("chest")
 
     assert (await client.get_study("chest")).state == "paused"
+
+
+def end_study(cluster):
+    cluster.append_event(StudyStateChanged(0, StudyState.COMPLETED, "", EndReason.TRIAL_COUNT))
+
+
+def delay_first_attempt(client, monkeypatch):
+    """Return a function that delivers the next POST's first attempt, which times out."""
+    send_attempt, captured = client._transport.send_attempt, []
+
+    async def intercept_attempt(*arguments):
+        if "POST" in arguments and not captured:
+            captured.extend(arguments)
+            raise UnavailableError("TimeoutError")
+        return await send_attempt(*arguments)
+
+    monkeypatch.setattr(client._transport, "send_attempt", intercept_attempt)
+    return lambda: send_attempt(*captured)
+
+
+async def test_a_delayed_pause_does_not_stop_a_study_that_was_restarted(cluster, client):
+    send_copy = await capture_request(client, "pause", is_delivered=False)
+    end_study(cluster)
+    await REQUESTS["900"](client)
+    with pytest.raises(RevisionConflictError):
+        await send_copy()
+
+
+async def test_the_refusal_of_a_retry_also_refuses_its_first_attempt(cluster, client, monkeypatch):
+    end_study(cluster)
+    with pytest.raises(StudyConflictError, match="has ended"):
+        await client.pause_study("chest")
+    assert (await client.get_study("chest")).revision == 0
+    send_first_attempt = delay_first_attempt(client, monkeypatch)
+    with pytest.raises(StudyConflictError, match="has ended"):
+        await client.pause_study("chest")
+    cluster.append_event(StudyStateChanged(0, StudyState.RUNNING))
+
+    with pytest.raises(RevisionConflictError):
+        await send_first_attempt()
+
+    assert (await client.get_study("chest")).state == "running"
+    assert (await client.pause_study("chest")).state == "paused"
+
+
+async def test_a_refused_retry_of_enqueue_reports_an_unknown_result(cluster, client, monkeypatch):
+    end_study(cluster)
+    delay_first_attempt(client, monkeypatch)
+    with pytest.raises(StudyConflictError, match="may still take effect"):
+        await client.enqueue_trials("chest", [{}])

@@ -15,9 +15,11 @@ from blindtune.schema.api import (
     API_PREFIX,
     ERROR_TYPES_BY_STATUS,
     ErrorResponse,
+    NotFoundError,
+    StudyConflictError,
     UnavailableError,
 )
-from blindtune.schema.errors import BlindtuneError
+from blindtune.schema.errors import BlindtuneError, InputError
 
 RETRY_INTERVAL_SECONDS = 0.2
 
@@ -69,13 +71,23 @@ class FailoverTransport:
         """Return the first replica's answer, or raise `UnavailableError` after the timeout."""
         deadline_time = deadline_time or self.compute_deadline_time()
         allow_stale = self._allow_stale and not requires_leader
+        has_revision, is_retry = "?expected_revision=" in path, False
         while True:
             failures = []
             for name in sorted(self.replica_urls, key=lambda name: name != self._preferred_name):
+                attempt_path = f"{path}&is_retry=true" if is_retry and has_revision else path
                 try:
-                    result = await self.send_attempt(name, method, path, body, allow_stale)
+                    result = await self.send_attempt(name, method, attempt_path, body, allow_stale)
                 except UnavailableError as error:
                     failures.append(f"{name} ({self.replica_urls[name]}): {error}")
+                    is_retry = True
+                except (InputError, NotFoundError, StudyConflictError) as error:
+                    # With a revision, the leader's refusal of a retry covers every attempt.
+                    if method == "GET" or has_revision or not is_retry:
+                        raise
+                    raise type(error)(
+                        f"{error}\nAn earlier attempt of this request may still take effect."
+                    ) from error
                 else:
                     self._preferred_name = name
                     return result

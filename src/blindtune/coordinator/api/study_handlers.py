@@ -59,6 +59,7 @@ class TrialRange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 class Precondition(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     expected_revision: Annotated[int, Meta(ge=0, le=10**18)] | None = None
+    is_retry: bool = False
 
 
 async def create_study(context: ApiContext, body: CreateRequest) -> Study:
@@ -177,7 +178,7 @@ async def download_evaluations(context: ApiContext, name: str) -> bytes:
 
 
 async def _change_in_order(context: ApiContext, command: StudyChange, query: Precondition) -> Study:
-    ordered = OrderedCommand(command, query.expected_revision)
+    ordered = OrderedCommand(command, query.expected_revision, query.is_retry)
     return await _change_study(context, command.name, ordered)
 
 

@@ -20,6 +20,7 @@ from blindtune.coordinator.leader.commands import (
     find_study,
 )
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.study import StudyProgress
 from blindtune.protocol import records
 from blindtune.schema.api import RevisionConflictError
 from blindtune.schema.study import StudyState
@@ -28,16 +29,23 @@ _HASH_SIZE = 15
 # The first byte of a command's digest has a bit for each part of the study that it concerns.
 _STATE, _TRIAL_COUNT, _MAX_SECONDS, _MAX_EPOCHS = 1, 2, 4, 8
 _LIMITS = _TRIAL_COUNT | _MAX_SECONDS | _MAX_EPOCHS
+# The first byte for a refused command, which conflicts with no other.
+_REFUSED = 16
 
 StudyChange: TypeAlias = SetStudyState | ExtendStudy | ConfirmStudy
 
 
 @dataclass(frozen=True)
 class OrderedCommand:
-    """Executes `command` only at the study's `expected_revision`, or with None at any."""
+    """Executes `command` only at the study's `expected_revision`, or with None at any.
+
+    Attributes:
+        is_retry: An earlier copy may be in transit, so a refusal must apply to that one too.
+    """
 
     command: StudyChange
     expected_revision: int | None
+    is_retry: bool = False
 
 
 def convert_to_events(
@@ -63,25 +71,55 @@ def _compute_digest(command: StudyChange) -> bytes:
     return bytes([parts]) + hashlib.sha256(encoded).digest()[:_HASH_SIZE]
 
 
+def _list_later_digests(progress: StudyProgress, revision: int | None) -> list[bytes]:
+    revisions = progress.command_revisions
+    return [] if revision is None else [key for key in revisions if revisions[key] > revision]
+
+
+def _compute_refusal_digest(command: StudyChange) -> bytes:
+    return bytes([_REFUSED]) + _compute_digest(command)[1:]
+
+
+def list_refusal_events(
+    state: CampaignState, command: Command | OrderedCommand, error: Exception
+) -> list[records.LogEvent]:
+    """Return what to log after `convert_to_events` has raised `error`, to make that final."""
+    if not isinstance(command, OrderedCommand) or isinstance(error, RevisionConflictError):
+        return []
+    study = state.studies_by_name.get(command.command.name)
+    if not command.is_retry or study is None or study.progress.state == StudyState.CANCELLED:
+        return []
+    digest = _compute_refusal_digest(command.command)
+    if digest in _list_later_digests(study.progress, command.expected_revision):
+        return []
+    return [records.CommandAccepted(study.index, digest)]
+
+
 def _convert_ordered_command(
     state: CampaignState, ordered: OrderedCommand, now: float
 ) -> list[records.LogEvent]:
     command, expected_revision = ordered.command, ordered.expected_revision
     study = find_study(state, command.name)
     digest, progress = _compute_digest(command), study.progress
-    if expected_revision is not None:
-        revisions = progress.command_revisions
-        later_digests = [other for other in revisions if revisions[other] > expected_revision]
-        if digest in later_digests:
-            return []  # Another copy has been executed.
-        has_conflict = any(other[0] & digest[0] for other in later_digests)
-        if has_conflict or expected_revision > progress.revision:
-            raise RevisionConflictError(
-                f"expected_revision = {expected_revision}, but another request has changed study "
-                f"{command.name!r} to revision = {progress.revision}. This one has changed "
-                "nothing; check the study, and repeat it if it still applies"
-            )
+    later_digests = _list_later_digests(progress, expected_revision)
+    if any(other[1:] == digest[1:] and other[0] != _REFUSED for other in later_digests):
+        return []  # Another copy has been executed.
+    has_conflict = any(other[0] & digest[0] for other in later_digests)
+    if has_conflict or (expected_revision or 0) > progress.revision:
+        raise RevisionConflictError(
+            f"expected_revision = {expected_revision}, but another request has changed study "
+            f"{command.name!r} to revision = {progress.revision}. This one has changed "
+            "nothing; check the study, and repeat it if it still applies"
+        )
     events = convert_to_events(state, command, now)
+    if _compute_refusal_digest(command) in later_digests:
+        raise RevisionConflictError(
+            f"expected_revision = {expected_revision}, but a copy of this request has been "
+            f"refused since. It has changed nothing; check study {command.name!r}, and repeat it "
+            "if it still applies"
+        )
     if progress.state == StudyState.CANCELLED:  # Nothing can undo that.
         return events
+    if events and progress.state.is_terminal:  # The study runs again.
+        digest = bytes([digest[0] | _STATE]) + digest[1:]
     return [*events, records.CommandAccepted(study.index, digest)]

@@ -11,7 +11,11 @@ import numpy as np
 
 from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.effects import PartialEventError, ProposalRequest
-from blindtune.coordinator.leader.command_order import OrderedCommand, convert_to_events
+from blindtune.coordinator.leader.command_order import (
+    OrderedCommand,
+    convert_to_events,
+    list_refusal_events,
+)
 from blindtune.coordinator.leader.commands import Command, NotLeaderError
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.leader.resignation import ResignationPolicy
@@ -408,6 +412,7 @@ class Replica:
         except LocalStateError as error:
             return UnavailableError(f"replica {self.name!r} must reload its state: {error}")
         except tuple(ERROR_TYPES_BY_STATUS.values()) as error:
+            core.log_events(list_refusal_events(core.state, command, error), now)
             return error
         except Exception as error:
             logger.exception("cannot convert a command")
