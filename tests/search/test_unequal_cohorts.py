@@ -1,10 +1,11 @@
-"""Sites that finish only one of two confirmations must not decide between them."""
+"""Sites that only one of two releases has must not decide between them."""
 
 from dataclasses import replace
 
 import numpy as np
 import pytest
 
+from blindtune.search.coverage import regress_group_offsets
 from blindtune.search.results import Population
 from tests.search.driver import DrivenStudy, build_spec
 
@@ -82,3 +83,29 @@ def test_settings_that_one_site_cannot_train_do_not_win_without_a_baseline():
         objective, lambda x: x != BASELINE_X, 99, baseline=None, enqueued=enqueued
     )
     assert not study.run_study().advice.recommendation.missing_site_indices
+
+
+class SlowGroup(TwoLevels):
+    """Partial evaluations lack the last two sites, and the scores fall with the distance in `x`."""
+
+    site_costs = np.repeat([1.0, 2.0], [10, 2])
+
+    def compute_scores(self, site_index, params, epochs):
+        scores = super().compute_scores(site_index - 2, params, epochs)
+        return scores - 0.05 * (params["x"] - BASELINE_X) ** 2
+
+
+@pytest.mark.parametrize("seed", range(3))
+@pytest.mark.parametrize("rung_epochs", [(9,), (1, 3, 9)])
+def test_the_random_sampler_does_not_favor_releases_without_a_low_group(rung_epochs, seed):
+    objective = SlowGroup(-0.04, -0.4, "maximize")
+    fields = {"sampler": "random", "trial_count": 27, "concurrent_trials": 4, "seed": seed}
+    spec = build_spec(objective, enqueued=({"x": BASELINE_X},), rung_epochs=rung_epochs, **fields)
+    study = DrivenStudy(objective, spec).run_study()
+    assert study.get_results().codes[study.advice.recommendation.trial, 0] == BASELINE_X
+
+
+@pytest.mark.parametrize("outlier", [0.1, 0.9])
+def test_one_outlier_with_a_dropout_gives_no_group_an_offset(outlier):
+    shares = np.vstack([[0.5, 0.5, 0], np.full((26, 3), 1 / 3)])
+    assert not regress_group_offsets(shares, np.r_[outlier, np.linspace(0.5, 0.52, 26)]).any()

@@ -8,7 +8,11 @@ import numpy as np
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import Outcome, StudySpec
 from blindtune.search.confirmation import match_codes
-from blindtune.search.coverage import MIN_MEASURED_WEIGHT, bound_cohort_effects
+from blindtune.search.coverage import (
+    MIN_MEASURED_WEIGHT,
+    bound_cohort_effects,
+    regress_group_offsets,
+)
 from blindtune.search.results import StudyResults
 
 # A release has diverged if it is within this many standard deviations of the worst score.
@@ -151,11 +155,19 @@ class History:
         earlier, trials = self._earlier_bounds, np.flatnonzero(self._losses)
         differences = self.compute_cohort_shares(earlier.trials[trials], earlier.rungs[trials])
         differences -= self.compute_cohort_shares(trials, np.full_like(trials, -1))
-        first_trials = self._first_rung_trials[-MAX_REGRESSION_COUNT:]
-        shares = self.compute_cohort_shares(first_trials, np.zeros_like(first_trials))
         effects = np.zeros(len(self.codes))
-        effects[trials] = bound_cohort_effects(differences, shares, self.scores[first_trials, 0])
+        effects[trials] = bound_cohort_effects(differences, *self._collect_regression_data())
         return np.asarray(self._losses > effects)
+
+    def estimate_group_offsets(self) -> FloatArray:
+        """Return each group's score minus the true score, from first rungs at random settings."""
+        offsets = regress_group_offsets(*self._collect_regression_data())
+        return np.asarray(offsets - offsets @ self.population_shares)
+
+    def _collect_regression_data(self) -> tuple[FloatArray, FloatArray]:
+        """Return the groups' shares in the latest first rungs, and their scores."""
+        trials = self._first_rung_trials[-MAX_REGRESSION_COUNT:]
+        return self.compute_cohort_shares(trials, np.zeros_like(trials)), self.scores[trials, 0]
 
     @cached_property
     def _earlier_bounds(self) -> _ReleaseBounds:

@@ -14,7 +14,8 @@ class Extrapolation:
     """Adds the mean gain of the remaining rungs to a trial's latest score.
 
     Args:
-        encoder: With one, the scores of earlier periods are shifted to the latest one's level.
+        encoder: With one, scores are corrected for the periods' levels or, if there is only one
+            period, for the groups that their cohorts lack.
     """
 
     def __init__(self, encoder: FeatureEncoder | None = None) -> None:
@@ -25,9 +26,8 @@ class Extrapolation:
         self.group_offsets: FloatArray = np.zeros(len(history.population_shares))
         self.group_sds: FloatArray = self.group_offsets + np.sqrt(MEDIAN_OFFSET_VARIANCE)
         self._scores = np.where(history.is_precise, history.scores, np.nan)
-        if self._encoder is not None and history.periods.any():
-            features = self._encoder.encode_codes(history.codes)
-            self._scores -= estimate_period_shifts(history, features)
+        if self._encoder is not None:
+            self._remove_site_effects(history, self._encoder)
         gains = np.diff(self._scores, axis=1)
         gains[np.diff(history.release_periods, axis=1) != 0] = np.nan
         counts = np.count_nonzero(~np.isnan(gains), axis=0)
@@ -37,6 +37,13 @@ class Extrapolation:
         is_remaining = np.triu(np.ones((history.rung_count, len(counts))))
         self._gains = is_remaining @ means
         self._variances = is_remaining @ (squares / (counts + 1))
+
+    def _remove_site_effects(self, history: History, encoder: FeatureEncoder) -> None:
+        if len(np.unique(history.release_periods[history.is_precise[:, 0], 0])) > 1:
+            self._scores -= estimate_period_shifts(history, encoder.encode_codes(history.codes))
+        elif (offsets := history.estimate_group_offsets()).any():
+            releases = np.nonzero(history.is_precise)
+            self._scores[releases] -= history.compute_cohort_shares(*releases) @ offsets
 
     def set_reference(self, code: FloatArray) -> None:
         """Do nothing, because trials are independent."""
