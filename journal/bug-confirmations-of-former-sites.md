@@ -55,3 +55,8 @@ fell from 37 to 10. 32 results improved by over 0.03, and none got worse by as m
 Cost: the last confirmation can go to the baseline, and better settings are then recommended unconfirmed, or not at all. With few trials in a period, the estimate can be wrong.
 Tests: `test_only_better_settings_replace_a_former_baseline`, `test_only_better_settings_replace_a_former_winner`.
 `test_a_former_baseline_is_not_compared_by_its_level` now has first rungs: without them, its lower level had the releases of worse settings at identical sites.
+
+**Fifth round:** A tester of that fix (a model) showed that the baseline's change alone overstates a former winner's: where easier sites help poor
+settings most, or the baseline had diverged. The former winner then beat better settings. The shift now omits diverged pairs, is also
+scaled by the distance to the best score, and is at most the first rungs' estimate, unless the later winner was confirmed in both periods.
+Test: `test_a_large_change_of_the_baseline_is_not_added_to_a_former_winner`.

@@ -189,3 +189,34 @@ def test_a_former_baseline_is_confirmed_again_where_no_trial_shows_the_shift(
     result = study.recommendation
     assert choices[int(study.trials.codes[result.trial, 0])] == expected_x
     assert result.is_baseline == (expected_x == 0.5)
+
+
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+@pytest.mark.parametrize(("error_factor", "first_baseline_score"), [(0.6, 0.3), (1, 0)])
+def test_a_large_change_of_the_baseline_is_not_added_to_a_former_winner(
+    error_factor, first_baseline_score, sampler
+):
+    def compute_scores(codes):
+        scores = 0.3 + 0.65 * codes[:, 0]
+        if campaign.state.roster.version == 1:
+            return np.where(codes[:, 0] == 0, first_baseline_score, scores)
+        return 1 - error_factor * (1 - scores)
+
+    campaign = ScriptedCampaign(site_count=20)
+    campaign.compute_scores = compute_scores
+    fields = {"baseline": {"x": 0}, "enqueued": ({"x": 0.6}, {"x": 0.7}), "total_noise": 0.01}
+    study = campaign.create_study(
+        search_space={"x": SPACE["x"]},
+        rung_epochs=(1, 27),
+        trial_count=2,
+        sampler=sampler,
+        **fields,
+    )
+    campaign.run_to_end()
+    roster = change_roster(campaign.state.roster, revoked_indices=range(12, 20))
+    campaign.log_event(records.RosterAdopted(roster))
+    campaign.execute_command(ExtendStudy("study", 3, max_epochs=120))
+    campaign.execute_command(EnqueueTrials("study", [{"x": 0.9}]))
+    campaign.run_to_end()
+
+    assert study.trials.codes[study.recommendation.trial, 0] == 0.9

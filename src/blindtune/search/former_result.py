@@ -24,17 +24,25 @@ def estimate_former_lead(
 ) -> float:
     """Return the lead of `former` at the sites of `winner`, less the noise of its release.
 
-    The configurations that both periods have confirmed give the shift. Without any, the first rungs
-    do. The lead is on the scale of `History.scores`.
+    The shift is the least favorable one that the releases show: the change of each configuration
+    that both periods have confirmed and, unless `winner` is one of those, that of the first rungs.
+    The lead is on the scale of `History.scores`.
     """
     before, after = (_average_confirmations(history, item.trial) for item in (former, winner))
-    if keys := before.keys() & after.keys():
-        shift = min(after[key] - before[key] for key in keys)
-    else:
+    diverged_keys = {row.tobytes() for row in history.codes[history.has_diverged[:, -1]]}
+    keys = (before.keys() & after.keys()) - diverged_keys
+    error = 1 - (former.estimate - history.worst_score) / history.score_span
+    shifts = [after[key] - before[key] for key in keys]
+    # Other sites can also scale each distance to the best score.
+    shifts += [
+        (after[key] - before[key]) * error / (1 - before[key]) for key in keys if before[key] < 1
+    ]
+    if history.codes[winner.trial].tobytes() not in keys:
         features = FeatureEncoder(SearchSpace(spec.search_space)).encode_codes(history.codes)
-        shifts = estimate_period_shifts(history, features)[:, -1]
-        shift = shifts[winner.trial] - shifts[former.trial]
-    lead = (former.estimate - winner.estimate) / history.score_span + shift
+        levels = estimate_period_shifts(history, features)[:, -1]
+        if shift := levels[winner.trial] - levels[former.trial]:  # It is 0 without first rungs.
+            shifts.append(shift)
+    lead = (former.estimate - winner.estimate) / history.score_span + min(shifts, default=0)
     return float(lead - history.noise_sds[former.trial, -1])
 
 
