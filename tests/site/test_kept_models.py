@@ -287,6 +287,32 @@ async def test_resolved_links_are_exported_if_the_checkpoints_are_behind_a_link(
     assert Path("output/checkpoint/latest").read_text() == "weights"
 
 
+@pytest.mark.parametrize("is_confirmed", [False, True])
+async def test_a_relative_link_out_of_the_checkpoint_resolves_in_the_export(
+    open_backend, is_confirmed
+):
+    for name in ("data", "disk"):
+        Path(name).mkdir()
+    Path("data/checkpoints").symlink_to("../disk")
+    Path("pretrained").write_text("weights")
+    driver = await open_backend("""
+        import os
+        def train(checkpoint_directory, completed_epochs, **_):
+            if not completed_epochs:
+                (directory := checkpoint_directory.resolve() / "encoder").mkdir()
+                (directory / "base").symlink_to(os.path.relpath("pretrained", directory))
+                (directory / "latest").symlink_to("../encoder/base")
+            return 0.5
+    """)
+    if is_confirmed:
+        await driver.train_trial(rung=2, is_confirmation=True)
+    driver.end_study()
+    await wait_until(lambda: get_summary().model_path)
+    StudyStore(Path("data")).export_model("study", Path("output"))
+    assert Path("output/checkpoint/encoder/latest").read_text() == "weights"
+    assert Path("output/checkpoint/encoder/latest").readlink() == Path("../encoder/base")
+
+
 async def test_a_failed_training_of_the_winner_is_shown_and_retried(open_backend):
     driver = await open_backend(SOURCE)
     Path("outage").touch()

@@ -111,15 +111,27 @@ def make_links_relative(directory: Path) -> None:
     for path in filter(Path.is_symlink, iterate_tree(directory)):
         for prefix in (directory, directory.resolve()):
             if (target := path.readlink()).is_relative_to(prefix):
-                statuses = {entry: entry.lstat() for entry in (path, path.parent)}
-                _grant_owner_access(path.parent)
-                path.unlink()
-                path.symlink_to(
-                    os.path.relpath(directory / target.relative_to(prefix), path.parent)
-                )
-                for entry, status in statuses.items():
-                    times = status.st_atime_ns, status.st_mtime_ns
-                    os.utime(entry, ns=times, follow_symlinks=False)
+                target = directory / target.relative_to(prefix)
+                _replace_link(path, os.path.relpath(target, path.parent))
+
+
+def make_external_links_absolute(directory: Path, original_directory: Path) -> None:
+    """Rewrite relative links out of `directory` that resolve from its `original_directory`."""
+    for path in filter(Path.is_symlink, iterate_tree(directory)):
+        name = Path(os.path.normpath(path.parent.relative_to(directory) / path.readlink()))
+        target = os.path.normpath(original_directory.resolve() / name)
+        if name.is_relative_to(os.pardir) and os.access(target, os.F_OK):
+            _replace_link(path, target)
+
+
+def _replace_link(path: Path, target: str) -> None:
+    """Keep the times of the link and of its directory."""
+    statuses = {entry: entry.lstat() for entry in (path, path.parent)}
+    _grant_owner_access(path.parent)
+    path.unlink()
+    path.symlink_to(target)
+    for entry, status in statuses.items():
+        os.utime(entry, ns=(status.st_atime_ns, status.st_mtime_ns), follow_symlinks=False)
 
 
 def sync_tree(directory: Path) -> None:

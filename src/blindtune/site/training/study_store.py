@@ -24,6 +24,7 @@ from blindtune.site.training.directories import (
     copy_directory,
     delete_tree,
     link_directory,
+    make_external_links_absolute,
     sync_tree,
 )
 from blindtune.site.training.study_record import (
@@ -234,6 +235,9 @@ class StudyStore:
                     f"files in {path} have changed since its training; restore them, or restart "
                     "the agent, which trains the winner again"
                 )
+            for root_name in ("checkpoints", "scratch"):  # Where confirmations and winners train.
+                working_path = self._root.with_name(root_name) / "trial" / "checkpoint"
+                make_external_links_absolute(partial_path, working_path)
             partial_path.rename(destination)
             description = format_json(describe_model(model))
             (output_directory / "model.json").write_bytes(description)

@@ -1,0 +1,14 @@
+# An exported model had a dangling link
+
+**Found by:** an independent tester of the API (a model).
+
+**How it showed:** A checkpoint had a relative link to pretrained weights outside it. `export-model` exited with 0, and the link did not resolve.
+
+**Cause:** The export copied the link's text to another directory.
+
+**Fix:** The export makes such a link absolute if it resolves from the trainer's working directory. The checkpoint itself stays unchanged, because a trainer in
+a container can resolve the link differently. A link whose target no longer exists is copied as it is.
+
+**Cost:** Two directory listings per export. The linked file is not copied.
+
+**Test:** `test_a_relative_link_out_of_the_checkpoint_resolves_in_the_export`.
