@@ -15,6 +15,7 @@ that file, so a lack of descriptors ended the replica.
 
 **Later cases.** A tester of the operator's tools (a model) found that `log.head` stayed outdated under etcd, and then disabled the check. So
 `log backup` copied a short log of a replica that had moved to etcd, or of a cluster's last disk. Every replica now writes the file, and never lowers its index.
+An append recreates a deleted `log.head` (`test_the_next_write_recreates_a_deleted_file`).
 `--allow-lost-entries` refused a damaged last entry or page, and now copies the entries before the first damaged one.
 
 **Rejected, not built.** `quick_check` at every start reads the whole log, and misses the write-ahead log. Parsing that log for valid frames after

@@ -14,6 +14,9 @@ another digest, so a digest that is still stored proves that the log has not mov
 another replica stores its digest. An earlier tail is overwritten only if its head or one of its entries follows from an entry of the log, which
 protects another consortium's keys. Entries that contradict the log [were never acknowledged](bug-move-loses-unarchived-entry.md).
 
+**At the upgrade.** A tester of the operator's tools (a model) returned to the earlier etcd at the first start of 0.4.0, and all replicas exited. No archive had a digest
+yet, so they adopted any tail. One that ends before an archive now counts as a move (`test_the_log_returns_to_an_earlier_key_prefix_at_the_upgrade`).
+
 **Cost.** A replica with a new, repaired or upgraded archive needs another replica's answer before it follows, also with an external etcd.
 
 **Tests.** `test_the_log_continues_under_a_key_prefix_that_it_had_left`, `test_lagging_replicas_do_not_continue_a_tail_that_the_log_has_left`,

@@ -11,7 +11,7 @@ equal in both, so they must act alike. In the second, P4 requires that this majo
 | Attempt | Result |
 |---|---|
 | Resume only once every replica has answered | Run on the second history: A and B elect no leader while C is down |
-| Record the state file's inode, to recognize a copy | Not built. A disk or VM snapshot keeps it, and that is the usual rollback |
+| Record the state file's inode, to recognize a copy | Tried on files only, on ext4. It revealed 40 of 40 replaced directories, but only 10 of 20 copies over the existing files, because inodes are reused. A disk or VM snapshot keeps it, and a directory that moved to a new disk would wait for all replicas |
 | Ask the sites before the first append | Not built. The only site that saw a decision can be offline, and no site sees a `pause` |
 | A counter outside the disk, in a TPM or a service | It would work, but is a new requirement on every host |
 

@@ -17,7 +17,7 @@ from blindtune.store.etcd.replay import MAX_LAG_SECONDS, ReplayProgress
 from blindtune.store.etcd.tail import EtcdTail
 from blindtune.store.etcd.threaded_store import get_store_loop, run_in_store_loop
 from blindtune.store.interface import LeadershipLostError, StorageError
-from blindtune.store.log_file import chain_payloads
+from blindtune.store.log_file import TAIL_COUNTER, UNKNOWN_TAIL, chain_payloads
 from tests.store.cluster import TIMEOUT_SECONDS, Cluster, read_payloads, wait_until
 
 OWN_TLS = dict.fromkeys(["etcd_ca_path", "etcd_certificate_path", "etcd_key_path"])
@@ -325,6 +325,18 @@ async def test_the_log_continues_under_a_key_prefix_that_it_had_left(
     assert leadership.term > term
     await external.stores[1].append(leadership.term, 3, [b"c"])
     assert await read_payloads(external.stores[2], 3) == [b"a", b"b", b"c"]
+
+
+async def test_the_log_returns_to_an_earlier_key_prefix_at_the_upgrade(external):
+    configs = external.configs
+    await move_replicas(external, change_key_prefix(configs), 1)
+    term, _ = await external.acquire_leadership(0)
+    await external.stores[0].append(term, 2, [b"b"])
+    for store in external.stores.values():
+        await read_payloads(store, 2)
+        await run_in_store_loop(store.store.log.archive.write_counter(TAIL_COUNTER, UNKNOWN_TAIL))
+    await move_replicas(external, configs, 2)
+    assert (await external.acquire_leadership(1)).last_index == 2
 
 
 async def test_replicas_return_to_their_own_members_after_two_disks_were_replaced(

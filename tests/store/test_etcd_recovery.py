@@ -199,10 +199,13 @@ async def test_a_damaged_archive_stops_only_its_own_store_and_is_repaired(cluste
     await cluster.start(2)
     assert await read_payloads(cluster.stores[2], len(PAYLOADS)) == PAYLOADS
 
+    # r0 reads from the others until it sees that r2 votes.
+    await cluster.wait_for_voter(2)
+    for endpoint in cluster.stores[0].store.client.endpoints[1:]:
+        await run_in_store_loop(endpoint.probe_member())
+        await wait_until(lambda endpoint=endpoint: endpoint.raft_term is not None)
     with pytest.raises(DamagedLogError, match="hash chain"):
-        async with asyncio.timeout(TIMEOUT_SECONDS):
-            while True:  # r0 reads from the others until it sees that r2 votes.
-                assert await read_payloads(cluster.stores[0], len(PAYLOADS)) == PAYLOADS
+        await read_payloads(cluster.stores[0], len(PAYLOADS))
     await cluster.stop(0)
     await repair_log_file(cluster.configs[0])
     assert [entry.payload for entry in iterate_log_entries(cluster.configs[0].log_path)] == PAYLOADS

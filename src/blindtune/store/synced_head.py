@@ -29,8 +29,11 @@ class SyncedIndexFile:
     def __init__(self, log_path: Path) -> None:
         self._path = get_head_path(log_path)
         self._initial_index = _read_synced_index(log_path) or 0
+        self._descriptor = self._open_file()
+
+    def _open_file(self) -> int:
         try:
-            self._descriptor = os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
+            return os.open(self._path, os.O_WRONLY | os.O_CREAT, 0o600)
         except OSError as error:
             raise StorageError(f"Cannot open {self._path}: {error}") from error
 
@@ -39,6 +42,9 @@ class SyncedIndexFile:
         if index < self._initial_index:
             return
         try:
+            if not os.fstat(self._descriptor).st_nlink:
+                deleted_descriptor, self._descriptor = self._descriptor, self._open_file()
+                os.close(deleted_descriptor)
             os.pwrite(self._descriptor, _encode_index(index), 0)
         except OSError as error:
             raise StorageError(f"Cannot write {self._path}: {error}") from error

@@ -63,7 +63,9 @@ class TailAdoption:
         digests = [status.tail_digest for status in statuses]
         has_no_history = not any(digests) and len(digests) >= self._config.quorum_size
         state, _ = await self._tail.read_tail(self._log.head.index, serializable=False)
-        if state and (digest in digests or has_no_history):
+        # Without any digest, as after an upgrade, only a longer archive shows an outdated tail.
+        last_index = max(status.archive_head.index for status in statuses)
+        if state and (digest in digests or (has_no_history and state.head.index >= last_index)):
             self._log.record_term(state.leader.term)
             await self._store_digest(digest)
         else:
