@@ -14,7 +14,12 @@ that kind: from epoch 0, or resumed. The first health check makes one of each, a
 remote state in it, would then repeat epochs that it did not repeat in 0.3.0.
 
 **Cost:** A second directory listing per training, and two empty files per trainer. A trainer that skips a save repeats those epochs in the next rung.
-After an upgrade, or the loss of the markers, a skipped save counts as completed, as in 0.3.0, until the trainer's next save.
+After an upgrade, or the loss of the markers, a skipped save counts as completed, as in 0.3.0, until the trainer's next health check.
+
+**Second round:** A tester of this fix (a model) had a trainer with remote state write one `warnings.log`. That set the marker, and a later study
+trained 37 epochs for 27. Now only the site's own checks set markers, so no trial affects another
+(`test_one_trials_write_does_not_change_the_completed_epochs_of_another`). Such a write during a check still has that effect, until `save-markers/` is
+deleted: the agent cannot tell it from a save. A trainer that writes in every call is never affected.
 
 **What it assumes:** Whether a trainer saves does not depend on its validation records, as the charge assumes for the model itself.
 

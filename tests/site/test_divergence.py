@@ -172,6 +172,17 @@ async def test_unsaved_epochs_are_completed_only_if_the_trainer_never_updates_a_
         await driver.backend.close()
 
 
+async def test_one_trials_write_does_not_change_the_completed_epochs_of_another(open_backend):
+    driver = await open_backend("""
+        def train(epochs, completed_epochs, checkpoint_directory, trial_number, **_):
+            if trial_number == 1:
+                (checkpoint_directory / f"warnings-{epochs}.log").touch()
+            return completed_epochs / 100
+    """)
+    for number in (1, 2):
+        assert await driver.train_trial(trial_id=number, trial_numbers=number, rung=2) == 0.03
+
+
 async def test_infinite_predictions_do_not_limit_later_rungs(open_with_metric):
     result = "dict(predictions=[0.9 if completed_epochs else math.inf] * 100, labels=LABELS)"
     result = f"{result} if study_name else predict(0)"

@@ -123,7 +123,7 @@ class TrainingSlot:
         if scores.has_lost_model:
             await run_thread_to_completion(checkpoint.commit_scores, scores, None)
         elif await run_thread_to_completion(
-            self._detect_skipped_save, checkpoint, initial_times, content is not None
+            self._detect_skipped_save, training, checkpoint, initial_times, content is not None
         ):
             await run_thread_to_completion(checkpoint.commit_scores, scores, content)
         else:
@@ -131,16 +131,20 @@ class TrainingSlot:
         return scores._replace(seconds=time.monotonic() - start_time)
 
     def _detect_skipped_save(
-        self, checkpoint: TrialCheckpoint, initial_times: dict[Path, int], is_resumed: bool
+        self,
+        training: Training,
+        checkpoint: TrialCheckpoint,
+        initial_times: dict[Path, int],
+        is_resumed: bool,
     ) -> bool:
-        """Return whether the trainer wrote nothing, unlike in an earlier call with `is_resumed`.
+        """Return whether the trainer wrote nothing, unlike in a health check with `is_resumed`.
 
         It decides the next call's `completed_epochs`, so it must not depend on the predictions.
         """
         marker_path = self._save_marker_directory / f"{checkpoint.trainer_key}-{is_resumed:d}"
         if initial_times == list_modification_times(checkpoint.working_path):
             return marker_path.exists()
-        if not marker_path.exists():
+        if not training.study_name and not marker_path.exists():
             create_private_directory(marker_path.parent)
             marker_path.touch(mode=0o600)
             sync_path(marker_path.parent)
