@@ -88,6 +88,7 @@ def test_a_consortium_of_a_release_keeps_its_results_and_finishes_its_study(expe
     if "committed_round_ids" in expected:  # The fixture of cf0e848 does not list them.
         assert set() < set(expected["committed_round_ids"]) <= released_ids
     assert not Path("wrong-checkpoint").exists()
+    open_count = sum(row["outcome"] == "open" for row in exports["running"]["evaluations"])
     for name in SITE_NAMES:
         status = read_status(Path("data", name))
         assert status.alarms == []
@@ -95,7 +96,7 @@ def test_a_consortium_of_a_release_keeps_its_results_and_finishes_its_study(expe
         report = json.loads(output)
         assert status.rho_spent >= report["log_rho"]
         # A site that returns late is refunded the open evaluations that it missed, at one price.
-        missed_count = report["release_count"] - report["site_release_count"]
+        missed_count = min(report["release_count"] - report["site_release_count"], open_count)
         missed_rho = missed_count * report["log_rho"] / report["site_release_count"]
         assert status.rho_spent + missed_rho > expected["rho_spent"][name]
 
