@@ -60,3 +60,6 @@ Tests: `test_only_better_settings_replace_a_former_baseline`, `test_only_better_
 settings most, or the baseline had diverged. The former winner then beat better settings. The shift now omits diverged pairs, is also
 scaled by the distance to the best score, and is at most the first rungs' estimate, unless the later winner was confirmed in both periods.
 Test: `test_a_large_change_of_the_baseline_is_not_added_to_a_former_winner`.
+
+The same tester changed the sites twice. The former winner's estimate pooled two periods, and its shift started at the first, which then counted twice. Both now
+come from its latest period. Test: `test_the_shift_of_an_earlier_change_is_not_added_to_a_later_confirmation`.

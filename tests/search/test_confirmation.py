@@ -298,3 +298,22 @@ def test_a_former_baseline_is_not_compared_by_its_level(added_count, shift, late
     history, model = History(spec, results), Extrapolation()
     result = recommend_result(spec, history, model, Ranker(model).rank_trials(history), None)
     assert (results.codes[result.trial, 0], result.gain) == (expected_x, None)
+
+
+def test_the_shift_of_an_earlier_change_is_not_added_to_a_later_confirmation():
+    """x = 5 is confirmed before and after a shift of 0.3, and x = 7 after a second change."""
+    periods, spec = np.array([0, 1, 1, 2, 2, 0, 1, 2]), build_spec()
+    values = np.array([5, 5, 3, 3, 7, 5, 5, 7])
+    means = 0.2 + 0.05 * values + 0.3 * (periods > 0)
+    results = build_results(values, means, 0.002, periods[:, None] >= GROUP_INDICES)
+    results.means[0] = np.nan
+    results = replace(
+        results,
+        is_confirmation=np.arange(9) > 5,
+        outdated_trials=frozenset([6, 7]),
+        population_indices=np.r_[0, periods][:, None],
+    )
+    history, model = History(spec, results), Extrapolation()
+    ranking = Ranker(model).rank_trials(history)
+    result = recommend_result(build_spec(baseline={"x": 5}), history, model, ranking, None)
+    assert results.codes[result.trial, 0] == 7

@@ -336,13 +336,17 @@ def test_a_roster_change_keeps_a_baseline_that_is_not_confirmed_again(changes):
     [(REVOCATION, 0.4), (KEY_REPLACEMENT, 0.9)],
     ids=["revocation", "new_key"],
 )
-def test_a_roster_change_keeps_a_winner_that_is_clearly_better(changes, later_score):
-    """The later trials lead at the first rung, and only one of them can be confirmed."""
+@pytest.mark.parametrize("is_step", [False, True])
+def test_a_roster_change_keeps_a_winner_that_is_clearly_better(changes, later_score, is_step):
+    """The later trials lead at the first rung, and there are epochs for one more confirmation.
+
+    After a revocation, an equal lead of all later trials counts as a shift, so the winner gets it.
+    """
     campaign = ScriptedCampaign(site_count=12)
     campaign.compute_scores = lambda codes: np.where(
         campaign.state.evaluations.is_confirmation,
         np.where(codes[:, 0] == 0, 0.94, later_score),
-        0.2 + 0.5 * codes[:, 0],
+        np.where(codes[:, 0] == 0, 0.2, 0.3) if is_step else 0.2 + 0.5 * codes[:, 0],
     )
     fields = {"enqueued": ({"x": 0.0},), "sampler": "random", "total_noise": 0.01}
     study = campaign.create_study(search_space=LINE, trial_count=1, rung_epochs=(1, 9), **fields)
@@ -354,7 +358,9 @@ def test_a_roster_change_keeps_a_winner_that_is_clearly_better(changes, later_sc
     assert study.trials.is_confirmation.sum() == 2
     result = study.recommendation
     assert get_recommended_x(study) == 0
-    assert (result.lower_bound > 0.93) == (changes is KEY_REPLACEMENT)
+    is_confirmed_again = not study.trials.codes[study.trials.is_confirmation].any()
+    assert is_confirmed_again == (is_step and changes is REVOCATION)
+    assert (result.lower_bound > 0.93) == (changes is KEY_REPLACEMENT or is_confirmed_again)
 
 
 def test_confirmations_whose_noise_reaches_the_worst_score_leave_a_result():

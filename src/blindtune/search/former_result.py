@@ -5,6 +5,7 @@ of that shift. See journal/bug-confirmations-of-former-sites.md.
 """
 
 import numpy as np
+from msgspec.structs import replace
 
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.space import SearchSpace
@@ -28,6 +29,7 @@ def estimate_former_lead(
     that both periods have confirmed and, unless `winner` is one of those, that of the first rungs.
     The lead is on the scale of `History.scores`.
     """
+    former, winner = (_restrict_to_latest_period(history, item) for item in (former, winner))
     before, after = (_average_confirmations(history, item.trial) for item in (former, winner))
     diverged_keys = {row.tobytes() for row in history.codes[history.has_diverged[:, -1]]}
     keys = (before.keys() & after.keys()) - diverged_keys
@@ -65,6 +67,17 @@ def compute_baseline_leads(spec: StudySpec, history: History) -> tuple[FloatArra
             peaks = [np.nanmax(releases[match_codes(history.codes, row)]) for row in codes[:, None]]
             return codes, score - np.array(peaks)
     return history.codes[:0], np.zeros(0)
+
+
+def _restrict_to_latest_period(history: History, result: Recommendation) -> Recommendation:
+    """Return `result` with the trial and the estimate of its latest confirmations' period."""
+    code = history.codes[[result.trial]]
+    trials = np.flatnonzero(history.results.is_confirmation & ~np.isnan(history.all_scores[:, -1]))
+    trial = int(trials[match_codes(history.codes[trials], code)][-1])
+    if history.periods[trial] == history.periods[result.trial]:
+        return result
+    score = _average_confirmations(history, trial)[code.tobytes()]
+    return replace(result, trial=trial, estimate=history.worst_score + history.score_span * score)
 
 
 def _average_confirmations(history: History, trial: int) -> dict[bytes, float]:
