@@ -30,3 +30,16 @@ tenth takes 40 times as long, misses every confirmation, and after epoch 9 diver
 | The reference campaign at 240 sites, in virtual time | 40 of 40, 0.0047 | 40 of 40, 0.0048 |
 
 Both runs of seed 7 shared four cores with two other jobs. The one after the fix abandoned 28 evaluations in its first 22 s, which breaks P4.
+
+## A second measurement
+
+`blindtune simulate scenarios/benchmarks/late_sites.toml` has the same design, with objectives that were written anew, on real processes.
+
+| Variant | 0.3.0: covered, median width | After the later fixes of the result |
+|---|---|---|
+| As committed, seed 1 | 27 of 120, 0.035 | 119 of 120, 0.146 |
+| `seconds_per_epoch = 0.1` and `deadline_base_seconds = 10`, seed 1 | 106 of 120, 0.125 | 119 of 120, 0.128 |
+| The same, seed 2 | not run | 115 of 120, 0.128 |
+
+With the longer epochs, the late sites are in hardly any release, which 0.3.0 already allowed for. The run with the width of 0.146 shared eight cores with
+about 60 runnable threads, and abandoned 14,136 evaluations, which breaks P4. Two more runs under such load were stopped before they ended.
