@@ -21,6 +21,8 @@ async def test_outage_that_ends_during_a_diagnosis_does_not_widen_its_region(
         def train(params, study_name, **_):
             is_probe = not study_name and params["x"] == {blocking_x}
             if is_probe and not Path("recovered").exists():
+                while not Path("reported").exists():
+                    time.sleep(0.01)
                 Path("outage").touch()
                 while not Path("recovered").exists():
                     time.sleep(0.01)
@@ -31,6 +33,7 @@ async def test_outage_that_ends_during_a_diagnosis_does_not_widen_its_region(
     """
     driver = await open_backend(source, settings=SETTINGS, training_slots=2)
     assert await driver.train_trial({"x": 0.75}) == FAILURE
+    (tmp_path / "reported").touch()  # An earlier outage would interrupt that evaluation's retry.
     await wait_until((tmp_path / "outage").exists)
     assert await driver.train_trial({"x": 0.2}, trial_id=1) == INTERRUPTION
     (tmp_path / "recovered").touch()
