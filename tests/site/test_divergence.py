@@ -2,6 +2,7 @@
 
 import itertools
 import math
+import shutil
 import textwrap
 
 import numpy as np
@@ -155,7 +156,7 @@ async def test_adjacent_nan_counts_differ_by_at_most_the_charged_sensitivity(
 
 @pytest.mark.parametrize(
     ("saving", "expected"),
-    [("False", [0, 1, 3]), ("not completed_epochs", [0, 1, 3]), ("epochs != 3", [0, 1, 1])],
+    [("False", [0, 1, 3]), ("not completed_epochs", [0, 1, 3]), ("epochs != 3", [0, 1, 0])],
 )
 async def test_unsaved_epochs_are_completed_only_if_the_trainer_never_updates_a_checkpoint(
     open_backend, saving, expected
@@ -181,6 +182,49 @@ async def test_one_trials_write_does_not_change_the_completed_epochs_of_another(
     """)
     for number in (1, 2):
         assert await driver.train_trial(trial_id=number, trial_numbers=number, rung=2) == 0.03
+
+
+@pytest.mark.parametrize("writes_in_checks", [False, True])
+async def test_a_write_in_a_health_check_repeats_no_epoch_of_external_state(
+    open_backend, writes_in_checks
+):
+    driver = await open_backend(f"""
+        from pathlib import Path
+        def train(epochs, completed_epochs, checkpoint_directory, study_name, **_):
+            path = Path(__file__).with_name("external-state")
+            if not completed_epochs:
+                (checkpoint_directory / "job-id").touch()
+                path.write_text("0")
+            elif {writes_in_checks} and not study_name:
+                (checkpoint_directory / "warnings.log").touch()
+            path.write_text(str(int(path.read_text()) + epochs - completed_epochs))
+            return int(path.read_text()) / 100
+    """)
+    assert [await driver.train_trial(rung=rung) for rung in range(3)] == [0.01, 0.03, 0.09]
+
+
+@pytest.mark.parametrize(
+    ("saving", "has_outage", "expected_epochs"),
+    [("not study_name", False, 0), ("not study_name", True, 0), ("False", False, 1)],
+)
+async def test_a_skipped_save_is_detected_after_a_start_without_save_markers(
+    open_backend, tmp_path, saving, has_outage, expected_epochs
+):
+    """A data directory of 0.3.0 has a trainer's health record, but no markers."""
+    source = f"""
+        from pathlib import Path
+        def train(epochs, completed_epochs, checkpoint_directory, study_name, **_):
+            assert study_name or not Path(__file__).with_name("outage").exists()
+            if {saving}:
+                (checkpoint_directory / f"epoch-{{epochs}}").touch()
+            return completed_epochs / 100
+    """
+    await (await open_backend(source)).backend.close()
+    shutil.rmtree(tmp_path / "data/save-markers", ignore_errors=True)
+    if has_outage:
+        (tmp_path / "outage").touch()
+    driver = await open_backend(source)
+    assert await driver.train_trial(rung=1) == expected_epochs / 100
 
 
 async def test_infinite_predictions_do_not_limit_later_rungs(open_with_metric):

@@ -30,6 +30,7 @@ def samples(request, tmp_path):
 
 async def test_a_checkpoint_is_resumed(samples):
     driver = await open_driver(samples)
+    (samples / "models").unlink(missing_ok=True)  # It lists the calls of a health check.
     try:
         assert await driver.train_trial("succeed", 7, 2) == 0.5
     finally:

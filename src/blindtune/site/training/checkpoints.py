@@ -91,7 +91,6 @@ class TrialCheckpoint:
         self._trainer = trainer
         program = trainer.function, trainer.command, sorted(trainer.environment.items())
         self._key = compute_path_key(training.trial_key, training.is_confirmation, *program)
-        self.trainer_key = compute_path_key(training.trainer_id, *program)
         self._scoring_key = compute_path_key(counts, training.metrics)
         self.working_path = trial_directory / "checkpoint"
         self.lock_path = trial_directory / "lock"

@@ -113,7 +113,9 @@ class SubprocessBackend:
         try:
             async with asyncio.TaskGroup() as checks:
                 for health in self.health.values():
-                    if not health.is_offered:
+                    if health.is_offered:
+                        checks.create_task(health.create_missing_save_markers(self._local_queue))
+                    else:
                         checks.create_task(health.run_check(self._local_queue))
         except BaseException:
             await self.close()

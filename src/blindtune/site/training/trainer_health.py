@@ -38,6 +38,7 @@ from blindtune.site.training.health_check import (
     run_local_training,
 )
 from blindtune.site.training.local_queue import LocalQueue
+from blindtune.site.training.save_markers import SaveMarkers
 from blindtune.site.training.trainer_process import TrainingError
 from blindtune.site.training.training import Scores, TrainerId, Training, find_policy_violation
 from blindtune.site.training.training_slot import TrainingSlot
@@ -106,6 +107,7 @@ class TrainerHealth:
         self._path = data_directory / HEALTH_DIRECTORY_NAME / f"{compute_path_key(trainer_id)}.json"
         # Up to 0.3.0, the file had the name of `policy_key`.
         self._format_3_path = self._path.with_stem(policy_key)
+        self._save_markers = SaveMarkers(data_directory, trainer_id, policy)
         self._raise_alarm = raise_alarm
         self._failure_limit = policy.max_failed_trainings
         self._record = _read_record(self._path if self._path.exists() else self._format_3_path)
@@ -254,6 +256,11 @@ class TrainerHealth:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(seconds):
                     await self._has_new_failure.wait()
+
+    async def create_missing_save_markers(self, queue: LocalQueue) -> None:
+        """Repeat a `reference` that left no markers, as up to 0.3.0."""
+        if (reference := self._record.reference) and not self._save_markers.has_any_check():
+            await probe_training(queue, self.trainer_id, reference)
 
     async def run_check(self, queue: LocalQueue) -> None:
         """Run the health check. If it passes, block the region of the oldest failure."""

@@ -9,11 +9,12 @@ from collections.abc import Awaitable, Callable, Iterator
 from pathlib import Path
 
 from blindtune.concurrency import run_thread_to_completion
-from blindtune.schema.files import create_private_directory, sync_path
+from blindtune.schema.files import create_private_directory
 from blindtune.site.policy import SitePolicy
 from blindtune.site.training.checkpoints import CheckpointStore, TrialCheckpoint
 from blindtune.site.training.directories import list_modification_times
 from blindtune.site.training.process_cleanup import KILL_TIMEOUT_SECONDS, wait_until_unlocked
+from blindtune.site.training.save_markers import SaveMarkers
 from blindtune.site.training.score_file import limit_recovery, read_scores
 from blindtune.site.training.trainer_process import (
     TrainerProcess,
@@ -41,7 +42,7 @@ class TrainingSlot:
         self.policy = policy
         self._working_directory = working_directory
         self._failure_directory = data_directory / "failed-trainings"
-        self._save_marker_directory = data_directory / "save-markers"
+        self._data_directory = data_directory
         self.checkpoints = checkpoints
         self.processes: dict[TrainerId, TrainerProcess] = {}
 
@@ -120,12 +121,11 @@ class TrainingSlot:
         scores = scores._replace(seconds=time.monotonic() - start_time)
         if before_commit:
             await before_commit(scores)
-        if scores.has_lost_model:
-            await run_thread_to_completion(checkpoint.commit_scores, scores, None)
-        elif await run_thread_to_completion(
+        if scores.has_lost_model or await run_thread_to_completion(
             self._detect_skipped_save, training, checkpoint, initial_times, content is not None
         ):
-            await run_thread_to_completion(checkpoint.commit_scores, scores, content)
+            # `content` can refer to external state, which this call has advanced.
+            await run_thread_to_completion(checkpoint.commit_scores, scores, None)
         else:
             await run_thread_to_completion(checkpoint.commit_working_copy, scores)
         return scores._replace(seconds=time.monotonic() - start_time)
@@ -137,18 +137,12 @@ class TrainingSlot:
         initial_times: dict[Path, int],
         is_resumed: bool,
     ) -> bool:
-        """Return whether the trainer wrote nothing, unlike in a health check with `is_resumed`.
-
-        It decides the next call's `completed_epochs`, so it must not depend on the predictions.
-        """
-        marker_path = self._save_marker_directory / f"{checkpoint.trainer_key}-{is_resumed:d}"
-        if initial_times == list_modification_times(checkpoint.working_path):
-            return marker_path.exists()
-        if not training.study_name and not marker_path.exists():
-            create_private_directory(marker_path.parent)
-            marker_path.touch(mode=0o600)
-            sync_path(marker_path.parent)
-        return False
+        """Return whether the trainer omitted a write that `SaveMarkers` expects."""
+        markers = SaveMarkers(self._data_directory, training.trainer_id, self.policy)
+        has_written = initial_times != list_modification_times(checkpoint.working_path)
+        if not training.study_name:
+            markers.record_check(is_resumed, has_written)
+        return not has_written and markers.expects_write(is_resumed)
 
     async def _compute_scores(
         self,
