@@ -1,8 +1,12 @@
 """Known cases in which a study's result omits a comparison that the documents promise."""
 
+import re
+
+import numpy as np
 import pytest
 
 from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy
+from tests.studies.test_accepted_requests import complete_study
 from tests.studies.test_final_result import LINE, RUNG_EPOCHS, create_campaign, get_recommended_x
 
 
@@ -46,3 +50,72 @@ def test_repeated_settings_come_first_after_an_extension(is_extended):
         campaign.execute_command(ExtendStudy("study", 2))
         campaign.run_to_end()
     assert get_recommended_x(study) == 0
+
+
+@pytest.mark.parametrize("max_epochs", [20, 53, 54, 100, 107])
+def test_the_notice_names_an_untrained_baseline_and_an_extension_that_trains_it(max_epochs):
+    campaign = create_campaign(lambda x, rungs: 0.7 + 0.25 * (x == 0.125))
+    study = campaign.create_study(
+        search_space=LINE,
+        baseline={"x": 0.125},
+        trial_count=20,
+        rung_epochs=RUNG_EPOCHS,
+        max_epochs=max_epochs,
+        total_noise=0.01,
+    )
+    campaign.run_to_end()
+    assert study.recommendation.gain is None and not study.recommendation.is_baseline
+    notice = campaign.get_notice(study) or ""
+    assert "The baseline has no released confirmation" in notice
+
+    limits = re.search(r"extend NAME --trial-count (\d+) --max-epochs (\d+)`", notice)
+    campaign.execute_command(ExtendStudy("study", int(limits[1]), max_epochs=int(limits[2])))
+    campaign.run_to_end()
+    assert get_recommended_x(study) == 0.125
+    assert "baseline" not in (campaign.get_notice(study) or "")
+
+
+def extend_repeated_study(scores):
+    """Confirm x = 0 seven times, and then x = 1 once. `scores` is indexed by x."""
+    campaign = create_campaign(lambda x, rungs: scores[x.astype(int)])
+    study = campaign.create_study(
+        search_space={"x": {"type": "int", "low": 0, "high": 1}},
+        trial_count=1,
+        enqueued=({"x": 0},),
+        total_noise=0.01,
+    )
+    campaign.run_to_end()
+    for command in (ConfirmStudy("study", 6), ExtendStudy("study", 2)):
+        campaign.execute_command(command)
+        campaign.run_to_end()
+    return campaign, study
+
+
+@pytest.mark.parametrize(("repeated_score", "expected_x"), [(0.82, 1), (0.77, 0)])
+def test_the_notice_names_the_repeats_that_the_result_of_an_extension_lacks(
+    repeated_score, expected_x
+):
+    scores = np.array([0.8, 0.82])
+    campaign, study = extend_repeated_study(scores)
+    assert (study.recommendation.confirmation_count, study.recommendation.gain) == (1, None)
+    assert "confirm NAME --repeats 6`" in (campaign.get_notice(study) or "")
+
+    scores[1] = repeated_score
+    campaign.execute_command(ConfirmStudy("study", 6))
+    campaign.run_to_end()
+    assert (get_recommended_x(study), study.recommendation.confirmation_count) == (expected_x, 7)
+    assert "repeats" not in (campaign.get_notice(study) or "")
+
+
+@pytest.mark.parametrize(
+    "is_extended", [False, mark_known_issue(True, "an extension replaces the repeat request")]
+)
+def test_missing_repeats_are_run_or_named_after_an_extension(is_extended):
+    campaign, study = complete_study()
+    campaign.execute_command(ConfirmStudy("study", 6))
+    campaign.run_to_end(lambda trials: trials.is_confirmation)
+    if is_extended:
+        campaign.execute_command(ExtendStudy("study", study.spec.trial_count + 1))
+        campaign.run_to_end()
+    notice = campaign.get_notice(study) or ""
+    assert study.recommendation.confirmation_count == 7 or "missing from repeats = 6" in notice

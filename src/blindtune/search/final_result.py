@@ -6,7 +6,7 @@ from scipy.special import ndtri
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
-from blindtune.schema.study import Recommendation, StudySpec
+from blindtune.schema.study import MIN_REPEAT_COUNT, Recommendation, StudySpec
 from blindtune.search.confirmation import encode_baseline, list_candidates, match_codes
 from blindtune.search.coverage import compute_weight_factors
 from blindtune.search.former_result import compute_baseline_leads, estimate_former_lead
@@ -152,6 +152,10 @@ def _find_winner(
     winner = _find_best_confirmed(spec, history, model)
     if winner is None or is_repeated is None:
         return winner
+    for trials in list_candidates(spec, history.results):  # Requests from before an extension.
+        is_same = match_codes(history.codes, history.codes[trials[:1]])
+        if len(trials) > MIN_REPEAT_COUNT and not history.has_collapsed[is_same].any():
+            is_repeated = is_repeated | is_same
     repeated = recommend_finalist(spec, history, model, is_repeated)
     if repeated is None or history.has_collapsed[is_repeated].any():
         return winner

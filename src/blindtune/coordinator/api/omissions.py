@@ -11,7 +11,9 @@ from blindtune.coordinator.studies.enqueued import (
     find_pending_indices,
     select_proposed_codes,
 )
-from blindtune.schema.study import EndReason, StudyState
+from blindtune.schema.study import MAX_REPEAT_COUNT, MIN_REPEAT_COUNT, EndReason, StudyState
+from blindtune.search.budget import plan_confirmations
+from blindtune.search.confirmation import encode_baseline, list_candidates, match_codes
 from blindtune.search.finalists import count_missing_repeats
 from blindtune.search.history import History
 
@@ -23,6 +25,7 @@ def list_omissions(study: Study) -> list[str]:
     sentences = list(_describe_enqueued(study))
     if study.progress.is_final:
         sentences += [*_describe_repeats(study), *_describe_confirmations(study)]
+        sentences += [*_describe_baseline(study), *_describe_unrepeated_result(study)]
     return sentences
 
 
@@ -55,6 +58,39 @@ def _describe_repeats(study: Study) -> Iterator[str]:
         yield f"Confirmations missing from repeats = {request.count}: {count}."
         if study.progress.state != StudyState.CANCELLED:
             yield f"`blindtune study confirm NAME --repeats {request.count}` runs them."
+
+
+def _describe_baseline(study: Study) -> Iterator[str]:
+    spec, progress, results = study.spec, study.progress, study.get_reported_results()
+    if spec.baseline is None or study.recommendation is None:
+        return
+    is_released = results.is_confirmation & ~np.isnan(results.means[:, -1])
+    if match_codes(results.codes[is_released], encode_baseline(spec)).any():
+        return
+    yield "The baseline has no released confirmation, and may be better than the result."
+    if spec.max_epochs and plan_confirmations(spec) < 2 and progress.state != StudyState.CANCELLED:
+        # The extension has two confirmations, which get at most half of `max_epochs`.
+        max_epochs = spec.max_epochs + 4 * spec.rung_epochs[-1]
+        trial_count = max(progress.started_count, spec.trial_count) + 1
+        yield (
+            f"max_epochs = {spec.max_epochs} is too low for it. `blindtune study extend NAME "
+            f"--trial-count {trial_count} --max-epochs {max_epochs}` trains it."
+        )
+
+
+def _describe_unrepeated_result(study: Study) -> Iterator[str]:
+    """An extension replaces the repeat request, so its result can lack the repeats."""
+    if study.repeat_request or not study.progress.extension or not (result := study.recommendation):
+        return
+    count = max(map(len, list_candidates(study.spec, study.get_reported_results())), default=0)
+    if result.confirmation_count <= MIN_REPEAT_COUNT < count:
+        yield (
+            f"Other settings have {count} confirmations and the result has "
+            f"{result.confirmation_count}, so its lead can come from its training seed."
+        )
+        if study.progress.state != StudyState.CANCELLED:
+            repeat_count = min(count - 1, MAX_REPEAT_COUNT)
+            yield f"`blindtune study confirm NAME --repeats {repeat_count}` repeats the result."
 
 
 def _describe_confirmations(study: Study) -> Iterator[str]:
