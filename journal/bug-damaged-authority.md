@@ -8,6 +8,7 @@
 
 **Fix.** The file has a checksum. One without it, as from 0.3.0, gets its first only if every certificate has its CA's signature and matches its key.
 That check runs after a command's change and before any write, so that `renew` can still replace a member's damaged credentials.
+An independent tester of this fix (a model) found that it missed the roster's signing key, which must now match a replica's kit.
 
 **Cost.** An edit by hand must also delete the checksum. Damage to an address, a token or the roster from before the first checksum is not detected.
 

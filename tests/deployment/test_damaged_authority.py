@@ -1,5 +1,6 @@
 """No command signs kits from a damaged `authority.json`."""
 
+import base64
 import json
 import random
 import ssl
@@ -57,3 +58,18 @@ def test_the_credentials_of_a_file_without_a_checksum_are_verified(path, part):
     if part not in fields:
         changes.renew_certificates(path.parent)
         changes.add_user(path.parent, User("ada"))
+
+
+def test_the_signing_key_of_a_file_without_a_checksum_must_match_a_kit(path):
+    fields = json.loads(path.read_text())
+    del fields["checksum"]
+    key = bytearray(base64.b64decode(fields["roster_signing_key"]))
+    key[0] ^= 1
+    path.write_text(json.dumps(fields | {"roster_signing_key": base64.b64encode(key).decode()}))
+
+    with pytest.raises(InputError, match="roster_signing_key"):
+        changes.add_user(path.parent, User("ada"))
+
+    path.write_text(json.dumps(fields))
+    changes.add_user(path.parent, User("ada"))
+    assert "ada" in load_authority(path.parent).users

@@ -31,18 +31,26 @@ from blindtune.schema.errors import InputError
 def _load_latest_authority(directory: Path) -> Authority:
     """Refuse a state that is older than the kits beside it, which every change rewrites."""
     authority = load_authority(directory)
+    roster_keys: set[bytes] = set()
     for path in locate_kits(directory, authority).replica_kit_directories.values():
         try:
-            revision = load_manifest(path).revision
+            manifest = load_manifest(path)
         except InputError:  # A missing or damaged kit is derived again.
             continue
-        if revision > authority.revision:
+        roster_keys.add(manifest.roster_key)
+        if (revision := manifest.revision) > authority.revision:
             raise InputError(
                 f"{directory / AUTHORITY_FILE} is revision {authority.revision}, older than "
                 f"revision {revision} in {path}; restore the latest one. If it is lost, copy "
                 f"{ROSTER_FILE} and {REVOCATION_LIST_FILE} from {path} next to it, move "
                 f"{path.parent} aside, and repeat every change of users and replicas since"
             )
+    roster_key = authority.get_signing_key().public_key().public_bytes_raw()
+    if not authority.checksum and roster_keys and roster_key not in roster_keys:
+        raise InputError(
+            f"{directory / AUTHORITY_FILE}: roster_signing_key matches no replica's kit beside it. "
+            "Restore the file's latest backup or, if those kits are damaged, delete them"
+        )
     return authority
 
 
