@@ -38,6 +38,7 @@ Both runs of seed 7 shared four cores with two other jobs. The one after the fix
 | Variant | 0.3.0: covered, median width | After the later fixes of the result |
 |---|---|---|
 | As committed, seed 1 | 27 of 120, 0.035 | 119 of 120, 0.146 |
+| The same, under less load, with 8 abandoned evaluations | | 117 of 120, 0.132 |
 | `seconds_per_epoch = 0.1` and `deadline_base_seconds = 10`, seed 1 | 106 of 120, 0.125 | 119 of 120, 0.128 |
 | The same, seed 2 | not run | 115 of 120, 0.128 |
 
