@@ -72,4 +72,4 @@ def test_the_signing_key_of_a_file_without_a_checksum_must_match_a_kit(path):
 
     path.write_text(json.dumps(fields))
     changes.add_user(path.parent, User("ada"))
-    assert "ada" in load_authority(path.parent).users
+    assert User("ada") in load_authority(path.parent).users.values()
