@@ -71,14 +71,14 @@ class MockLeader:
         del self.open_trials[evaluation_id // 8]
         await self.send_update(closed_ids=np.array([evaluation_id]))
 
-    async def send_update(self, closed_ids=NO_IDS, **fields):
+    async def send_update(self, closed_ids=NO_IDS, outcome=Outcome.PRUNED, **fields):
         self.log_index += 1
         update = messages.Update(
             position=messages.LogPosition(self.log_index, GENESIS_HASH, self.roster.version),
             trial_limit=self.trial_limit,
             studies=[],
             closed_ids=closed_ids,
-            outcomes=np.full(len(closed_ids), Outcome.PRUNED, np.uint8),
+            outcomes=np.full(len(closed_ids), outcome, np.uint8),
             ended_round_ids=[],
             **{"opened_ids": NO_IDS, "study_indices": NO_IDS, "codes": np.zeros(0)} | fields,
         )

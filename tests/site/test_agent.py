@@ -15,6 +15,7 @@ from blindtune.deployment.kits import load_site_kit
 from blindtune.protocol.handshake import DISPLACED_CLOSE_CODE
 from blindtune.protocol.messages import Assignment, Decline
 from blindtune.protocol.version import VERSION_HEADER
+from blindtune.schema.study import Outcome
 from blindtune.site.ledger import store as ledger
 from blindtune.site.ledger.entries import EvaluationsCharged
 from blindtune.site.ledger.file import LedgerError, LedgerFile
@@ -102,13 +103,16 @@ async def test_close_during_a_retry_keeps_the_charge(leader, start_agent, tmp_pa
     assert agent.ledger.state.spent_units > 0
 
 
-async def test_late_training_stops_once_its_freed_charge_is_reused(replica, site_kit, start_agent):
+async def test_late_training_stops_once_its_freed_charge_is_reused(
+    replica, site_kit, start_agent, tmp_path
+):
     # The budget covers one evaluation at this noise.
     leader = MockLeader(replica, site_kit.roster, total_noise=(0.2,) * 3)
     agent, _ = start_agent(training_slots=2, validation_records=10)
     late_id = leader.add_trial("hang")
     await leader.synchronize()
-    await wait_until(lambda: agent.backend.get_counts()["running"])
+    # Before the trainer call, a release would requeue the evaluation, which cancels no training.
+    await wait_until(lambda: read_trainer_events(tmp_path))
     await leader.send_update(waiting_ids=np.array([late_id]))
     await wait_until(lambda: not agent.ledger.state.spent_units)
     ids = np.array([leader.add_trial("hang")])
@@ -263,20 +267,31 @@ async def test_second_agent_and_other_identity_are_refused(start_agent, consorti
         await start_agent(kit=load_site_kit(consortium.site_kit_directories[1]))[1]
 
 
-async def test_a_trial_that_ends_during_the_ledger_write_is_not_trained(
-    leader, start_agent, monkeypatch
-):
-    agent, _ = start_agent()
-    await agent.has_started.wait()
+@pytest.fixture
+def block_ledger_writes(monkeypatch):
+    """Return a function that blocks all further writes until its `may_write` event is set."""
     is_writing, may_write = threading.Event(), threading.Event()
-    append_entries, started_ids = LedgerFile.append_entries, []
+    append_entries = LedgerFile.append_entries
 
     def append_when_allowed(*arguments, is_durable):
         is_writing.set()
         may_write.wait(60)
         append_entries(*arguments, is_durable=is_durable)
 
-    monkeypatch.setattr(LedgerFile, "append_entries", append_when_allowed)
+    def block_writes():
+        monkeypatch.setattr(LedgerFile, "append_entries", append_when_allowed)
+        return is_writing, may_write
+
+    return block_writes
+
+
+async def test_a_trial_that_ends_during_the_ledger_write_is_not_trained(
+    leader, start_agent, monkeypatch, block_ledger_writes
+):
+    agent, _ = start_agent()
+    await agent.has_started.wait()
+    is_writing, may_write = block_ledger_writes()
+    started_ids = []
     monkeypatch.setattr(
         agent.backend, "start_trainings", lambda batch: started_ids.extend(batch.evaluation_ids)
     )
@@ -290,8 +305,42 @@ async def test_a_trial_that_ends_during_the_ledger_write_is_not_trained(
     assert started_ids == [open_id]
 
 
+async def test_a_trial_that_is_promoted_during_the_ledger_write_trains_its_next_rung(
+    leader, start_agent, block_ledger_writes
+):
+    agent, _ = start_agent()
+    await agent.has_started.wait()
+    is_writing, may_write = block_ledger_writes()
+    ids = np.array([leader.add_trial()])
+    await leader.synchronize()
+    await wait_until(is_writing.is_set)
+    await leader.send_update(
+        ids, Outcome.PROMOTED, opened_ids=ids + 1, assignments=[Assignment(ids + 1, b"\x07")]
+    )
+    await wait_until(lambda: agent.ledger.state.position.index == leader.log_index)
+    may_write.set()
+    await wait_until(leader.get_reported_ids)
+    assert leader.get_reported_ids() == [ids[0] + 1]
+
+
+async def test_an_assignment_that_is_revoked_during_the_ledger_write_is_not_trained(
+    leader, start_agent, tmp_path, block_ledger_writes
+):
+    agent, _ = start_agent()
+    await agent.has_started.wait()
+    is_writing, may_write = block_ledger_writes()
+    revoked_id, _ = leader.add_trial("hang"), leader.add_trial("succeed")
+    await leader.synchronize()
+    await wait_until(is_writing.is_set)
+    await leader.send_update(assignments=[Assignment(np.array([revoked_id]), b"\x06")])
+    await wait_until(lambda: agent.ledger.state.position.index == leader.log_index)
+    may_write.set()
+    await wait_until(lambda: read_trainer_events(tmp_path))
+    assert read_trainer_events(tmp_path)[0]["behavior"] == "succeed"
+
+
 async def test_a_queued_training_does_not_start_while_the_end_of_its_trial_is_written(
-    leader, start_agent, tmp_path, monkeypatch
+    leader, start_agent, tmp_path, block_ledger_writes
 ):
     agent, _ = start_agent()
     leader.add_trial("wait for file")
@@ -299,15 +348,7 @@ async def test_a_queued_training_does_not_start_while_the_end_of_its_trial_is_wr
     await leader.synchronize()
     await wait_until(lambda: read_trainer_events(tmp_path))
     assert agent.core.count_queued_trainings() == 2
-    is_writing, may_write = threading.Event(), threading.Event()
-    append_entries = LedgerFile.append_entries
-
-    def append_when_allowed(*arguments, is_durable):
-        is_writing.set()
-        may_write.wait(60)
-        append_entries(*arguments, is_durable=is_durable)
-
-    monkeypatch.setattr(LedgerFile, "append_entries", append_when_allowed)
+    is_writing, may_write = block_ledger_writes()
     await leader.prune_evaluation(pruned_id)
     await wait_until(is_writing.is_set)
     (tmp_path / "proceed").touch()

@@ -136,7 +136,7 @@ class SiteCore:
         self._assignments.decline_failures(evaluation_ids)
 
     def handle_interruptions(self, evaluation_ids: IntArray) -> None:
-        """Queue evaluations again whose trainer is suspended."""
+        """Free the slots of trainings without a result, and queue the open evaluations again."""
         self._assignments.requeue_trainings(evaluation_ids)
 
     def handle_failed_attempt(

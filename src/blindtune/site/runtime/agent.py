@@ -10,12 +10,15 @@ from collections.abc import Callable, Sequence
 from pathlib import Path
 from typing import TypeAlias
 
+import numpy as np
+
 from blindtune.clocks import ElapsedClock
 from blindtune.concurrency import run_until_first_exit
 from blindtune.crypto.keys import IdentityKey
 from blindtune.deployment.kits import SiteKit
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.messages import (
+    NO_IDS,
     StudyEnd,
     StudyTerms,
     Sync,
@@ -24,7 +27,7 @@ from blindtune.protocol.messages import (
 )
 from blindtune.protocol.roster import Roster
 from blindtune.schema.errors import InputError
-from blindtune.site.core.effects import SiteEffects, SiteRules
+from blindtune.site.core.effects import SiteEffects, SiteRules, TrainingBatch
 from blindtune.site.core.state_machine import SiteCore
 from blindtune.site.ledger.state import LedgerState
 from blindtune.site.ledger.store import Ledger, create_ledger_owner, open_ledger
@@ -101,6 +104,7 @@ class SiteAgent:
         self._on_study_end = on_study_end
         self._on_effects = on_effects
         self._has_new_sync = False
+        self._ids_cancelled_during_write = NO_IDS
         self._alarms: list[str] = []
         self._errors_since_sync: dict[int, str | None] = {}
         self._first_connect_time = math.inf
@@ -189,6 +193,9 @@ class SiteAgent:
     def _cancel_trainings(self) -> None:
         if len(cancelled_ids := self.core.collect_cancelled_ids()):
             self.backend.cancel_evaluations(cancelled_ids)
+            self._ids_cancelled_during_write = np.append(
+                self._ids_cancelled_during_write, cancelled_ids
+            )
 
     async def _ping_replicas(self) -> None:
         """Find dead connections during traffic, and for a while after it: a failure ends it too.
@@ -217,6 +224,7 @@ class SiteAgent:
             self._has_effects.clear()
             effects = self.core.collect_effects()
             self._cancel_trainings()
+            self._ids_cancelled_during_write = NO_IDS
             # A message belongs to the connection that it answers, not to one that opens during
             # the write.
             outboxes = [connection.outbox for connection in self.connections]
@@ -240,14 +248,21 @@ class SiteAgent:
                 await self.ledger.record_alarms(alarms)
             self.has_changed.set()
 
+    def _drop_obsolete_trainings(self, batch: TrainingBatch) -> TrainingBatch:
+        """Return `batch` without the evaluations that closed or were cancelled during the write."""
+        ids = batch.evaluation_ids
+        is_closed = self.ledger.state.trials.find_rows(ids) < 0
+        if is_closed.any():  # Otherwise a promoted trial's next rung would await their results.
+            self.core.handle_interruptions(ids[is_closed])
+            self._has_effects.set()
+        return batch.select_rows(~is_closed & ~np.isin(ids, self._ids_cancelled_during_write))
+
     def _update_backend(self, effects: SiteEffects, has_new_update: bool) -> None:
         if len(effects.ended_trial_ids):
             self.backend.end_trials(effects.ended_trial_ids)
         for batch in effects.trainings:
-            if has_new_update:  # It can have closed some of the evaluations.
-                batch = batch.select_rows(
-                    self.ledger.state.trials.find_rows(batch.evaluation_ids) >= 0
-                )
+            if has_new_update or len(self._ids_cancelled_during_write):
+                batch = self._drop_obsolete_trainings(batch)
             if len(batch.evaluation_ids):
                 self.backend.start_trainings(batch)
         if self._has_new_sync:
