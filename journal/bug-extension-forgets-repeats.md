@@ -15,9 +15,6 @@ a study also confirms settings twice without a request, as after a roster change
 came first. Under a request, all settings with three or more confirmations, none collapsed, now do.
 Test: `test_the_notice_names_the_repeats_that_the_result_of_an_extension_lacks`.
 
-**Also open:** If an outage left repeats missing, an extension removes them from the notice (`test_missing_repeats_are_run_or_named_after_an_extension`).
-The trials do not show the requested count, so a fix must add the request to the snapshot.
-
-**Not tried:** Counting only valid confirmations, or keeping the request's trial in the study's state across an extension.
+**Not tried:** Counting only valid confirmations, or passing `StudyProgress.repeat_requests` to the search.
 
 **Test:** `test_repeated_settings_come_first_after_an_extension`, expected to fail with the extension.

@@ -5,7 +5,9 @@ import re
 import numpy as np
 import pytest
 
+from blindtune.coordinator.api.omissions import list_omissions
 from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy
+from blindtune.coordinator.runtime.snapshot import capture_snapshot, restore_snapshot
 from tests.studies.test_accepted_requests import complete_study
 from tests.studies.test_final_result import LINE, RUNG_EPOCHS, create_campaign, get_recommended_x
 
@@ -107,15 +109,56 @@ def test_the_notice_names_the_repeats_that_the_result_of_an_extension_lacks(
     assert "repeats" not in (campaign.get_notice(study) or "")
 
 
-@pytest.mark.parametrize(
-    "is_extended", [False, mark_known_issue(True, "an extension replaces the repeat request")]
-)
-def test_missing_repeats_are_run_or_named_after_an_extension(is_extended):
+def extend_after_missing_repeats():
+    """Abandon every confirmation of `repeats = 6`, then complete an extension."""
     campaign, study = complete_study()
     campaign.execute_command(ConfirmStudy("study", 6))
     campaign.run_to_end(lambda trials: trials.is_confirmation)
-    if is_extended:
-        campaign.execute_command(ExtendStudy("study", study.spec.trial_count + 1))
-        campaign.run_to_end()
+    assert "missing from repeats = 6" in campaign.get_notice(study)
+    campaign.execute_command(ExtendStudy("study", study.spec.trial_count + 1))
+    campaign.run_to_end()
+    return campaign, study
+
+
+def test_missing_repeats_are_run_or_named_after_an_extension():
+    campaign, study = extend_after_missing_repeats()
     notice = campaign.get_notice(study) or ""
-    assert study.recommendation.confirmation_count == 7 or "missing from repeats = 6" in notice
+    assert "missing from repeats = 6" in notice and "confirm NAME --repeats 6`" in notice
+    restored_study = restore_snapshot(capture_snapshot(campaign.state)).studies[0]
+    assert list_omissions(restored_study) == list_omissions(study)
+
+    campaign.execute_command(ConfirmStudy("study", 6))
+    campaign.run_to_end()
+    assert study.recommendation.confirmation_count == 7
+    assert "repeats" not in (campaign.get_notice(study) or "")
+
+
+def test_a_lower_repeat_count_does_not_remove_missing_repeats_from_the_notice():
+    campaign, study = extend_after_missing_repeats()
+    campaign.execute_command(ConfirmStudy("study", 2))
+    campaign.run_to_end()
+    assert "missing from repeats = 6" in (campaign.get_notice(study) or "")
+
+
+def test_completed_repeats_are_not_named_as_missing_after_an_extension():
+    campaign, study = extend_repeated_study(np.array([0.8, 0.82]))
+    assert "missing" not in campaign.get_notice(study)
+
+
+@pytest.mark.parametrize("best_x", [0.125, 0.75])
+def test_an_unconfirmed_result_reports_whether_it_is_the_baseline(best_x):
+    campaign = create_campaign(lambda x, rungs: 0.7 + 0.25 * (x == best_x))
+    study = campaign.create_study(
+        search_space=LINE,
+        baseline={"x": 0.125},
+        enqueued=({"x": 0.125}, {"x": 0.75}),
+        trial_count=4,
+        rung_epochs=RUNG_EPOCHS,
+        max_epochs=40,
+        total_noise=0.01,
+    )
+    campaign.run_to_end()
+    result, is_baseline = study.recommendation, best_x == 0.125
+    assert (get_recommended_x(study), result.confirmation_count, result.gain) == (best_x, 0, None)
+    assert result.is_baseline == is_baseline
+    assert ("may be better than the result" in (campaign.get_notice(study) or "")) != is_baseline

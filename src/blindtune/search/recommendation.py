@@ -123,6 +123,7 @@ def recommend_challenger(
         estimate,
         min(estimate, forecast.lower_bound, confirmed.lower_bound),
         max(estimate, forecast.upper_bound, confirmed.upper_bound),
+        is_baseline=forecast.is_baseline,
     )
 
 
@@ -145,7 +146,8 @@ def _recommend_forecast(
     scores = np.array([lowest, any_rung.estimate, any_rung.upper_bound])
     values = (history.worst_score + history.score_span * scores).clip(*spec.score_range)
     lower_bound, estimate, upper_bound = np.sort(values).tolist()
-    return Recommendation(trial, estimate, lower_bound, upper_bound)
+    is_baseline = bool(match_codes(history.codes[[trial]], encode_baseline(spec))[0])
+    return Recommendation(trial, estimate, lower_bound, upper_bound, is_baseline=is_baseline)
 
 
 def predict_prior(history: History, model: TrialModel, codes: FloatArray) -> CandidatePrior:

@@ -163,7 +163,9 @@ def _describe_confirmation(study: Study, best: RecommendedTrial | None) -> str:
             f"{status}: the score is an estimate, and its interval allows for a divergence at the "
             "sites that have not trained these settings through the last rung."
         )
-        if has_ended and study.spec.baseline is not None:
+        if best.is_baseline:
+            summary += " It is the baseline."
+        elif has_ended and study.spec.baseline is not None:
             summary += " The gain over the baseline is unknown."
         return summary
     confirmed = f"Confirmed by {count} fresh {'trial' if count == 1 else 'trials'}"

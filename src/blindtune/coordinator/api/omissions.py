@@ -52,17 +52,20 @@ def _describe_enqueued(study: Study) -> Iterator[str]:
 
 
 def _describe_repeats(study: Study) -> Iterator[str]:
-    if (request := study.repeat_request) is None:
-        return
-    if count := count_missing_repeats(study.spec, study.get_reported_results(), request)[1].sum():
-        yield f"Confirmations missing from repeats = {request.count}: {count}."
+    for request in study.progress.repeat_requests:
+        _, missing_counts = count_missing_repeats(study.spec, study.get_reported_results(), request)
+        if not missing_counts.any():
+            continue
+        yield f"Confirmations missing from repeats = {request.count}: {missing_counts.sum()}."
         if study.progress.state != StudyState.CANCELLED:
-            yield f"`blindtune study confirm NAME --repeats {request.count}` runs them."
+            is_current = request == study.repeat_request
+            effect = "runs them" if is_current else "runs them for the current result"
+            yield f"`blindtune study confirm NAME --repeats {request.count}` {effect}."
 
 
 def _describe_baseline(study: Study) -> Iterator[str]:
     spec, progress, results = study.spec, study.progress, study.get_reported_results()
-    if spec.baseline is None or study.recommendation is None:
+    if spec.baseline is None or study.recommendation is None or study.recommendation.is_baseline:
         return
     is_released = results.is_confirmation & ~np.isnan(results.means[:, -1])
     if match_codes(results.codes[is_released], encode_baseline(spec)).any():

@@ -61,6 +61,7 @@ class StudyProgress(msgspec.Struct):
         population_index: `Population.log_index`.
         final_population: That with which the study ended, once a later roster is in force.
         unfinished_sites: As in `StudyResults`.
+        repeat_requests: The acknowledged ones, until a later one has at least the same `count`.
     """
 
     created_time: float
@@ -96,6 +97,7 @@ class StudyProgress(msgspec.Struct):
     command_revisions: dict[bytes, int] = {}
     final_population: Population | None = None
     created_roster_version: int = 0
+    repeat_requests: tuple[RepeatRequest, ...] = ()
 
     @property
     def is_queued(self) -> bool:
@@ -240,6 +242,9 @@ class Study:
     def extend_limits(self, extension: StudyExtended) -> None:
         """Replace the limits of `spec`, and the budget."""
         self.progress.extension = extension
+        if request := extension.repeat_request:
+            larger = [item for item in self.progress.repeat_requests if item.count > request.count]
+            self.progress.repeat_requests = (*larger, request)
         self.precision_budget = extension.precision_budget
         names = ("trial_count", "max_seconds", "max_epochs", "plateau_trials")
         limits = {name: getattr(extension, name) for name in names}
