@@ -39,6 +39,12 @@ def test_a_schedule_keeps_p4_without_a_stall(seed):
     assert run_seed(seed).failures == []
 
 
+@expect_failure("the first offers leave before the capacity is known, and then await deadlines")
+def test_an_overload_delays_no_deadline_and_no_offer():
+    cluster = build_cluster(create_study(3000), megabits_per_second=0.02, time_limit_seconds=600.0)
+    run_without_failures(cluster)
+
+
 @expect_failure("releases of split groups would be useless, and spend the exposure budgets")
 def test_a_study_runs_on_k_sites_without_whole_groups():
     cluster = build_cluster(
