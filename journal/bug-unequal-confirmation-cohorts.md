@@ -18,6 +18,4 @@ other settings may be better. A group that differs by more than its modelled off
 
 **Tests:** `tests/search/test_unequal_cohorts.py`.
 
-**Open:** Settings that crash too few sites to abandon an evaluation can still win without a baseline, or with a large lead. The log does not say whether an unfinished
-site failed or was late, so the search could only penalize both, and would reject every slow configuration. A fix needs a new record per evaluation, and was not attempted.
-Test: `test_settings_that_one_site_cannot_train_do_not_win_without_a_baseline`, expected to fail.
+**Without a baseline:** See bug-crashing-settings-win.md.

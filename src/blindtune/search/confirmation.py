@@ -16,6 +16,7 @@ from blindtune.privacy.planner import MAX_USEFUL_NOISE
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Estimate, Recommendation, StudySpec
+from blindtune.search.absent_sites import select_unproven_candidates
 from blindtune.search.coverage import (
     MIN_MEASURED_WEIGHT,
     UNKNOWN_GROUP_SD,
@@ -77,7 +78,14 @@ def recommend_confirmed(
         scores[rows], variances[rows] = _shrink_scores(
             scores[rows], covariance[np.ix_(rows, rows)], prior.means[rows], prior.sds[rows]
         )
-    winner, gain = int(np.where(is_baseline, -np.inf, sign * scores).argmax()), None
+    # A wide `score_range` would otherwise put the margin above any gain.
+    group_sds = np.hypot(prior.group_sds, prior.group_effects)
+    group_sds = group_sds.clip(max=UNKNOWN_GROUP_SD * np.abs(scores).max())
+    is_excluded = is_baseline.copy()
+    is_excluded[rows] = select_unproven_candidates(
+        results, [candidates[row] for row in rows], sign * scores[rows], group_sds
+    )
+    winner, gain = int(np.where(is_excluded, -np.inf, sign * scores).argmax()), None
     if is_baseline.any() and len(rows):
         baseline = int(is_baseline.argmax())
 
@@ -85,12 +93,9 @@ def recommend_confirmed(
             pair = [row, baseline][:: int(sign)]
             return _estimate_gain(spec, scores[pair], variance, [coverages[item] for item in pair])
 
-        # A wide `score_range` would otherwise put the margin above any gain.
-        group_sds = np.hypot(prior.group_sds, prior.group_effects)
-        group_sds = group_sds.clip(max=UNKNOWN_GROUP_SD * np.abs(scores).max())
         pairs = [(trials, candidates[baseline]) for trials in candidates]
         margins = [compute_mismatch_sd(results, pair, group_sds) for pair in pairs]
-        if (is_better := sign * (scores - scores[baseline]) > margins).any():
+        if (is_better := ~is_excluded & (sign * (scores - scores[baseline]) > margins)).any():
             winner = int(np.where(is_better, sign * scores, -np.inf).argmax())
             gain = estimate_gain(winner, variances[[winner, baseline]].sum())
         else:

@@ -4,6 +4,7 @@ import numpy as np
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import Outcome, Recommendation, RepeatRequest, StudySpec
+from blindtune.search.absent_sites import find_rivals, select_absent_sites, select_measured_sites
 from blindtune.search.advice import NEW_TRIAL, Advice, SearchLimits, Steps
 from blindtune.search.budget import (
     OVERLAP_SHARE,
@@ -13,6 +14,7 @@ from blindtune.search.budget import (
 )
 from blindtune.search.confirmation import (
     encode_baseline,
+    list_candidates,
     match_codes,
     select_mismatched_confirmations,
     select_noisy_confirmations,
@@ -29,7 +31,7 @@ from blindtune.search.former_result import compute_baseline_leads
 from blindtune.search.history import MIN_COLLAPSE, History
 from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.forecast import TrialModel
-from blindtune.search.ranking import LOWER_BOUND_SDS, Ranking
+from blindtune.search.ranking import LOWER_BOUND_SDS, Ranking, select_failed
 from blindtune.search.recommendation import (
     predict_prior,
     recommend_challenger,
@@ -99,9 +101,8 @@ class Finalists:
         self._has_candidate = missing_count < candidate_count
         self.missing_count = self._baseline_count + self._candidate_count
         is_pending = len(queued_codes) > 0 or Outcome.OPEN in history.results.outcomes[trials, -1]
-        self._may_challenge = (
-            len(trials) > 0 and not is_pending and attempt_count > 0 and missing_count >= 0
-        )
+        self._is_settled = len(trials) > 0 and not is_pending
+        self._may_challenge = attempt_count > 0 and missing_count >= 0
         self._released_epochs = np.r_[0, spec.rung_epochs][history.release_counts].sum()
 
     def count_early_confirmations(self, budget: Budget, ranking: Ranking | None) -> int:
@@ -123,7 +124,7 @@ class Finalists:
         if count and (is_ending or self.count_early_confirmations(budget, ranking)):
             steps += _build_confirmations(history, self._select_codes(ranking, count))
         result = recommend_result(spec, history, model, ranking, limits.recommendation)
-        is_final = self._may_challenge and is_ending and not len(steps)
+        is_final = self._is_settled and is_ending and not len(steps)
         if not is_final or result is None:
             return steps, result
         winner = result if result.confirmation_count else recommend_finalist(spec, history, model)
@@ -131,7 +132,12 @@ class Finalists:
             return steps, result
         budget = Budget(spec, history.results, limits, confirmation_count=1)
         is_confirmable = budget.confirmation_count > 0 and limits.time_fraction < 1
-        if (trial := self._find_challenger(winner, model, ranking, is_confirmable)) is not None:
+        trial = None
+        if self._may_challenge:
+            trial = self._find_challenger(winner, model, ranking, is_confirmable)
+        if trial is None and is_confirmable and result is winner and not winner.is_baseline:
+            trial = self._find_absence_check(winner, ranking)
+        if trial is not None:
             if is_confirmable:
                 steps = _build_confirmations(history, history.codes[[trial]][: limits.step_count])
             elif spec.baseline is None and result is winner:  # A gain needs a confirmation.
@@ -173,6 +179,33 @@ class Finalists:
             return False
         scores = ranking.scores[self._history.find_original_trials(np.vstack([code, codes]))]
         return bool((scores[1:] + leads >= scores[0]).all())
+
+    def _find_absence_check(self, winner: Recommendation, ranking: Ranking) -> int | None:
+        """Return the next trial to confirm if `winner` has absent sites. Each gets one attempt.
+
+        The first is the best trial that those sites trained. If they finish it, `winner` follows.
+        """
+        spec, history, results = self._spec, self._history, self._history.results
+        is_candidate = ~match_codes(history.codes, self._baseline) & ~history.is_refuted
+        candidates = list_candidates(spec, results, is_candidate)
+        trials = next((row for row in candidates if winner.trial in row), None)
+        if trials is None or not (is_absent := select_absent_sites(results, trials)).any():
+            return None
+        attempts = np.flatnonzero(results.is_confirmation)
+        if rivals := find_rivals(results, candidates, trials):
+            attempts = attempts[attempts > max(trials[0], candidates[rivals[-1]][0])]
+            is_repeated = match_codes(history.codes[attempts], history.codes[trials]).any()
+            return None if is_repeated else winner.trial
+        others = np.flatnonzero(is_candidate & (history.release_counts > 0))
+        is_measured = select_measured_sites(results, others, history.release_counts[others] - 1)
+        others = others[is_measured[:, is_absent].all(axis=1) & ~select_failed(history)[others]]
+        attempts = attempts[attempts >= self._limits.first_attempt_trial]
+        is_attempted = match_codes(history.codes[attempts], history.codes[others]).any()
+        is_attempted |= history.is_refuted[attempts[attempts > trials[0]]].any()
+        is_affordable = Budget(spec, results, self._limits, 2).confirmation_count == 2
+        if is_attempted or not is_affordable or not len(others):
+            return None
+        return int(others[ranking.scores[others].argmax()])
 
     def _find_challenger(
         self, winner: Recommendation, model: TrialModel, ranking: Ranking, is_confirmable: bool

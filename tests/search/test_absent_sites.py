@@ -1,0 +1,66 @@
+"""Settings that a group never trains must not win because their releases lack that group."""
+
+import numpy as np
+import pytest
+
+from blindtune.search.results import Population
+from tests.search.driver import DrivenStudy, build_spec
+from tests.search.test_unequal_cohorts import BASELINE_X as STABLE_X
+from tests.search.test_unequal_cohorts import GROUP_INDICES, TwoLevels
+
+
+class AbsentGroupStudy(DrivenStudy):
+    """The last group is in no release of the trials that `select_trials(results)` marks."""
+
+    def __init__(self, objective, select_trials, **fields):
+        defaults = {"enqueued": ({"x": STABLE_X},), "trial_count": 12, "rung_epochs": (1, 3, 9)}
+        super().__init__(objective, build_spec(objective, **defaults | fields))
+        self._population = Population(np.ones(12), GROUP_INDICES)
+        self._select_trials = select_trials
+
+    def _release_evaluations(self, trials, rungs):
+        super()._release_evaluations(trials, rungs)
+        is_absent = self._select_trials(self.get_results())[trials]
+        indices = trials[is_absent], rungs[is_absent]
+        scores = self._compute_site_scores(trials, 9)[is_absent]
+        self._columns["means"][indices] += scores[:, :8].mean(axis=1) - scores.mean(axis=1)
+        self._columns["cohorts"][indices] = np.packbits(GROUP_INDICES < 2, bitorder="little")
+
+    def get_recommended_x(self):
+        return self.get_results().codes[self.advice.recommendation.trial, 0]
+
+
+def select_crashing_trials(results):
+    return results.codes[:, 0] != STABLE_X
+
+
+@pytest.mark.parametrize("concurrent_trials", [1, 8])
+@pytest.mark.parametrize("direction", ["maximize", "minimize"])
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+def test_worse_settings_do_not_win_by_crashing_a_low_group(sampler, direction, concurrent_trials):
+    objective = TwoLevels(-0.01, -0.15, direction)
+    fields = {"sampler": sampler, "concurrent_trials": concurrent_trials}
+    study = AbsentGroupStudy(objective, select_crashing_trials, **fields).run_study()
+    assert study.get_recommended_x() == STABLE_X
+    assert study.get_results().is_confirmation.sum() <= 3
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the offset exceeds the margin")
+def test_worse_settings_do_not_win_by_crashing_a_much_lower_group():
+    objective = TwoLevels(-0.01, -0.3, "maximize")
+    study = AbsentGroupStudy(objective, select_crashing_trials, sampler="random").run_study()
+    assert study.get_recommended_x() == STABLE_X
+
+
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+@pytest.mark.parametrize("offset", [-0.2, 0.0])
+@pytest.mark.parametrize(("missed_count", "max_count"), [(1, 3), (2, 2), (99, 2)])
+def test_a_long_outage_does_not_replace_better_settings(missed_count, max_count, offset, sampler):
+    def select_trials(results):
+        is_during_outage = results.is_confirmation.cumsum() <= missed_count
+        return is_during_outage & (np.arange(len(results.codes)) > 0)
+
+    objective = TwoLevels(0.03, offset, "maximize")
+    study = AbsentGroupStudy(objective, select_trials, sampler=sampler).run_study()
+    assert study.get_recommended_x() != STABLE_X
+    assert study.get_results().is_confirmation.sum() <= max_count
