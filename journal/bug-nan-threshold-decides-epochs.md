@@ -26,8 +26,7 @@ deleted: the agent cannot tell it from a save. A trainer that writes in every ca
 - After a skipped save the trial now trains from epoch 0, not from its earlier checkpoint, whose external state may have advanced. A false marker then costs
   time, 1.5 times a rung's epochs with the default rungs, but no score. A trainer that does not reset its state at `completed_epochs = 0` still repeats epochs, as
   after a lost checkpoint. Test: `test_a_write_in_a_health_check_repeats_no_epoch_of_external_state`.
-- Checks also record that they wrote nothing, so missing markers can be detected. The agent then repeats the check's two epochs before it connects, which delays
-  the first start after an upgrade. If that fails, a call without a write counts as a skipped save.
+- Checks also record that they wrote nothing, so missing markers can be detected. The agent then repeats the check's two epochs (bug-save-marker-check-at-upgrade.md).
   Test: `test_a_skipped_save_is_detected_after_a_start_without_save_markers`.
 
 **What it assumes:** Whether a trainer saves does not depend on its validation records, as the charge assumes for the model itself.

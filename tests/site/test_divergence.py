@@ -1,5 +1,6 @@
 """A diverged training's checkpoint is never resumed, and its later rungs look like any others."""
 
+import asyncio
 import itertools
 import math
 import shutil
@@ -12,6 +13,7 @@ from msgspec.structs import replace
 from blindtune.metrics.catalog import count_effective_records, parse_metric
 from tests.site.backend_driver import BackendDriver
 from tests.site.builders import create_policy
+from tests.support.waiting import wait_until
 
 SOURCE = """
     import math
@@ -205,12 +207,18 @@ async def test_a_write_in_a_health_check_repeats_no_epoch_of_external_state(
 
 @pytest.mark.parametrize(
     ("saving", "has_outage", "expected_epochs"),
-    [("not study_name", False, 0), ("not study_name", True, 0), ("False", False, 1)],
+    [
+        ("not study_name", False, 0),
+        ("not study_name", True, 0),
+        ("False", False, 1),
+        ("False", True, 1),
+    ],
 )
 async def test_a_skipped_save_is_detected_after_a_start_without_save_markers(
-    open_backend, tmp_path, saving, has_outage, expected_epochs
+    open_backend, tmp_path, monkeypatch, saving, has_outage, expected_epochs
 ):
     """A data directory of 0.3.0 has a trainer's health record, but no markers."""
+    monkeypatch.setattr("blindtune.site.training.trainer_health.MIN_SUSPENSION_SECONDS", 0.1)
     source = f"""
         from pathlib import Path
         def train(epochs, completed_epochs, checkpoint_directory, study_name, **_):
@@ -224,7 +232,34 @@ async def test_a_skipped_save_is_detected_after_a_start_without_save_markers(
     if has_outage:
         (tmp_path / "outage").touch()
     driver = await open_backend(source)
+    (tmp_path / "outage").unlink(missing_ok=True)
+    await wait_until(lambda: not driver.backend.is_suspended(driver.terms))
     assert await driver.train_trial(rung=1) == expected_epochs / 100
+
+
+async def test_a_blocked_check_for_save_markers_suspends_only_its_trainer(
+    open_backend, tmp_path, monkeypatch
+):
+    name = "blindtune.site.training.subprocess_backend.MARKER_CHECK_WAIT_SECONDS"
+    monkeypatch.setattr(name, 0.1)
+    source = """
+        import time
+        from pathlib import Path
+        def train(completed_epochs, checkpoint_directory, **_):
+            while Path(__file__).with_name("queue-is-full").exists():
+                time.sleep(0.01)
+            return completed_epochs / 100
+    """
+    await (await open_backend(source)).backend.close()
+    shutil.rmtree(tmp_path / "data/save-markers")
+    (tmp_path / "queue-is-full").touch()
+    driver = await asyncio.wait_for(open_backend(source), 5)
+    assert driver.backend.is_suspended(driver.terms)
+    assert "saves checkpoints" in driver.health.list_problems()[0]
+    (tmp_path / "queue-is-full").unlink()
+    await wait_until(lambda: not driver.backend.is_suspended(driver.terms))
+    assert await driver.train_trial(rung=1) == 0.01
+    assert not driver.health.list_problems()
 
 
 async def test_infinite_predictions_do_not_limit_later_rungs(open_with_metric):

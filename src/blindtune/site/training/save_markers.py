@@ -24,8 +24,8 @@ class SaveMarkers:
             path.touch(mode=0o600)
             sync_path(self._directory)
 
-    def has_any_check(self) -> bool:
-        return any(self._directory.glob(f"{self._key}-*"))
+    def has_check(self, is_resumed: bool) -> bool:
+        return any(self._directory.glob(f"{self._key}-{is_resumed:d}-*"))
 
     def expects_write(self, is_resumed: bool) -> bool:
         """Return False only if there was a check with `is_resumed`, and no such check wrote."""

@@ -44,6 +44,8 @@ logger = logging.getLogger(__name__)
 IDLE_TIMEOUT_SECONDS = 300.0
 # After an evaluation, a slot waits this long for the next one before it counts as idle.
 IDLE_THRESHOLD_SECONDS = 0.5
+# `open` waits this long for the checks that create missing save markers. They then continue.
+MARKER_CHECK_WAIT_SECONDS = 10.0
 
 
 class SubprocessBackend:
@@ -110,25 +112,31 @@ class SubprocessBackend:
         self._start_worker(self._stop_orphans())
         for slot in self._slots:
             self._start_worker(self._serve_slot(slot))
+        marker_checks = {
+            health: self._start_worker(health.run_check(self._local_queue))
+            for health in self.health.values()
+            if health.error
+        }
         try:
             async with asyncio.TaskGroup() as checks:
                 for health in self.health.values():
-                    if health.is_offered:
-                        checks.create_task(health.create_missing_save_markers(self._local_queue))
-                    else:
+                    if not health.is_offered:
                         checks.create_task(health.run_check(self._local_queue))
+                if marker_checks:
+                    await asyncio.wait(marker_checks.values(), timeout=MARKER_CHECK_WAIT_SECONDS)
         except BaseException:
             await self.close()
             raise
         for health in self.health.values():
             if health.is_offered:  # Otherwise the next check is at the agent's next start.
-                self._start_worker(self._repeat_checks(health))
+                self._start_worker(self._repeat_checks(health, marker_checks.get(health)))
         self._start_worker(self._models.retry_confirmations(self._delete_ended_trials))
         self._start_worker(self._models.train_missing_winners())
 
-    def _start_worker(self, coroutine: Coroutine[Any, Any, None]) -> None:
+    def _start_worker(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         self._workers.append(asyncio.create_task(coroutine))
         self._workers[-1].add_done_callback(self._report_worker_error)
+        return self._workers[-1]
 
     def _report_worker_error(self, worker: asyncio.Task[None]) -> None:
         if not worker.cancelled() and (error := worker.exception()):
@@ -282,7 +290,13 @@ class SubprocessBackend:
         except TimeoutError:
             return False
 
-    async def _repeat_checks(self, health: TrainerHealth) -> None:
+    async def _repeat_checks(
+        self, health: TrainerHealth, marker_check: asyncio.Task[None] | None
+    ) -> None:
+        if marker_check:
+            await marker_check
+            self.wake_slots()
+            self._on_change()
         # A check also lets a trainer remove what a killed training has left, such as a batch job.
         is_due = self._checkpoints.was_interrupted
         while True:

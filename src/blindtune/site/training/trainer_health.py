@@ -54,6 +54,8 @@ MIN_SUSPENSION_SECONDS = 5.0
 MAX_SUSPENSION_SECONDS = 3600.0
 # One spurious failure must not suspend a trainer.
 OUTAGE_ATTEMPT_COUNT = 2
+# The `error` of a trainer whose `reference` has no `SaveMarkers`, as up to 0.3.0.
+MISSING_MARKERS_ERROR = "suspended until a health check shows whether it saves checkpoints"
 
 
 class _DiagnosisInterruptedError(TrainingError):
@@ -107,7 +109,6 @@ class TrainerHealth:
         self._path = data_directory / HEALTH_DIRECTORY_NAME / f"{compute_path_key(trainer_id)}.json"
         # Up to 0.3.0, the file had the name of `policy_key`.
         self._format_3_path = self._path.with_stem(policy_key)
-        self._save_markers = SaveMarkers(data_directory, trainer_id, policy)
         self._raise_alarm = raise_alarm
         self._failure_limit = policy.max_failed_trainings
         self._record = _read_record(self._path if self._path.exists() else self._format_3_path)
@@ -124,6 +125,9 @@ class TrainerHealth:
         self._suspension_seconds = 0.0
         self._has_counted_outage = False
         self.error: str | None = None
+        reference, markers = self._record.reference, SaveMarkers(data_directory, trainer_id, policy)
+        if reference and not markers.has_check(is_resumed=reference.completed_epochs > 0):
+            self.error = MISSING_MARKERS_ERROR
         self.warning: str | None = None
 
     @property
@@ -172,6 +176,8 @@ class TrainerHealth:
 
     def list_problems(self) -> list[str]:
         """Return what `site status` shows about the trainer."""
+        if self.error == MISSING_MARKERS_ERROR:
+            return [self.error]
         if self.error:
             state = "suspended" if self.is_offered else "not offered until a restart"
             return [f"{state}, because its health check failed {self.error}"]
@@ -256,11 +262,6 @@ class TrainerHealth:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(seconds):
                     await self._has_new_failure.wait()
-
-    async def create_missing_save_markers(self, queue: LocalQueue) -> None:
-        """Repeat a `reference` that left no markers, as up to 0.3.0."""
-        if (reference := self._record.reference) and not self._save_markers.has_any_check():
-            await probe_training(queue, self.trainer_id, reference)
 
     async def run_check(self, queue: LocalQueue) -> None:
         """Run the health check. If it passes, block the region of the oldest failure."""
