@@ -69,6 +69,23 @@ def test_a_candidate_that_always_lacks_a_low_group_needs_a_larger_lead(gain, max
     assert study.get_results().is_confirmation.sum() <= max_count
 
 
+@pytest.mark.parametrize("direction", ["maximize", "minimize"])
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+@pytest.mark.parametrize(("gain", "offset"), [(0.03, 0.0), (-0.03, 0.18)])
+def test_an_outage_after_the_first_confirmation_does_not_decide_the_result(
+    gain, offset, sampler, direction
+):
+    """In both cases, the candidate's first confirmation exceeds the baseline's by 0.03."""
+    study = InterruptedStudy(
+        TwoLevels(gain, offset, direction),
+        lambda x: (x == BASELINE_X).cumsum() > 0,
+        99,
+        sampler=sampler,
+    ).run_study()
+    assert study.advice.recommendation.is_baseline == (gain < 0)
+    assert study.get_results().is_confirmation.sum() <= 4
+
+
 def test_a_group_that_both_confirmations_lack_causes_no_repeat_and_no_margin():
     study = InterruptedStudy(TwoLevels(0.02, -0.2, "maximize"), lambda x: x >= 0, 99).run_study()
     assert not study.advice.recommendation.is_baseline

@@ -16,7 +16,7 @@ from blindtune.privacy.planner import MAX_USEFUL_NOISE
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Estimate, Recommendation, StudySpec
-from blindtune.search.absent_sites import select_unproven_candidates
+from blindtune.search.absent_sites import select_measured_sites, select_unproven_candidates
 from blindtune.search.coverage import (
     MIN_MEASURED_WEIGHT,
     UNKNOWN_GROUP_SD,
@@ -62,7 +62,8 @@ def recommend_confirmed(
 ) -> Recommendation | None:
     """Return the best configuration, or None if no eligible confirmation has been released.
 
-    The baseline wins unless another candidate leads it by more than their `compute_mismatch_sd`.
+    The baseline wins unless another candidate leads it by more than their `compute_mismatch_sd`,
+    or also leads it in confirmations at the same sites.
     There is no gain without confirmations of both. The intervals allow for any score at a missing
     site, unless it is a dropout that another release has measured.
     """
@@ -94,7 +95,12 @@ def recommend_confirmed(
             return _estimate_gain(spec, scores[pair], variance, [coverages[item] for item in pair])
 
         pairs = [(trials, candidates[baseline]) for trials in candidates]
-        margins = [compute_mismatch_sd(results, pair, group_sds) for pair in pairs]
+        margins = [
+            0.0
+            if sign * _compute_matched_difference(results, pair) > 0
+            else compute_mismatch_sd(results, pair, group_sds)
+            for pair in pairs
+        ]
         if (is_better := ~is_excluded & (sign * (scores - scores[baseline]) > margins)).any():
             winner = int(np.where(is_better, sign * scores, -np.inf).argmax())
             gain = estimate_gain(winner, variances[[winner, baseline]].sum())
@@ -116,6 +122,14 @@ def recommend_confirmed(
         is_baseline=bool(is_baseline[winner]),
         gain=gain,
     )
+
+
+def _compute_matched_difference(results: StudyResults, pair: tuple[IntArray, IntArray]) -> float:
+    """Return the mean difference of the `pair`'s confirmations that have the same sites, or 0."""
+    first_sites, second_sites = (select_measured_sites(results, trials, -1) for trials in pair)
+    is_matched = (first_sites[:, None] == second_sites).all(axis=2)
+    differences = results.means[pair[0], -1, None] - results.means[pair[1], -1]
+    return float(differences[is_matched].mean()) if is_matched.any() else 0.0
 
 
 def _estimate_gain(
@@ -159,18 +173,24 @@ def select_outdated_confirmations(results: StudyResults) -> BoolArray:
 def select_mismatched_confirmations(spec: StudySpec, results: StudyResults) -> BoolArray:
     """Return, by trial, the first confirmations that are repeated for their unfinished sites.
 
-    The other one of a baseline and a candidate has those sites, and they can reverse the order.
+    The other one of a baseline and a candidate has those sites, and they can reverse the order. If
+    the baseline's repeat lacks them too, a leading candidate is repeated, to obtain equal cohorts.
     """
     is_mismatched = np.zeros(len(results.codes), np.bool_)
-    trials = np.array([row[0] for row in list_candidates(spec, results)], np.int64)
+    candidates = list_candidates(spec, results)
+    trials = np.array([row[0] for row in candidates], np.int64)
     is_baseline = match_codes(results.codes[trials], encode_baseline(spec))
     group_sd = float(UNKNOWN_GROUP_SD * np.ptp(spec.score_range))
     for pair in product(trials[is_baseline, None], trials[~is_baseline, None]):
-        pair_trials = np.concatenate(pair)
+        pair_trials, baseline_trials = np.concatenate(pair), candidates[is_baseline.argmax()]
         margin = MISMATCH_SDS * compute_mismatch_sd(results, pair, group_sd)
-        if np.ptp(results.means[pair_trials, -1]) < margin:
+        (lead,) = _get_sign(spec) * np.diff(results.means[pair_trials, -1])
+        if abs(lead) < margin:
             is_finished = np.array([select_finished_sites(results, row) for row in pair])
             is_mismatched[pair_trials] |= (is_finished[::-1] & ~is_finished).any(axis=1)
+            if lead > 0 and len(baseline_trials) > 1:
+                is_missing = is_finished[1] & ~select_finished_sites(results, baseline_trials)
+                is_mismatched[pair[1]] |= is_missing.any()
     return is_mismatched
 
 
