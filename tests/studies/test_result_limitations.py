@@ -1,6 +1,7 @@
 """Known cases in which a study's result omits a comparison that the documents promise."""
 
 import re
+from itertools import product
 
 import numpy as np
 import pytest
@@ -54,14 +55,19 @@ def test_repeated_settings_come_first_after_an_extension(is_extended):
     assert get_recommended_x(study) == 0
 
 
-@pytest.mark.parametrize("max_epochs", [20, 53, 54, 100, 107])
-def test_the_notice_names_an_untrained_baseline_and_an_extension_that_trains_it(max_epochs):
+@pytest.mark.parametrize(
+    ("max_epochs", "rung_epochs"),
+    [(20, RUNG_EPOCHS), *product([53, 54, 100, 107], [RUNG_EPOCHS, (27,)])],
+)
+def test_the_notice_names_an_untrained_baseline_and_an_extension_that_trains_it(
+    max_epochs, rung_epochs
+):
     campaign = create_campaign(lambda x, rungs: 0.7 + 0.25 * (x == 0.125))
     study = campaign.create_study(
         search_space=LINE,
         baseline={"x": 0.125},
         trial_count=20,
-        rung_epochs=RUNG_EPOCHS,
+        rung_epochs=rung_epochs,
         max_epochs=max_epochs,
         total_noise=0.01,
     )

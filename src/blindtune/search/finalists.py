@@ -76,6 +76,9 @@ class Finalists:
         trials = find_current_confirmations(spec, is_confirmation, limits.is_extended)
         is_valid = select_valid_confirmations(spec, history.results)
         is_valid &= ~select_mismatched_confirmations(spec, history.results) | history.has_collapsed
+        # Confirmations from before an extension are compared too.
+        has_baseline = match_codes(history.codes[is_valid], self._baseline).any()
+        has_only_candidates = (is_valid & ~history.has_collapsed).any() and not has_baseline
         trials = trials[is_valid[trials] | (trials >= limits.first_attempt_trial)]
         queued_codes = limits.queued.codes[limits.queued.is_confirmation]
         codes, is_queued = (
@@ -98,7 +101,7 @@ class Finalists:
         if is_released.any() and history.has_collapsed[is_released].all():
             attempt_count += COLLAPSE_ATTEMPT_COUNT
         self._candidate_count = max(min(missing_count, attempt_count), 0)
-        self._has_candidate = missing_count < candidate_count
+        self._has_candidate = missing_count < candidate_count or has_only_candidates
         self.missing_count = self._baseline_count + self._candidate_count
         is_pending = len(queued_codes) > 0 or Outcome.OPEN in history.results.outcomes[trials, -1]
         self._is_settled = len(trials) > 0 and not is_pending
