@@ -11,7 +11,7 @@ An independent analysis (by a model) traced 23 failing seeds of 0.3.0 to eight c
 | A deadline ran while the K-th site had the evaluation queued | Only synchronized sites' results start a deadline | Reduced |
 | Each term restarts the timeout of a roster's adoption | None | Open |
 | Only followers reach an idle site that admission needs | The leader reports that it needs absent sites, and so hands over (5005573) | Fixed |
-| A leader with spare sites waited 3 s more for a silent site, although declines or dropouts made an open evaluation need it | It hands over as soon as one without spare sites (82005759, 82015381). With 14 real site processes, the next leader's `Lead` came 4.3 and 5.1 s after the cut, instead of 7.3 and 7.7 s. The cost is a failover for a cut that ends in those 3 s. | Fixed |
+| A leader with spare sites waited 3 s more for a silent site, although declines or dropouts made an open evaluation need it | It hands over as soon as one without spare sites (82005759, 82015381). With 14 real site processes, the next leader's `Lead` came 4.3 and 5.1 s after the cut, instead of 7.3 and 7.7 s. The cost is a failover for a cut that ends in those 3 s. An independent tester (a model) also saw one in 32 cuts of a needed site from all replicas, against 0 in 31 before; probably the leader noticed the silence first. That was not reproduced. | Fixed |
 | With K = n and dropouts, studies need longer than the seeds' time limit | The limit follows from the probability that K sites respond | The test's limit was wrong |
 
 Any added message shifts a seed's schedule, and many of the 23 already passed before these changes. Besides those in the table,
@@ -32,7 +32,23 @@ Any added message shifts a seed's schedule, and many of the 23 already passed be
 | 81001100 | A stall: a confirmation waits for room at two slow sites, so that it can have every site |
 | 81003854 | A stall: a new roster waits 10 s for the share holders of a committed round |
 
-## 29,000 further seeds
+## 51,000 further seeds
+
+Seeds 82000000 to 82019999, 84000000 to 84020999, 85000000 to 85006999 and 85100000 to 85102999 ran without the checker's former exemptions, on 29 successive commits.
+200 failed, and none broke P0 to P3 or had a wrong total.
+
+| Count | Bug | State |
+|---|---|---|
+| 127 | [Several leader faults](bug-repeated-leader-faults.md) in one deadline | Open |
+| 34 | One cut of the leader in a short deadline (this entry) | Open |
+| 15 | One failover in a short deadline (this entry) | Open |
+| 5 | [Degraded links](bug-late-in-fault-scenarios.md) in a short deadline | Open |
+| 7 | [A restarted site lacks a committed round's shares](bug-restarted-site-lacks-shares.md) | Open |
+| 1 | A stall while a new roster waits for a committed round (this entry) | Open |
+| 1 | [Scores near the worst leave no recommendation](bug-noise-withholds-result.md) | Open |
+| 10 | The last four rows of the next table | Fixed |
+
+### The first 29,000
 
 Seeds 82000000 to 82019999 and 84000000 to 84008999 ran on 13 successive commits, and 123 failed. None broke P0 to P3 or had a wrong total. All 123 were replayed.
 *Classified* means that a script counted the leader faults around the deadline of a seed's first abandoned evaluation, and a model read that evaluation's log entries.
@@ -56,10 +72,21 @@ from all sites, so no site could see the closing. The checker counts those sites
 
 No small fix was found for the first three rows. A failover takes 0.7 to 2 s, and a partial cut 4.25 s. Each is followed by 2 to 4 round trips, so two of them can fill a deadline of 6 s.
 
+### The other 22,000
+
 Of seeds 84009000 to 84015999, 18 failed, all by an abandonment. Only the script classified them:
 
 - Several leader faults: 84009202, 84009992, 84010910, 84011269, 84011519, 84011641, 84011673, 84012081, 84012359, 84012911
 - One cut: 84009825, 84010006, 84012142, 84012760, 84013213, 84013868, 84015274, 84015545
+
+Of the last 15,000, 59 failed, and all failed again in a replay on a later commit. The 58 abandonments are classified, and all but the two restarts have `deadline_base_seconds = 5`:
+
+- Several leader faults: 84016302, 84017143, 84017304, 84018145, 84019016, 84019433, 84019627, 84019752, 84019835, 84019855, 84020608, 84020609, 84020795, 85000154, 85000594, 85000927, 85001795, 85001991, 85002537, 85002583, 85002736, 85003014, 85003249, 85004186, 85004685, 85005129, 85005152, 85005482, 85005494, 85100179, 85100951, 85101290, 85101912, 85102032, 85102793, 85102845
+- One cut: 84017751, 84019524, 84020710, 85000491, 85004534, 85006449, 85100486, 85101087, 85101225
+- One failover, four of them on degraded links: 84018292, 85000321, 85000394, 85001156, 85001218, 85002238, 85100376
+- Degraded links, with round trips of 1.6 to 1.8 s: 84018916, 84020750, 85002267, 85003752
+- A restarted site lacks the shares: 85001174, 85100125
+- No recommendation, traced: 85006999. One of its two trials and the other's confirmation score so low that they count as diverged.
 
 ## What cannot be met
 

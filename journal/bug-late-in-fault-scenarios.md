@@ -3,6 +3,60 @@
 Found by the promise checker (independent-promise-check.md): in `short_deadline_cuts` 0 to 31 evaluations a run, one each in `degraded_links` and `near_k_with_dropouts`,
 and thousands in `overload` on one core. The changes of bug-failing-seeds.md apply here too, but none is known to remove a violation of these files.
 
+## All 17 files on 39bb7f8
+
+Each file ran once, unchanged and to its end, with real processes on one machine: those with 240 sites on 22 dedicated cores, `overload` on 2, and those with 12 sites on 8 shared ones.
+No run broke P0 to P3, raised an alarm or lost a process. *Violations* are the abandonments that P4 does not excuse, and *stalls* the entries in `report.json`.
+*Traced* means that a model read the rounds or trainings in the sites' traces. Times of messages are those at the sites, 0.3 s from the leader.
+
+| File | Releases | Abandonments | Violations | Stalls | Cause | Evidence |
+|---|---|---|---|---|---|---|
+| `leader_faults` | 120,389 | 0 | 0 | 0 | | |
+| `cuts_at_peak` | 140,236 | 0 | 0 | 0 | | |
+| `disconnected_leader` | 226 | 0 | 0 | 0 | | |
+| `mixed_epochs` | 94 | 0 | 0 | 0 | | |
+| `rolling_restart_whole_groups` | 63 | 0 | 0 | 0 | | |
+| `rolling_restart` | 0 | 0 | 0 | 0 | No group is whole, so the study waits until the time limit, and the run exits with 1 (`test_a_study_runs_on_k_sites_without_whole_groups`) | As its file states |
+| `below_k60` | 369,146 | 14,290 | 0 | 0 | An outage leaves K - 1 sites | Excused by the checker; the cause is inferred from the file |
+| `below_k160` | 368,096 | 13,078 | 0 | 0 | An outage leaves K - 1 sites | Excused by the checker; the cause is inferred from the file |
+| `exactly_k60` | 374,857 | 11,665 | 0 | 0 | An outage leaves K - 1 sites | Excused by the checker; the cause is inferred from the file |
+| `exactly_k160` | 370,677 | 11,807 | 0 | 0 | An outage leaves K - 1 sites | Excused by the checker; the cause is inferred from the file |
+| `budget_exhaustion` | 63,772 | 75 | 0 | 0 | Sites with spent budgets decline. Another 6,927 evaluations were cancelled | Excused by the checker; the cause is inferred from the file |
+| `replica_loss` | 117,774 | 0 | 0 | 1 | A: 32 evaluations at one site | 3 traced, the rest inferred |
+| `degraded_links` | 140,942 | 0 | 0 | 1 | A at up to 47 sites, and B at 2: 2,634 evaluations | Traced |
+| `overload` | 170,179 | 0 | 0 | 22 | C | Delays traced, cause inferred |
+| `short_deadline_cuts` | 140,162 | 7,523 | 1,335 | 0 | D: 1,181. E: 152. F: 2 | Traced, except one of F |
+| `short_deadline_failover` | 138,344 | 1 | 1 | 0 | E | Traced |
+| `near_k_with_dropouts` | 84,510 | 62 | 4 | 0 | F | Traced, except one |
+
+Before 0.3.0, `exactly_k60` and `exactly_k160` had 8 stalls each, and `budget_exhaustion` had 4 ([the fixes](bug-stalled-studies.md)).
+`short_deadline_cuts` had 0 to 31 violations on 32 cores. The versions were not compared on 22, so this run neither shows nor excludes a regression.
+
+**A. A promotion during a ledger write** blocked the trial's next rungs at that site. [Fixed](bug-promotion-during-ledger-write.md) after these runs.
+
+**B. A link's backlog (open).** The degradation ended at 32 s. Sites 19 and 25 received about 500 assignments of 28 to 32 s only at 35 to 36 s, and started them at 37.7 s.
+The checker allows 5.6 s from the fault's end. The last 1.5 s, at the site, was not traced. No test shows a training that is late for this reason; C's test has an overloaded link.
+
+**C. Overload (open).** The processes used 1,073 of the 1,290 CPU seconds, and without a round trip the checker allows only 2 s.
+99,876 evaluations started late at some site: at four sampled sites, each did start, at most 1.6 s for the delivery plus 3.8 s after it.
+2,361 deadlines started late, all of offers from the first 100 s, and at most 10.8 s after the offer. Each of the 20 studies had 395 to 443 s of gaps between offers, of at most 16.6 s each.
+Admission delays both on purpose while rounds are slow, here 3 s at the median. Test: `test_an_overload_delays_no_deadline_and_no_offer`, with a slow link instead of a slow core.
+
+**D. An evaluation that expires before the commit aborts its whole round (open).** After the outage of 50 to 54 s, the sites had synchronized by 59 s. A plan of 59.6 s had 2,325 evaluations,
+with deadlines from 61.2 to 63.6 s and cohorts of 184. 239 sites submitted, but the round ended without a commit at its first deadline. The next plans came at 62.0 s, too late for a retry.
+A simultaneous round of the same size ended at 63.5 s, so many of the 1,181 would have been late anyway.
+The packing already separates the evaluations that may expire from the rest, but not from each other. Finer classes need more rounds when the leader is busiest. A comparison in the model
+timed out without a result, so nothing was changed. Committing the expired evaluations too would let the leader compute abandoned totals.
+Test: `test_an_expiring_evaluation_costs_no_other_its_deadline`, whose control passes without the shorter deadline.
+
+**E. A leader fault in a closing window of 8 s (open).** In `short_deadline_cuts`, the cut came at 20.0 s, the next leader's plan at 25.5 s and its commit at 27.4 s, for a deadline of 27.7 s.
+The sites rightly withheld their shares. In `short_deadline_failover`, the pause came at 45.0 s, the plan at 48.9 s and the commit at 50.7 s, for 50.8 s. The next section has the arithmetic.
+
+**F. The needed sites report late after an outage (open).** In `near_k_with_dropouts`, the outage ended at 60 s, and its sites synchronized at 64 to 66 s. A round with them was prepared by 67.2 s, and committed at 69.4 s,
+the deadline of three evaluations. The fourth was due at 68.9 s and never planned, probably because that round had no time for it.
+In `short_deadline_cuts`, two evaluations had K reports only 4.7 and 4.4 s before their deadline. One lost its first round to three dropouts, and its retry was too late. The other had 162 sites and was never planned; why was not traced.
+Test: seed 84020608 of `test_a_schedule_keeps_p4_without_a_stall`.
+
 ## What cannot be met
 
 `short_deadline_cuts` has a closing window of 8 s, at a round trip of 0.6 s. In its traced violation, the cut came 6.9 s before the deadline:
@@ -20,7 +74,7 @@ The rest is the repeated reports and plans of 11,841 other evaluations. So a cut
 In `overload`, the replicas and 60 sites share their cores. A closing window has a fixed length, and a core can become arbitrarily slow after its deadlines have started.
 Admission can only stop starting further ones.
 
-## Measurements
+## Earlier measurements
 
 With 12 sites, 3 replicas, real TCP at 600 ms and 2% packet loss, 150 s had one term, no stall and no abandonment.
 
@@ -30,8 +84,6 @@ One run of `short_deadline_cuts` on b7bfb75, on 25 cores beside other tests, bro
 |---|---|---|
 | Real processes on 32 idle cores, first 80 s, alternated: violations by each commit's own checker | 95, 14, 229 | 12, 17, 6 |
 | Virtual time, first 75 s, seeds 1 to 5: all abandonments | 1,627, 2,163, 1,520, 1,142, 1,701 | 2,159, 1,672, 1,704, 705, 1,874 |
-
-The other scenarios of 240 sites were not repeated with real processes for this entry, so their violations count as open.
 
 After the later changes, in virtual time (first 90 s, random sampler, one seed). These are all abandonments, excused ones included:
 

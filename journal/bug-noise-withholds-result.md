@@ -16,5 +16,6 @@ them at all was rejected, since a real divergence could then win.
 
 **Second case:** Seeds 84003716 and 84007466 have two trials, and both counted as diverged, with confirmations of 0.17 and 0.12 at a noise of 0.07 and
 0.06. If there is no other result, a confirmation now is one if it exceeds the worst score by a tenth of the range and by its 90% margin. At such noise,
-up to 5% of real divergences do too. A score below those limits cannot be told from a divergence, and still gives no result.
+up to 5% of real divergences do too. A score below those limits cannot be told from a divergence, and still gives no result
+(open: seed 85006999, in `test_a_study_whose_scores_are_near_the_worst_has_a_recommendation`).
 Test: `test_the_only_trial_is_the_result_if_its_noisy_confirmation_is_above_the_worst`.

@@ -18,7 +18,9 @@ The first change to the capacity reacted to closed connections, which a silent c
 **Cost.** A study can end as `budget_exhausted` without the refunds of those few evaluations. `extend` can use them later.
 
 **Not fixed.** With 2% packet loss, a round of any size takes about 3.5 s of the 3.75 s that the capacity allows, so it shrinks without a queue. At 1,000 sites, a plan leaves
-every 3.2 s and a round takes 3 s, against the checker's 5.6 s. Neither was run again with real processes, and the three fixes have run only in virtual time.
+every 3.2 s and a round takes 3 s, against the checker's 5.6 s. Neither was run again with real processes.
+
+With the three fixes, `exactly_k60`, `exactly_k160` and `budget_exhaustion` had no stall in [one real run each](bug-late-in-fault-scenarios.md).
 
 ## Failed attempts for packet loss
 

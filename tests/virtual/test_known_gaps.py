@@ -7,8 +7,11 @@ from msgspec.structs import replace
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.protocol import messages
 from blindtune.simulation.report.schema import Report
-from blindtune.simulation.scenario_faults import DisconnectSites
+from blindtune.simulation.scenario_faults import DegradeLinks, DisconnectSites
+from tests.deterministic.cluster import VirtualCluster
+from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.deterministic.seeds import run_seed
+from tests.deterministic.verdict import verify_campaign
 from tests.virtual.support import (
     build_cluster,
     corrupt_field,
@@ -29,6 +32,8 @@ def expect_failure(reason):
         pytest.param(7011594, marks=expect_failure("two cuts leave less than four round trips")),
         pytest.param(7005629, marks=expect_failure("the K-th site queues behind a slow training")),
         pytest.param(81001100, marks=expect_failure("a confirmation awaits two full queues")),
+        pytest.param(84020608, marks=expect_failure("a reconnection leaves no time for a round")),
+        pytest.param(82013302, marks=expect_failure("a new roster awaits a committed round")),
         7036577,
         5005573,
         5081,
@@ -39,10 +44,31 @@ def test_a_schedule_keeps_p4_without_a_stall(seed):
     assert run_seed(seed).failures == []
 
 
+@pytest.mark.parametrize(
+    "base_seconds",
+    [(7,), pytest.param((3, 7), marks=expect_failure("an expired evaluation aborts its round"))],
+)
+def test_an_expiring_evaluation_costs_no_other_its_deadline(base_seconds):
+    """The links slow down just before the first plan, which has each study's evaluation."""
+    studies = tuple(
+        build_study_spec(f"base-{seconds}", **create_study(1, deadline_base_seconds=seconds))
+        for seconds in base_seconds
+    )
+    fault = DegradeLinks(at_seconds=1.6, duration_seconds=10.0, round_trip_ms=3000)
+    cluster = VirtualCluster(build_scenario(studies=studies, latency=0.3, faults=(fault,)))
+    history = verify_campaign(cluster).state.history
+    assert history["cohort"][history.study_index == len(studies) - 1].any(axis=1).all()
+
+
 @expect_failure("the first offers leave before the capacity is known, and then await deadlines")
 def test_an_overload_delays_no_deadline_and_no_offer():
     cluster = build_cluster(create_study(3000), megabits_per_second=0.02, time_limit_seconds=600.0)
     run_without_failures(cluster)
+
+
+@expect_failure("scores within the noise of the worst score count as diverged")
+def test_a_study_whose_scores_are_near_the_worst_has_a_recommendation():
+    assert run_seed(85006999).failures == []
 
 
 @expect_failure("releases of split groups would be useless, and spend the exposure budgets")
