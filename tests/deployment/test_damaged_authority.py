@@ -60,10 +60,11 @@ def test_the_credentials_of_a_file_without_a_checksum_are_verified(path, part):
         changes.add_user(path.parent, User("ada"))
 
 
-def test_the_signing_key_of_a_file_without_a_checksum_must_match_a_kit(path):
+@pytest.mark.parametrize("key_size", [32, 29])
+def test_the_signing_key_of_a_file_without_a_checksum_must_match_a_kit(path, key_size):
     fields = json.loads(path.read_text())
     del fields["checksum"]
-    key = bytearray(base64.b64decode(fields["roster_signing_key"]))
+    key = bytearray(base64.b64decode(fields["roster_signing_key"])[:key_size])
     key[0] ^= 1
     path.write_text(json.dumps(fields | {"roster_signing_key": base64.b64encode(key).decode()}))
 

@@ -11,7 +11,7 @@ import secrets
 from collections.abc import Iterable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 from cryptography import x509
@@ -90,7 +90,7 @@ class Authority(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     format_version: Literal[1, 2] = 2
     revision: int = 0
     roster: Roster
-    roster_signing_key: bytes
+    roster_signing_key: Annotated[bytes, msgspec.Meta(min_length=32, max_length=32)]
     ca: Credential
     peer_ca: Credential
     replicas: dict[str, ReplicaRecord] = msgspec.field(default_factory=dict)
