@@ -30,7 +30,17 @@ No run broke P0 to P3, raised an alarm or lost a process. *Violations* are the a
 | `near_k_with_dropouts` | 84,510 | 62 | 4 | 0 | F | Traced, except one |
 
 Before 0.3.0, `exactly_k60` and `exactly_k160` had 8 stalls each, and `budget_exhaustion` had 4 ([the fixes](bug-stalled-studies.md)).
-`short_deadline_cuts` had 0 to 31 violations on 32 cores. The versions were not compared on 22, so this run neither shows nor excludes a regression.
+`short_deadline_cuts` had 0 to 31 violations on 32 cores. The versions then ran it alternately on 22 cores of an otherwise idle machine, each with its own checker:
+
+| Measure, per run | 0.3.0 | f975e65 |
+|---|---|---|
+| Seconds that the cores waited for the host | 1,118 (stopped at 260 s), 120, 2 | 188, 1, 3 |
+| Violations | No result, 1,012, 217 | 962, 1,006, 981 |
+| All abandonments | No result, 7,586, 5,139 | 8,164, 7,905, 7,218 |
+| Stalls | No result, 17, 0 | 0, 0, 0 |
+
+Both versions break P4 there. The only uncontended run of 0.3.0 was better than every later one, and took 137 s against 180 s, so a regression is possible.
+Its cause was not traced. The later checker excuses less, but that does not explain the totals.
 
 **A. A promotion during a ledger write** blocked the trial's next rungs at that site. [Fixed](bug-promotion-during-ledger-write.md) after these runs.
 

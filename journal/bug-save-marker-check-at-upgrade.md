@@ -12,4 +12,6 @@ Both cases pass on real processes.
 
 **Cost:** The check needs an idle slot. With one slot, a blocked check also delays the other trainers' checks until its timeout.
 
+**Rejected:** Serving a trainer before its check removes that delay. But a skipped save then counts as completed until a check passes, which gives a wrong score.
+
 **Tests:** `test_a_skipped_save_is_detected_after_a_start_without_save_markers`, `test_a_blocked_check_for_save_markers_suspends_only_its_trainer`.
