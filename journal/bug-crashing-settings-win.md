@@ -10,6 +10,9 @@ that were better at every site, in 5 of 6 studies on real processes.
 **Fix:** `search/absent_sites.py` uses the existing cohorts. If sites that often miss complete first rungs are in no release of the winner, the study confirms
 the best trial that they trained, and then the winner again, which excludes an outage. If it still lacks them, it needs the baseline's margin over that rival. The same case then failed in 0 of 6 studies.
 
+**A regression of that fix,** found by a tester of the latest fixes (a model): a rival from before an outage counted, so a former winner of 0.80 beat an extension's 0.92.
+The rival's confirmation must now lie between two of the winner's. Test: `test_no_start_or_end_of_an_outage_discards_the_optimum_of_an_extension`.
+
 **Cost:** Two further confirmations in sequence, one more per further such candidate, and one or two after a long outage. Settings that a group never finishes can lose although they are better at the other sites.
 
 **Tests:** `tests/search/test_absent_sites.py`.

@@ -10,6 +10,11 @@ No margin is right, since a better baseline without a high-scoring group gives t
 **Fix:** If the baseline's repeat lacks the group too, a leading candidate's confirmation is repeated or replaced. A candidate that leads at the same sites needs no margin.
 The case passes on real processes with both samplers.
 
-**Cost:** One more confirmation. The margin still decides if the study cannot afford it, or if the group finishes only the candidate's confirmations.
+**That fix was incomplete,** as another such tester showed: a site that stopped between the baseline's confirmation and the candidate's made 0.80 beat 0.92.
+So did an outage that ended before the candidate's repeat. Before a baseline wins by the margin, `_find_outage_check` now repeats the configuration with more sites, and then the other.
+The first equalizes the cohorts if the outage continues, and the second if it has ended. The tester's case passes on real processes with both samplers.
 
-**Test:** `test_an_outage_after_the_first_confirmation_does_not_decide_the_result`.
+**Cost:** Up to three more confirmations. A candidate that always lacks a group looks like an outage until then, so the limit in its test rose from 4 confirmations to 5.
+The margin still decides if the study cannot afford them (`test_an_outage_does_not_decide_the_result_if_no_repeat_is_affordable`, expected to fail), or if the group finishes only the candidate's confirmations.
+
+**Tests:** `test_no_outage_interval_makes_a_worse_baseline_win`, `test_an_outage_after_the_first_confirmation_does_not_decide_the_result`.

@@ -3,31 +3,8 @@
 import numpy as np
 import pytest
 
-from blindtune.search.results import Population
-from tests.search.driver import DrivenStudy, build_spec
 from tests.search.test_unequal_cohorts import BASELINE_X as STABLE_X
-from tests.search.test_unequal_cohorts import GROUP_INDICES, TwoLevels
-
-
-class AbsentGroupStudy(DrivenStudy):
-    """The last group is in no release of the trials that `select_trials(results)` marks."""
-
-    def __init__(self, objective, select_trials, **fields):
-        defaults = {"enqueued": ({"x": STABLE_X},), "trial_count": 12, "rung_epochs": (1, 3, 9)}
-        super().__init__(objective, build_spec(objective, **defaults | fields))
-        self._population = Population(np.ones(12), GROUP_INDICES)
-        self._select_trials = select_trials
-
-    def _release_evaluations(self, trials, rungs):
-        super()._release_evaluations(trials, rungs)
-        is_absent = self._select_trials(self.get_results())[trials]
-        indices = trials[is_absent], rungs[is_absent]
-        scores = self._compute_site_scores(trials, 9)[is_absent]
-        self._columns["means"][indices] += scores[:, :8].mean(axis=1) - scores.mean(axis=1)
-        self._columns["cohorts"][indices] = np.packbits(GROUP_INDICES < 2, bitorder="little")
-
-    def get_recommended_x(self):
-        return self.get_results().codes[self.advice.recommendation.trial, 0]
+from tests.search.test_unequal_cohorts import AbsentGroupStudy, TwoLevels
 
 
 def select_crashing_trials(results):

@@ -1,15 +1,18 @@
 """Sites that only one of two releases has must not decide between them."""
 
 from dataclasses import replace
+from itertools import combinations
 
+import msgspec
 import numpy as np
 import pytest
 
 from blindtune.search.coverage import regress_group_offsets
 from blindtune.search.results import Population
+from blindtune.search.search import Search
 from tests.search.driver import DrivenStudy, build_spec
 
-BASELINE_X = 0.125
+BASELINE_X, OPTIMUM_X = 0.125, 0.875
 GROUP_INDICES = np.arange(12) // 4
 
 
@@ -46,6 +49,38 @@ class InterruptedStudy(DrivenStudy):
         return replace(results, means=means)
 
 
+class AbsentGroupStudy(DrivenStudy):
+    """The last group is in no release of the trials that `select_trials(results)` marks."""
+
+    def __init__(self, objective, select_trials, **fields):
+        defaults = {"enqueued": ({"x": BASELINE_X},), "trial_count": 12, "rung_epochs": (1, 3, 9)}
+        super().__init__(objective, build_spec(objective, **defaults | fields))
+        self._population = Population(np.ones(12), GROUP_INDICES)
+        self._select_trials, self._limit_fields = select_trials, {}
+
+    def _release_evaluations(self, trials, rungs):
+        super()._release_evaluations(trials, rungs)
+        is_absent = self._select_trials(self.get_results())[trials]
+        indices = trials[is_absent], rungs[is_absent]
+        scores = self._compute_site_scores(trials, 9)[is_absent]
+        self._columns["means"][indices] += scores[:, :8].mean(axis=1) - scores.mean(axis=1)
+        self._columns["cohorts"][indices] = np.packbits(GROUP_INDICES < 2, bitorder="little")
+
+    def extend_study(self, trial_count, params):
+        """Raise `trial_count`, and enqueue `params` as the next trial."""
+        started_count = np.count_nonzero(~self.get_results().is_confirmation)
+        self._enqueued = self.space.complete_params([params] * (started_count + 1))
+        self._limit_fields = {"is_extended": True, "first_attempt_trial": self._count}
+        self.spec = msgspec.structs.replace(self.spec, trial_count=trial_count)
+        self.search = Search(self.spec, ())
+
+    def build_limits(self):
+        return replace(super().build_limits(), **self._limit_fields)
+
+    def get_recommended_x(self):
+        return self.get_results().codes[self.advice.recommendation.trial, 0]
+
+
 @pytest.mark.parametrize("direction", ["maximize", "minimize"])
 @pytest.mark.parametrize("is_baseline", [False, True])
 @pytest.mark.parametrize("offset", [-0.2, 0.2])
@@ -61,7 +96,7 @@ def test_a_confirmation_is_repeated_if_its_missing_group_can_reverse_the_order(
 
 
 @pytest.mark.parametrize("direction", ["maximize", "minimize"])
-@pytest.mark.parametrize(("gain", "max_count"), [(-0.03, 4), (0.2, 2)])
+@pytest.mark.parametrize(("gain", "max_count"), [(-0.03, 5), (0.2, 2)])
 def test_a_candidate_that_always_lacks_a_low_group_needs_a_larger_lead(gain, max_count, direction):
     objective = TwoLevels(gain, -0.2, direction)
     study = InterruptedStudy(objective, lambda x: x != BASELINE_X, 99).run_study()
@@ -84,6 +119,57 @@ def test_an_outage_after_the_first_confirmation_does_not_decide_the_result(
     ).run_study()
     assert study.advice.recommendation.is_baseline == (gain < 0)
     assert study.get_results().is_confirmation.sum() <= 4
+
+
+def run_with_outage(start_index, end_index, is_baseline_first=False, **fields):
+    """Equal groups. The last misses the confirmations in `range(start_index, end_index)`."""
+
+    def select_trials(results):
+        indices = results.is_confirmation.cumsum() - 1  # The search has index -1.
+        if is_baseline_first:  # The first two are concurrent, so either can be released first.
+            indices = np.where(np.isin(indices, (0, 1)), 1 - indices, indices)
+        return (start_index <= indices) & (indices < end_index)
+
+    fields |= {"baseline": {"x": BASELINE_X}, "enqueued": ()}
+    return AbsentGroupStudy(TwoLevels(0.03, 0.0, "maximize"), select_trials, **fields).run_study()
+
+
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+@pytest.mark.parametrize("is_baseline_first", [False, True])
+@pytest.mark.parametrize(("start_index", "end_index"), list(combinations(range(-1, 7), 2)))
+def test_no_outage_interval_makes_a_worse_baseline_win(
+    start_index, end_index, is_baseline_first, sampler
+):
+    study = run_with_outage(start_index, end_index, is_baseline_first, sampler=sampler)
+    assert study.get_recommended_x() != BASELINE_X
+    assert study.get_results().is_confirmation.sum() <= 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the margin decides without a repeat")
+def test_an_outage_does_not_decide_the_result_if_no_repeat_is_affordable():
+    assert run_with_outage(1, 99, max_epochs=45).get_recommended_x() != BASELINE_X
+
+
+class NarrowOptimum(TwoLevels):
+    """Only `OPTIMUM_X` has the `gain`, so no study finds it before it is enqueued."""
+
+    def compute_scores(self, site_index, params, epochs):
+        return 0.5 + self.gain * (params["x"] == OPTIMUM_X) + self.offset * (site_index >= 8)
+
+
+@pytest.mark.parametrize("baseline", [None, {"x": BASELINE_X}])
+@pytest.mark.parametrize("is_start", [False, True])
+@pytest.mark.parametrize("boundary_trial", range(24))
+def test_no_start_or_end_of_an_outage_discards_the_optimum_of_an_extension(
+    boundary_trial, is_start, baseline
+):
+    def select_trials(results):
+        return (np.arange(len(results.codes)) >= boundary_trial) == is_start
+
+    fields = {"baseline": baseline, "enqueued": (), "sampler": "random", "trial_count": 6}
+    study = AbsentGroupStudy(NarrowOptimum(0.03, 0.0, "maximize"), select_trials, **fields)
+    study.run_study().extend_study(18, {"x": OPTIMUM_X})
+    assert study.run_study().get_recommended_x() == OPTIMUM_X
 
 
 def test_a_group_that_both_confirmations_lack_causes_no_repeat_and_no_margin():

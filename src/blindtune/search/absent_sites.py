@@ -1,7 +1,7 @@
 """Finds the sites that train some configurations and never another, as after a trainer's crash.
 
 A release without a low-scoring group is too high, so such a configuration can appear to be the
-best. Only a confirmation that still lacks the sites after a rival's had them excludes an outage.
+best. Only confirmations that lack the sites before and after a rival's had them exclude an outage.
 """
 
 import numpy as np
@@ -44,17 +44,20 @@ def select_measured_sites(
     return np.asarray(compute_weight_factors(results, trials, rungs) >= MIN_MEASURED_WEIGHT)
 
 
-def find_rivals(results: StudyResults, candidates: list[IntArray], trials: IntArray) -> list[int]:
-    """Return the indices of the `candidates` confirmed at all absent sites of `trials`, if any."""
+def find_rivals(
+    results: StudyResults, candidates: list[IntArray], trials: IntArray
+) -> dict[int, int]:
+    """Return, by candidate index, the first confirmation after `trials[0]` at its absent sites."""
     if select_finished_sites(results, trials).all():
-        return []
+        return {}
     if not (is_absent := select_absent_sites(results, trials)).any():
-        return []
-    return [
-        index
-        for index, other_trials in enumerate(candidates)
-        if select_measured_sites(results, other_trials, -1)[:, is_absent].any(axis=0).all()
-    ]
+        return {}
+    rivals = {}
+    for index, other_trials in enumerate(candidates):
+        is_measured = select_measured_sites(results, other_trials, -1)[:, is_absent].all(axis=1)
+        if len(later_trials := other_trials[is_measured & (other_trials > trials[0])]):
+            rivals[index] = int(later_trials[0])
+    return rivals
 
 
 def select_unproven_candidates(
@@ -68,12 +71,9 @@ def select_unproven_candidates(
     """
     is_unproven = np.zeros(len(candidates), np.bool_)
     for index, trials in enumerate(candidates):
-        for rival in find_rivals(results, candidates, trials) if len(trials) > 1 else []:
+        for rival, rival_trial in find_rivals(results, candidates, trials).items():
             rival_trials = candidates[rival]
-            if (
-                rival_trials[0] < trials[-1]
-                and not select_absent_sites(results, rival_trials).any()
-            ):
+            if rival_trial < trials[-1] and not select_absent_sites(results, rival_trials).any():
                 margin = compute_mismatch_sd(results, (trials, rival_trials), group_sds)
                 is_unproven[index] |= scores[index] - scores[rival] <= margin
     return is_unproven

@@ -124,10 +124,15 @@ def recommend_confirmed(
     )
 
 
+def match_cohorts(results: StudyResults, pair: tuple[IntArray, IntArray]) -> BoolArray:
+    """Return whether each confirmation in `pair[0]` has the same sites as each in `pair[1]`."""
+    first_sites, second_sites = (select_measured_sites(results, trials, -1) for trials in pair)
+    return np.asarray((first_sites[:, None] == second_sites).all(axis=2))
+
+
 def _compute_matched_difference(results: StudyResults, pair: tuple[IntArray, IntArray]) -> float:
     """Return the mean difference of the `pair`'s confirmations that have the same sites, or 0."""
-    first_sites, second_sites = (select_measured_sites(results, trials, -1) for trials in pair)
-    is_matched = (first_sites[:, None] == second_sites).all(axis=2)
+    is_matched = match_cohorts(results, pair)
     differences = results.means[pair[0], -1, None] - results.means[pair[1], -1]
     return float(differences[is_matched].mean()) if is_matched.any() else 0.0
 

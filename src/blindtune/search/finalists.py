@@ -16,10 +16,12 @@ from blindtune.search.confirmation import (
     encode_baseline,
     list_candidates,
     match_codes,
+    match_cohorts,
     select_mismatched_confirmations,
     select_noisy_confirmations,
     select_outdated_confirmations,
 )
+from blindtune.search.coverage import select_finished_sites
 from blindtune.search.final_result import (
     RELEASE_MARGIN,
     bound_scores_by_releases,
@@ -138,8 +140,11 @@ class Finalists:
         trial = None
         if self._may_challenge:
             trial = self._find_challenger(winner, model, ranking, is_confirmable)
-        if trial is None and is_confirmable and result is winner and not winner.is_baseline:
-            trial = self._find_absence_check(winner, ranking)
+        if trial is None and is_confirmable and result is winner:
+            if winner.is_baseline:
+                trial = self._find_outage_check(winner)
+            else:
+                trial = self._find_absence_check(winner, ranking)
         if trial is not None:
             if is_confirmable:
                 steps = _build_confirmations(history, history.codes[[trial]][: limits.step_count])
@@ -183,6 +188,44 @@ class Finalists:
         scores = ranking.scores[self._history.find_original_trials(np.vstack([code, codes]))]
         return bool((scores[1:] + leads >= scores[0]).all())
 
+    def _find_outage_check(self, winner: Recommendation) -> int | None:
+        """Return the next trial to confirm if the baseline `winner` trails at unequal cohorts.
+
+        The configuration with more sites gets one attempt, and then the other. The first equalizes
+        the cohorts if the outage continues, and the second if it has ended.
+        """
+        spec, history, results = self._spec, self._history, self._history.results
+        candidates = list_candidates(spec, results, ~history.is_refuted)
+        baseline_trials = next((row for row in candidates if winner.trial in row), None)
+        if baseline_trials is None:
+            return None
+        scores = history.all_scores[:, -1]
+        is_finished = select_finished_sites(results, baseline_trials)
+        leaders = [
+            row
+            for row in candidates
+            if scores[row].mean() > scores[baseline_trials].mean()
+            and (select_finished_sites(results, row) != is_finished).any()
+            and not match_cohorts(results, (row, baseline_trials)).any()
+        ]
+        if not leaders:
+            return None
+        pair = max(leaders, key=lambda row: scores[row[0]]), baseline_trials
+        smaller_cohort_trial, larger_cohort_trial = (
+            int(row[0])
+            for row in sorted(pair, key=lambda row: select_finished_sites(results, row).sum())
+        )
+        trials = find_current_confirmations(spec, results.is_confirmation, self._limits.is_extended)
+        smaller_cohort_attempts, larger_cohort_attempts = (
+            trials[match_codes(history.codes[trials], history.codes[[trial]])]
+            for trial in (smaller_cohort_trial, larger_cohort_trial)
+        )
+        # First attempts are concurrent, so their indices do not give the order of their releases.
+        last_repeat = larger_cohort_attempts[1:].max(initial=-1)
+        if last_repeat < smaller_cohort_trial:
+            return larger_cohort_trial
+        return None if (smaller_cohort_attempts > last_repeat).any() else smaller_cohort_trial
+
     def _find_absence_check(self, winner: Recommendation, ranking: Ranking) -> int | None:
         """Return the next trial to confirm if `winner` has absent sites. Each gets one attempt.
 
@@ -196,15 +239,15 @@ class Finalists:
             return None
         attempts = np.flatnonzero(results.is_confirmation)
         if rivals := find_rivals(results, candidates, trials):
-            attempts = attempts[attempts > max(trials[0], candidates[rivals[-1]][0])]
+            attempts = attempts[attempts > max(rivals.values())]
             is_repeated = match_codes(history.codes[attempts], history.codes[trials]).any()
             return None if is_repeated else winner.trial
         others = np.flatnonzero(is_candidate & (history.release_counts > 0))
         is_measured = select_measured_sites(results, others, history.release_counts[others] - 1)
         others = others[is_measured[:, is_absent].all(axis=1) & ~select_failed(history)[others]]
-        attempts = attempts[attempts >= self._limits.first_attempt_trial]
+        attempts = attempts[(attempts >= self._limits.first_attempt_trial) & (attempts > trials[0])]
         is_attempted = match_codes(history.codes[attempts], history.codes[others]).any()
-        is_attempted |= history.is_refuted[attempts[attempts > trials[0]]].any()
+        is_attempted |= history.is_refuted[attempts].any()
         is_affordable = Budget(spec, results, self._limits, 2).confirmation_count == 2
         if is_attempted or not is_affordable or not len(others):
             return None
