@@ -172,6 +172,19 @@ def test_no_start_or_end_of_an_outage_discards_the_optimum_of_an_extension(
     assert study.run_study().get_recommended_x() == OPTIMUM_X
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a partial release has a low bound")
+@pytest.mark.parametrize("has_outage_ended", [False, True])
+def test_a_narrow_optimum_that_is_released_during_an_outage_is_confirmed(has_outage_ended):
+    def select_trials(results):
+        return (np.arange(len(results.codes)) > 12) & ~(results.is_confirmation & has_outage_ended)
+
+    objective = NarrowOptimum(0.12, 0.0, "maximize")
+    for seed in range(6):
+        study = AbsentGroupStudy(objective, select_trials, enqueued=(), seed=seed)
+        study.run_study().extend_study(36, {"x": OPTIMUM_X})
+        assert study.run_study().get_recommended_x() == OPTIMUM_X
+
+
 def test_a_group_that_both_confirmations_lack_causes_no_repeat_and_no_margin():
     study = InterruptedStudy(TwoLevels(0.02, -0.2, "maximize"), lambda x: x >= 0, 99).run_study()
     assert not study.advice.recommendation.is_baseline
