@@ -26,3 +26,26 @@ tenants. Fixes after a2d438f are not in these runs.
 The time to the target was longer with every seed, by 3 to 28%. Every other timing was worse with some seeds and better or level with
 others, and three pairs do not separate a cost of a few percent from the host's contention. 0.3.0 itself was slower here than on idle
 cores, where it released 2,600 to 2,670 a second. No fix was measured by itself, and nothing was done to win the time back.
+
+## With the later fixes
+
+The same comparison ran on ed990a7, with the seeds 9801, 9802 and 9803. It lacks only the repeated confirmations of e096ba3 and a check of `authority.json`.
+
+| Measure, per seed | 0.3.0 | ed990a7 |
+|---|---|---|
+| Violations, abandoned evaluations, stalls and process failures | 0 | 0 |
+| Intervals that cover, of 40 | 40, 37, 36 | 35, 38, 38 |
+| Median width of an interval | 0.0043, 0.0044, 0.0042 | 0.0044, 0.0044, 0.0044 |
+| Studies that stay within the target | 38, 37, 40 | 40, 39, 39 |
+| Median seconds to the target | 34.1, 27.9, 21.6 | 32.4, 31.9, 33.8 |
+| Median seconds to a study's end | 181, 161, 169 | 179, 170, 210 |
+| Releases per second before the faults | 2,272, 2,581, 2,481 | 2,388, 2,295, 1,570 |
+| Releases per second in the 20 s after the first fault | 1,686, 1,937, 2,087 | 1,954, 1,694, 1,481 |
+| Release latency at p99 before the faults, in seconds | 5.5, 4.2, 4.3 | 4.4, 5.0, 5.7 |
+| The same overall | 8.0, 7.5, 6.6 | 7.5, 7.7, 8.5 |
+| Seconds from a leader fault to a release | 3.3, 3.0, 3.4 | 3.5, 3.2, 4.0 |
+| CPU seconds | 3,767, 3,355, 3,512 | 3,734, 3,772, 3,900 |
+| Seconds that the cores waited for the host | 253, 4, 78 | 21, 68, 969 |
+
+By the medians, the fixes cost 7% more CPU time, 7% of the releases per second and 16% more time to the target. A failover took 0.2 to 0.6 s longer.
+In each pair, the run that waited longer for the host had the lower rate. The least contended runs of the two versions also differ by 7%.
