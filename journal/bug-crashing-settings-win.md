@@ -24,3 +24,6 @@ The rival's confirmation must now lie between two of the winner's. Test: `test_n
 - The group misses only confirmations (`test_settings_that_one_site_cannot_train_do_not_win_without_a_baseline`). No release then identifies a rival, and a failed site looks like a late one.
 
 The check also omits groups with under an eighth of the weight, failing regions that under a quarter of the trials reach, and studies that cannot afford two more confirmations.
+
+An independent tester of the latest fixes (a model) showed the unaffordable case on real processes: after an extension by 26 epochs, settings that
+crash two of 12 sites won 2 of 6 studies, and 2 of 5 before e096ba3. No test has that trigger.
