@@ -56,6 +56,10 @@ class Scheduler:
             case messages.BarrierAnswer() if message.pending:
                 progress.add_answer(site_index, message)
             case messages.Decline():
+                is_suspension = message.reason == messages.DeclineReason.TRAINER_SUSPENDED
+                if is_suspension and not len(message.evaluation_ids) and self._has_declines:
+                    # The suspension has ended, and `add_decline` clears the reason to cancel.
+                    self._close_declined(now)
                 progress.add_decline(site_index, message.evaluation_ids, message.reason, now)
                 self._has_declines = True
             case messages.Abstain():
