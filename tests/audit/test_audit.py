@@ -352,7 +352,7 @@ def test_the_hash_covers_every_bit_of_a_record_with_or_without_redaction(
     salts = [bytes(SALT_SIZE)]
     for event in (
         records.SitesJoined([0, 1], joined.sessions[:1] * 2, joined.profiles[:1] * 2, salts * 2),
-        records.ChargesReported(0, {"default": {1: 0.5}}, np.arange(2), {0: 0.5}, salts),
+        records.ChargesReported(0, {"default": {1: 0.5}}, np.arange(2), {0: 0.5}, salts, {2: 0.5}),
     ):
         payload = records.encode_record(1.0, event)
         expected_hash = compute_entry_hash(GENESIS_HASH, 1, payload)

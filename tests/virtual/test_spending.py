@@ -126,7 +126,6 @@ def test_a_lower_record_count_costs_the_difference_and_declines_nothing(campaign
     assert_spending(campaign, agent, campaign.state.release_count * compute_rho(RECORD_COUNT - 1))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a charge is permanent as a whole")
 def test_a_retry_without_a_plan_keeps_only_the_charge_of_its_failure(campaign):
     agent = campaign.sites[0]
     start_trainings(campaign, agent)
@@ -137,6 +136,73 @@ def test_a_retry_without_a_plan_keeps_only_the_charge_of_its_failure(campaign):
     campaign.execute_command(SetStudyState("study", StudyState.CANCELLED))
     campaign.run_steps(5, is_training=False)
     assert_spending(campaign, agent, sum(agent.revealed_rho.values()))
+
+
+@pytest.mark.parametrize("outcome", ["cancelled", "failed", "released", "late"])
+@pytest.mark.parametrize(
+    "events",
+    [
+        "50",
+        "50 100",
+        "50 25",
+        "50 election",
+        "50 ledger 50",
+        "ledger 50",
+        "400 ledger 400 50",
+        "unreported 50",
+        "unreported 50 ledger 50",
+    ],
+)
+def test_a_repriced_retry_costs_its_highest_revealed_price(campaign, events, outcome, tmp_path):
+    """A number in `events` is a restart with that record count."""
+    agent = campaign.sites[0]
+    start_trainings(campaign, agent, rung_epochs=(1, 2))
+    agent.fail_attempts()
+    if "unreported" in events:
+        agent.collect_messages()
+    else:
+        campaign.run_steps(2, is_training=False)
+    for event in events.split():
+        if event == "ledger":
+            agent.payloads = []
+        elif event == "election":
+            campaign.elect_leader()
+        elif event.isdigit():
+            campaign.restart_agent(agent, record_count=int(event))
+            campaign.run_steps(5, is_training=False)
+    campaign.run_steps(5, is_training=False)
+    assert agent.running
+    if outcome == "released":
+        campaign.run_to_end()
+    else:
+        if outcome == "late":
+            for other_agent in campaign.sites[1:]:
+                other_agent.finish_trainings()
+            campaign.run_until(lambda: campaign.state.release_count, is_training=False)
+            campaign.run_steps(5, is_training=False)
+            for evaluation_id in (
+                agent.running.keys() - campaign.state.evaluations.evaluation_ids.tolist()
+            ):
+                assert agent.revealed_rho[evaluation_id] >= compute_rho(agent.record_count)
+        if outcome == "failed":
+            agent.fail_attempts()
+        campaign.execute_command(SetStudyState("study", StudyState.CANCELLED))
+    assert_spending(campaign, agent, expected_rho := sum(agent.revealed_rho.values()))
+    assert campaign.run_audit(agent, tmp_path).findings == []
+    campaign.restart_agent(agent, payloads=[])
+    assert_spending(campaign, agent, expected_rho)
+
+
+def test_a_third_attempt_is_priced_with_the_current_record_count(campaign):
+    agent = campaign.sites[0]
+    start_trainings(campaign, agent)
+    agent.fail_attempts()
+    campaign.run_steps(2, is_training=False)
+    campaign.restart_agent(agent, record_count=4 * RECORD_COUNT)
+    campaign.run_steps(5, is_training=False)
+    agent.fail_retries()
+    campaign.run_to_end()
+    assert_spending(campaign, agent, sum(agent.revealed_rho.values(), agent.retry_rho))
 
 
 @pytest.mark.parametrize("loses_ledger", [False, True])
@@ -387,7 +453,7 @@ class RandomHistory:
 
 @pytest.mark.parametrize(
     ("seed", "has_outages"),
-    [(seed, False) for seed in (*range(24), 342)] + [(seed, True) for seed in range(8)],
+    [(seed, False) for seed in (*range(24), 82, 342)] + [(seed, True) for seed in range(8)],
 )
 def test_random_histories_neither_forget_nor_repeat_a_charge(seed, has_outages, tmp_path):
     history = RandomHistory(seed, has_outages)

@@ -15,7 +15,7 @@ from blindtune.crypto.keys import DIGEST_SIZE, compute_digest
 SALT_SIZE = 16
 _EMPTY_PROFILE = msgpack.encode([None, 0])
 _EMPTY_MAP = msgpack.encode({})
-_CHARGE_FIELDS = "rho_accounts", "study_rho"
+_CHARGE_FIELDS = "rho_accounts", "study_rho", "paid_rho"
 
 
 class _Record(msgspec.Struct):

@@ -88,6 +88,7 @@ class ChargesReported(Event, frozen=True):
     charged_ids: IntArray
     study_rho: dict[int, float] = {}
     salts: list[bytes] = []
+    paid_rho: dict[int, float] = {}
 
 
 class StudyCreated(Event, frozen=True):

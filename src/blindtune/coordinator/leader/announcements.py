@@ -240,4 +240,5 @@ class SyncBuilder:
             exposure=state.exposure.create_statement(site_index, state.roster, evaluations),
             rho_accounts=state.rho.get_accounts(site_index),
             shares=self._shares.build_shares(site_index),
+            paid_rho=state.rho.find_paid_rho(site_index, evaluations),
         )

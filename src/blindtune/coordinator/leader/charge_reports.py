@@ -17,7 +17,7 @@ class ChargeReports:
         self._reports: dict[int, list[Decline]] = {}
 
     def add_report(self, site_index: int, report: Decline) -> None:
-        if report.rho_accounts or len(report.charged_ids):
+        if report.rho_accounts or report.paid_rho or len(report.charged_ids):
             self._reports.setdefault(site_index, []).append(report)
 
     def collect_events(self) -> Iterator[ChargesReported]:
@@ -31,13 +31,14 @@ class ChargeReports:
             ids = np.concatenate([report.charged_ids for report in reports])
             rows = np.unique(evaluations.find_open_rows(ids))
             rows = rows[~evaluations.select_charged(rows, site_index)]
-            if accounts or len(rows):
+            paid_rho = dict(item for report in reports for item in report.paid_rho.items())
+            paid_rho = self._state.rho.find_missing_paid_rho(site_index, paid_rho, evaluations)
+            if accounts or paid_rho or len(rows):
                 study_rho = {
                     index: rho
                     for report in reports
                     for index, rho in report.study_rho.items()
                     if index < len(self._state.studies)
                 }
-                yield ChargesReported(
-                    site_index, accounts, evaluations.evaluation_ids[rows], study_rho
-                )
+                ids = evaluations.evaluation_ids[rows]
+                yield ChargesReported(site_index, accounts, ids, study_rho, paid_rho=paid_rho)

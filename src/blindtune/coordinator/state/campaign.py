@@ -21,6 +21,7 @@ from blindtune.coordinator.state.tables import EvaluationTable, History
 from blindtune.crypto.hash_chain import GENESIS_HASH, compute_entry_hash
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import count_bitmap_bytes, decode_bitmap, pack_rows, unpack_rows
+from blindtune.protocol.costs import SURCHARGE_INDEX
 from blindtune.protocol.messages import (
     HASH_PREFIX_SIZE,
     LogPosition,
@@ -373,14 +374,32 @@ class CampaignState:
         self._mark_charged(rows, self._encode_site(event.site_index))
         for study_index, amount in event.study_rho.items():
             self.rho.raise_study_rho(event.site_index, study_index, amount)
+        self.rho.raise_paid_rho(event.site_index, event.paid_rho, self.evaluations)
 
     def _replace_profile(self, site_index: int, profile: SiteProfile) -> None:
-        """A charge at other record counts may not cover a plan. The site reports those that do."""
-        old_profile, self.profiles[site_index] = self.profiles[site_index], profile
-        if (old_counts := get_record_counts(old_profile)) != (counts := get_record_counts(profile)):
-            for name, rows in self.catalog.group_by_dataset(self.evaluations.study_indices):
-                if old_counts.get(name) != counts.get(name):
-                    self.evaluations.charged[rows] &= ~self._encode_site(site_index)
+        """A charge at other record counts may not cover a plan, which then costs the difference."""
+        evaluations, old_counts = self.evaluations, get_record_counts(self.profiles[site_index])
+        if old_counts != (counts := get_record_counts(profile)):
+            for name, rows in self.catalog.group_by_dataset(evaluations.study_indices):
+                if old_counts.get(name) == counts.get(name):
+                    continue
+                rows = rows[evaluations.select_charged(rows, site_index)]
+                evaluations.charged[rows] &= ~self._encode_site(site_index)
+                if name in old_counts:
+                    costs = self._compute_site_costs(rows, site_index).tolist()
+                    amounts = zip(evaluations.evaluation_ids[rows].tolist(), costs, strict=True)
+                    self.rho.raise_paid_rho(site_index, dict(amounts), evaluations)
+        self.profiles[site_index] = profile
+
+    def _compute_site_costs(self, rows: IntArray, site_index: int) -> FloatArray:
+        """Return what each of the open `rows` costs under the site's current profile."""
+        evaluations, costs = self.evaluations, np.zeros(len(rows))
+        rungs = get_rungs(evaluations.evaluation_ids[rows])
+        for study_index, positions in group_indices_by_value(evaluations.study_indices[rows]):
+            table = self._site_costs.get_costs(self.studies[study_index], self.profiles)[site_index]
+            surcharges = evaluations.is_confirmation[rows[positions]] * table[SURCHARGE_INDEX]
+            costs[positions] = table[rungs[positions]] + surcharges
+        return costs
 
     def _encode_site(self, site_index: int) -> UInt8Array:
         return pack_rows(np.arange(self.roster.site_count) == site_index)
@@ -420,6 +439,7 @@ class CampaignState:
         evaluations, total_rho = self.evaluations, np.zeros(self.roster.site_count)
         is_new_charge = unpack_rows(sites & ~evaluations.charged[rows], self.roster.site_count)
         evaluations.charged[rows] |= sites
+        self.rho.remove_closed_evaluations(evaluations)
         for study_index, positions in group_indices_by_value(evaluations.study_indices[rows]):
             rho = self._site_costs.compute_rho(
                 self.studies[study_index],
@@ -428,6 +448,12 @@ class CampaignState:
                 evaluations.is_confirmation[rows[positions]],
                 is_new_charge[positions],
             )
+            for site_index, paid_rho in self.rho.paid_rho.items():
+                site_rows = rows[positions[is_new_charge[positions, site_index]]]
+                ids = evaluations.evaluation_ids[site_rows].tolist()
+                if not paid_rho.keys().isdisjoint(ids):
+                    costs = self._compute_site_costs(site_rows, site_index)
+                    rho[site_index] = (costs - [paid_rho.get(key, 0) for key in ids]).clip(0).sum()
             self.rho.study_rho[study_index] = self.rho.study_rho.get(study_index, 0) + rho
             total_rho += rho
         return total_rho

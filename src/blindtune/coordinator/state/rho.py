@@ -9,6 +9,7 @@ import numpy as np
 from blindtune.coordinator.state.exposure import extend_spending
 from blindtune.protocol.rho_accounts import MAX_ACCOUNT_COUNT, find_higher_accounts, sum_accounts
 from blindtune.protocol.roster import Roster
+from blindtune.protocol.trial_table import TrialTable
 from blindtune.schema.arrays import FloatArray
 
 
@@ -20,6 +21,7 @@ class RhoMirror(msgspec.Struct, eq=False):
         planned: By dataset, each site's account of `roster_version`.
         other_accounts: By site index and dataset.
         study_rho: By study index, the part of each site's spending that the study has caused.
+        paid_rho: By site index and evaluation id, what the accounts paid at other record counts.
     """
 
     roster_version: int = 0
@@ -27,6 +29,7 @@ class RhoMirror(msgspec.Struct, eq=False):
     planned: dict[str, FloatArray] = {}
     other_accounts: list[dict[str, dict[int, float]]] = []
     study_rho: dict[int, FloatArray] = {}
+    paid_rho: dict[int, dict[int, float]] = {}
 
     def adopt_roster(self, roster: Roster) -> None:
         """A site that rejoins under its name keeps its accounts."""
@@ -34,7 +37,7 @@ class RhoMirror(msgspec.Struct, eq=False):
         by_name = {site.name: item for site, item in zip(roster.sites, accounts, strict=False)}
         added = [by_name.get(site.name, {}) for site in roster.sites[len(accounts) :]]
         self.other_accounts = accounts + [copy.deepcopy(item) for item in added]
-        self.roster_version, self.planned = roster.version, {}
+        self.roster_version, self.planned, self.paid_rho = roster.version, {}, {}
         names = [dataset.name for dataset in roster.datasets]
         extend_spending(self.spent, roster, names)
         extend_spending(self.planned, roster, names)
@@ -80,6 +83,34 @@ class RhoMirror(msgspec.Struct, eq=False):
         rho = np.zeros(len(self.other_accounts))
         rho[site_index] = amount
         self.study_rho[study_index] = np.maximum(rho, self.study_rho.get(study_index, 0))
+
+    def find_paid_rho(self, site_index: int, evaluations: TrialTable) -> dict[int, float]:
+        """Return the site's `paid_rho` of the open `evaluations`."""
+        return _filter_open_amounts(self.paid_rho.get(site_index, {}), evaluations)
+
+    def find_missing_paid_rho(
+        self, site_index: int, amounts: Mapping[int, float], evaluations: TrialTable
+    ) -> dict[int, float]:
+        """Return those of `amounts` that exceed the site's `paid_rho` of an open evaluation."""
+        known = self.paid_rho.get(site_index, {})
+        higher = {key: amount for key, amount in amounts.items() if amount > known.get(key, 0.0)}
+        return _filter_open_amounts(higher, evaluations)
+
+    def raise_paid_rho(
+        self, site_index: int, amounts: Mapping[int, float], evaluations: TrialTable
+    ) -> None:
+        if missing := self.find_missing_paid_rho(site_index, amounts, evaluations):
+            self.paid_rho[site_index] = self.find_paid_rho(site_index, evaluations) | missing
+
+    def remove_closed_evaluations(self, evaluations: TrialTable) -> None:
+        """Keep only the open `evaluations` in `paid_rho`."""
+        by_site = {index: self.find_paid_rho(index, evaluations) for index in self.paid_rho}
+        self.paid_rho = {index: amounts for index, amounts in by_site.items() if amounts}
+
+
+def _filter_open_amounts(amounts: Mapping[int, float], evaluations: TrialTable) -> dict[int, float]:
+    rows = evaluations.find_open_rows(np.fromiter(amounts, np.int64))
+    return {key: amounts[key] for key in evaluations.evaluation_ids[rows].tolist()}
 
 
 def _add_amount(sums: dict[str, FloatArray], name: str, site_index: int, amount: float) -> None:

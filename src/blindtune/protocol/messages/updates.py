@@ -11,6 +11,7 @@ from msgspec import Meta
 from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET
 from blindtune.protocol.messages.base import (
     HASH_PREFIX_SIZE,
+    MAX_OPEN_EVALUATIONS,
     MAX_REPORTED_METRIC_COUNT,
     MAX_RHO,
     NO_FLOATS,
@@ -205,6 +206,7 @@ class Sync(Message, frozen=True):
         locked_ids: Open evaluations whose round is committed.
         rho_accounts: The site's permanent charges in the log.
         hello_time: When `Hello` arrived, on the leader's clock.
+        paid_rho: By open evaluation id, what `rho_accounts` paid for it at other record counts.
     """
 
     update: Update
@@ -216,6 +218,7 @@ class Sync(Message, frozen=True):
     rho_accounts: RhoAccounts = msgspec.field(default_factory=dict)
     shares: StudyShares = StudyShares()
     hello_time: float = math.inf
+    paid_rho: dict[Index, Rho] = msgspec.field(default_factory=dict)
 
 
 class Ready(Message, frozen=True):
@@ -258,6 +261,7 @@ class Decline(Message, frozen=True):
         rho_accounts: Those of its accounts that have charges which the log lacks.
         charged_ids: Open evaluations that its accounts have paid for, so that no plan charges them.
         study_rho: By study index, its permanent charges, where the log may lack some.
+        paid_rho: Those amounts of `Sync.paid_rho` that the log lacks.
     """
 
     evaluation_ids: IntArray
@@ -265,5 +269,8 @@ class Decline(Message, frozen=True):
     rho_accounts: RhoAccounts = msgspec.field(default_factory=dict)
     charged_ids: IntArray = NO_IDS
     study_rho: Annotated[dict[Index, Rho], Meta(max_length=MAX_STUDY_COUNT)] = msgspec.field(
+        default_factory=dict
+    )
+    paid_rho: Annotated[dict[Index, Rho], Meta(max_length=MAX_OPEN_EVALUATIONS)] = msgspec.field(
         default_factory=dict
     )

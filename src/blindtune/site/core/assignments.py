@@ -121,6 +121,18 @@ class Assignments:
         self._trailing_ids = running_ids[~has_ended]
         return running_ids[has_ended], ended_trial_ids
 
+    def cancel_repriced_trainings(self, update: Update) -> IntArray:
+        """Return the trainings whose charge `update` frees in part. The rest covers no failure."""
+        ledger, ids = self._ledger, np.append(update.closed_ids, update.waiting_ids)
+        _, rows = self._find_status(ids, _Status.RUNNING)
+        if not len(rows):
+            return NO_IDS
+        paid_costs = ledger.compute_paid_costs(rows)
+        rows = rows[(paid_costs > 0) & (paid_costs < ledger.trials.cost[rows])]
+        ids = np.unique(ledger.trials.evaluation_ids[rows])
+        self._end_trainings(ids, _Status.UNASSIGNED.value)
+        return ids
+
     def select_pending(self, evaluation_ids: IntArray) -> BoolArray:
         """Return whether the site may still report a result for each evaluation."""
         return ~self._find_status(evaluation_ids, _Status.READY)[0]
@@ -356,10 +368,10 @@ class Assignments:
         if not all(map(self._rules.is_suspended, self._suspended_studies.values())):
             self._suspended_studies.clear()
             reports.append(Decline(NO_IDS, DeclineReason.TRAINER_SUSPENDED))
-        accounts, charged_ids, study_rho = self._budgets.collect_unreported_charges()
-        if accounts or len(charged_ids) or len(failed_ids):
+        accounts, charged_ids, study_rho, paid_rho = self._budgets.collect_unreported_charges()
+        if accounts or paid_rho or len(charged_ids) or len(failed_ids):
             reason = DeclineReason.TRAINER_FAILURE
-            reports.append(Decline(failed_ids, reason, accounts, charged_ids, study_rho))
+            reports.append(Decline(failed_ids, reason, accounts, charged_ids, study_rho, paid_rho))
         if len(ready_ids) or not np.array_equal(running_ids, self._reported_running_ids):
             self._reported_running_ids = running_ids
             reports.append(Ready(ready_ids, running_ids))

@@ -82,6 +82,7 @@ class SiteBudgets:
         self._account = max(accounts) if is_full else session_account
         self._unreported_accounts: dict[str, dict[int, float]] = {}
         self._unreported_ids = NO_IDS
+        self._unreported_paid_rho: dict[int, float] = {}
         self._unreported_study_indices: set[int] = set()
         self._limited_study_indices: set[int] = set()
 
@@ -163,11 +164,11 @@ class SiteBudgets:
         """Charge those of the ledger's `rows` that the site can afford. Return which it may serve.
 
         Their studies must have passed `check_study`. A charge from before a change of the record
-        counts follows that change, except that a permanent one never falls.
+        counts follows that change, but never falls below its permanent part.
         """
         ledger, trials = self._ledger, self._ledger.trials
         paid, may_serve = trials.cost[rows], ~self.select_overspent(rows)
-        costs = np.maximum(self._compute_row_costs(rows), paid * ledger.select_permanent(rows))
+        costs = np.maximum(self._compute_row_costs(rows), ledger.compute_paid_costs(rows))
         increases = np.maximum(costs - paid, 0)
         study_indices = trials.study_indices[rows]
         totals = np.bincount(study_indices, increases)
@@ -181,14 +182,9 @@ class SiteBudgets:
             may_serve[indices] = _select_affordable(increases[indices], units)
             # The next dataset can share this budget, so it must see these charges.
             if len(indices := indices[(may_serve & (costs != paid))[indices]]):
-                self._persist_costs(rows[indices], costs[indices])
+                ids = trials.evaluation_ids[rows[indices]]
+                self._persist(entries.EvaluationsCharged(ids, costs[indices]))
         return may_serve
-
-    def _persist_costs(self, rows: IntArray, costs: FloatArray) -> None:
-        ids = self._ledger.trials.evaluation_ids[rows]
-        self._persist(entries.EvaluationsCharged(ids, costs, self._account))
-        if len(raised_ids := ids[self._ledger.select_permanent(rows)]):
-            self._queue_report(raised_ids)
 
     def _describe_reached_share(self, study_index: int) -> list[str]:
         if study_index in self._limited_study_indices:
@@ -284,7 +280,8 @@ class SiteBudgets:
         rows = ledger.trials.find_open_rows(ids)
         if not ledger.select_flag(rows, RETRIED).any() or ledger.select_flag(rows, LOCKED).any():
             return False
-        study_index, costs = int(ledger.trials.study_indices[rows[0]]), ledger.trials.cost[rows]
+        study_index = int(ledger.trials.study_indices[rows[0]])
+        costs = self._compute_row_costs(rows)
         name = ledger.catalog.terms[study_index].dataset
         share_units = self.shares.count_remaining_units(rows, after_refunds=False).values()
         if count_rho_units(costs) > min([self._count_remaining_units(name), *share_units]):
@@ -313,11 +310,12 @@ class SiteBudgets:
 
     def collect_unreported_charges(
         self,
-    ) -> tuple[dict[str, dict[int, float]], IntArray, dict[int, float]]:
-        """Return the `rho_accounts`, `charged_ids` and `study_rho` of a `Decline`."""
+    ) -> tuple[dict[str, dict[int, float]], IntArray, dict[int, float], dict[int, float]]:
+        """Return the `rho_accounts`, `charged_ids`, `study_rho` and `paid_rho` of a `Decline`."""
         indices, self._unreported_study_indices = sorted(self._unreported_study_indices), set()
         study_rho = {index: self._ledger.study_rho[index] for index in indices}
-        charges = self._unreported_accounts, self._unreported_ids, study_rho
+        paid_rho, self._unreported_paid_rho = self._unreported_paid_rho, {}
+        charges = self._unreported_accounts, self._unreported_ids, study_rho, paid_rho
         self._unreported_accounts, self._unreported_ids = {}, NO_IDS
         return charges
 
@@ -344,20 +342,32 @@ class SiteBudgets:
         The ledger must have the update of `sync`.
         """
         trials = self._ledger.trials
-        rows = trials.find_rows(sync.charged_ids)
+        paid_ids = np.fromiter(sync.paid_rho, np.int64)
         missing = find_higher_accounts(sync.rho_accounts, self._get_accounts())
-        costs = self._compute_row_costs(rows)
-        self._persist(entries.AccountsRestored(missing, sync.charged_ids, costs))
+        logged_costs = np.zeros(len(trials))
+        logged_costs[trials.find_rows(paid_ids)] = list(sync.paid_rho.values())
+        charged_rows = trials.find_rows(sync.charged_ids)
+        np.maximum.at(logged_costs, charged_rows, self._compute_row_costs(charged_rows))
+        ids = np.union1d(sync.charged_ids, paid_ids)
+        self._persist(entries.AccountsRestored(missing, ids, logged_costs[trials.find_rows(ids)]))
         self._unreported_accounts = find_higher_accounts(self._get_accounts(), sync.rho_accounts)
         study_indices = self._ledger.study_rho if self._unreported_accounts else ()
         self._unreported_study_indices = set(study_indices)
-        rows = np.delete(np.arange(len(trials)), rows)
-        rows = rows[self._ledger.select_permanent(rows) & (trials.cost[rows] > 0)]
-        is_covered = trials.cost[rows] >= (costs := self._compute_row_costs(rows))
-        self._unreported_ids = trials.evaluation_ids[rows[is_covered & (costs > 0)]]
+        self._queue_paid_evaluations(logged_costs)
         self.shares.apply_shares(sync.shares)
         if sync.exposure.spent:
             self._persist(entries.ExposureRestored(sync.exposure))
+
+    def _queue_paid_evaluations(self, logged_costs: FloatArray) -> None:
+        """Report each permanent charge above its row of `logged_costs`, so no plan repeats it."""
+        paid_costs = self._ledger.compute_paid_costs(np.arange(len(logged_costs)))
+        rows = np.flatnonzero(paid_costs > logged_costs)
+        ids, paid_costs = self._ledger.trials.evaluation_ids[rows], paid_costs[rows]
+        is_repriced = paid_costs != self._compute_row_costs(rows)
+        self._unreported_ids = ids[~is_repriced]
+        self._unreported_paid_rho = dict(
+            zip(ids[is_repriced].tolist(), paid_costs[is_repriced].tolist(), strict=True)
+        )
 
 
 def _select_affordable(costs: FloatArray, remaining_units: int) -> BoolArray:

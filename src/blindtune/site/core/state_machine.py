@@ -354,12 +354,13 @@ class SiteCore:
 
     def _apply_update(self, update: messages.Update) -> None:
         effects = self._effects
+        repriced_ids = self._assignments.cancel_repriced_trainings(update)
         cancelled_ids, ended_trial_ids = self._assignments.close_evaluations(update)
         effects.ended_trial_ids = np.concatenate([effects.ended_trial_ids, ended_trial_ids])
         effects.study_ends += update.study_ends
         # Every `Sync` repeats the assignments.
         self._persist(UpdateReceived(replace(update, assignments=[])))
-        cancelled = [self._cancelled_ids, cancelled_ids]
+        cancelled = [self._cancelled_ids, repriced_ids, cancelled_ids]
         for assignment in update.assignments:
             is_member = decode_bitmap(assignment.sites, self._roster.site_count)[self._site_index]
             cancelled.append(self._assignments.apply_assignment(assignment, is_member))

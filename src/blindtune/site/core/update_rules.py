@@ -99,7 +99,8 @@ def check_update(update: Update, ledger: LedgerState, roster: Roster) -> list[St
 
 def check_restored_charges(sync: Sync) -> None:
     """Raise `RuleViolationError` unless the charged evaluations are distinct and open."""
-    is_open = find_sorted(np.sort(sync.update.opened_ids), sync.charged_ids) >= 0
+    ids = np.append(sync.charged_ids, np.fromiter(sync.paid_rho, np.int64))
+    is_open = find_sorted(np.sort(sync.update.opened_ids), ids) >= 0
     if not is_strictly_increasing(sync.charged_ids) or not is_open.all():
         raise RuleViolationError("the restored charges have invalid ids")
 

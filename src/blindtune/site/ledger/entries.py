@@ -68,13 +68,11 @@ class ExposureRestored(Entry, frozen=True):
 class EvaluationsCharged(Entry, frozen=True):
     """The site accepted evaluations at these costs in rho, which replace any earlier ones.
 
-    Attributes:
-        account: Pays the increase of a charge that can no longer be freed.
+    The increase of a permanent charge can be freed until the next plan or failure.
     """
 
     evaluation_ids: IntArray
     costs: FloatArray
-    account: int = FORMER_FAILURE_ACCOUNT
 
 
 class ExposureCharged(Entry, frozen=True):
@@ -177,6 +175,7 @@ class Checkpoint(Entry, frozen=True):
         spent_units: The sum of `rho_units`.
         failure_units: Only in format 3.
         accounts: None up to format 3. Such a checkpoint is not loaded.
+        paid_limits: The finite values of `LedgerTrials.paid_limit`, by row.
     """
 
     update: Update
@@ -198,6 +197,7 @@ class Checkpoint(Entry, frozen=True):
     number_limits: dict[str, int] = {}
     lost_roster_version: int = 0
     lost_study_names: list[str] = []
+    paid_limits: dict[int, float] = {}
 
 
 LedgerEntry: TypeAlias = (

@@ -39,11 +39,13 @@ class LedgerTrials(TrialTable):
 
     Attributes:
         cost: Its rho, or 0 if it is not charged.
+        paid_limit: Finite if `cost` changed after it became permanent. The excess is refundable.
         flags: `SCORED`, `PLANNED` (a plan had this site in the cohort), `LOCKED`, `FAILED` and
             `RETRIED` (an attempt has failed, so the next one is the last).
     """
 
     cost = Column(np.float64)
+    paid_limit = Column(np.float64, np.inf)
     score = Column(np.float64)
     flags = Column(np.uint8)
     exposure = Column(np.float64)
@@ -95,20 +97,23 @@ class LedgerState:
         return (self.trials.flags[rows] & flag).astype(np.bool_)
 
     def select_permanent(self, rows: IntArray) -> BoolArray:
-        """Return whether the charge of each of `rows` can no longer be freed."""
+        """Return whether a plan or a failure has made a charge of each of `rows` permanent."""
         return self.select_flag(rows, PLANNED | FAILED | RETRIED)
 
-    def _find_refundable_rows(self, rows: IntArray) -> IntArray:
-        return rows[~self.select_permanent(rows)]
+    def compute_paid_costs(self, rows: IntArray) -> FloatArray:
+        """Return the part of the charge of each of `rows` that can no longer be freed."""
+        costs = np.minimum(self.trials.cost[rows], self.trials.paid_limit[rows])
+        return np.where(self.select_permanent(rows), costs, 0.0)
 
     def sum_refundable_rho_by_study(self) -> FloatArray:
-        trials, rows = self.trials, self._find_refundable_rows(np.arange(len(self.trials)))
-        sums = np.bincount(trials.study_indices[rows], trials.cost[rows], len(self.catalog.terms))
+        costs = self.trials.cost - self.compute_paid_costs(np.arange(len(self.trials)))
+        sums = np.bincount(self.trials.study_indices, costs, len(self.catalog.terms))
         return sums.astype(np.float64)
 
     def sum_refundable_units(self, rows: IntArray) -> Counter[str]:
         """Return, by dataset, the charges of `rows` that were neither planned nor failed."""
-        return self._sum_charges(self.trials.cost, self._find_refundable_rows(rows))
+        paid_units = self._sum_amounts(self.compute_paid_costs(rows), rows)
+        return self._sum_charges(self.trials.cost, rows) - paid_units
 
     def select_assigned(self, evaluation_ids: IntArray) -> BoolArray:
         """Return whether each evaluation is open, or has closed and so can never open again."""
@@ -130,8 +135,8 @@ class LedgerState:
                 self._restore_accounts(entry)
             case entries.EvaluationsCharged():
                 rows = trials.find_rows(entry.evaluation_ids)
-                is_kept, increases = self.select_permanent(rows), entry.costs - trials.cost[rows]
-                self._add_to_account(entry.account, rows[is_kept], increases[is_kept])
+                paid_rows = rows[self.select_permanent(rows)]
+                trials.paid_limit[paid_rows] = self.compute_paid_costs(paid_rows)
                 self._replace_costs(rows, entry.costs)
             case entries.ExposureCharged():
                 self._raise_exposures(entry.evaluation_ids, entry.charges)
@@ -187,6 +192,7 @@ class LedgerState:
         self.highest_plan_round_id = entry.highest_plan_round_id
         self.reported_scores = dict(entry.reported_scores)
         trials.cost[:] = entry.costs
+        trials.paid_limit[list(entry.paid_limits)] = list(entry.paid_limits.values())
         trials.score[:] = entry.scores
         trials.flags[:] = entry.flags & ~_CONFIRMATION
         trials.is_confirmation[:] = entry.flags & _CONFIRMATION
@@ -194,9 +200,11 @@ class LedgerState:
 
     def _sum_charges(self, column: FloatArray, rows: IntArray) -> Counter[str]:
         """Return the charges of `rows` in units, by dataset."""
-        charges = column[rows]
+        return self._sum_amounts(column[rows], rows)
+
+    def _sum_amounts(self, amounts: FloatArray, rows: IntArray) -> Counter[str]:
         datasets = self.catalog.group_by_dataset(self.trials.study_indices[rows])
-        return Counter({name: count_rho_units(charges[indices]) for name, indices in datasets})
+        return Counter({name: count_rho_units(amounts[indices]) for name, indices in datasets})
 
     def _raise_exposures(self, evaluation_ids: IntArray, charges: FloatArray) -> None:
         rows, exposures = self.trials.find_rows(evaluation_ids), self.trials.exposure
@@ -217,8 +225,8 @@ class LedgerState:
 
     def _keep_charges(self, account: int, rows: IntArray) -> None:
         """Add the refundable charges of `rows` to `account`. The caller then flags them."""
-        rows = self._find_refundable_rows(rows)
-        self._add_to_account(account, rows, self.trials.cost[rows])
+        self._add_to_account(account, rows, self.trials.cost[rows] - self.compute_paid_costs(rows))
+        self.trials.paid_limit[rows] = np.inf
 
     def _keep_planned_charges(self, rows: IntArray) -> None:
         self._keep_charges(self.position.roster_version, rows)
@@ -250,11 +258,12 @@ class LedgerState:
         self.lost_roster_version, self.lost_study_names = 0, set()  # The log has recorded them.
         self.study_rho |= entry.study_rho
         rows = trials.find_rows(entry.evaluation_ids)
-        is_kept = self.select_permanent(rows)
-        kept_units = self._sum_charges(trials.cost, rows[is_kept])
-        self._replace_costs(rows, np.maximum(entry.costs, is_kept * trials.cost[rows]))
+        kept_costs = self.compute_paid_costs(rows)
+        paid_costs = np.maximum(entry.costs, kept_costs)
+        self._replace_costs(rows, np.maximum(paid_costs, trials.cost[rows]))
+        trials.paid_limit[rows] = np.where(paid_costs < trials.cost[rows], paid_costs, np.inf)
         trials.flags[rows] |= PLANNED
-        due_units = self._sum_charges(trials.cost, rows) - kept_units
+        due_units = self._sum_amounts(paid_costs, rows) - self._sum_amounts(kept_costs, rows)
         for name in sorted({*entry.accounts, *due_units}):
             increase = self._raise_accounts(name, entry.accounts.get(name, {}))
             # The accounts of an honest log have these costs. No others can lower the spending.
@@ -323,10 +332,10 @@ class LedgerState:
         trials = self.trials
         # The site never again contributes to a closed or waiting evaluation.
         for evaluation_ids in filter(len, (update.closed_ids, update.waiting_ids)):
-            rows = self._find_refundable_rows(trials.find_open_rows(evaluation_ids))
-            if len(rows := rows[trials.cost[rows] > 0]):
-                self.rho_units -= self._sum_charges(trials.cost, np.unique(rows))
-                trials.cost[rows] = 0
+            rows = trials.find_open_rows(evaluation_ids)
+            if len(rows := rows[trials.cost[rows] > self.compute_paid_costs(rows)]):
+                self.rho_units -= self.sum_refundable_units(np.unique(rows))
+                trials.cost[rows] = self.compute_paid_costs(rows)
         if self.reported_scores:
             for evaluation_id in self.reported_scores.keys() & update.closed_ids.tolist():
                 del self.reported_scores[evaluation_id]
@@ -370,6 +379,7 @@ class LedgerState:
             ended_round_ids=[],
             trial_numbers=trials.trial_number.copy(),
         )
+        repriced_rows = np.flatnonzero(np.isfinite(trials.paid_limit)).tolist()
         return entries.Checkpoint(
             update,
             str(self.spent_units),
@@ -391,6 +401,7 @@ class LedgerState:
             number_limits=dict(self.number_limits),
             lost_roster_version=self.lost_roster_version,
             lost_study_names=sorted(self.lost_study_names),
+            paid_limits={row: float(trials.paid_limit[row]) for row in repriced_rows},
         )
 
 
