@@ -14,7 +14,7 @@ an entry that did not exist yet, and kept waiting. It now raises the error.
 **Rejected, not built.** Verifying the archive before the replica is ready makes every restart as slow as reading the log.
 
 **Cost.** A pass reads 32 entries at a time on the archive's thread, and then pauses 20 times as long, but at most 0.25 s. An append can wait for one
-such read. If no replica has an intact copy of an old entry, none is ready any more, and the first waits in its repair without its etcd member.
+such read. If no replica has an intact copy of an old entry, none is ready any more ([the recovery](bug-repair-without-a-copy.md)).
 
 **Limit.** Damage to all copies of an entry between two passes still needs a backup.
 

@@ -10,7 +10,7 @@ from unittest import mock
 
 import pytest
 
-from blindtune.store.archive import iterate_log_entries
+from blindtune.store.archive import back_up_log, iterate_log_entries
 from blindtune.store.etcd import damage, membership
 from blindtune.store.etcd import store as etcd_store
 from blindtune.store.etcd.client import EtcdRequestError
@@ -340,6 +340,39 @@ async def test_replicas_that_the_quorum_needs_read_damaged_entries_from_each_oth
     for index in (0, 1):
         entries = iterate_log_entries(cluster.configs[index].log_path)
         assert [entry.payload for entry in entries][: len(PAYLOADS)] == PAYLOADS
+
+
+async def test_replicas_without_a_copy_of_an_entry_serve_until_a_backup_supplies_it(
+    cluster, tmp_path
+):
+    await archive_and_trim_payloads(cluster)
+    back_up_log(cluster.configs[0].log_path, tmp_path / "backup")
+    await append_payloads(cluster, 1)
+    stores = [store.store for store in cluster.stores.values()]
+    for config in cluster.configs:
+        damage_entry(config, 30)
+    damage_entry(cluster.configs[0], 7)
+    with pytest.raises(DamagedLogError):
+        await run_in_store_loop(stores[0].log.read_archived_page(0))
+    await wait_until(lambda: stores[0]._is_stopped or "backup" in stores[0].describe_problem())
+    assert not stores[0]._is_stopped
+    assert "intact log entry 30" in stores[0].describe_problem()
+    await cluster.stop(2)
+    await append_payloads(cluster, 1)
+
+    # The documented recovery keeps the entries after the backup.
+    for path in cluster.configs[2].data_directory.glob("log.sqlite*"):
+        path.unlink()
+    shutil.copy(tmp_path / "backup", cluster.configs[2].log_path)
+    await cluster.start(2)
+    for index in (0, 1):
+        await wait_until(lambda index=index: stores[index]._is_stopped)
+        await cluster.stop(index)
+        await repair_log_file(cluster.configs[index])
+        await cluster.start(index)
+    for store in cluster.stores.values():
+        assert await read_payloads(store, 3 * len(PAYLOADS)) == 3 * PAYLOADS
+    await wait_until(lambda: not any(store.describe_problem() for store in cluster.stores.values()))
 
 
 async def test_a_repair_waits_for_a_learner_that_the_quorum_needs(cluster, monkeypatch):

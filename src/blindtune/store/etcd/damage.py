@@ -5,6 +5,7 @@ import logging
 import time
 from contextlib import suppress
 
+from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.store.archive import read_intact_entries
 from blindtune.store.change_signal import ChangeSignal
 from blindtune.store.config import StoreConfig
@@ -12,6 +13,8 @@ from blindtune.store.etcd.client import EtcdClient
 from blindtune.store.etcd.committed_log import CommittedLog
 from blindtune.store.etcd.comparison import LogComparison
 from blindtune.store.etcd.peers import Peer, fetch_statuses
+from blindtune.store.etcd.repair import RECOVERY_HINT, find_next_page
+from blindtune.store.etcd.tail import Head
 from blindtune.store.interface import DamagedLogError, LogEntry
 
 logger = logging.getLogger(__name__)
@@ -40,6 +43,15 @@ class DamageHandler:
         self._peers = peers
         self._comparison = comparison
         self._signal = signal
+        self._repairable_head = Head(0, GENESIS_HASH)
+        self._missing_index: int | None = None
+        self._search_lock = asyncio.Lock()
+
+    def describe_problem(self) -> str | None:
+        """Return the archive's damage, if any. May be called from any thread."""
+        if index := self._missing_index:
+            return f"no replica that responds has an intact log entry {index}. {RECOVERY_HINT}"
+        return str(self._log.damage) if self._log.damage else None
 
     async def read_entries(self, after_index: int) -> list[LogEntry]:
         """See `LogStore.read_entries`. Until a repair can start, peers supply damaged entries."""
@@ -52,7 +64,10 @@ class DamageHandler:
                     raise
             if page := await self._find_intact_page(after_index):
                 return page
-            logger.warning("Waiting for a replica with an intact log entry %d", after_index + 1)
+            logger.warning(
+                "Waiting for a replica with an intact log entry %d. %s",
+                *(after_index + 1, RECOVERY_HINT),
+            )
             await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
 
     async def scrub_archive(self) -> None:
@@ -74,7 +89,12 @@ class DamageHandler:
         """Raise the archive's damage once a repair can start."""
         damage = await self._log.wait_for_damage()
         last_index = self._log.archive.last_index
-        while not (self._peers and await self._can_start_repair(last_index)):
+        # A replica whose turn has not come also searches, so that it reports a missing entry.
+        while not (
+            self._peers
+            and await self._can_finish_repair()
+            and await self._can_peers_take_over(last_index)
+        ):
             await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
         raise damage
 
@@ -86,7 +106,27 @@ class DamageHandler:
                 page = await peer.fetch_entries(after_index)
         return [entry for entry in page if entry.index <= archive.last_index]
 
+    async def _can_finish_repair(self) -> bool:
+        """Read what a repair would copy. A later call resumes at the entry that had no copy."""
+        async with self._search_lock:
+            path, last_index = self._log.archive.path, self._log.archive.last_index
+            while (head := self._repairable_head).index < last_index:
+                if not (page := await find_next_page(path, self._peers, head, last_index)):
+                    self._missing_index = head.index + 1
+                    return False
+                self._repairable_head = Head(page[-1].index, page[-1].entry_hash)
+                self._missing_index = None
+        return True
+
     async def _can_start_repair(self, last_index: int) -> bool:
+        """The peers are checked again, because `_can_finish_repair` reads the whole log."""
+        return (
+            await self._can_peers_take_over(last_index)
+            and await self._can_finish_repair()
+            and await self._can_peers_take_over(last_index)
+        )
+
+    async def _can_peers_take_over(self, last_index: int) -> bool:
         """Return whether the others have `last_index` and a quorum. Lower names repair first."""
         await fetch_statuses(self._peers)
         statuses = {peer.name: status for peer in self._peers if (status := peer.status)}

@@ -27,6 +27,10 @@ from blindtune.store.log_file import TERM_COUNTER, continues_chain
 logger = logging.getLogger(__name__)
 
 DAMAGED_DIRECTORY_NAME = "damaged-log"
+RECOVERY_HINT = (
+    'If all copies are damaged, a backup can supply it: see "Recover a damaged entry" in '
+    "docs/how-to-operate.md."
+)
 _REPAIR_DIRECTORY_NAME = "repaired-log"
 _RETRY_INTERVAL_SECONDS = 2.0
 
@@ -67,7 +71,7 @@ async def _copy_entries(path: Path, peers: list[Peer], target: LocalLog) -> None
         term = await asyncio.to_thread(read_term, path)
     while True:
         statuses = await fetch_statuses(peers)
-        while page := await _find_page(
+        while page := await find_next_page(
             path, peers, Head(target.last_index, target.last_hash), last_index
         ):
             await target.insert_entries(page)
@@ -77,12 +81,16 @@ async def _copy_entries(path: Path, peers: list[Peer], target: LocalLog) -> None
             terms = [term, *(status.term for status in statuses)]
             return await target.write_counter(TERM_COUNTER, max(terms))
         logger.warning(
-            "Waiting for another replica's log to repair %s after index %d", path, target.last_index
+            "Waiting for another replica's log to repair entry %d of %s. %s",
+            *(target.last_index + 1, path, RECOVERY_HINT),
         )
         await asyncio.sleep(_RETRY_INTERVAL_SECONDS)
 
 
-async def _find_page(path: Path, peers: list[Peer], head: Head, last_index: int) -> list[LogEntry]:
+async def find_next_page(
+    path: Path, peers: list[Peer], head: Head, last_index: int
+) -> list[LogEntry]:
+    """Return entries that continue `head`, from the log file at `path` or else from `peers`."""
     page = await asyncio.to_thread(read_intact_entries, path, head.index)
     if page and continues_chain(head.index, head.entry_hash, page):
         return page

@@ -181,7 +181,7 @@ class EtcdStore:
             return f"etcd is unavailable: {self.client.describe_endpoints()}"
         if time.monotonic() < self.client.no_space_time + TRIM_INTERVAL_SECONDS:
             return "etcd has exceeded its space quota, and has raised a NOSPACE alarm"
-        return str(self.log.damage) if self.log.damage else self.election.describe_problem()
+        return self.damage_handler.describe_problem() or self.election.describe_problem()
 
     def _describe_conflict(self) -> str | None:
         """Return why the other replicas rule out a term of this one."""
