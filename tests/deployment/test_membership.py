@@ -107,3 +107,43 @@ def test_a_replaced_key_is_never_added_again(tmp_path, replicas, create_requests
     change_membership(tmp_path, revoked_names=["a"])
     with pytest.raises(InputError, match="or has been replaced"):
         change_membership(tmp_path, requests=first_requests)
+
+
+def add_labelled_sites(directory, requests, groups, **options):
+    """Return the groups of the new roster, each as the string of its members' names."""
+    rows = [f"{name},{group}\n" for group in groups for name in group]
+    (path := directory / "sites.csv").write_text("".join(["name,group\n", *rows]))
+    _, changed = change_membership(
+        directory, requests=requests, site_list=load_site_list(path), **options
+    )
+    POLICY.check_roster(roster := changed.roster)
+    members = roster.datasets[0].list_groups()
+    return {"".join(sorted(roster.sites[index].name for index in group)) for group in members}
+
+
+@pytest.mark.parametrize(
+    ("revoked_names", "groups", "expected_groups"),
+    [
+        ("", ["efgh", "suwy", "tvxz"], {"efgh", "suwy", "tvxz"}),
+        ("", ["efgh", "suw", "tvxyz"], {"efgh", "suw", "tvxyz"}),
+        ("e", ["fgh", "suwy", "tvxz"], {"fghsuwy", "tvxz"}),
+        ("e", ["suwy", "fghtvxz"], {"suwy", "fghtvxz"}),
+    ],
+)
+def test_added_sites_get_their_listed_groups(
+    tmp_path, replicas, create_requests, revoked_names, groups, expected_groups
+):
+    provision_consortium(tmp_path, list("abcdefgh"), replicas)
+    actual_groups = add_labelled_sites(
+        tmp_path, create_requests("stuvwxyz"), ["abcd", *groups], revoked_names=revoked_names
+    )
+    assert actual_groups == {"abcd", *expected_groups}
+
+
+def test_added_sites_with_one_label_are_never_separated(tmp_path, replicas, create_requests):
+    provision_consortium(tmp_path, list("abcd"), replicas)
+    requests = create_requests("stuvwxyz")
+    with pytest.raises(InputError, match=r"would separate 's' and 'z'"):
+        add_labelled_sites(tmp_path, requests, ["abcd", "sz", "tu", "vw", "xy"])
+    groups = add_labelled_sites(tmp_path, requests, ["abcd", "st", "uv", "wx", "yz"])
+    assert groups == {"abcd", "stuv", "wxyz"}

@@ -85,7 +85,7 @@ def change_membership(
 ) -> tuple[Roster, Consortium]:
     """Sign one new roster version. Return the previous roster and the updated consortium.
 
-    `site_list` gives the regions and datasets of all members of the new version.
+    `site_list` gives the regions, datasets and group labels of all members of the new version.
     """
     with _edit_authority(directory) as authority:
         previous = authority.roster
@@ -110,7 +110,7 @@ def change_membership(
                 raise InputError(f"{name!r} is already a member; to replace its key, revoke it too")
             _require_unreplaced_key(previous, name, request.identity_key)
             added_keys[name] = request.identity_key
-        regions, dataset_members = None, None
+        regions, dataset_members, group_labels = None, None, None
         if site_list is not None:
             names = [*(spellings[name] for name in member_indices), *added_keys]
             site_list = site_list.select_sites(names)
@@ -118,6 +118,7 @@ def change_membership(
                 if name in added_keys:
                     require_listed_key(site, added_keys[name], "the request")
             regions = dict(zip(names, site_list.get_regions() or (), strict=False))
+            group_labels = dict(zip(names, site_list.get_groups() or (), strict=False))
             dataset_members = {
                 dataset: [names[index] for index in indices]
                 for dataset, indices in site_list.get_dataset_members().items()
@@ -128,6 +129,7 @@ def change_membership(
             revoked_indices=revoked_indices,
             regions=regions,
             dataset_members=dataset_members,
+            group_labels=group_labels,
             minimum_cohort_size=minimum_cohort_size,
             colluder_count=colluder_count,
             allow_isolation=allow_isolation,

@@ -39,6 +39,7 @@ def change_roster(
     revoked_indices: Collection[int] = (),
     regions: Mapping[str, str] | None = None,
     dataset_members: Mapping[str, Collection[str]] | None = None,
+    group_labels: Mapping[str, int] | None = None,
     minimum_cohort_size: int | None = None,
     colluder_count: int | None = None,
     allow_isolation: bool = False,
@@ -47,6 +48,7 @@ def change_roster(
 
     `regions` and `dataset_members` refer to sites by name. A dataset that `dataset_members` omits
     keeps its members; if it is the default dataset, the added sites join it.
+    Sites that have never had a group and have equal `group_labels`, by name, become mates.
     With `allow_isolation`, no site waits on standby, whatever its new group exposes.
     """
     sites = _change_sites(roster, added_keys or {}, revoked_indices, regions or {})
@@ -61,11 +63,12 @@ def change_roster(
         frozenset(name for name, names in member_names.items() if site.name in names)
         for site in sites
     ]
-    regrouping = _Regrouping(roster, sites, dataset_names, allow_isolation)
+    regrouping = _Regrouping(roster, sites, dataset_names, group_labels or {}, allow_isolation)
     datasets = tuple(
         regrouping.change_dataset(previous.get(name, build_dataset(name, 0, [])), names)
         for name, names in member_names.items()
     )
+    regrouping.validate_labelled_sites()
     active_count = int(np.any([dataset.active_mask for dataset in datasets], axis=0).sum())
     former_groups: tuple[Group, ...] = ()
     if list(member_names) == [DEFAULT_DATASET]:
@@ -146,6 +149,7 @@ class _Regrouping:
         previous: Roster,
         sites: Sequence[RosterSite],
         dataset_names: Sequence[frozenset[str]],
+        group_labels: Mapping[str, int],
         allow_isolation: bool,
     ) -> None:
         self._sites = sites
@@ -160,6 +164,25 @@ class _Regrouping:
         )
         new_names = {site.name for site in sites} - {site.name for site in previous.sites}
         self.non_splitting_sites = new_names.union(previous.non_splitting_sites)
+        self._labels = {
+            index: group_labels[site.name]
+            for index, site in enumerate(sites)
+            if site.name in group_labels and not site.revoked
+        }
+        self._new_sites_by_label: dict[int, list[int]] = {}
+        for index in self._select_never_grouped(self._labels):
+            self._new_sites_by_label.setdefault(self._labels[index], []).append(index)
+
+    def validate_labelled_sites(self) -> None:
+        """Raise InputError if a new group, which is permanent, has only some sites of a label."""
+        for names in map(self._get_names, self._new_sites_by_label.values()):
+            groups = [group for group in self._history if group & names]
+            if groups and not any(group >= names for group in groups):
+                raise InputError(
+                    f"the new groups would separate {' and '.join(map(repr, sorted(names)))}, "
+                    f"which have the same group label; give that label to at least "
+                    f"{SUFFICIENT_MEMBER_COUNT} new sites that hold a common dataset"
+                )
 
     def change_dataset(self, dataset: Dataset, member_names: set[str]) -> Dataset:
         """Dissolve the groups that lose a member or are unsafe, and group the standby sites."""
@@ -207,12 +230,33 @@ class _Regrouping:
         for names in reusable:
             if standby.issuperset(members := [indices_by_name.get(name, -1) for name in names]):
                 yield (), members
+        yield from self._propose_labelled_groups(standby)
         yield from self._propose_mixed_groups(standby)
         pool = sorted(standby) if self._allow_isolation else self._select_never_grouped(standby)
         if len(pool) >= (1 if self._allow_isolation else self._group_size):
             regions, size = [site.region for site in self._sites], min(self._group_size, len(pool))
             for group in form_groups(pool, size, None, regions, self._dataset_names):
                 yield (), group
+
+    def _propose_labelled_groups(self, standby: set[int]) -> Iterator[tuple[list[int], list[int]]]:
+        """Yield the new sites of each label. Like any founders, they take sites without a group."""
+        size, new_sites = SUFFICIENT_MEMBER_COUNT, set(self._select_never_grouped(standby))
+        groups = {
+            label: members
+            for label, members in self._new_sites_by_label.items()
+            if len(members) >= min(size, self._group_size) and new_sites.issuperset(members)
+        }
+        for label, members in groups.items():
+            founders = [i for i in members if self._sites[i].name in self.non_splitting_sites]
+            regrouped = [
+                index
+                for index in sorted(standby - new_sites)
+                if self._labels[index] == label or self._labels[index] not in groups
+            ][: max(size + _MAX_REGROUPED_COUNT - len(members), 0)]
+            if regrouped and len(founders) >= size:
+                yield founders[:size], [*set(members).difference(founders[:size]), *regrouped]
+            else:
+                yield [], members
 
     def _propose_mixed_groups(self, standby: set[int]) -> Iterator[tuple[list[int], list[int]]]:
         """Yield the founders and others of the groups that take members of dissolved groups."""

@@ -1,0 +1,14 @@
+# `add-site` ignored the site list's `group` column
+
+Found by an independent tester of the operator's tools (a model). Eight new sites with two labels were grouped in the order of the arguments,
+without a message. A site with `required_mates` then refused the roster, and a signed group is permanent.
+
+**Cause.** `change_membership` passed only the regions and datasets to `change_roster`.
+
+**Fix.** Three or more sites with one label that have never had a group now form one. Like any new group, it takes the members of a dissolved
+one, unless those have another new group's label. A label with two sites is still grouped automatically, because a pair would need every site's
+consent, but a roster that separates them is refused before it is signed.
+
+**Not changed.** `relative_speed` and `validation_records` guide only `init`, as the reference now says. A label gives the same groups later.
+
+**Tests.** `test_added_sites_get_their_listed_groups` and `test_added_sites_with_one_label_are_never_separated`.
