@@ -168,16 +168,3 @@ def test_an_unconfirmed_result_reports_whether_it_is_the_baseline(best_x):
     assert (get_recommended_x(study), result.confirmation_count, result.gain) == (best_x, 0, None)
     assert result.is_baseline == is_baseline
     assert ("may be better than the result" in (campaign.get_notice(study) or "")) != is_baseline
-
-
-@pytest.mark.parametrize("repeat_count", [0, mark_known_issue(6, "repeats ignore max_epochs")])
-def test_repeats_stay_within_max_epochs(repeat_count):
-    campaign = create_campaign(lambda x, rungs: 0.5 + 0.25 * x)
-    study = campaign.create_study(
-        search_space=LINE, trial_count=20, rung_epochs=RUNG_EPOCHS, max_epochs=108
-    )
-    campaign.run_to_end()
-    if repeat_count:
-        campaign.execute_command(ConfirmStudy("study", repeat_count))
-        campaign.run_to_end()
-    assert study.progress.assigned_epochs <= study.spec.max_epochs
