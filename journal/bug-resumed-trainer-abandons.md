@@ -1,12 +1,18 @@
 # An evaluation was abandoned as a trainer's suspension ended
 
-**Found by** one failure of `test_a_study_outlasts_a_trainer_outage_at_its_first_promotions`.
+**Found by** one failure of `test_a_study_outlasts_a_trainer_outage_at_its_first_promotions`. No release had this bug.
 
 **Symptom.** An evaluation was offered as the sites' suspensions ended, and abandoned 0.11 s later.
 
-**Cause,** inferred from the log and the code, and not reproduced with real processes. The scheduler closes declined evaluations at its next plan.
-If the declining site resumed before that, the study was servable again, so the evaluation was abandoned instead of cancelled.
+**Cause.** The scheduler cancelled a declined evaluation only if its whole study was unservable at the next plan. A site's decline of an evaluation
+is final, but its decline of the study ends with its suspension. The evaluation then lacked K sites in a servable study, which counted as an abandonment.
 
-**Fix.** Pending declines are closed before a suspension's end is recorded.
+**Failed attempt.** Closing the pending declines before recording a suspension's end covered only rosters of exactly K sites. In larger ones,
+one site can resume before the decline that leaves fewer than K arrives.
 
-**Test.** `test_pending_declines_are_closed_before_their_suspension_is_cleared` checks that order on a mock.
+**Fix.** Only the sites that accepted an evaluation decide whether it is cancelled.
+
+**Cost.** None was measured. The statuses are read only for evaluations with enough declines to leave fewer than K sites in whole groups.
+
+**Test.** `test_a_suspension_that_ends_after_a_decline_abandons_nothing` runs the real leader and site cores in virtual time. Three of its four orders
+failed originally, and two after the failed attempt.

@@ -56,10 +56,6 @@ class Scheduler:
             case messages.BarrierAnswer() if message.pending:
                 progress.add_answer(site_index, message)
             case messages.Decline():
-                is_suspension = message.reason == messages.DeclineReason.TRAINER_SUSPENDED
-                if is_suspension and not len(message.evaluation_ids) and self._has_declines:
-                    # The suspension has ended, and `add_decline` clears the reason to cancel.
-                    self._close_declined(now)
                 progress.add_decline(site_index, message.evaluation_ids, message.reason, now)
                 self._has_declines = True
             case messages.Abstain():
@@ -189,23 +185,30 @@ class Scheduler:
         )
         self._has_declines = False
         for index in np.unique(evaluations.study_indices[progress.declined_count > 0]).tolist():
-            study, declines = context.state.studies[index], progress.get_study_declines(index)
-            if not context.serving.can_serve(study, declines == 0):
-                self._cancel_unservable(index, now)
+            self._cancel_unservable(index, now)
         rows, has_failed = find_declined(context, progress)
         ids = evaluations.evaluation_ids[rows]
         self._log_closing(ids[has_failed], Outcome.ABANDONED, now, has_failed=True)
         self._log_closing(ids[~has_failed], Outcome.ABANDONED, now)
 
     def _cancel_unservable(self, study_index: int, now: float) -> None:
-        """Rule 1: cancel what the sites that accepted it cannot release usefully."""
+        """Rule 1: cancel what the sites that accepted it cannot release usefully.
+
+        An evaluation's declines are final, also after the suspension that caused them has ended.
+        """
         state, evaluations = self._context.state, self._context.state.evaluations
+        study, can_serve = state.studies[study_index], self._context.serving.can_serve
+        groups = self._context.serving.groups[study.terms.dataset]
         rows = np.flatnonzero(
             (evaluations.study_indices == study_index) & (evaluations.round_id == 0)
         )
+        # A decline splits at most one group, so the counts alone rule out most evaluations.
+        spare_count = groups.count_whole(study.dataset.active_mask) - groups.minimum_size
+        rows = rows[self.progress.declined_count[rows] * groups.largest_size > spare_count]
         accepted = self.progress.get_statuses(rows) & DECLINED == 0
+        if can_serve(study, accepted.all(axis=0)):
+            return
         site_sets, indices = np.unique(accepted, axis=0, return_inverse=True)
-        study, can_serve = state.studies[study_index], self._context.serving.can_serve
         is_servable = np.array([can_serve(study, sites) for sites in site_sets], np.bool_)
         ids = evaluations.evaluation_ids[rows[~is_servable[indices.ravel()]]]
         self._log_closing(ids, Outcome.CANCELLED, now)
