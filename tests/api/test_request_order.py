@@ -157,3 +157,14 @@ async def test_a_refused_retry_of_enqueue_reports_an_unknown_result(cluster, cli
     delay_first_attempt(client, monkeypatch)
     with pytest.raises(StudyConflictError, match="may still take effect"):
         await client.enqueue_trials("chest", [{}])
+
+
+async def test_a_refused_connection_is_no_earlier_attempt(cluster, client):
+    end_study(cluster)
+    follower = next(replica for replica in cluster.replicas if not replica.is_leader)
+    await client._transport.close()  # A request on a pooled connection counts as sent.
+    cluster.stop_replica(follower.name)
+    client._transport._preferred_name = follower.name
+    with pytest.raises(StudyConflictError) as error:
+        await client.enqueue_trials("chest", [{}])
+    assert "may still take effect" not in str(error.value)

@@ -80,7 +80,8 @@ class FailoverTransport:
                     result = await self.send_attempt(name, method, attempt_path, body, allow_stale)
                 except UnavailableError as error:
                     failures.append(f"{name} ({self.replica_urls[name]}): {error}")
-                    is_retry = True
+                    # Without a connection, no copy of the request was sent.
+                    is_retry |= not isinstance(error.__cause__, aiohttp.ClientConnectorError)
                 except (InputError, NotFoundError, StudyConflictError) as error:
                     # With a revision, the leader's refusal of a retry covers every attempt.
                     if method == "GET" or has_revision or not is_retry:
