@@ -517,3 +517,65 @@ async def test_a_damaged_study_record_stops_neither_the_agent_nor_the_study(open
     assert await wait_for_model() == list_calls()[-1]
     assert [item.read_bytes() for item in path.parent.glob("study.json.*")] == [damaged]
     assert old_models and all(map(Path.exists, old_models))
+
+
+async def test_a_model_with_changed_bytes_is_not_exported(open_backend):
+    driver = await open_backend(SOURCE)
+    model = await confirm_trial(driver, 1)
+    end_study(driver, 1)
+    Path(get_summary().model_path, "model").write_bytes(bytes(len(model)))
+    with pytest.raises(InputError, match="is damaged"):
+        StudyStore(Path("data")).export_model("study", Path("output"))
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+async def test_a_model_displaces_its_replacement_only_once_it_is_fully_restored(
+    open_backend, is_confirmed
+):
+    driver = await open_backend(SOURCE)
+    if is_confirmed:
+        await confirm_trial(driver, 1)
+    end_study(driver, 1)
+    model = await wait_for_model()
+    await driver.backend.close()
+    (path := Path(get_summary().model_path, "model")).unlink()
+    driver = await open_backend(SOURCE)
+    replacement = await wait_for_model()
+
+    path.write_text(model[:5].ljust(len(model), "\0"))  # The copy has preallocated the file.
+    end_study(driver, 1)
+
+    assert Path(get_summary().model_path) != path.parent
+    assert export_model() == replacement != model
+    path.write_text(model)
+    assert export_model() == model
+
+
+@pytest.mark.parametrize("has_repeat", [False, True])
+async def test_a_model_with_mostly_nan_predictions_is_the_last_choice(
+    open_backend, site_kit, capsys, has_repeat
+):
+    source = """
+        def train(checkpoint_directory, trial_number, **_):
+            (checkpoint_directory / "model").write_text(str(trial_number))
+            nan_count = 99 * (trial_number == 1)
+            predictions = [float("nan")] * nan_count + [0.9] * (100 - nan_count)
+            return dict(predictions=predictions, labels=[1] * 100)
+    """
+    driver = await open_backend(source, metrics=("accuracy",))
+    driver.terms = replace(driver.terms, metric="accuracy")
+    for number in (numbers := [1, 2][: 1 + has_repeat]):
+        await driver.train_trial("succeed", number, 2, is_confirmation=True, trial_numbers=number)
+    driver.end_study("succeed", 1, 1, confirmation_numbers=numbers)
+    async with open_ledger(Path("data"), create_ledger_owner(site_kit.roster, 0)):
+        site_commands.export_model("study", Path("output"), Path("data"))
+    assert Path("output/checkpoint/model").read_text() == str(numbers[-1])
+    assert ("diverged" in capsys.readouterr().err) != has_repeat
+
+
+async def test_the_settings_are_exported_for_a_trainer_that_never_saves(open_backend):
+    driver = await open_backend("def train(**_): return 0.5")
+    await driver.train_trial(rung=2, is_confirmation=True)
+    driver.end_study()
+    StudyStore(Path("data")).export_model("study", Path("output"))
+    assert json.loads(Path("output/model.json").read_text())["params"] == {"behavior": "succeed"}

@@ -95,6 +95,12 @@ def export_model(
 ) -> None:
     """Copy this site's checkpoint of a study's winner, with its settings."""
     model = _open_study_store(data_directory).export_model(study_name, output_directory)
+    if model.has_diverged:
+        typer.echo(
+            f"warning: the training of study {study_name!r} diverged at this site: most of the "
+            "model's predictions were not finite",
+            err=True,
+        )
     if model.has_worst_score:
         typer.echo(
             f"warning: the model of study {study_name!r} had the worst possible score at this "

@@ -52,6 +52,16 @@ def compute_listing_digest(directory: Path) -> str:
     return digest.hexdigest()
 
 
+def compute_content_digest(directory: Path) -> str:
+    """Hash the bytes of each file, which `compute_listing_digest` omits. Raises OSError."""
+    digest = hashlib.sha256()
+    for path in iterate_tree(directory.resolve()):
+        if stat.S_ISREG(path.lstat().st_mode):
+            with path.open("rb") as file:
+                digest.update(hashlib.file_digest(file, "sha256").digest())
+    return digest.hexdigest()
+
+
 def list_modification_times(directory: Path) -> dict[Path, int]:
     """Return the time of each entry below `directory`, in nanoseconds."""
     return {path: path.lstat().st_mtime_ns for path in iterate_tree(directory) if path != directory}

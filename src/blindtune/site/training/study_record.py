@@ -25,6 +25,8 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
             trial that the model stands for.
         has_worst_score: Only from format 3, where non-finite predictions also gave that score.
         trainer_params: `training.params` in the types that the trainer got. Format 3 has none.
+        content_digest: Format 3 has none.
+        has_diverged: Most predictions of its training were not finite.
     """
 
     training: Training
@@ -33,6 +35,8 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
     migrated_number: int | None = None
     has_worst_score: bool = False
     trainer_params: dict[str, Any] | None = None
+    content_digest: str | None = None
+    has_diverged: bool = False
 
     def is_confirmation_of(self, winner: Training) -> bool:
         """Return whether a confirmation of the same settings and epochs has left this model."""
@@ -61,7 +65,7 @@ class StudyRecord(msgspec.Struct):
     Attributes:
         models: The winner at the study's latest end, and every confirmation since.
         damaged_models: Former winners whose files have changed. They return to `models` once
-            their `listing_digest` matches again.
+            their digests match again.
         discarded_names: The directories of former `models`. No others are ever deleted.
         confirmation_numbers: The released confirmations of the winner's settings.
         winner_problem: Why the site has not trained a missing winner.
@@ -87,7 +91,7 @@ class StudyRecord(msgspec.Struct):
         return StudyId(self.name, self.creation_id)
 
     def find_winning_model(self) -> KeptModel | None:
-        """Prefer a released confirmation, and then the winner's own trial."""
+        """Prefer a model that did not diverge, a released confirmation, and the winner's trial."""
         if (winner := self.winner) is None:
             return None
         released = [
@@ -96,8 +100,12 @@ class StudyRecord(msgspec.Struct):
             if model.training.trial_number in self.confirmation_numbers
             and model.is_confirmation_of(winner)
         ]
-        own = [model for model in released or self.models if model.is_of(winner)]
-        return next(iter(own + released), None)
+        released.sort(key=lambda model: not model.is_of(winner))
+        return min(
+            released + [model for model in self.models if model.is_of(winner)],
+            key=lambda model: (model.directory_name is None, model.has_diverged),
+            default=None,
+        )
 
     def find_missing_winner(self) -> Training | None:
         return None if self.find_winning_model() else self.winner

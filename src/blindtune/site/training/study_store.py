@@ -19,6 +19,7 @@ from blindtune.schema.files import (
 )
 from blindtune.site.training.checkpoints import CheckpointManifest
 from blindtune.site.training.directories import (
+    compute_content_digest,
     compute_listing_digest,
     compute_path_key,
     copy_directory,
@@ -86,21 +87,24 @@ class StudyStore:
         return self._load_record(self._get_directory(study_id) / RECORD_FILE_NAME)
 
     def _load_record(self, path: Path) -> StudyRecord | None:
-        """Move restored `damaged_models` to `models`. A confirmation precedes its replacement."""
+        """Move restored `damaged_models` to `models`. Each precedes its retrained replacement."""
         record = _read_intact_record(path)
         if record and (restored := list(filter(self._is_restored, record.damaged_models))):
             record.damaged_models = [item for item in record.damaged_models if item not in restored]
-            record.models += restored
-            record.models.sort(key=lambda model: not model.training.is_confirmation)
+            confirmations = [item for item in record.models if item.training.is_confirmation]
+            replacements = [item for item in record.models if item not in confirmations]
+            record.models = confirmations + restored + replacements
         return record
 
     def _is_restored(self, model: KeptModel) -> bool:
+        path = self._get_model_path(model)
         try:
-            return not self._is_damaged(model)
+            return path is not None and _matches_digests(path, model)
         except OSError:  # An unreadable former model must not make its replacement unavailable.
             return False
 
     def _is_damaged(self, model: KeptModel) -> bool:
+        """Compare only the listing, because every start of the agent checks every winner."""
         if model.listing_digest is None or (path := self._get_model_path(model)) is None:
             return False
         return not path.exists() or compute_listing_digest(path) != model.listing_digest
@@ -141,12 +145,6 @@ class StudyStore:
         training, content = manifest.training, manifest.content
         model = KeptModel(training)
         if content and content.epochs == training.epochs:
-            model = KeptModel(
-                training,
-                content.directory_name,
-                content.listing_digest,
-                trainer_params=manifest.trainer_params,
-            )
             known = self.find_record(training.study_id)
             if known and content.directory_name in known.list_directory_names():
                 return
@@ -157,9 +155,18 @@ class StudyStore:
                 link_directory(trial_directory / content.directory_name, path)
                 sync_tree(path)
                 sync_path(path.parent)
+                content_digest = compute_content_digest(path)
             except OSError:
                 delete_tree(path)
                 raise
+            model = KeptModel(
+                training,
+                content.directory_name,
+                content.listing_digest,
+                trainer_params=manifest.trainer_params,
+                content_digest=content_digest,
+                has_diverged=manifest.scores.has_diverged,
+            )
         with self.update_record(training.study_id) as record:
             if model.directory_name and model.directory_name in record.list_directory_names():
                 return  # The copy has restored one of `damaged_models`.
@@ -229,11 +236,11 @@ class StudyStore:
             if destination.exists():
                 raise InputError(f"cannot export to {output_directory}: {destination} exists")
             copy_directory(path, partial_path)
-            if model.listing_digest not in (None, compute_listing_digest(partial_path)):
+            if not _matches_digests(partial_path, model):
                 raise InputError(
-                    f"the model of study {study_name!r} is damaged: the names or sizes of the "
-                    f"files in {path} have changed since its training; restore them, or restart "
-                    "the agent, which trains the winner again"
+                    f"the model of study {study_name!r} is damaged: the files in {path} have "
+                    "changed since its training; restore them, or move that directory away and "
+                    "restart the agent, which trains the winner again"
                 )
             for root_name in ("checkpoints", "scratch"):  # Where confirmations and winners train.
                 working_path = self._root.with_name(root_name) / "trial" / "checkpoint"
@@ -277,6 +284,13 @@ class StudyStore:
                 write_file_atomically(copy_path, path.read_bytes())
                 logger.error("replacing the damaged %s; its copy is %s", path, copy_path.name)
             write_file_atomically(path, msgspec.json.encode(record))
+
+
+def _matches_digests(directory: Path, model: KeptModel) -> bool:
+    """A partial copy can have the names and sizes of the original. Raises OSError."""
+    if model.listing_digest not in (None, compute_listing_digest(directory)):
+        return False
+    return model.content_digest is None or model.content_digest == compute_content_digest(directory)
 
 
 def _read_intact_record(path: Path) -> StudyRecord | None:
