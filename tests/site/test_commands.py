@@ -6,18 +6,21 @@ import json
 import resource
 import subprocess
 import sys
+import textwrap
 from datetime import UTC, datetime, timedelta
 
 import msgspec
 import pytest
 
-from blindtune.deployment.kits import load_replica_kit
+from blindtune.deployment.kits import load_replica_kit, load_site_kit
 from blindtune.protocol.handshake import DISPLACED_CLOSE_CODE
 from blindtune.protocol.messages import Hello
+from blindtune.site.ledger import store
 from blindtune.site.ledger.file import LedgerFile
 from blindtune.site.policy import SitePolicy
 from blindtune.site.runtime import preflight
 from blindtune.site.runtime.connection import ConnectionSettings, Endpoint
+from blindtune.site.runtime.service import create_agent_with_backend
 from blindtune.site.runtime.status import read_status
 from blindtune.site.training.training import TrainerId
 from tests.site.builders import (
@@ -243,3 +246,58 @@ async def test_preflight_compares_the_clock_with_the_replica(site_kit, replica):
     result = await preflight.check_replica(site_kit, endpoint, ConnectionSettings())
     assert result.level == "warning"
     assert "clock differs" in result.detail
+
+
+async def test_a_failure_counts_if_the_agent_is_killed_during_the_outage_detection(
+    deployment, tmp_path
+):
+    policy_path = tmp_path / "policy.toml"
+    policy_path.write_text("max_failed_trainings = 1" + policy_path.read_text())
+    source = """
+        import time
+        from pathlib import Path
+        def train(study_name, **_):
+            if study_name:
+                Path("failed").touch()
+                raise ValueError
+            if Path("failed").exists():
+                Path("failed").rename("detecting")
+                time.sleep(300)
+            return 0.5
+    """
+    (tmp_path / "sample_trainer.py").write_text(textwrap.dedent(source))
+    agent = deployment.start_command("run")
+    deployment.leader.add_trial()
+    await deployment.leader.synchronize()
+    await wait_until((tmp_path / "detecting").exists)
+    agent.kill()
+    await wait_for_output(agent)
+
+    socket_count = len(deployment.leader.replica.sockets)
+    deployment.start_command("run")
+    await wait_until(lambda: len(deployment.leader.replica.sockets) > socket_count)
+
+    (path,) = (tmp_path / "data/trainer-health").glob("*.json")
+    assert json.loads(path.read_text())["failure_count"] == 1
+    await wait_until(lambda: "no longer serves it" in str(read_status(tmp_path / "data").alarms))
+
+
+async def test_status_omits_the_connections_of_an_earlier_agent(deployment, tmp_path, monkeypatch):
+    earlier_agent, data_directory, statuses = deployment.start_command("run"), tmp_path / "data", []
+    await deployment.leader.synchronize()
+    await wait_until(lambda: read_status(data_directory).replicas[0].is_connected)
+    earlier_agent.kill()
+    await wait_for_output(earlier_agent)
+
+    def interrupt_restore(file):
+        statuses.append(read_status(data_directory))
+        raise InterruptedError
+
+    monkeypatch.setattr(store, "restore_ledger_state", interrupt_restore)
+    kit, policy = load_site_kit(deployment.kit_directory), create_policy(tmp_path)
+    agent, _ = create_agent_with_backend(kit, policy, tmp_path, data_directory)
+    with pytest.raises(InterruptedError):
+        await agent.run()
+
+    (status,) = statuses
+    assert (status.is_running, status.replicas, len(status.budgets)) == (True, [], 1)

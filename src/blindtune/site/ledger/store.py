@@ -106,9 +106,12 @@ class Ledger:
 
 
 @contextlib.asynccontextmanager
-async def open_ledger(data_directory: Path, owner: LedgerOwner) -> AsyncIterator[Ledger]:
-    """Lock `data_directory`, and restore or create its ledger."""
+async def open_ledger(
+    data_directory: Path, owner: LedgerOwner, on_locked: Callable[[Path], None] = lambda path: None
+) -> AsyncIterator[Ledger]:
+    """Lock `data_directory`, pass it to `on_locked`, and restore or create its ledger."""
     async with lock_directory(data_directory):
+        on_locked(data_directory)
         with (
             LedgerFile(data_directory / LEDGER_FILE_NAME, owner) as file,
             ThreadPoolExecutor(1, "ledger") as executor,

@@ -39,6 +39,7 @@ from blindtune.site.runtime.connection import (
 )
 from blindtune.site.runtime.network_errors import ConnectionDroppedError, DisplacedError
 from blindtune.site.runtime.result_batcher import ResultBatcher
+from blindtune.site.runtime.status import reset_activity
 from blindtune.site.training.backend import TrainerBackend
 
 logger = logging.getLogger(__name__)
@@ -121,7 +122,7 @@ class SiteAgent:
         """Serve until cancelled. Raises LedgerError, without sending more, if a write fails."""
         kit = self.kit
         owner = create_ledger_owner(kit.roster, kit.site_index)
-        async with open_ledger(self.data_directory, owner) as self.ledger:
+        async with open_ledger(self.data_directory, owner, reset_activity) as self.ledger:
             self.has_opened_ledger.set()
             batcher = ResultBatcher(self._has_effects.set, kit.roster.active_count)
             await self.backend.open(batcher)

@@ -9,6 +9,7 @@ import msgspec
 from blindtune.privacy.accounting import convert_units_to_amount
 from blindtune.protocol.messages import SiteProfile
 from blindtune.schema.errors import InputError
+from blindtune.schema.files import write_file_atomically
 from blindtune.site.core.budgets import summarize_spending
 from blindtune.site.ledger.file import LEDGER_FILE_NAME, Alarm, LedgerFile
 from blindtune.site.ledger.state import LedgerState
@@ -84,14 +85,28 @@ def get_ledger_path(data_directory: Path) -> Path:
     return path
 
 
+def _read_activity(data_directory: Path) -> Activity:
+    with contextlib.suppress(OSError, msgspec.DecodeError):
+        return msgspec.json.decode((data_directory / STATUS_FILE_NAME).read_bytes(), type=Activity)
+    return Activity()
+
+
+def write_activity(data_directory: Path, activity: Activity) -> None:
+    with contextlib.suppress(OSError):  # The ledger reports a full disk.
+        write_file_atomically(data_directory / STATUS_FILE_NAME, msgspec.json.encode(activity))
+
+
+def reset_activity(data_directory: Path) -> None:
+    """Remove an earlier agent's connections and trainings, which the new lock would validate."""
+    if (activity := _read_activity(data_directory)).replicas:
+        write_activity(data_directory, msgspec.structs.replace(activity, replicas=[], trainings={}))
+
+
 def read_status(data_directory: Path) -> SiteStatus:
     with LedgerFile(get_ledger_path(data_directory)) as file:
         state, _ = restore_ledger_state(file)
         owner, alarms = file.owner, file.read_alarms()
-    activity = Activity()
-    with contextlib.suppress(OSError, msgspec.DecodeError):
-        content = (data_directory / STATUS_FILE_NAME).read_bytes()
-        activity = msgspec.json.decode(content, type=Activity)
+    activity = _read_activity(data_directory)
     is_running = is_directory_locked(data_directory)
     budgets = _list_budgets(activity.profile, state) if activity.profile else []
     rho_spent, rho_budget = convert_units_to_amount(state.spent_units), activity.rho_budget

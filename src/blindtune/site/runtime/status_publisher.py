@@ -1,14 +1,10 @@
 """Writes a running agent's activity to its status file."""
 
 import asyncio
-import contextlib
 import os
 
-import msgspec
-
-from blindtune.schema.files import write_file_atomically
 from blindtune.site.runtime.agent import SiteAgent
-from blindtune.site.runtime.status import STATUS_FILE_NAME, Activity, ReplicaStatus, TrainerStatus
+from blindtune.site.runtime.status import Activity, ReplicaStatus, TrainerStatus, write_activity
 from blindtune.site.training.subprocess_backend import SubprocessBackend
 
 STATUS_INTERVAL_SECONDS = 1.0
@@ -17,12 +13,10 @@ STATUS_INTERVAL_SECONDS = 1.0
 async def publish_activity(agent: SiteAgent, backend: SubprocessBackend) -> None:
     """Rewrite the status file after changes, at most once per `STATUS_INTERVAL_SECONDS`."""
     await agent.has_opened_ledger.wait()
-    path = agent.data_directory / STATUS_FILE_NAME
     while True:
         agent.has_changed.clear()
-        content = msgspec.json.encode(describe_activity(agent, backend))
-        with contextlib.suppress(OSError):  # The ledger reports a full disk.
-            await asyncio.to_thread(write_file_atomically, path, content)
+        activity = describe_activity(agent, backend)
+        await asyncio.to_thread(write_activity, agent.data_directory, activity)
         await asyncio.sleep(STATUS_INTERVAL_SECONDS)
         await agent.has_changed.wait()
 

@@ -109,10 +109,8 @@ class EvaluationRunner:
                     return None
                 self.evaluation = self.evaluation._replace(is_retry=True)
                 self.on_first_failure(self.evaluation)
-                try:
+                with health.defer_failure_count():
                     await health.detect_outage(self.slot, self.cancellation)
-                finally:  # A cancellation must not evade `max_failed_trainings`.
-                    health.count_failure_once_per_outage()
             else:
                 self.evaluation = self.evaluation._replace(is_retry=False)
                 health.record_scores(request, scores)

@@ -109,6 +109,8 @@ class SubprocessBackend:
         self._local_queue = LocalQueue(self._policy, checkpoints, self._has_work.set)
         complete_migrated_records(self._studies, self._data_directory / LEDGER_FILE_NAME)
         self._models = ModelKeeper(self._studies, self._local_queue, self.health, self._raise_alarm)
+        for health in self.health.values():
+            health.count_pending_failures()
         self._start_worker(self._stop_orphans())
         for slot in self._slots:
             self._start_worker(self._serve_slot(slot))

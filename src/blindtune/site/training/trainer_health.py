@@ -8,7 +8,7 @@ region of each failure, and a new trainer is probed for failures before it serve
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from functools import partial
 from pathlib import Path
 from typing import Any
@@ -74,6 +74,7 @@ class HealthRecord(msgspec.Struct):
             check, and keeps the regions.
         failure_count: The failed evaluations since the regions were last cleared. Those of one
             outage count as one.
+        pending_failure_count: The failures that await `detect_outage` before they count.
         returns_logits: A training has shown that predictions within [0, 1] can be small logits.
     """
 
@@ -86,6 +87,7 @@ class HealthRecord(msgspec.Struct):
     policy_key: str | None = None
     returns_logits: bool = False
     failure_count: int = 0
+    pending_failure_count: int = 0
 
 
 class TrainerHealth:
@@ -229,6 +231,24 @@ class TrainerHealth:
                 cause = f"with {reference.params}: {error}"
         self.error = cause
         self._has_new_failure.set()
+
+    @contextlib.contextmanager
+    def defer_failure_count(self) -> Iterator[None]:
+        """Count a failure after the block, even if it is cancelled or the agent is killed."""
+        self._record.pending_failure_count += 1
+        self.save_record()
+        try:
+            yield
+        finally:
+            self._record.pending_failure_count -= 1
+            self.count_failure_once_per_outage()
+            self.save_record()
+
+    def count_pending_failures(self) -> None:
+        """Count what a killed agent has left in `defer_failure_count`. Call it at the start."""
+        while self._record.pending_failure_count > 0:
+            self._record.pending_failure_count -= 1
+            self.count_failure()
 
     def count_failure_once_per_outage(self) -> None:
         """Call it after `detect_outage`. An outage fails every slot, but one crash can cause it."""
@@ -395,6 +415,7 @@ def _reset_checks(record: HealthRecord, trainer_id: TrainerId, policy: SitePolic
         regions=record.regions,
         initial_region_count=record.initial_region_count,
         failure_count=record.failure_count,
+        pending_failure_count=record.pending_failure_count,
     )
 
 
