@@ -104,3 +104,15 @@ def test_links_in_a_slurm_checkpoint_resolve_outside_the_job_directory(tmp_path)
     assert (checkpoint / "latest").read_text() == (checkpoint / "all/epoch 3").read_text() == "3\n"
     assert (checkpoint / "shell").readlink() == Path("/bin/sh")
     assert (checkpoint / "weights/model").readlink() == Path("../latest")
+
+
+def test_a_slurm_job_gets_change_times_in_the_order_of_modification(tmp_path):
+    (tmp_path / "initial-checkpoint").mkdir()
+    names = [f"epoch {epoch}" for epoch in (3, 11, 7, 0, 9, 1, 10, 5)]
+    for name in sorted(names):
+        (path := tmp_path / "initial-checkpoint" / name).touch()
+        os.utime(path, (0, 9 + names.index(name) / 4))
+    environment = os.environ | {"BLINDTUNE_JOB_DIRECTORY": str(tmp_path)}
+    subprocess.run([EXAMPLES / "slurm/job.sh", "true"], env=environment, check=True)
+    change_times = [(tmp_path / "checkpoint" / name).stat().st_ctime for name in names]
+    assert change_times == sorted(set(change_times))
