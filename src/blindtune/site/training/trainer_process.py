@@ -43,7 +43,7 @@ async def _wait_for_refusal(start_file: Path, may_start: Callable[[], bool]) -> 
 
 
 class TrainerProcess:
-    """Runs one training at a time. It starts a runner on first use, and after one has ended."""
+    """Runs one training at a time. It starts a runner whenever it has no current one."""
 
     def __init__(
         self, trainer: TrainerPolicy, working_directory: Path, slot_index: int, directory_id: str
@@ -55,6 +55,7 @@ class TrainerProcess:
         self._streams: tuple[asyncio.StreamReader, asyncio.StreamWriter] | None = None
         self._process: asyncio.subprocess.Process | None = None
         self._is_training = False
+        self._directory_status: os.stat_result | None = None
 
     async def run_request(
         self, request: Mapping[str, Any], cancellation: asyncio.Event, may_start: Callable[[], bool]
@@ -63,9 +64,12 @@ class TrainerProcess:
 
         Raises TrainingError, TrainingCancelledError, TrainingDeferredError or OSError otherwise.
         """
-        trainer = self._trainer
-        if self._streams is None or self._streams[0].at_eof():
+        trainer, status = self._trainer, await asyncio.to_thread(self._working_directory.stat)
+        # A runner stays in its working directory even if another one has replaced it.
+        is_replaced = not os.path.samestat(status, self._directory_status or status)
+        if self._streams is None or self._streams[0].at_eof() or is_replaced:
             await self.stop_runner()
+            self._directory_status = status
             self._streams = await self._start_runner(request["output_file"])
         if cancellation.is_set():
             raise TrainingCancelledError
@@ -107,6 +111,7 @@ class TrainerProcess:
                 f"the trainer exceeded timeout_seconds = {trainer.timeout_seconds:g}"
             )
         if exit_code:
+            await self.stop_runner()  # The cause can be its import caches or preloaded modules.
             raise TrainingError(
                 f"the trainer exited with code {exit_code}"
                 if exit_code > 0

@@ -40,7 +40,7 @@ class TrainingSlot:
     ) -> None:
         self._index = index
         self.policy = policy
-        self._working_directory = working_directory
+        self._working_directory = working_directory.absolute()
         self._failure_directory = data_directory / "failed-trainings"
         self._data_directory = data_directory
         self.checkpoints = checkpoints

@@ -1,0 +1,48 @@
+"""A training inherits no outdated directory from the runner that forks it."""
+
+from pathlib import Path
+
+import pytest
+
+from blindtune.site.training import trainer_health
+from tests.site.backend_driver import INTERRUPTION, BackendDriver
+from tests.site.builders import create_policy
+from tests.support.waiting import wait_until
+
+
+@pytest.mark.parametrize("is_relative", [False, True])
+async def test_a_training_runs_in_the_directory_that_replaced_the_policys(
+    tmp_path, exit_stack, monkeypatch, is_relative
+):
+    for name, score in (("site", "0.25"), ("new", "0.75")):
+        (tmp_path / name).mkdir()
+        (tmp_path / name / "records").write_text(score)
+        (tmp_path / name / "trainer.py").write_text("def train(**_): return open('records').read()")
+    monkeypatch.chdir(directory := tmp_path / "site")
+    policy = create_policy(directory, function="trainer:train")
+    driver = BackendDriver(policy, Path() if is_relative else directory)
+    await driver.backend.open(driver)
+    exit_stack.push_async_callback(driver.backend.close)
+
+    directory.rename(tmp_path / "old")
+    (tmp_path / "new").rename(directory)
+
+    assert await driver.train_trial(trial_id=1) == 0.75
+
+
+async def test_a_suspension_ends_once_a_missing_import_directory_exists(
+    open_backend, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(trainer_health, "MIN_SUSPENSION_SECONDS", 0.02)
+    (directory := tmp_path / "libraries").mkdir()
+    (directory / "library.py").write_text("def train(**_): return 0.5")
+    fields = {"function": "library:train", "environment": {"PYTHONPATH": str(directory)}}
+    await (await open_backend(**fields)).backend.close()
+    directory.rename(tmp_path / "unmounted")
+    driver = await open_backend(**fields)
+    assert await driver.train_trial() == INTERRUPTION
+
+    (tmp_path / "unmounted").rename(directory)
+
+    await wait_until(lambda: not driver.health.error)
+    assert await driver.train_trial(is_retry=True) == 0.5
