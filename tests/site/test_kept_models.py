@@ -526,6 +526,10 @@ async def test_a_model_with_changed_bytes_is_not_exported(open_backend):
     Path(get_summary().model_path, "model").write_bytes(bytes(len(model)))
     with pytest.raises(InputError, match="is damaged"):
         StudyStore(Path("data")).export_model("study", Path("output"))
+    await driver.backend.close()
+    driver = await open_backend(SOURCE)
+    await wait_until(lambda: driver.alarms)
+    assert await wait_for_model() == list_calls()[1]
 
 
 @pytest.mark.parametrize("is_confirmed", [False, True])
@@ -579,3 +583,28 @@ async def test_the_settings_are_exported_for_a_trainer_that_never_saves(open_bac
     driver.end_study()
     StudyStore(Path("data")).export_model("study", Path("output"))
     assert json.loads(Path("output/model.json").read_text())["params"] == {"behavior": "succeed"}
+
+
+@pytest.mark.parametrize("has_former_winner", [False, True])
+async def test_a_record_from_before_the_last_end_does_not_change_the_winner(
+    open_backend, has_former_winner
+):
+    driver = await open_backend(SOURCE)
+    await confirm_trial(driver, 1)
+    if has_former_winner:
+        end_study(driver, 1)
+    await driver.backend.close()
+    shutil.copytree("data/studies", "backup")
+    driver = await open_backend(SOURCE)
+    model = await confirm_trial(driver, 5, "hang")
+    end_study(driver, 5, "hang")
+    await driver.backend.close()
+
+    shutil.copytree("backup", "data/studies", dirs_exist_ok=True)
+
+    assert export_model() == model
+    driver = await open_backend(SOURCE)
+    assert (export_model(), driver.alarms) == (model, [])
+    model = await confirm_trial(driver, 7)
+    end_study(driver, 7)
+    assert export_model() == model

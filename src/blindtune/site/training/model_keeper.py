@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
 import time
 from collections.abc import Callable, Mapping, Sequence
@@ -68,12 +69,8 @@ class ModelKeeper:
             )
         for record in studies.list_records():
             with contextlib.suppress(OSError):  # An unreadable model may be intact.
-                while model_path := studies.release_damaged_winner(record.study_id):
-                    raise_alarm(
-                        f"the model of study {record.name!r} in {model_path} was deleted or "
-                        "changed; the site trains the winner again unless it has another model of "
-                        "it, and exports that one until these files are restored"
-                    )
+                while model_path := studies.release_damaged_winner(record.study_id, False):
+                    self._report_damage(record.study_id, model_path)
         for record in studies.list_records():
             studies.delete_discarded_models(record.study_id)
             if winner := record.find_missing_winner():
@@ -86,6 +83,26 @@ class ModelKeeper:
                 raise BlindtuneError(f"cannot read {directory}: {error.strerror}") from error
             if manifest and manifest.training.is_confirmation:
                 self.unkept_confirmations[trial_id] = manifest.training
+
+    def _report_damage(self, study_id: StudyId, model_path: Path) -> None:
+        self._raise_alarm(
+            f"the model of study {study_id.name!r} in {model_path} was deleted or changed; the "
+            "site trains the winner again unless it has another model of it, and exports that one "
+            "until these files are restored"
+        )
+
+    async def verify_winners(self) -> None:
+        """Read every winner's bytes once. The agent's start waits only for their listings."""
+        studies = self._studies
+        for record in await run_thread_to_completion(studies.list_records):
+            release = functools.partial(studies.release_damaged_winner, record.study_id, True)
+            with contextlib.suppress(OSError):  # An unreadable model may be intact.
+                while model_path := await run_thread_to_completion(release):
+                    self._report_damage(record.study_id, model_path)
+                    current = await run_thread_to_completion(studies.find_record, record.study_id)
+                    if current and (winner := current.find_missing_winner()):
+                        self._missing_winners.setdefault(record.study_id, (winner, _Backoff()))
+                        self._has_new_winner.set()
 
     async def keep_confirmation(self, training: Training) -> None:
         """Store the model of a finished confirmation, or leave that to `retry_confirmations`."""

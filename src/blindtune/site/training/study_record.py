@@ -68,6 +68,7 @@ class StudyRecord(msgspec.Struct):
             their digests match again.
         discarded_names: The directories of former `models`. No others are ever deleted.
         confirmation_numbers: The released confirmations of the winner's settings.
+        end_count: The ends that have changed `winner` or `confirmation_numbers`.
         winner_problem: Why the site has not trained a missing winner.
         needs_ledger_check: It is from format 3, and `complete_migrated_records` has not run.
     """
@@ -82,6 +83,7 @@ class StudyRecord(msgspec.Struct):
     discarded_names: list[str] = []
     winner: Training | None = None
     confirmation_numbers: list[int] = []
+    end_count: int = 0
     winner_problem: str | None = None
     needs_ledger_check: bool = False
     format_version: int = FORMAT_VERSION

@@ -39,6 +39,8 @@ from blindtune.site.training.training import StudyId, Training
 logger = logging.getLogger(__name__)
 
 RECORD_FILE_NAME = "study.json"
+# The record at each `end_count`. No backup from before that end has a file of this name.
+END_FILE_PATTERN = "end-{}.json"
 
 
 class StudySummary(msgspec.Struct, frozen=True):
@@ -97,17 +99,15 @@ class StudyStore:
         return record
 
     def _is_restored(self, model: KeptModel) -> bool:
-        path = self._get_model_path(model)
         try:
-            return path is not None and _matches_digests(path, model)
+            return not self._is_damaged(model, reads_content=True)
         except OSError:  # An unreadable former model must not make its replacement unavailable.
             return False
 
-    def _is_damaged(self, model: KeptModel) -> bool:
-        """Compare only the listing, because every start of the agent checks every winner."""
+    def _is_damaged(self, model: KeptModel, reads_content: bool) -> bool:
         if model.listing_digest is None or (path := self._get_model_path(model)) is None:
             return False
-        return not path.exists() or compute_listing_digest(path) != model.listing_digest
+        return not path.exists() or not _matches_digests(path, model, reads_content)
 
     def summarize_studies(self) -> list[StudySummary]:
         summaries = []
@@ -183,24 +183,29 @@ class StudyStore:
     ) -> Training | None:
         """Discard all models but that of `winner`, if any. Return it if its model is missing."""
         with self.update_record(study_id) as record:
+            numbers = list(confirmation_numbers)
+            record.end_count += (record.winner, record.confirmation_numbers) != (winner, numbers)
             record.winner, record.winner_problem = winner, None
-            record.confirmation_numbers = list(confirmation_numbers)
+            record.confirmation_numbers = numbers
             if winner:
                 model = record.find_winning_model()
                 record.discard_models([item for item in record.models if item is not model])
+        path = self._get_directory(study_id) / END_FILE_PATTERN.format(record.end_count)
+        write_file_atomically(path, msgspec.json.encode(record))
         return record.find_missing_winner()
 
-    def release_damaged_winner(self, study_id: StudyId) -> Path | None:
+    def release_damaged_winner(self, study_id: StudyId, reads_content: bool) -> Path | None:
         """Move the winner's model to `damaged_models` if its files have changed. Return its path.
 
         The files stay, since they can be all that is left of that training. Raises OSError.
         """
         record = self.find_record(study_id)
         model = record.find_winning_model() if record else None
-        if model is None or not self._is_damaged(model):
+        if model is None or not self._is_damaged(model, reads_content):
             return None
         with self.update_record(study_id) as record:
-            name = model.directory_name
+            if (name := model.directory_name) in record.discarded_names:
+                return None  # An end has deleted it during the comparison.
             record.models = [item for item in record.models if item.directory_name != name]
             record.damaged_models.append(model)
         return self._get_model_path(model)
@@ -236,11 +241,11 @@ class StudyStore:
             if destination.exists():
                 raise InputError(f"cannot export to {output_directory}: {destination} exists")
             copy_directory(path, partial_path)
-            if not _matches_digests(partial_path, model):
+            if not _matches_digests(partial_path, model, reads_content=True):
                 raise InputError(
                     f"the model of study {study_name!r} is damaged: the files in {path} have "
-                    "changed since its training; restore them, or move that directory away and "
-                    "restart the agent, which trains the winner again"
+                    "changed since its training; restore them, or restart the agent, which trains "
+                    "the winner again"
                 )
             for root_name in ("checkpoints", "scratch"):  # Where confirmations and winners train.
                 working_path = self._root.with_name(root_name) / "trial" / "checkpoint"
@@ -274,10 +279,12 @@ class StudyStore:
     def update_record(self, study_id: StudyId) -> Iterator[StudyRecord]:
         """A new record replaces a damaged one, which stays on the disk with its models."""
         with self._record_lock:
-            known = self.find_record(study_id)
-            record = known or StudyRecord(*study_id, created_time=time.time())
+            known, directory = self.find_record(study_id), self._get_directory(study_id)
+            record = known or StudyRecord(
+                *study_id, created_time=time.time(), end_count=_read_end_count(directory)
+            )
             yield record
-            create_private_directory(directory := self._get_directory(study_id))
+            create_private_directory(directory)
             path = directory / RECORD_FILE_NAME
             if known is None and path.exists():
                 copy_path = directory / f"{RECORD_FILE_NAME}.damaged-{uuid.uuid4().hex}"
@@ -286,16 +293,26 @@ class StudyStore:
             write_file_atomically(path, msgspec.json.encode(record))
 
 
-def _matches_digests(directory: Path, model: KeptModel) -> bool:
+def _matches_digests(directory: Path, model: KeptModel, reads_content: bool) -> bool:
     """A partial copy can have the names and sizes of the original. Raises OSError."""
     if model.listing_digest not in (None, compute_listing_digest(directory)):
         return False
-    return model.content_digest is None or model.content_digest == compute_content_digest(directory)
+    digest = model.content_digest
+    return not reads_content or digest is None or digest == compute_content_digest(directory)
+
+
+def _read_end_count(directory: Path) -> int:
+    counts = (path.stem.partition("-")[2] for path in directory.glob(END_FILE_PATTERN.format("*")))
+    return max(map(int, filter(str.isdecimal, counts)), default=0)
 
 
 def _read_intact_record(path: Path) -> StudyRecord | None:
+    """A restored record from before the study's last end yields to that end's copy."""
     try:
-        return read_record(path)
+        end_count, record = _read_end_count(path.parent), read_record(path)
+        if record and record.end_count < end_count:
+            return read_record(path.with_name(END_FILE_PATTERN.format(end_count)))
+        return record
     except DamagedRecordError:
         return None
 
