@@ -12,3 +12,6 @@ a container can resolve the link differently. A link whose target no longer exis
 **Cost:** Two directory listings per export. The linked file is not copied.
 
 **Test:** `test_a_relative_link_out_of_the_checkpoint_resolves_in_the_export`.
+
+**Second round:** An independent tester of the clients and connectors (a model) showed the same under the Slurm example, where the link is relative to the job's directory.
+`job.sh` now makes it absolute. Test: `test_links_in_a_slurm_checkpoint_resolve_outside_the_job_directory`.

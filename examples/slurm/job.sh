@@ -16,12 +16,19 @@ find "$BLINDTUNE_CHECKPOINT_DIRECTORY" -mindepth 1 ! -type l -printf '%T@ %p\0' 
     xargs -0r sh -ec 'for entry; do sleep 0.02; chmod u+r "${entry#* }"; done' sh
 "$@"
 
-# The checkpoint leaves the job's directory, so absolute links into it must become relative.
+# The checkpoint leaves the job's directory, so links into it must be relative, and others absolute.
 find "$BLINDTUNE_CHECKPOINT_DIRECTORY" -type l -exec sh -ec 'for link; do
     case $(readlink "$link")/ in
     "$BLINDTUNE_CHECKPOINT_DIRECTORY"/*)
         chmod u+w "${link%/*}"
         ln -sfT -- "$(realpath -ms --relative-to="${link%/*}" "$(readlink "$link")")" "$link"
+        ;;
+    [!/]*)
+        target=$(realpath -ms "${link%/*}/$(readlink "$link")")
+        case $target/ in
+        "$BLINDTUNE_CHECKPOINT_DIRECTORY"/*) ;;
+        *) chmod u+w "${link%/*}" && ln -sfT -- "$target" "$link" ;;
+        esac
         ;;
     esac
 done' sh {} +

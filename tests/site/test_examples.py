@@ -97,11 +97,13 @@ def test_links_in_a_slurm_checkpoint_resolve_outside_the_job_directory(tmp_path)
     (job_directory / "initial-checkpoint/weights").mkdir(parents=True)
     script = """cd "$BLINDTUNE_CHECKPOINT_DIRECTORY"; echo 3 >"weights/epoch 3"
         ln -s "$PWD/weights/epoch 3" latest; ln -s "$PWD/weights" all; ln -s /bin/sh shell
-        ln -s "$PWD/latest" weights/model"""
+        ln -s "$PWD/latest" weights/model; ln -s ../../pretrained base; ln -s weights own"""
     environment = os.environ | {"BLINDTUNE_JOB_DIRECTORY": str(job_directory)}
     subprocess.run([EXAMPLES / "slurm/job.sh", "sh", "-c", script], env=environment, check=True)
     checkpoint = (job_directory / "checkpoint").rename(tmp_path / "checkpoint")
     assert (checkpoint / "latest").read_text() == (checkpoint / "all/epoch 3").read_text() == "3\n"
+    assert (checkpoint / "base").readlink() == tmp_path / "pretrained"
+    assert (checkpoint / "own").readlink() == Path("weights")
     assert (checkpoint / "shell").readlink() == Path("/bin/sh")
     assert (checkpoint / "weights/model").readlink() == Path("../latest")
 
