@@ -608,3 +608,23 @@ async def test_a_record_from_before_the_last_end_does_not_change_the_winner(
     model = await confirm_trial(driver, 7)
     end_study(driver, 7)
     assert export_model() == model
+
+
+@pytest.mark.parametrize("winner_number", [1, 5])
+async def test_an_end_that_arrives_before_the_studies_are_mounted_applies_to_them(
+    open_backend, winner_number
+):
+    driver = await open_backend(SOURCE)
+    models = {1: await confirm_trial(driver, 1)}
+    end_study(driver, 1)
+    models[5] = await confirm_trial(driver, 5)
+    await driver.backend.close()
+    Path("data/studies").rename("volume")
+    driver = await open_backend(SOURCE)
+    end_study(driver, winner_number)
+    await driver.backend.close()
+
+    shutil.rmtree("data/studies")
+    Path("volume").rename("data/studies")
+
+    assert export_model() == models[winner_number]

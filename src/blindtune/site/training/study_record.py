@@ -123,6 +123,19 @@ class StudyRecord(msgspec.Struct):
     def list_directory_names(self) -> list[str | None]:
         return [*self.discarded_names, *(model.directory_name for model in self.models)]
 
+    def merge_earlier_record(self, earlier: "StudyRecord") -> None:
+        """Add what only `earlier` has, as when this record began without access to it."""
+        names = {
+            *self.list_directory_names(),
+            *(item.directory_name for item in self.damaged_models),
+        }
+        self.models += [item for item in earlier.models if item.directory_name not in names]
+        self.damaged_models += [
+            item for item in earlier.damaged_models if item.directory_name not in names
+        ]
+        self.training_count = max(self.training_count, earlier.training_count)
+        self.training_seconds = max(self.training_seconds, earlier.training_seconds)
+
     def discard_models(self, models: list[KeptModel]) -> None:
         self.models = [model for model in self.models if model not in models]
         self.discarded_names += [model.directory_name for model in models if model.directory_name]

@@ -39,8 +39,6 @@ from blindtune.site.training.training import StudyId, Training
 logger = logging.getLogger(__name__)
 
 RECORD_FILE_NAME = "study.json"
-# The record at each `end_count`. No backup from before that end has a file of this name.
-END_FILE_PATTERN = "end-{}.json"
 
 
 class StudySummary(msgspec.Struct, frozen=True):
@@ -75,7 +73,7 @@ class StudyStore:
 
     def list_damaged_paths(self, study_name: str | None = None) -> list[Path]:
         paths = self._list_record_paths(study_name)
-        return [path for path in paths if _read_intact_record(path) is None]
+        return [path for path in paths if self._read_intact_record(path) is None]
 
     def _list_record_paths(self, study_name: str | None) -> list[Path]:
         prefix = "" if study_name is None else compute_path_key(study_name)
@@ -88,9 +86,29 @@ class StudyStore:
         """Return None if the record is missing or damaged."""
         return self._load_record(self._get_directory(study_id) / RECORD_FILE_NAME)
 
+    def _get_end_directory(self, study_directory: Path) -> Path:
+        """It has the record at each `end_count`, which no older state of `studies/` replaces."""
+        return self._root.with_name("study-ends") / study_directory.name
+
+    def _read_end_count(self, study_directory: Path) -> int:
+        paths = self._get_end_directory(study_directory).glob("*.json")
+        return max((int(path.stem) for path in paths if path.stem.isdecimal()), default=0)
+
+    def _read_intact_record(self, path: Path) -> StudyRecord | None:
+        """A record from before the study's last end is merged into that end's copy."""
+        try:
+            end_count, record = self._read_end_count(path.parent), read_record(path)
+            if record is None or record.end_count >= end_count:
+                return record
+            if latest := read_record(self._get_end_directory(path.parent) / f"{end_count}.json"):
+                latest.merge_earlier_record(record)
+            return latest
+        except DamagedRecordError:
+            return None
+
     def _load_record(self, path: Path) -> StudyRecord | None:
         """Move restored `damaged_models` to `models`. Each precedes its retrained replacement."""
-        record = _read_intact_record(path)
+        record = self._read_intact_record(path)
         if record and (restored := list(filter(self._is_restored, record.damaged_models))):
             record.damaged_models = [item for item in record.damaged_models if item not in restored]
             confirmations = [item for item in record.models if item.training.is_confirmation]
@@ -190,8 +208,9 @@ class StudyStore:
             if winner:
                 model = record.find_winning_model()
                 record.discard_models([item for item in record.models if item is not model])
-        path = self._get_directory(study_id) / END_FILE_PATTERN.format(record.end_count)
-        write_file_atomically(path, msgspec.json.encode(record))
+        directory = self._get_end_directory(self._get_directory(study_id))
+        create_private_directory(directory)
+        write_file_atomically(directory / f"{record.end_count}.json", msgspec.json.encode(record))
         return record.find_missing_winner()
 
     def release_damaged_winner(self, study_id: StudyId, reads_content: bool) -> Path | None:
@@ -281,7 +300,7 @@ class StudyStore:
         with self._record_lock:
             known, directory = self.find_record(study_id), self._get_directory(study_id)
             record = known or StudyRecord(
-                *study_id, created_time=time.time(), end_count=_read_end_count(directory)
+                *study_id, created_time=time.time(), end_count=self._read_end_count(directory)
             )
             yield record
             create_private_directory(directory)
@@ -299,22 +318,6 @@ def _matches_digests(directory: Path, model: KeptModel, reads_content: bool) -> 
         return False
     digest = model.content_digest
     return not reads_content or digest is None or digest == compute_content_digest(directory)
-
-
-def _read_end_count(directory: Path) -> int:
-    counts = (path.stem.partition("-")[2] for path in directory.glob(END_FILE_PATTERN.format("*")))
-    return max(map(int, filter(str.isdecimal, counts)), default=0)
-
-
-def _read_intact_record(path: Path) -> StudyRecord | None:
-    """A restored record from before the study's last end yields to that end's copy."""
-    try:
-        end_count, record = _read_end_count(path.parent), read_record(path)
-        if record and record.end_count < end_count:
-            return read_record(path.with_name(END_FILE_PATTERN.format(end_count)))
-        return record
-    except DamagedRecordError:
-        return None
 
 
 def describe_model(kept_model: KeptModel) -> dict[str, object]:
