@@ -10,17 +10,31 @@ their honest receiver excluded. If such a sender then submitted nothing, every e
 A tie now drops the sender. A single faulty sender is part of every conflict, so it is the only site that leaves. A receiver that lacks
 the shares of two honest senders still leaves itself.
 
-**Cost.** A receiver that falsely denies exactly one share always excludes that sender, where it depended on their indices.
+**Cost.** A receiver that falsely denies exactly one encrypted share always excludes that sender, where it depended on their indices.
+
+## Fixed: a false denial of a derived share
+
+The tie also dropped the sender of a share that has no ciphertext. Each site derives the shares of the K - 1 sites before it from their pair keys, so it lacks one only if
+that session key has a low order, and then every site lacks it. A receiver that alone denies such a share is now dropped itself. With 240 sites and K = 160, a faulty site can exclude
+one of 80 peers instead of one of 239. This costs nothing, and changes no message. It was tested in virtual time only, since no unchanged agent sends such a report.
 
 ## What remains, and why
 
-- **A false denial.** Compare a sender that encrypts garbage with a receiver that denies a valid ciphertext. Without the pair key, the leader
-  cannot distinguish the two, so any rule that drops one of them is wrong in one case. Disclosing that key would expose the pair's masks and shares
-  in every round of their sessions. Keeping both was not built: K responding sites could then hold only K - 1 shares of a secret after the commit.
+- **A false denial of an encrypted share.** Take a run in which sender s encrypts garbage for an honest receiver r, and one in which r denies the valid ciphertext of an honest s.
+  Without their pair key, a valid ciphertext is indistinguishable from garbage, so the leader acts the same in both. Each of its choices fails in one of them:
+
+  | The leader | Fails because |
+  |---|---|
+  | Drops s, or both | s is honest in the second run |
+  | Drops r | r is honest in the first run |
+  | Keeps both | In the first run, let s drop out after the commit and exactly K sites answer, r among them. They hold K - 1 shares of its secret, so a committed round is lost. Dropping s releases it. |
+  | Has a site disclose the cipher's key | That key encrypts and derives the pair's shares in every round of their sessions. A lying coordinator could claim a dispute with each peer of s, and learn both secrets of s (P0). |
+
+  A signed complaint, with signed ciphertexts under one key per round, would settle it. That is a new cryptographic exchange, and was not built.
 - **Shares that decrypt, but are wrong.** Each share alone is uniform, so no receiver can reject it. The leader may learn only one of a site's two
   secrets, and the commit decides which. A check before the commit must therefore verify shares without disclosing them. That is verifiable
   secret sharing, a cryptographic primitive that this project does not write. The survivors repair such a round, unless one of them and the sender both drop out.
 - **A wrong masked value** is distributed exactly like a right one: that is P0. A range proof would bound the shift, but no protocol can tell a false score within the range from a true one.
 
-Tests: `test_a_corrupt_share_excludes_only_its_sender`, and the expected failures `test_a_wrong_masked_value_changes_no_total` and
-`test_a_false_report_of_a_missing_share_does_not_exclude_its_sender`.
+Tests: `test_a_corrupt_share_excludes_only_its_sender`, `test_a_false_report_of_a_missing_share_does_not_exclude_its_sender`, whose case with a ciphertext is an expected failure,
+and the expected failure `test_a_wrong_masked_value_changes_no_total`.

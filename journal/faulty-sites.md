@@ -72,5 +72,5 @@ The rank test finds a single score if a site that is no survivor seals its secre
   is the usual case for a faulty dropout.
 - Sealed shares that decrypt, but are wrong for most participants, cost 2 round trips whenever they are among the first K.
 - After wrong `Submit.pads`, each round with that site waits for its sealed shares, for at most 2 round trips and 0.3 s.
-- A site that falsely denies one share takes [its honest sender](bug-faulty-site.md) out of the round.
+- A site that falsely denies one encrypted share takes [its honest sender](bug-faulty-site.md) out of the round.
 - A new leader finds the faulty site anew.

@@ -191,11 +191,25 @@ def test_a_corrupt_share_excludes_only_its_sender(sender_index, is_submitting):
     assert list_cohorts(result.state) == [set(range(4)) - {sender_index}] * ROUND_COUNT
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a corrupt share")
-def test_a_false_report_of_a_missing_share_does_not_exclude_its_sender():
+@pytest.mark.parametrize(
+    "sender_index",
+    [
+        0,
+        1,
+        pytest.param(
+            3,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it looks like a corrupt ciphertext"
+            ),
+        ),
+    ],
+)
+def test_a_false_report_of_a_missing_share_does_not_exclude_its_sender(sender_index):
+    """Site 2 derives its shares of sites 0 and 1, and decrypts those of site 3."""
+
     def deny_share(site_index, message):
         if site_index == 2 and isinstance(message, messages.Acknowledge):
-            return replace(message, senders=encode_bitmap(np.arange(4) < 3))
+            return replace(message, senders=encode_bitmap(np.arange(4) != sender_index))
         return message
 
     cluster = build_cluster(SEQUENTIAL_STUDY)

@@ -98,6 +98,7 @@ class RoundPreparation:
         """Return candidates that all hold each other's shares, dropping the worst one first.
 
         A tie drops a sender rather than a receiver, so a corrupt share excludes only its sender.
+        A derived share cannot be corrupt, so a receiver that alone denies one is dropped itself.
         """
         participants = candidates & self.has_acknowledged
         missing = ~self._holds_shares & participants & participants[:, None]
@@ -107,6 +108,10 @@ class RoundPreparation:
         missing_counts = sender_counts + missing.sum(axis=1)
         while (missing_counts := missing_counts * participants).any():
             worst = np.where(missing_counts == missing_counts.max(), sender_counts, -1).argmax()
+            if missing_counts[worst] == 1:
+                receiver = (missing[:, worst] & participants).argmax()
+                if (receiver - worst) % self._site_count not in self._distances:
+                    worst = receiver
             participants[worst] = False
             sender_counts = sender_counts - missing[worst]
             missing_counts = missing_counts - missing[worst] - missing[:, worst]
