@@ -39,13 +39,15 @@ Before 0.3.0, `exactly_k60` and `exactly_k160` had 8 stalls each, and `budget_ex
 | All abandonments | No result, 7,586, 5,139 | 8,164, 7,905, 7,218 |
 | Stalls | No result, 17, 0 | 0, 0, 0 |
 
-Both versions break P4 there. The only uncontended run of 0.3.0 was better than every later one, and took 137 s against 180 s, so a regression is possible.
-Its cause was not traced. The later checker excuses less, but that does not explain the totals.
+Both versions break P4 there. [A second comparison](#is-it-a-regression) traced the difference.
 
 **A. A promotion during a ledger write** blocked the trial's next rungs at that site. [Fixed](bug-promotion-during-ledger-write.md) after these runs.
 
-**B. A link's backlog (open).** The degradation ended at 32 s. Sites 19 and 25 received about 500 assignments of 28 to 32 s only at 35 to 36 s, and started them at 37.7 s.
-The checker allows 5.6 s from the fault's end. The last 1.5 s, at the site, was not traced. No test shows a training that is late for this reason; C's test has an overloaded link.
+**B. A link's backlog (open).** A rerun of `degraded_links` on f1218eb, with the fix of A, had no abandonment and one stall: 1,365 evaluations at 18 of the 48 degraded sites.
+The degradation ended at 32 s, and the checker allows 5.6 s. At three traced sites, the queued messages arrived at the degraded pace until 34.8 s, and the rest by 35.6 to 37.0 s.
+They ended with a `Lead`, since the leader stops sending to a site that is two hard timeouts behind. A site charges nothing during a handshake, which took 1.8 to 2.2 s.
+The trainings started at 37.6 to 39.5 s, at most 1.9 s late. Without the handshake, a slow link's backlog would have no bound.
+Test: `test_a_site_trains_promptly_after_its_link_has_recovered`. Its backlog alone exceeds the limit, and its control has a link that keeps up.
 
 **C. Overload (open).** The processes used 1,073 of the 1,290 CPU seconds, and without a round trip the checker allows only 2 s.
 99,876 evaluations started late at some site: at four sampled sites, each did start, at most 1.6 s for the delivery plus 3.8 s after it.
@@ -66,6 +68,31 @@ The sites rightly withheld their shares. In `short_deadline_failover`, the pause
 the deadline of three evaluations. The fourth was due at 68.9 s and never planned, probably because that round had no time for it.
 In `short_deadline_cuts`, two evaluations had K reports only 4.7 and 4.4 s before their deadline. One lost its first round to three dropouts, and its retry was too late. The other had 162 sites and was never planned; why was not traced.
 Test: seed 84020608 of `test_a_schedule_keeps_p4_without_a_stall`.
+
+## Is it a regression?
+
+0.3.0 and f1218eb ran `short_deadline_cuts` alternately on 22 cores, while other work used the machine's disk and its other cores.
+
+| Measure, per run | 0.3.0 | f1218eb |
+|---|---|---|
+| Seconds that the cores waited for the host | 293, 442, 372 | 373, 293, 211 |
+| Violations, by each version's checker | 287, 238, 459 | 3,419, 0, 903 |
+| Abandonments after the leader's cut | 201, 0, 6 | 3,131, 0, 7 |
+| Abandonments after the outage | 5,992, 8,664, 5,492 | 5,391, 7,078, 7,287 |
+| Studies with a stall | 0, 39, 35 | 0, 40, 0 |
+| Duration, s | 172, 152, 154 | 149, 180, 167 |
+| CPU seconds of the replicas | 149, 149, 146 | 166, 166, 162 |
+| Of their workers | 288, 298, 286 | 348, 341, 345 |
+| Of the sites | 1,124, 1,170, 1,170 | 1,189, 1,208, 1,169 |
+| From the new term to its first plan, s | 2.1, 2.1, 2.2 | 2.9, 2.4, 2.5 |
+| First plan after the outage, at s | 58.0, 57.8, 58.2 | 58.4, 57.5, 58.4 |
+
+- **The recovery from the outage is the same.** The first plans leave at 58 s and the next at 60 s, for a release at 61.6 to 63.1 s. The checker excuses the deadlines until about 61.8 s.
+  Offers leave in batches of up to 1,000 evaluations with one deadline, so a run's violations are the one or two batches that fall in between. That is cause F, and sometimes D.
+- **The duration is chance.** Most trials have ended by 110 s. The rest is a few confirmations of 40 to 45 s each, and a run is longer if a study needs a further one.
+- **A failover is 0.3 s slower**, in the two runs with comparable waits. The replicas use 11% more CPU time, and their workers 18%. In the model's profile of a new term, the leader's work is 10% higher,
+  spread over its functions, and the restarted searches take twice as long. In the third pair, `Sync` reached the sites 0.2 s later, and they took 0.1 s longer to report. No single fix accounts for it, and none was undone.
+- **The run with 3,419** lost 5 to 7 of its cores to the host from 24 to 31 s. Its first rounds after the failover took 3.5 s until their commit. It then planned nothing from 30 to 34 s with idle cores, which was not traced.
 
 ## What cannot be met
 

@@ -60,6 +60,22 @@ def test_an_expiring_evaluation_costs_no_other_its_deadline(base_seconds):
     assert history["cohort"][history.study_index == len(studies) - 1].any(axis=1).all()
 
 
+@pytest.mark.parametrize(
+    "megabits_per_second",
+    [0.02, pytest.param(0.002, marks=expect_failure("a handshake follows the link's backlog"))],
+)
+def test_a_site_trains_promptly_after_its_link_has_recovered(megabits_per_second):
+    fault = DegradeLinks(
+        at_seconds=3.0,
+        duration_seconds=12.0,
+        sites=(0, 1),
+        round_trip_ms=3000,
+        megabits_per_second=megabits_per_second,
+    )
+    study = create_study(120, concurrent_trials=12, deadline_base_seconds=30)
+    run_without_failures(build_cluster(study, latency=0.3, faults=(fault,)))
+
+
 @expect_failure("the first offers leave before the capacity is known, and then await deadlines")
 def test_an_overload_delays_no_deadline_and_no_offer():
     cluster = build_cluster(create_study(3000), megabits_per_second=0.02, time_limit_seconds=600.0)
