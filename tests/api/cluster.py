@@ -56,6 +56,9 @@ class MockReplica:
     def get_slot_utilization(self):
         return np.where(self.cluster.connected_mask, 0.75, np.nan)
 
+    def get_time(self):
+        return time.time()
+
     def get_awaited_sites(self, study):
         return self.cluster.awaited_sites
 

@@ -8,6 +8,7 @@ import numpy as np
 import pytest
 from aiohttp import WSMsgType
 
+from blindtune.coordinator.api import views
 from blindtune.coordinator.leader.clock import find_agreed_time, find_provisional_time
 from blindtune.coordinator.leader.commands import CreateStudy
 from blindtune.coordinator.runtime import leader_clock
@@ -217,6 +218,64 @@ async def test_only_a_pause_of_the_machine_moves_the_log_time_with_the_wall_cloc
             assert await get_running_seconds(replica) < 30
 
 
+async def start_deadline(replica):
+    """Return the state, with a confirmed time and an evaluation that has over 40 s left."""
+    await replica.execute_command(CreateStudy(build_study_spec(deadline_base_seconds=40.0)))
+    state, now = replica._loader.state, replica._clock.get_time()
+    trial = records.TrialsStarted(state.evaluations.trial_limit, np.zeros(1, int), np.ones(2))
+    replica._core.log_events([trial], now)
+    replica._core.log_events([records.DeadlinesStarted(state.evaluations.evaluation_ids)], now)
+    state.is_time_confirmed = replica._clock._clock.is_confirmed = True
+    return state
+
+
+@pytest.mark.parametrize(
+    ("replica_seconds", "site_seconds"),
+    [
+        (7200, 0),
+        (-7200, 0),
+        (7200, 7200),
+        (55, 55),
+        pytest.param(
+            55,
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-shared-wrong-clock.md"
+            ),
+        ),
+    ],
+)
+async def test_a_deadline_expires_in_a_restart_only_if_the_sites_clocks_show_it(
+    tmp_path, monkeypatch, replica_seconds, site_seconds
+):
+    """Three replicas share a clock, and elect a leader before their 8 sites reconnect."""
+    async with RunningReplicas(tmp_path) as running:
+        state = await start_deadline(await start_leader(running, monkeypatch, 0))
+    replica_time, site_time = state.time + replica_seconds, state.time + site_seconds
+    monkeypatch.setattr(leader_clock.time, "time", lambda: replica_time)
+    monkeypatch.setattr(leader_clock, "read_boot_time", lambda: 0.0)
+    site_times = []
+    clock = leader_clock.LeaderClock(site_times.copy, 11, lambda: [replica_time] * 2)
+    _, event = clock.start_term(state)
+    for site_count in range(9):
+        if event:
+            state.apply_payload(records.encode_record(clock.get_time(), event))
+        if site_count:
+            is_expired = clock.get_time() > state.evaluations.deadline_time[0]
+            assert is_expired == bool(site_seconds)
+        site_times.append(site_time)
+        event = clock.adjust_time(state, has_commands=False)
+    assert state.is_time_confirmed
+
+
+async def test_progress_follows_the_log_time_instead_of_the_wall_clock(tmp_path, monkeypatch):
+    async with RunningReplicas(tmp_path) as running:
+        replica = await start_leader(running, monkeypatch, -DAY)
+        await replica.execute_command(CreateStudy(build_study_spec(max_seconds=DAY)))
+        async with replica.read_state() as state:
+            assert views.build_study(replica, state, state.studies[0]).progress < 0.01
+
+
 @pytest.mark.parametrize(
     "was_open_in_pause",
     [
@@ -237,12 +296,7 @@ async def test_a_pause_counts_only_for_what_was_open_in_it(
     """The wall clock steps by 45 s after a pause, which can have preceded the study."""
     async with RunningReplicas(tmp_path) as running:
         replica = await start_leader(running, monkeypatch, 0)
-        await replica.execute_command(CreateStudy(build_study_spec(deadline_base_seconds=40.0)))
-        state, now = replica._loader.state, replica._clock.get_time()
-        trial = records.TrialsStarted(state.evaluations.trial_limit, np.zeros(1, int), np.ones(2))
-        replica._core.log_events([trial], now)
-        replica._core.log_events([records.DeadlinesStarted(state.evaluations.evaluation_ids)], now)
-        state.is_time_confirmed = replica._clock._clock.is_confirmed = True
+        state = await start_deadline(replica)
 
         monkeypatch.setattr(leader_clock.time, "time", lambda: time.time() + 45)
         running_seconds = await get_running_seconds(replica)

@@ -1,7 +1,6 @@
 """Converts the state of the replica and the sites to the API's types."""
 
 import math
-import time
 
 import numpy as np
 
@@ -24,7 +23,7 @@ def build_status(replica: ReplicaInterface, state: CampaignState) -> api.Replica
         leader_name=replica.get_leader_name(),
         is_leader=replica.is_leader,
         problem=replica.describe_problem(),
-        time=time.time(),
+        time=replica.get_time(),
         log_index=state.log_index,
         site_count=roster.active_count,
         minimum_cohort_size=roster.minimum_cohort_size,

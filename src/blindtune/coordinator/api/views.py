@@ -5,7 +5,6 @@ results, a `capture_` function copies what can change, and returns the rest of t
 function to run in a thread.
 """
 
-import time
 import weakref
 from collections.abc import Callable
 
@@ -53,7 +52,7 @@ def _compute_view(replica: ReplicaInterface, state: CampaignState, study: Study)
     if state.awaits_new_roster and not progress.state.is_terminal:
         notice = RESTORED_LOG_NOTICE
     if progress.state == StudyState.RUNNING and progress.release_count and not notice:
-        end_time = estimate_end_time(study, state.history, time.time())
+        end_time = estimate_end_time(study, state.history, replica.get_time())
     return api.Study(
         name=spec.name,
         state=progress.state,
@@ -67,7 +66,7 @@ def _compute_view(replica: ReplicaInterface, state: CampaignState, study: Study)
         open_trial_count=progress.open_count,
         waiting_trial_count=progress.waiting_count,
         finished_trial_count=progress.finished_count,
-        progress=estimate_progress(study, time.time()),
+        progress=estimate_progress(study, replica.get_time()),
         rungs=rungs,
         recommendation=best,
         result_summary=describe_result(study, best),

@@ -23,17 +23,24 @@ logger = logging.getLogger(__name__)
 _CHECK_INTERVAL_SECONDS = 1.0
 
 
+def _find_supported_time(
+    local_time: float, remote_times: list[float], site_times: list[float]
+) -> float:
+    """Return a provisional time that the sites also support: replicas can share a time source."""
+    return min(find_provisional_time(local_time, times) for times in (remote_times, site_times))
+
+
 class LeaderClock:
     """The source of `now` for the leader core. `start_term` precedes all other calls."""
 
     def __init__(
         self,
-        list_remote_times: Callable[[], list[float]],
+        list_site_times: Callable[[], list[float]],
         machine_count: int,
         list_peer_times: Callable[[], list[float]] = list,
     ) -> None:
         self._list_peer_times = list_peer_times
-        self._list_remote_times = list_remote_times
+        self._list_site_times = list_site_times
         self._machine_count = machine_count
         self._next_check_time = 0.0
         self._is_local_clock_ignored = False
@@ -64,13 +71,12 @@ class LeaderClock:
         local_time, remote_times = self._read_wall_clocks()
         monotonic_time, self._pause_seconds = read_boot_time(), 0.0
         agreed_time = self._find_agreed_time(local_time, remote_times)
-        # Without another clock nothing is released, so the time waits for one, or for a command.
-        provisional_time = find_provisional_time(
-            local_time, remote_times or [state.time or local_time]
-        )
+        # Without a site nothing is released, so the time waits for one, or for a command.
+        site_times = self._list_site_times() or [state.time or local_time]
+        provisional_time = _find_supported_time(local_time, remote_times, site_times)
         log_time = state.time
         if agreed_time is None:
-            log_time = find_earlier_time(log_time, local_time, remote_times) or log_time
+            log_time = self._find_earlier_time(log_time, local_time, remote_times) or log_time
         self._clock = clock = TermClock(log_time, provisional_time, agreed_time, monotonic_time)
         now = clock.get_time(monotonic_time)
         seconds = now - state.time
@@ -104,17 +110,25 @@ class LeaderClock:
             return ClockCorrected(seconds, state.is_time_confirmed, is_lag=True)
         if (agreed_time := self._find_agreed_time(local_time, remote_times)) is not None:
             clock.confirm_time(agreed_time, monotonic_time)
-        elif not clock.is_confirmed and (remote_times or has_commands):
-            clock.is_ahead = bool(find_earlier_time(previous_time, local_time, remote_times))
-            provisional_time = find_provisional_time(local_time, remote_times)
+        elif not clock.is_confirmed and ((site_times := self._list_site_times()) or has_commands):
+            clock.is_ahead = bool(self._find_earlier_time(previous_time, local_time, remote_times))
+            provisional_time = _find_supported_time(local_time, remote_times, site_times)
             if provisional_time > previous_time + CLOCK_TOLERANCE_SECONDS:
                 clock.advance_to(provisional_time, monotonic_time)
         return self._create_event(state, clock.get_time(monotonic_time) - previous_time)
 
     def _read_wall_clocks(self) -> tuple[float, list[float]]:
         """Return the best time among the replicas', and the times of all other machines."""
-        local_time, remote_times = time.time(), self._list_remote_times()
+        local_time, remote_times = time.time(), self._list_peer_times() + self._list_site_times()
         return select_replica_time(local_time, self._list_peer_times(), remote_times), remote_times
+
+    def _find_earlier_time(
+        self, log_time: float, local_time: float, remote_times: list[float]
+    ) -> float | None:
+        """Return `find_earlier_time`, if the sites' clocks alone also give one."""
+        if find_earlier_time(log_time, local_time, self._list_site_times()) is None:
+            return None
+        return find_earlier_time(log_time, local_time, remote_times)
 
     def _create_event(self, state: CampaignState, seconds: float) -> ClockCorrected | None:
         is_confirmed = self._clock.is_confirmed and not self._clock.is_ahead

@@ -81,7 +81,7 @@ class Replica:
         self._tasks: list[asyncio.Task[None]] = []
         self._resignation = ResignationPolicy(kit.roster)
         self._clock = LeaderClock(
-            lambda: store.list_peer_times() + self.gateway.list_site_times(),
+            self.gateway.list_site_times,
             len(kit.replicas) + kit.roster.active_count,
             store.list_peer_times,
         )
@@ -97,6 +97,10 @@ class Replica:
     def get_leader_name(self) -> str | None:
         """Return the replica that is believed to lead."""
         return self.store.get_leader_name()
+
+    def get_time(self) -> float:
+        """Return the log's current time, or on a follower that of the wall clock."""
+        return self._clock.get_time() if self._core else time.time()
 
     def get_connected_mask(self) -> BoolArray:
         """Return the sites that the leader can use, or on a follower those connected to it."""
