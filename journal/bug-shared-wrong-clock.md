@@ -8,7 +8,7 @@ Meanwhile a study's `progress` was 0.99 instead of 0.08.
 those are the other replicas'. The API subtracted the log's times from the wall clock.
 
 **Fix.** An unconfirmed time jumps only if the connected sites' median supports it too. Without a site it waits, as that of a single replica
-already did: nothing can be released then. The leader's API uses the term's clock.
+already did: nothing can be released then. The leader's API uses the term's clock, and a follower's the time of most machines.
 
 **Rejected, not built.** Moving open deadlines with every unconfirmed jump would release evaluations late after a real outage.
 
@@ -16,7 +16,7 @@ already did: nothing can be released then. The leader's API uses the term's cloc
 
 ## Open: an error below 60 s
 
-With +55 s on the only replica, or on all, a new term still takes the error for elapsed time. A site reads its clock before a handshake that can
+With +55 s on the only replica, or on all, a new term still takes the error for elapsed time, as does a follower's `progress`. A site reads its clock before a handshake that can
 take 20 s, so its reading is an unknown 0 to 20 s early. A tolerance below that would set a right clock back and release evaluations late, and any
 tolerance above it leaves errors that exceed the default `deadline_base_seconds`. A fix needs a second reading of most sites' clocks before a
 term's first step, and a rule for when they never come. It was not built.

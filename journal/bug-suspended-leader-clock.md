@@ -27,8 +27,14 @@ after 12 s. It now ends after 30 to 31 s, with pauses of 45 and 70 s, and with o
 **Cost.** No step runs for 1.5 s after a forward step of the wall clock. Sites add their time to the pong of one kind of ping.
 
 **Open.** An evaluation that was open during the pause can be released after its deadline in real time. Until the wall clock steps, no local clock
-shows the pause, and afterwards none shows when it was. A fix would have to read other machines' clocks before each release, which costs a round
-trip. `test_a_pause_counts_only_for_what_was_open_in_it` has both histories, and that one is expected to fail.
+shows the pause, and afterwards none shows when it was. `test_a_pause_counts_only_for_what_was_open_in_it` has both histories, and that one
+is expected to fail.
+
+**Why no fix is complete.** Whatever clocks the leader reads, local or remote, it reads a last one before it commits a release. Take a run
+that releases on time, and pause the replicas' machines after that reading, until after the deadline. They resume with the same memory, disks and
+local clocks, so they commit, and the release is late. Checking again after the commit only moves that instant to just before the answer leaves.
+A reading of the sites' clocks before each release would shrink the interval from the whole deadline to the commit. It was not built, because it adds a
+round trip to every round. A majority on other hosts does prevent it: it replaces a leader that is paused for about 1 s, and the late append fails.
 
 ## A new leader's clock
 

@@ -333,3 +333,11 @@ def test_a_term_does_not_start_at_a_local_time_that_no_other_clock_supports(remo
     clock = leader_clock.LeaderClock(lambda: [true_time] * remote_count, machine_count=7)
     state = SimpleNamespace(time=true_time, log_index=1, is_time_confirmed=True)
     assert clock.start_term(state)[0] == true_time
+
+
+async def test_a_follower_reports_the_time_of_most_machines(tmp_path, monkeypatch):
+    monkeypatch.setattr(SqliteLogStore, "acquire_leadership", lambda _: asyncio.Event().wait())
+    monkeypatch.setattr(SiteGateway, "list_site_times", lambda _: [time.time() - DAY] * 4)
+    async with RunningReplicas(tmp_path) as running:
+        replica = await running.start_replica()
+        assert replica.get_time() == pytest.approx(time.time() - DAY, abs=60)

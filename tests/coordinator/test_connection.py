@@ -79,3 +79,19 @@ def test_a_site_is_pinged_throughout_a_long_upload(monkeypatch, is_uploading):
         connection.enqueue_frame = Mock()
         connection.advance_tick(0.0)
     assert connection.enqueue_frame.called == is_uploading
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-needless-handover.md")
+def test_no_follower_outranks_the_leader_by_a_site_that_is_cut_from_both(monkeypatch):
+    """The site's last ping is unsolicited only at the leader, which hands over after 2 ticks."""
+    monkeypatch.setattr(connection_module, "get_unacknowledged_offset", lambda _: None)
+    leader, follower = SiteConnection(Mock(), Mock()), SiteConnection(Mock(), Mock())
+    outranked_tick_count = 0
+    for tick in range(40):
+        if tick == 8:
+            leader.record_unsolicited_frame()
+            follower.record_frame()
+        leader.advance_tick(0.0)
+        follower.advance_tick(0.0)
+        outranked_tick_count += follower.is_responsive and not leader.is_responsive
+    assert outranked_tick_count < 2

@@ -34,7 +34,7 @@ class ReplicaInterface(Protocol):
     def get_leader_name(self) -> str | None: ...
 
     def get_time(self) -> float:
-        """Return the current Unix time. On the leader, it is comparable with the log's times."""
+        """Return the current Unix time, for comparisons with the log's times."""
 
     def describe_problem(self) -> str | None:
         """Return why this replica does not count as healthy, if it does not."""

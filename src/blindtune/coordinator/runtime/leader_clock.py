@@ -31,7 +31,7 @@ def _find_supported_time(
 
 
 class LeaderClock:
-    """The source of `now` for the leader core. `start_term` precedes all other calls."""
+    """The source of `now` for the leader core. Only `estimate_time` needs no `start_term`."""
 
     def __init__(
         self,
@@ -88,6 +88,11 @@ class LeaderClock:
     def get_time(self) -> float:
         """Return a Unix time that never decreases within a term."""
         return self._clock.get_time(read_boot_time())
+
+    def estimate_time(self) -> float:
+        """Return a follower's estimate of the log's time: the agreed time, or else its own."""
+        local_time, remote_times = self._read_wall_clocks()
+        return find_agreed_time(local_time, remote_times, self._machine_count) or local_time
 
     def convert_time(self, monotonic_time: float) -> float:
         """Return the term's time at an earlier `time.monotonic()` of any local process."""

@@ -99,8 +99,8 @@ class Replica:
         return self.store.get_leader_name()
 
     def get_time(self) -> float:
-        """Return the log's current time, or on a follower that of the wall clock."""
-        return self._clock.get_time() if self._core else time.time()
+        """Return the log's current time, which a follower estimates."""
+        return self._clock.get_time() if self._core else self._clock.estimate_time()
 
     def get_connected_mask(self) -> BoolArray:
         """Return the sites that the leader can use, or on a follower those connected to it."""
