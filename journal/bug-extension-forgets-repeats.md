@@ -1,20 +1,31 @@
-# After `extend`, repeated settings no longer come first
+# After `extend`, the result ignored what the repeats had measured
 
-**Found by:** an independent tester of the API (a model). **Open.**
+**Found by:** an independent tester of the API (a model).
 
 **How it showed:** Seven confirmations averaged 0.80. After `extend`, other settings won with one confirmation of 0.82, which can be a lucky seed.
 
-**Cause:** The preference comes from the study's repeat request, and an extension replaces that request.
+**Cause:** The variance between training seeds applied only to the settings whose repeats had measured it. One confirmation of other settings therefore
+counted as more precise than seven, in the choice and in the intervals.
 
-**Attempt:** Prefer all settings with more than one released confirmation. That fixes the case, but fails `test_an_extension_uses_only_the_confirmations_of_the_present_sites`:
-a study also confirms settings twice without a request, as after a roster change. It was not kept.
+**Fix:** Settings without repeats get the lowest variance that others' repeats have measured. The hierarchical model then discounts a single
+confirmation by that variance, and the intervals of the score and the gain include it. The notice gives both counts of confirmations, and the `confirm` command.
 
-**Mitigation:** The notice, which was empty, now gives both counts of confirmations, and the `confirm` command that repeats the result.
+**What lost:** Keeping the request's rule, by which repeated settings win unless others lead by 5% of the range. It discards most real gains of an extension.
+Each cell has the mean regret and the coverage of the 90% interval in 100 seeded studies with random quadratic objectives: 6 trials, 6 repeats, and an extension to 18 trials.
 
-**A second bug, fixed:** The test of that command showed that seven confirmations of 0.77 then beat the seven of 0.80, since only the latest request's settings
+| Standard deviation between seeds | Before | Repeated settings first | **Shared variance** |
+|---|---|---|---|
+| 0 | 0.0033, 92% | 0.0089, 90% | 0.0033, 93% |
+| 0.01 | 0.0057, 45% | 0.0116, 84% | 0.0057, 82% |
+| 0.03 | 0.0109, 51% | 0.0147, 78% | 0.0097, 85% |
+
+An earlier attempt preferred all settings with two confirmations, and failed `test_an_extension_uses_only_the_confirmations_of_the_present_sites`.
+
+**Test:** `test_the_result_of_an_extension_uses_the_seed_variance_of_earlier_repeats`. It replaces an expected failure that demanded the worse settings:
+its seven confirmations were all exactly 0.80, so no seed explained 0.82.
+
+**Cost:** Wider intervals after such an extension. Those of reported metrics still use only their own settings' repeats.
+
+**A second bug:** Seven confirmations of 0.77 beat the seven of 0.80, since only the latest request's settings
 came first. Under a request, all settings with three or more confirmations, none collapsed, now do.
 Test: `test_the_notice_names_the_repeats_that_the_result_of_an_extension_lacks`.
-
-**Not tried:** Counting only valid confirmations, or passing `StudyProgress.repeat_requests` to the search.
-
-**Test:** `test_repeated_settings_come_first_after_an_extension`, expected to fail with the extension.

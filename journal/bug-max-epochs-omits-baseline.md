@@ -1,17 +1,23 @@
-# A small `max_epochs` omits the baseline
+# A small `max_epochs` omitted the baseline
 
-**Found by:** an independent tester of the API (a model). **Open.**
+**Found by:** an independent tester of the API (a model).
 
-**How it showed:** With a last rung of 27 and `max_epochs = 100`, settings of 0.70 were recommended against a baseline of 0.95. The summary says that the gain is unknown.
+**How it showed:** With a last rung of 27 and `max_epochs = 100`, settings of 0.70 were recommended against a baseline of 0.95.
 
-**Cause:** Confirmations get at most half of `max_epochs`, which allows one, and that one is a candidate's.
+**Cause:** Confirmations get at most half of `max_epochs`, which allowed one, and that one was a candidate's.
 
-**Attempt:** Plan two confirmations from three times the last rung on. The baseline then wins, and the tests of results and repeats pass. It was not kept: it breaks
-the documented half, leaves the search as little as a third of the epochs, and does not help below three times the last rung. Its effect on the search was not measured.
+**Fix:** With fewer than two planned confirmations, the baseline runs as an ordinary trial, after the enqueued ones, unless only one trial fits. It gets the
+confirmation if it ranks first, or if it has no trial and the best trial has its last rung. Epochs that the search leaves confirm the other of the two.
+`confirm` compares a winning baseline with the best other trial, even if that has no confirmation yet.
 
-**Mitigation:** The result never had a gain, but the study's notice was empty, or named only the limit. It now says that the baseline has no released confirmation, and gives an
-`extend` command that trains it. `test_the_notice_names_an_untrained_baseline_and_an_extension_that_trains_it` runs that command at five values of `max_epochs`.
+| Mean regret, 100 seeded studies with 10 to 35 epochs and a last rung of 9 | Before | After |
+|---|---|---|
+| The baseline is the best, by 0.03 or 0.12 | 0.0886 | 0.0042 |
+| The baseline is an arbitrary configuration | 0.0095 | 0.0083 |
 
-**Not tried:** Training the baseline as an ordinary trial, or refusing such a study, which 0.3.0 accepts.
+**What lost:** Two planned confirmations from three times the last rung on. That breaks the documented half, leaves the search as little as a third of the epochs, and does not help below that.
 
-**Test:** `test_a_better_baseline_wins_with_a_small_max_epochs`, expected to fail at 100.
+**Cost:** One of `trial_count`. Like any trial, a baseline that is better only at the last rung can be pruned. The result then has no gain, and
+the notice gives an `extend` command that confirms the baseline.
+
+**Tests:** `test_a_better_baseline_wins_with_a_small_max_epochs` and the four after it.

@@ -172,7 +172,6 @@ def test_no_start_or_end_of_an_outage_discards_the_optimum_of_an_extension(
     assert study.run_study().get_recommended_x() == OPTIMUM_X
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a partial release has a low bound")
 @pytest.mark.parametrize("has_outage_ended", [False, True])
 def test_a_narrow_optimum_that_is_released_during_an_outage_is_confirmed(has_outage_ended):
     def select_trials(results):

@@ -405,3 +405,17 @@ def test_the_only_trial_is_the_result_if_its_noisy_confirmation_is_above_the_wor
     )
     assert 0.16 < 3 * study.trials.noise_sds[-1, -1] < 0.25
     assert (study.recommendation is not None) == (last_score > 0)
+
+
+def test_a_noisy_result_pools_its_low_confirmations_too():
+    last_scores = iter([0.16, 0.02, 0.06])
+    campaign, study = run_default_study(
+        lambda x, rungs: np.array([next(last_scores) if rung == 3 else 0.9 for rung in rungs]),
+        trial_count=1,
+        total_noise=0.5,
+        allow_high_noise=True,
+    )
+    campaign.execute_command(ConfirmStudy("study", 2))
+    campaign.run_to_end()
+    result = study.recommendation
+    assert (result.confirmation_count, result.estimate) == (3, pytest.approx(0.08, abs=0.001))

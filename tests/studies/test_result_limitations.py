@@ -13,56 +13,78 @@ from tests.studies.test_accepted_requests import complete_study
 from tests.studies.test_final_result import LINE, RUNG_EPOCHS, create_campaign, get_recommended_x
 
 
-def mark_known_issue(value, reason):
-    marks = pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
-    return pytest.param(value, marks=marks)
-
-
-@pytest.mark.parametrize(
-    "max_epochs", [108, mark_known_issue(100, "the only confirmation is a candidate's")]
-)
-def test_a_better_baseline_wins_with_a_small_max_epochs(max_epochs):
-    campaign = create_campaign(lambda x, rungs: 0.7 + 0.25 * (x == 0.125))
+def run_small_study(baseline_lead, max_epochs, rung_epochs=RUNG_EPOCHS, **fields):
+    campaign = create_campaign(lambda x, rungs: 0.7 + baseline_lead * (x == 0.125))
     study = campaign.create_study(
         search_space=LINE,
         baseline={"x": 0.125},
-        trial_count=20,
-        rung_epochs=RUNG_EPOCHS,
+        rung_epochs=rung_epochs,
         max_epochs=max_epochs,
         total_noise=0.01,
+        **{"trial_count": 20} | fields,
     )
     campaign.run_to_end()
-    assert get_recommended_x(study) == 0.125
+    assert study.progress.assigned_epochs <= max_epochs
+    return study
 
 
-@pytest.mark.parametrize(
-    "is_extended", [False, mark_known_issue(True, "an extension replaces the repeat request")]
-)
-def test_repeated_settings_come_first_after_an_extension(is_extended):
-    campaign = create_campaign(lambda x, rungs: 0.8 + 0.02 * x)
-    study = campaign.create_study(
-        search_space={"x": {"type": "int", "low": 0, "high": 1}},
-        trial_count=1,
-        enqueued=({"x": 0},),
-        total_noise=0.01,
-    )
-    campaign.run_to_end()
-    campaign.execute_command(ConfirmStudy("study", 6))
-    campaign.run_to_end()
-    if is_extended:
-        campaign.execute_command(ExtendStudy("study", 2))
-        campaign.run_to_end()
-    assert get_recommended_x(study) == 0
-
-
+@pytest.mark.parametrize("concurrent_trials", [1, 4])
+@pytest.mark.parametrize("baseline_lead", [-0.25, 0.25])
 @pytest.mark.parametrize(
     ("max_epochs", "rung_epochs"),
-    [(20, RUNG_EPOCHS), *product([53, 54, 100, 107], [RUNG_EPOCHS, (27,)])],
+    [(20, RUNG_EPOCHS), (53, RUNG_EPOCHS), *product([54, 100, 108], [RUNG_EPOCHS, (27,)])],
+)
+def test_a_better_baseline_wins_with_a_small_max_epochs(
+    max_epochs, rung_epochs, baseline_lead, concurrent_trials
+):
+    study = run_small_study(
+        baseline_lead, max_epochs, rung_epochs, concurrent_trials=concurrent_trials
+    )
+    assert (
+        (get_recommended_x(study) == 0.125)
+        == study.recommendation.is_baseline
+        == (baseline_lead > 0)
+    )
+
+
+@pytest.mark.parametrize("trial_count", [1, 4])
+@pytest.mark.parametrize("baseline_lead", [-0.25, 0.25])
+def test_the_epochs_that_the_search_leaves_measure_the_gain(baseline_lead, trial_count):
+    gain = run_small_study(baseline_lead, 100, trial_count=trial_count).recommendation.gain
+    assert gain and gain.estimate == pytest.approx(max(-baseline_lead, 0), abs=0.01)
+
+
+def test_repeats_compare_the_baseline_with_a_candidate_that_has_no_confirmation():
+    campaign = create_campaign(lambda x, rungs: 0.7 + 0.25 * (x == 0.125))
+    study = campaign.create_study(
+        search_space=LINE, baseline={"x": 0.125}, max_epochs=30, total_noise=0.01
+    )
+    campaign.run_to_end()
+    campaign.execute_command(ConfirmStudy("study", 2, max_epochs=100))
+    campaign.run_to_end()
+    assert study.recommendation.is_baseline and study.recommendation.gain is not None
+
+
+def test_an_abandoned_trial_of_the_baseline_runs_again():
+    campaign = create_campaign(lambda x, rungs: 0.7 + 0.25 * (x == 0.125))
+    study = campaign.create_study(
+        search_space=LINE, baseline={"x": 0.125}, max_epochs=30, total_noise=0.01
+    )
+    campaign.open_evaluations()
+    campaign.abandon_evaluations()
+    campaign.replace_leader()
+    campaign.run_to_end()
+    assert study.recommendation.is_baseline
+
+
+@pytest.mark.parametrize(
+    ("max_epochs", "rung_epochs"), [(20, RUNG_EPOCHS), (54, RUNG_EPOCHS), (53, (27,))]
 )
 def test_the_notice_names_an_untrained_baseline_and_an_extension_that_trains_it(
     max_epochs, rung_epochs
 ):
-    campaign = create_campaign(lambda x, rungs: 0.7 + 0.25 * (x == 0.125))
+    leads = np.where(np.array(rung_epochs) == 27, 0.25, -0.25)
+    campaign = create_campaign(lambda x, rungs: 0.7 + leads[rungs] * (x == 0.125))
     study = campaign.create_study(
         search_space=LINE,
         baseline={"x": 0.125},
@@ -83,9 +105,18 @@ def test_the_notice_names_an_untrained_baseline_and_an_extension_that_trains_it(
     assert "baseline" not in (campaign.get_notice(study) or "")
 
 
-def extend_repeated_study(scores):
-    """Confirm x = 0 seven times, and then x = 1 once. `scores` is indexed by x."""
-    campaign = create_campaign(lambda x, rungs: scores[x.astype(int)])
+def extend_repeated_study(scores, seed_effects=()):
+    """Confirm x = 0 seven times, and then x = 1 once.
+
+    `scores` is indexed by x, and `seed_effects` are added to the first confirmations.
+    """
+    effects = iter(seed_effects)
+
+    def compute_scores(x, rungs):
+        flags = campaign.state.evaluations.is_confirmation
+        return scores[x.astype(int)] + [next(effects, 0) if flag else 0 for flag in flags]
+
+    campaign = create_campaign(compute_scores)
     study = campaign.create_study(
         search_space={"x": {"type": "int", "low": 0, "high": 1}},
         trial_count=1,
@@ -97,6 +128,14 @@ def extend_repeated_study(scores):
         campaign.execute_command(command)
         campaign.run_to_end()
     return campaign, study
+
+
+@pytest.mark.parametrize("seed_sd", [0, 0.02])
+def test_the_result_of_an_extension_uses_the_seed_variance_of_earlier_repeats(seed_sd):
+    _, study = extend_repeated_study(np.array([0.8, 0.82]), [seed_sd, -seed_sd] * 3)
+    result = study.recommendation
+    assert get_recommended_x(study) == 1 and result.upper_bound > 0.82
+    assert (result.lower_bound > 0.8) == (seed_sd == 0)
 
 
 @pytest.mark.parametrize(("repeated_score", "expected_x"), [(0.82, 1), (0.77, 0)])

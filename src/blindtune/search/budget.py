@@ -35,6 +35,11 @@ def plan_confirmations(spec: StudySpec, extra_count: int = 0) -> int:
     return int(min(count_confirmations(spec) + extra_count, limit))
 
 
+def needs_baseline_trial(spec: StudySpec) -> bool:
+    """Return whether the baseline runs as a trial, for lack of a planned confirmation."""
+    return spec.baseline is not None and plan_confirmations(spec) < 2
+
+
 def count_overlapping_trials(spec: StudySpec, is_extended: bool) -> int:
     """Return how many of a study's last trials may start after its confirmations.
 
@@ -153,6 +158,10 @@ class Budget:
         self._start_count -= rung == 0
         self._enqueued_count -= rung == 0
         self._trial_count -= rung == 0
+
+    def can_start_trial(self) -> bool:
+        """Return whether the limits allow a further new trial."""
+        return self._trial_count > 0 and self.find_end_reason() is None
 
     def find_end_reason(self) -> EndReason | None:
         """Return the limit that prevents one of `trial_count` trials from starting, if any."""

@@ -15,7 +15,7 @@ from scipy.special import softmax
 from blindtune.privacy.planner import MAX_USEFUL_NOISE
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
-from blindtune.schema.study import Estimate, Recommendation, StudySpec
+from blindtune.schema.study import MIN_REPEAT_COUNT, Estimate, Recommendation, StudySpec
 from blindtune.search.absent_sites import select_measured_sites, select_unproven_candidates
 from blindtune.search.coverage import (
     MIN_MEASURED_WEIGHT,
@@ -239,7 +239,8 @@ def _estimate_scores(
 
     A candidate's releases are pooled by generalized least squares. Releases that lack the same
     sites share an error. The groups' effects are averages over the settings, so at a candidate each
-    is uncertain by its own size.
+    is uncertain by its own size. A candidate without repeats gets the lowest variance between
+    training seeds that the repeats of another have measured.
     """
     trials, groups = np.concatenate(candidates), results.population.group_indices
     is_observed, participation = _measure_participation(results)
@@ -262,16 +263,22 @@ def _estimate_scores(
     covariance += np.diag(results.noise_sds[trials, -1] ** 2)
 
     worst_score = spec.score_range[spec.direction == "minimize"]
-    pooling_weights = np.zeros((len(candidates), len(trials)))
-    for index, candidate_trials in enumerate(candidates):
-        rows = np.flatnonzero(np.isin(trials, candidate_trials))
+    candidate_rows = [np.flatnonzero(np.isin(trials, own_trials)) for own_trials in candidates]
+    seed_variances = {}
+    for index, rows in enumerate(candidate_rows):
         block, mean = np.ix_(rows, rows), scores[rows].mean()
         # Some groups may fail at this candidate alone. This is the variance between groups if its
         # shortfall is concentrated in as few as the range allows (Bhatia and Davis, 2000).
         shortfall = max(_get_sign(spec) * (prior.means[index] - mean), 0.0)
         depth = min(np.count_nonzero(group_sizes) * shortfall, abs(mean - worst_score))
         covariance[block] += shortfall * depth * site_excess[rows] @ site_excess[rows].T
-        covariance[rows, rows] += estimate_seed_variance(scores[rows], covariance[block])
+        if len(rows) > MIN_REPEAT_COUNT:
+            seed_variances[index] = estimate_seed_variance(scores[rows], covariance[block])
+
+    pooling_weights = np.zeros((len(candidates), len(trials)))
+    for index, rows in enumerate(candidate_rows):
+        block = np.ix_(rows, rows)
+        covariance[rows, rows] += seed_variances.get(index, min(seed_variances.values(), default=0))
         # A release that lacks more sites than the others would widen the interval.
         penalties = (unmeasured_shares[rows] - unmeasured_shares[rows].min()) ** 2
         errors = covariance[block] + np.diag(penalties * np.ptp(spec.score_range) ** 2)

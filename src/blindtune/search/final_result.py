@@ -62,6 +62,12 @@ def compute_best_bound(history: History, result: Recommendation) -> float:
     return float(_scale_bounds(history, result).max())
 
 
+def compute_measured_bound(history: History, winner: Recommendation) -> float:
+    """Return the same with only the noise of the confirmation, and no allowance for other sites."""
+    score = (winner.estimate - history.worst_score) / history.score_span
+    return float(score + ndtri(QUANTILES[-1]) * history.noise_sds[winner.trial, -1])
+
+
 def _scale_bounds(history: History, result: Recommendation) -> FloatArray:
     bounds = np.array([result.lower_bound, result.upper_bound])
     return np.asarray((bounds - history.worst_score) / history.score_span)
@@ -76,13 +82,14 @@ def list_confirmed_codes(
 
 
 def bound_scores_by_releases(
-    spec: StudySpec, history: History, is_confirmable: bool = False
+    spec: StudySpec, history: History, challenged_trial: int | None = None
 ) -> FloatArray:
     """Return a lower bound of each trial's true score, from its latest release alone.
 
     The bounds hold for all trials at once (Bonferroni). They give the worst score to the sites that
     a cohort lacks, and the best to those that have left the population. If a confirmation will
-    check the trial, a complete evaluation counts as lacking none.
+    check the trial against the confirmation `challenged_trial`, a complete evaluation counts as
+    lacking none, and a partial one loses at most what the difference of their cohorts can explain.
     """
     results, weights = history.results, history.results.population.weights
     is_unstable = select_unstable(SearchSpace(spec.search_space), history)
@@ -92,12 +99,14 @@ def bound_scores_by_releases(
     margins = ndtri(QUANTILES[0] / max(len(trials), 1)) * history.noise_sds[trials, rungs]
     cohorts = results.unpack_cohorts(trials, rungs)
     cohort_weights, former_weights = cohorts @ weights, cohorts[:, weights == 0].sum(axis=1)
-    is_trusted = results.is_complete[trials, rungs] & is_confirmable
-    shares = np.where(is_trusted, 1, _compute_measured_shares(history, trials))
     scores = history.scores[trials, rungs] + margins - RELEASE_MARGIN
     scores -= (1 - scores).clip(0) * former_weights / cohort_weights.clip(1e-12)
     bounds = np.zeros(len(history.codes))
-    bounds[trials] = scores * shares
+    bounds[trials] = scores * _compute_measured_shares(history, trials)
+    if challenged_trial is not None and len(trials):
+        leads = history.bound_cohort_leads(trials, rungs, np.array([challenged_trial]))
+        leads = leads.clip(0) * ~results.is_complete[trials, rungs]
+        bounds[trials] = np.maximum(bounds[trials], scores - leads)
     return bounds
 
 

@@ -10,6 +10,7 @@ from blindtune.search.budget import (
     OVERLAP_SHARE,
     Budget,
     count_overlapping_trials,
+    needs_baseline_trial,
     plan_confirmations,
 )
 from blindtune.search.confirmation import (
@@ -26,6 +27,7 @@ from blindtune.search.final_result import (
     RELEASE_MARGIN,
     bound_scores_by_releases,
     compute_best_bound,
+    compute_measured_bound,
     list_confirmed_codes,
     recommend_result,
 )
@@ -92,11 +94,11 @@ class Finalists:
         self._used_codes = codes[is_valid | np.r_[history.has_failed[trials, -1], is_queued]]
         is_valid &= is_baseline | np.r_[~history.has_collapsed[trials], is_queued]
 
-        # With only one confirmation, it is a candidate's.
-        baseline_count = len(self._baseline) * (plan_confirmations(spec) > 1)
+        baseline_count = len(self._baseline) * (plan_confirmations(spec) > 0)
         # Only confirmations can compare the trials from before and after a change of the sites.
         extra_count = min(history.period_count, MAX_PERIOD_COUNT) * (history.period_count > 1)
-        candidate_count = plan_confirmations(spec, extra_count) - baseline_count
+        planned_count = plan_confirmations(spec, extra_count)
+        candidate_count = planned_count - baseline_count * (planned_count > 1)
         self._baseline_count = max(min(_count_remaining(baseline_count, is_valid[is_baseline])), 0)
         missing_count, attempt_count = _count_remaining(candidate_count, is_valid[~is_baseline])
         is_released = ~np.isnan(history.all_scores[:, -1])
@@ -104,7 +106,8 @@ class Finalists:
             attempt_count += COLLAPSE_ATTEMPT_COUNT
         self._candidate_count = max(min(missing_count, attempt_count), 0)
         self._has_candidate = missing_count < candidate_count or has_only_candidates
-        self.missing_count = self._baseline_count + self._candidate_count
+        # If only one is planned, the second of the pair needs epochs that the search has left.
+        self.missing_count = min(self._baseline_count + self._candidate_count, planned_count)
         is_pending = len(queued_codes) > 0 or Outcome.OPEN in history.results.outcomes[trials, -1]
         self._is_settled = len(trials) > 0 and not is_pending
         self._may_challenge = attempt_count > 0 and missing_count >= 0
@@ -175,10 +178,24 @@ class Finalists:
         codes = self._history.codes[ranking.trials[rows[ranking.forecast.risks[rows] < 1]]]
         codes = codes[~match_codes(codes, np.vstack([self._used_codes, self._baseline]))]
         selected = list({row.tobytes(): row for row in codes}.values())[: self._candidate_count]
-        is_baseline_first = self._has_candidate or not selected
+        is_baseline_first = self._has_candidate or not selected or self._prefers_baseline(ranking)
         is_baseline_first = is_baseline_first or self._expects_baseline_lead(ranking, selected[0])
         selected.insert(int(not is_baseline_first), self._baseline[: self._baseline_count])
         return np.vstack(selected)[:count]
+
+    def _prefers_baseline(self, ranking: Ranking) -> bool:
+        """Return whether the only planned confirmation is the baseline's.
+
+        It is if its trial ranks first, or if it has none and the best trial has its last rung.
+        """
+        if not needs_baseline_trial(self._spec):
+            return False
+        history, best_trial = self._history, ranking.trials[0]
+        is_baseline = match_codes(history.codes, self._baseline)
+        if history.release_counts[is_baseline].any():
+            return bool(is_baseline[best_trial])
+        is_complete = history.release_counts[best_trial] == history.rung_count
+        return bool(is_complete and not history.has_failed[is_baseline].any())
 
     def _expects_baseline_lead(self, ranking: Ranking, code: FloatArray) -> bool:
         """Return whether the baseline led the former candidates by more than `code` does."""
@@ -260,6 +277,7 @@ class Finalists:
 
         Either its forecast or its own release suffices, because the model can be what failed. A
         forecast needs a standard deviation more if it spans several rungs, or cannot be confirmed.
+        A release that can be confirmed need not exceed the allowance for missing sites.
         """
         history, forecast = self._history, ranking.forecast
         needs_margin = history.release_counts[ranking.trials] < history.rung_count - 1
@@ -269,15 +287,17 @@ class Finalists:
         (winner_forecast,) = predict_prior(history, model, history.codes[[winner.trial]]).means
         shortfall = (winner_forecast - winner.estimate) / history.score_span
         expected = expected - np.clip(shortfall, 0, RELEASE_MARGIN / 2)
-        scores = bound_scores_by_releases(self._spec, history, is_confirmable)
+        challenged_trial = winner.trial if is_confirmable else None
+        scores = bound_scores_by_releases(self._spec, history, challenged_trial)
+        is_better = scores.clip(max=1) > compute_measured_bound(history, winner)
+        is_better &= is_confirmable and bool(winner.missing_site_indices)
         np.maximum.at(scores, ranking.trials, (1 - forecast.risks) * expected)
         # A small collapse can be the overfitting of all settings, which no lower rung shows.
         may_be_common = history.has_collapsed[winner.trial] and shortfall <= MIN_COLLAPSE
         is_unverified = may_be_common & np.isnan(history.scores[:, -1])
         is_eligible = is_confirmable | ~(is_unverified | select_unverified(history))
-        trials = np.flatnonzero(
-            is_eligible & (scores.clip(max=1) > compute_best_bound(history, winner))
-        )
+        is_better |= scores.clip(max=1) > compute_best_bound(history, winner)
+        trials = np.flatnonzero(is_eligible & is_better)
         used_codes = np.vstack([self._used_codes, list_confirmed_codes(self._spec, history)])
         trials = trials[~match_codes(history.codes[trials], used_codes)]
         return int(trials[scores[trials].argmax()]) if len(trials) else None

@@ -153,11 +153,19 @@ class History:
     def _exceeds_cohort_effect(self) -> BoolArray:
         """Marks the losses that the difference between their releases' cohorts cannot explain."""
         earlier, trials = self._earlier_bounds, np.flatnonzero(self._losses)
-        differences = self.compute_cohort_shares(earlier.trials[trials], earlier.rungs[trials])
-        differences -= self.compute_cohort_shares(trials, np.full_like(trials, -1))
         effects = np.zeros(len(self.codes))
-        effects[trials] = bound_cohort_effects(differences, *self._collect_regression_data())
+        effects[trials] = self.bound_cohort_leads(
+            earlier.trials[trials], earlier.rungs[trials], trials
+        )
         return np.asarray(self._losses > effects)
+
+    def bound_cohort_leads(
+        self, trials: IntArray, rungs: IntArray, other_trials: IntArray
+    ) -> FloatArray:
+        """Return the most that its cohort adds to each release's lead over another's last rung."""
+        differences = self.compute_cohort_shares(trials, rungs)
+        differences -= self.compute_cohort_shares(other_trials, np.full_like(other_trials, -1))
+        return bound_cohort_effects(differences, *self._collect_regression_data())
 
     def estimate_group_offsets(self) -> FloatArray:
         """Return each group's score minus the true score, from first rungs at random settings."""

@@ -11,6 +11,7 @@ from blindtune.schema.study import Recommendation, StudySpec
 from blindtune.search.confirmation import (
     CandidatePrior,
     encode_baseline,
+    list_candidates,
     match_codes,
     recommend_confirmed,
 )
@@ -102,10 +103,17 @@ def recommend_finalist(
 def recommend_noisy_finalist(
     spec: StudySpec, history: History, model: TrialModel
 ) -> Recommendation | None:
-    """Return the best confirmation that only its high noise puts near the worst score, if any."""
-    limits = np.maximum(-ndtri(QUANTILES[0]) * history.noise_sds[:, -1], MAX_DIVERGED_SCORE)
+    """Return the best candidate that only its high noise puts near the worst score, if any.
+
+    All its confirmations count, since those above a limit alone would give too high an estimate.
+    """
+    is_eligible = np.zeros(len(history.codes), np.bool_)
+    for trials in list_candidates(spec, history.results):
+        scores = history.all_scores[trials, -1]
+        margin = -ndtri(QUANTILES[0]) * np.linalg.norm(history.noise_sds[trials, -1])
+        is_eligible[trials] = scores.max() > MAX_DIVERGED_SCORE and scores.sum() > margin
     predictor = partial(predict_prior, history, model)
-    return recommend_confirmed(spec, history.results, predictor, history.all_scores[:, -1] > limits)
+    return recommend_confirmed(spec, history.results, predictor, is_eligible)
 
 
 def recommend_challenger(

@@ -9,9 +9,10 @@ import numpy as np
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import EndReason, Outcome, StudySpec
 from blindtune.search.advice import NEW_TRIAL, Advice, SearchLimits, Steps
-from blindtune.search.budget import Budget, plan_confirmations
+from blindtune.search.budget import Budget, needs_baseline_trial, plan_confirmations
 from blindtune.search.completeness import select_complete
-from blindtune.search.finalists import Finalists, plan_repeats
+from blindtune.search.confirmation import encode_baseline, match_codes
+from blindtune.search.finalists import ATTEMPTS_PER_CONFIRMATION, Finalists, plan_repeats
 from blindtune.search.history import History
 from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.features import FeatureEncoder
@@ -131,6 +132,8 @@ class Search:
         rungs, ordinals = budget.charge_steps(promotions.gains, *[limits.step_count] * 2)
         start_count = int(np.count_nonzero(rungs == 0))
         rng = np.random.default_rng([self._spec.seed, len(history.codes), len(limits.queued)])
+        if budget.counts[0] > 1 or budget.can_start_trial():  # The only trial is a candidate's.
+            limits = self._enqueue_baseline(history, limits)
         new_codes = self._proposer.propose_codes(history, ranking, limits, start_count, rng)
         if is_exhausted := len(new_codes) < start_count:
             budget, start_count = initial_budget, len(new_codes)
@@ -144,6 +147,19 @@ class Search:
         is_complete = select_complete(rungs, ordinals, self._spec.rung_epochs)
         steps = Steps(trials, rungs, codes, is_complete, np.zeros(len(rungs), dtype=np.bool_))
         return steps, EndReason.SPACE_EXHAUSTED if is_exhausted else budget.find_end_reason()
+
+    def _enqueue_baseline(self, history: History, limits: SearchLimits) -> SearchLimits:
+        """Append the baseline to `limits.enqueued` if it needs a trial, and has none."""
+        if not needs_baseline_trial(self._spec):
+            return limits
+        baseline = encode_baseline(self._spec)
+        is_attempt = match_codes(history.codes, baseline)
+        is_lost = np.isin(history.results.outcomes[:, 0], [Outcome.ABANDONED, Outcome.CANCELLED])
+        has_trial = (is_attempt & (~is_lost | history.has_failed[:, 0])).any()
+        is_planned = match_codes(baseline, np.vstack([limits.queued.codes, limits.enqueued]))[0]
+        if has_trial or is_planned or is_attempt.sum() >= ATTEMPTS_PER_CONFIRMATION:
+            return limits
+        return replace(limits, enqueued=np.vstack([limits.enqueued, baseline]))
 
     def _detect_plateau(self, history: History, ranking: Ranking) -> bool:
         """Return whether `plateau_trials` released trials were proposed after the best results.

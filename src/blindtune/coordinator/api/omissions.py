@@ -12,7 +12,7 @@ from blindtune.coordinator.studies.enqueued import (
     select_proposed_codes,
 )
 from blindtune.schema.study import MAX_REPEAT_COUNT, MIN_REPEAT_COUNT, EndReason, StudyState
-from blindtune.search.budget import plan_confirmations
+from blindtune.search.budget import needs_baseline_trial
 from blindtune.search.confirmation import encode_baseline, list_candidates, match_codes
 from blindtune.search.finalists import count_missing_repeats
 from blindtune.search.history import History
@@ -75,7 +75,7 @@ def _describe_baseline(study: Study) -> Iterator[str]:
     if match_codes(results.codes[is_released], encode_baseline(spec)).any():
         return
     yield "The baseline has no released confirmation, and may be better than the result."
-    if spec.max_epochs and plan_confirmations(spec) < 2 and progress.state != StudyState.CANCELLED:
+    if spec.max_epochs and needs_baseline_trial(spec) and progress.state != StudyState.CANCELLED:
         # The extension has two confirmations, which get at most half of `max_epochs`.
         max_epochs = spec.max_epochs + 4 * spec.rung_epochs[-1]
         trial_count = max(progress.started_count, spec.trial_count) + 1

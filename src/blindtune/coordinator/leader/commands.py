@@ -221,13 +221,16 @@ def _require_repeat_capacity(study: Study, spec: StudySpec, missing_count: int, 
 
 
 def _find_best_candidate(study: Study, result: Recommendation) -> int:
-    """Return the recommended trial or, if that is the baseline, the best other confirmation."""
-    trials = study.trials
-    is_other = ~match_codes(trials.codes, trials.codes[[result.trial]])
-    others = np.flatnonzero(is_other & trials.is_confirmation & ~np.isnan(trials.means[:, -1]))
-    if not result.is_baseline or not len(others):
+    """Return the recommended trial or, for the baseline, the best other confirmation or trial."""
+    trials, is_released = study.trials, ~np.isnan(study.trials.means)
+    is_other = ~match_codes(trials.codes, trials.codes[[result.trial]]) & is_released.any(axis=1)
+    if (is_other & trials.is_confirmation).any():
+        is_other &= trials.is_confirmation
+    else:
+        is_other &= ~match_codes(trials.codes, trials.codes[trials.has_failed.any(axis=1)])
+    if not result.is_baseline or not len(others := np.flatnonzero(is_other)):
         return result.trial
-    means = trials.means[others, -1]
+    means = trials.means[others, is_released[others].cumsum(axis=1).argmax(axis=1)]
     return int(others[means.argmax() if study.spec.direction == "maximize" else means.argmin()])
 
 
