@@ -147,3 +147,16 @@ def test_added_sites_with_one_label_are_never_separated(tmp_path, replicas, crea
         add_labelled_sites(tmp_path, requests, ["abcd", "sz", "tu", "vw", "xy"])
     groups = add_labelled_sites(tmp_path, requests, ["abcd", "st", "uv", "wx", "yz"])
     assert groups == {"abcd", "stuv", "wxyz"}
+
+
+def test_a_site_list_that_omits_a_named_dataset_is_refused(tmp_path, replicas):
+    def list_datasets(names):
+        rows = "".join(f"{site},{names}\n" for site in "abcd")
+        (path := tmp_path / "sites.csv").write_text("name,datasets\n" + rows)
+        return change_membership(tmp_path, site_list=load_site_list(path))[1].roster
+
+    provision_consortium(tmp_path, list("abcd"), replicas)
+    assert [item.name for item in list_datasets("ct;mri").datasets] == ["default", "ct", "mri"]
+    with pytest.raises(InputError, match="no member has dataset 'ct'"):
+        list_datasets("mri")
+    assert list_datasets("").version == 3

@@ -117,8 +117,8 @@ def test_signature_covers_the_roster():
     for invalid in (edited, sign_roster(roster, Ed25519PrivateKey.generate())):
         with pytest.raises(InputError, match="not signed"):
             decode_signed_roster(invalid, key.public_key(), "file")
-    newer_format = content.replace(b'"format_version":1', b'"format_version":4,"new_field":0')
-    with pytest.raises(InputError, match=r"format_version is 4; .* upgrade blindtune"):
+    newer_format = content.replace(b'"format_version":1', b'"format_version":5,"new_field":0')
+    with pytest.raises(InputError, match=r"format_version is 5; .* upgrade blindtune"):
         decode_signed_roster(newer_format, key.public_key(), "file")
 
 
@@ -382,3 +382,61 @@ def test_no_combination_of_datasets_and_changes_isolates_a_site(seed):
     for roster in (first, second):
         assert find_isolated_indices_by_rank(roster.list_all_groups(), 40) == set()
         assert compute_effective_group_size(roster) == 4
+
+
+@pytest.mark.parametrize("dataset_members", [None, {"ct": range(8)}])
+def test_signature_covers_the_predecessor_of_a_replaced_key(dataset_members):
+    roster = create_roster(8, dataset_members=dataset_members)
+    roster = change_roster(roster, revoked_indices=[2], added_keys={"site-2": bytes(32)})
+    content = sign_roster(roster, key := Ed25519PrivateKey.generate())
+    assert decode_signed_roster(content, key.public_key(), "file") == roster
+    assert (roster.format_version, change_roster(roster).datasets[0].predecessors) == (4, ((8, 2),))
+    for pairs, message in [
+        (b"[]", "not signed"),
+        (b"[[8,3]]", "predecessors"),
+        (b"[[9,2]]", "predecessors"),
+    ]:
+        with pytest.raises(InputError, match=message):
+            decode_signed_roster(content.replace(b"[[8,2]]", pairs), key.public_key(), "file")
+
+
+def add_sites_beside_standby_sites(ct_indices, mri_indices, labels=(), **options):
+    """Return both datasets' active counts. Site 5 lacks ct, where 4, 6 and 7 are on standby."""
+    members = {"ct": [index for index in range(12) if index != 5], "mri": range(12)}
+    first = create_roster(12, groups=[index // 4 for index in range(12)], dataset_members=members)
+    added = {"ct": ct_indices, "mri": mri_indices}
+    second = change_roster(
+        first,
+        added_keys=create_keys(*(f"site-{i}" for i in sorted({*ct_indices, *mri_indices}))),
+        dataset_members={key: [f"site-{i}" for i in (*members[key], *added[key])] for key in added},
+        group_labels={f"site-{index}": int(label) for index, label in enumerate(labels)},
+        **options,
+    )
+    validate_successor(first, second)
+    assert compute_effective_group_size(second) == 4
+    return [dataset.active_count for dataset in second.datasets]
+
+
+@pytest.mark.parametrize(
+    ("ct_indices", "mri_indices", "labels", "expected_counts"),
+    [
+        (range(12, 16), range(12, 16), "", [12, 16]),
+        (range(12, 20), range(12, 20), "", [16, 20]),
+        (range(12, 15), range(12, 15), "000011112222333", [11, 15]),
+        (range(12, 19), range(12, 16), "", [18, 16]),
+        (range(12, 19), range(15, 19), "", [18, 16]),
+        (range(12, 16), (), "", [15, 12]),
+        # The new sites are too few for a group of their own, or have the standby sites' label.
+        (range(12, 15), range(12, 15), "", [14, 12]),
+        (range(12, 16), range(12, 16), "0000111122221111", [15, 12]),
+    ],
+)
+def test_added_sites_lose_no_dataset_to_a_mate_that_has_another_group(
+    ct_indices, mri_indices, labels, expected_counts
+):
+    assert add_sites_beside_standby_sites(ct_indices, mri_indices, labels) == expected_counts
+
+
+def test_added_sites_regroup_the_standby_sites_that_a_dataset_needs_for_k():
+    counts = add_sites_beside_standby_sites(range(12, 20), range(12, 20), minimum_cohort_size=17)
+    assert counts == [19, 17]

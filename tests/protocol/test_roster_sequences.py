@@ -97,7 +97,7 @@ def propose_change(roster, rng):
         dataset_members={key: [name for name in names if rng.random() < 0.95] for key in datasets},
         allow_isolation=rng.random() < 0.3,
     )
-    if changed.format_version > 2 and rng.random() < 0.3:
+    if changed.non_splitting_sites and rng.random() < 0.3:
         toggled = set(changed.non_splitting_sites) ^ set(rng.choice(names, 2).tolist())
         changed = replace(changed, non_splitting_sites=tuple(sorted(toggled)))
     return changed

@@ -1,6 +1,6 @@
 """The operator's changes to an existing consortium. Each one saves the state, then the kits."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Collection, Iterator, Sequence
 from contextlib import contextmanager
 from pathlib import Path
 
@@ -24,6 +24,7 @@ from blindtune.deployment.site_list import SiteList
 from blindtune.deployment.users import User
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_changes import change_roster
+from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.roster_history import compute_effective_group_size
 from blindtune.schema.errors import InputError
 
@@ -123,6 +124,7 @@ def change_membership(
                 dataset: [names[index] for index in indices]
                 for dataset, indices in site_list.get_dataset_members().items()
             }
+            _require_listed_datasets(previous, dataset_members)
         authority.roster = change_roster(
             previous,
             added_keys=added_keys,
@@ -140,6 +142,17 @@ def change_membership(
             _require_accepted_group_size(previous, authority.roster)
         authority.issue_missing_site_certificates()
     return previous, locate_kits(directory, authority)
+
+
+def _require_listed_datasets(roster: Roster, listed_names: Collection[str]) -> None:
+    """Refuse a `datasets` column that omits a named dataset, which would keep all its members."""
+    for dataset in roster.datasets:
+        if listed_names and dataset.name not in (DEFAULT_DATASET, *listed_names):
+            raise InputError(
+                f"no member has dataset {dataset.name!r} in the site list, but a dataset stays in "
+                "the roster, and needs K active sites. To stop using it, list it for all members, "
+                "and have the sites remove it from their policies"
+            )
 
 
 def _require_unreplaced_key(roster: Roster, name: str, key: bytes) -> None:

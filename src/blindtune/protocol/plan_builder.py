@@ -6,7 +6,6 @@ from typing import NamedTuple
 import numpy as np
 from msgspec.structs import replace
 
-from blindtune.metrics.weights import equalize_weights
 from blindtune.privacy.effective_size import (
     MIN_EFFECTIVE_FRACTION,
     SAFE_WEIGHT_RATIO,
@@ -177,7 +176,7 @@ def estimate_release(
     site_weights: Sequence[float] = (),
 ) -> ReleaseEstimate | None:
     """Return None unless the `available` sites have an affordable cohort that sites accept."""
-    weights = equalize_weights(site_weights, dataset.group_indices, dataset.active_mask)
+    weights = dataset.compute_weights(site_weights)
     weights, floors = weights[None] * dataset.active_mask, np.array([minimum_cohort_size])
     # Only a study of log format 2 has such weights.
     if min(site_weights, default=1) < SAFE_WEIGHT_RATIO and (

@@ -5,7 +5,6 @@ from typing import NamedTuple
 import numpy as np
 
 from blindtune.metrics.catalog import parse_metric
-from blindtune.metrics.weights import equalize_weights
 from blindtune.privacy.effective_size import (
     MIN_EFFECTIVE_FRACTION,
     SAFE_WEIGHT_RATIO,
@@ -24,7 +23,7 @@ from blindtune.schema.errors import InputError
 
 def compute_usual_weights(terms: StudyTerms, dataset: Dataset) -> FloatArray:
     """Return each site's weight in a study, when its group is whole."""
-    return equalize_weights(terms.site_weights, dataset.group_indices, dataset.active_mask)
+    return dataset.compute_weights(terms.site_weights)
 
 
 class DistinctCohorts(NamedTuple):

@@ -17,8 +17,8 @@ from blindtune.schema.arrays import BoolArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.spelling import normalize_label
 
-# Format 2 adds regions and named datasets, and format 3 `non_splitting_sites`.
-ROSTER_FORMAT_VERSION = 3
+# Format 2 adds regions and named datasets, 3 `non_splitting_sites`, and 4 `predecessors`.
+ROSTER_FORMAT_VERSION = 4
 
 
 class RosterSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -35,8 +35,8 @@ class RosterSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknown_fields=True):
     """A site's index is its position in `sites`. It is stable across versions and never reused.
 
-    A roster without `named_datasets` has one dataset of all sites, which `sites` and
-    `former_groups` describe. Read either form through `datasets`.
+    A roster without `named_datasets` has one dataset of all sites, which `sites`, `former_groups`
+    and `predecessors` describe. Read either form through `datasets`.
 
     Attributes:
         non_splitting_sites: The names of the sites that have never been split members, and whose
@@ -52,6 +52,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
     former_groups: tuple[tuple[int, ...], ...] = ()
     named_datasets: tuple[Dataset, ...] = ()
     non_splitting_sites: tuple[str, ...] = ()
+    predecessors: tuple[tuple[int, int], ...] = ()
 
     def __post_init__(self) -> None:
         validate_format_version(self.format_version)
@@ -59,6 +60,8 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
             raise InputError(f"roster version is {self.version}; it must be at least 1")
         _validate_sites(self.sites)
         _validate_datasets(self.named_datasets, self.sites)
+        for dataset in self.datasets:
+            _validate_predecessors(dataset, self.sites)
         active_count = self.active_count
         if active_count < 2:
             raise InputError(f"the roster has {active_count} active sites; it needs at least 2")
@@ -110,6 +113,7 @@ class Roster(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unknow
             grouped_sites=tuple(index for index, site in members.items() if not site.standby),
             standby_sites=tuple(index for index, site in members.items() if site.standby),
             former_groups=self.former_groups,
+            predecessors=self.predecessors,
         )
         return (default,)
 
@@ -180,6 +184,8 @@ def set_format_version(roster: Roster) -> Roster:
     """Return `roster` with the lowest format that has its fields."""
     is_extended = roster.named_datasets or any(site.region for site in roster.sites)
     version = 3 if roster.non_splitting_sites else 2 if is_extended else 1
+    if any(dataset.predecessors for dataset in roster.datasets):
+        version = 4
     return msgspec.structs.replace(roster, format_version=version)
 
 
@@ -206,11 +212,23 @@ def encode_signed_fields(roster: Roster) -> bytes:
     if roster.named_datasets:
         fields["named_datasets"] = [
             select_fields(dataset, "name group_labels grouped_sites standby_sites former_groups")
+            | ({"predecessors": dataset.predecessors} if dataset.predecessors else {})
             for dataset in roster.named_datasets
         ]
     if roster.non_splitting_sites:
         fields["non_splitting_sites"] = roster.non_splitting_sites
+    if roster.predecessors:
+        fields["predecessors"] = roster.predecessors
     return msgspec.json.encode(fields)
+
+
+def _validate_predecessors(dataset: Dataset, sites: Sequence[RosterSite]) -> None:
+    for index, previous in dataset.predecessors:
+        if not (0 <= previous < index < len(sites) and sites[previous].name == sites[index].name):
+            raise InputError(
+                f"predecessors of dataset {dataset.name!r} has the pair ({index}, {previous}); "
+                "expected a later and an earlier index of one site name"
+            )
 
 
 def _validate_datasets(datasets: Sequence[Dataset], sites: Sequence[RosterSite]) -> None:

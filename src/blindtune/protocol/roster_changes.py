@@ -63,17 +63,41 @@ def change_roster(
         frozenset(name for name, names in member_names.items() if site.name in names)
         for site in sites
     ]
-    regrouping = _Regrouping(roster, sites, dataset_names, group_labels or {}, allow_isolation)
-    datasets = tuple(
-        regrouping.change_dataset(previous.get(name, build_dataset(name, 0, [])), names)
-        for name, names in member_names.items()
-    )
+
+    def regroup_sites(unmixed_sites: Collection[int]) -> _Regrouping:
+        regrouping = _Regrouping(
+            roster, sites, dataset_names, group_labels or {}, allow_isolation, unmixed_sites
+        )
+        for name, names in member_names.items():
+            regrouping.change_dataset(previous.get(name, build_dataset(name, 0, [])), names)
+        return regrouping
+
+    unrestricted = regroup_sites(())
+    candidates = [unrestricted, *map(regroup_sites, unrestricted.list_alternative_exclusions())]
+    errors = []
+    for regrouping in sorted(candidates, key=_Regrouping.count_active_sites, reverse=True):
+        try:
+            return _build_version(roster, sites, regrouping, minimum_cohort_size, colluder_count)
+        except InputError as error:  # Another candidate may give every dataset K active sites.
+            errors.append(error)
+    raise errors[0]
+
+
+def _build_version(
+    roster: Roster,
+    sites: Sequence[RosterSite],
+    regrouping: "_Regrouping",
+    minimum_cohort_size: int | None,
+    colluder_count: int | None,
+) -> Roster:
+    datasets = tuple(regrouping.datasets)
     regrouping.validate_labelled_sites()
     active_count = int(np.any([dataset.active_mask for dataset in datasets], axis=0).sum())
     former_groups: tuple[Group, ...] = ()
-    if list(member_names) == [DEFAULT_DATASET]:
+    predecessors: tuple[tuple[int, int], ...] = ()
+    if [dataset.name for dataset in datasets] == [DEFAULT_DATASET]:
         (default,), datasets = datasets, ()
-        former_groups = default.former_groups
+        former_groups, predecessors = default.former_groups, default.predecessors
         sites = [
             msgspec.structs.replace(site, group=label, standby=index in default.standby_sites)
             for index, (site, label) in enumerate(zip(sites, default.group_labels, strict=True))
@@ -95,6 +119,7 @@ def change_roster(
         minimum_cohort_size=minimum_cohort_size,
         colluder_count=colluder_count,
         former_groups=former_groups,
+        predecessors=predecessors,
         named_datasets=datasets,
         non_splitting_sites=tuple(sorted(regrouping.non_splitting_sites)),
     )
@@ -142,7 +167,10 @@ def _validate_split_cohorts(roster: Roster) -> None:
 
 
 class _Regrouping:
-    """Forms the groups of one roster version, one dataset after the other."""
+    """Forms the groups of one roster version, one dataset after the other.
+
+    Unless their labels ask for it, `unmixed_sites` join no group that mixes new and earlier sites.
+    """
 
     def __init__(
         self,
@@ -151,7 +179,10 @@ class _Regrouping:
         dataset_names: Sequence[frozenset[str]],
         group_labels: Mapping[str, int],
         allow_isolation: bool,
+        unmixed_sites: Collection[int],
     ) -> None:
+        self.datasets: list[Dataset] = []
+        self._unmixed_sites = set(unmixed_sites)
         self._sites = sites
         self._dataset_names = dataset_names
         self._allow_isolation = allow_isolation
@@ -162,16 +193,44 @@ class _Regrouping:
         self._group_size = (
             DEFAULT_GROUP_SIZE if has_default_size else min(usual_size, DEFAULT_GROUP_SIZE)
         )
-        new_names = {site.name for site in sites} - {site.name for site in previous.sites}
+        previous_indices = {site.name: index for index, site in enumerate(previous.sites)}
+        self._added_predecessors = tuple(
+            (index, previous_indices[sites[index].name])
+            for index in range(previous.site_count, len(sites))
+            if sites[index].name in previous_indices
+        )
+        new_names = {site.name for site in sites}.difference(previous_indices)
         self.non_splitting_sites = new_names.union(previous.non_splitting_sites)
         self._labels = {
             index: group_labels[site.name]
             for index, site in enumerate(sites)
             if site.name in group_labels and not site.revoked
         }
+        self._new_sites = self._select_never_grouped(range(len(sites)))
         self._new_sites_by_label: dict[int, list[int]] = {}
         for index in self._select_never_grouped(self._labels):
             self._new_sites_by_label.setdefault(self._labels[index], []).append(index)
+
+    def count_active_sites(self) -> tuple[int, int]:
+        """Return the number of active sites, and that of active new sites summed over datasets."""
+        is_active = np.array([dataset.active_mask for dataset in self.datasets])
+        return int(is_active.any(axis=0).sum()), int(is_active[:, self._new_sites].sum())
+
+    def list_alternative_exclusions(self) -> list[set[int]]:
+        """Return the `unmixed_sites` to try if a new site's mate keeps a group in another dataset.
+
+        The mixed group cannot serve that dataset. The first set has the earlier sites that keep a
+        group, and the second the new sites that hold such a dataset.
+        """
+        new_sites, mixed_sites = set(self._new_sites), set[int]()
+        kept_sites = {dataset.name: set[int]() for dataset in self.datasets}
+        for dataset in self.datasets:
+            for group in dataset.list_groups():
+                is_kept = new_sites.isdisjoint(group)
+                (kept_sites[dataset.name] if is_kept else mixed_sites).update(group)
+        unserved_names = {name for name, sites in kept_sites.items() if sites & mixed_sites}
+        holders = {index for index in new_sites if self._dataset_names[index] & unserved_names}
+        return [set[int]().union(*kept_sites.values()), holders] if holders else []
 
     def validate_labelled_sites(self) -> None:
         """Raise InputError if a new group, which is permanent, has only some sites of a label."""
@@ -184,7 +243,7 @@ class _Regrouping:
                     f"{SUFFICIENT_MEMBER_COUNT} new sites that hold a common dataset"
                 )
 
-    def change_dataset(self, dataset: Dataset, member_names: set[str]) -> Dataset:
+    def change_dataset(self, dataset: Dataset, member_names: set[str]) -> None:
         """Dissolve the groups that lose a member or are unsafe, and group the standby sites."""
         members = {
             index
@@ -212,7 +271,7 @@ class _Regrouping:
             labels[list(group)] = labels.max() + 1
         if standby == members:
             self._permit_splitting(members)
-        return Dataset(
+        changed = Dataset(
             name=dataset.name,
             group_labels=tuple(labels.tolist()),
             grouped_sites=tuple(sorted(members - standby)),
@@ -220,7 +279,9 @@ class _Regrouping:
             former_groups=tuple(
                 sorted(set(dataset.list_all_groups()).difference(kept_groups, new_groups))
             ),
+            predecessors=dataset.predecessors + self._added_predecessors,
         )
+        self.datasets.append(changed)
 
     def _propose_groups(
         self, standby: set[int], reusable: Sequence[NamedGroup]
@@ -231,7 +292,7 @@ class _Regrouping:
             if standby.issuperset(members := [indices_by_name.get(name, -1) for name in names]):
                 yield (), members
         yield from self._propose_labelled_groups(standby)
-        yield from self._propose_mixed_groups(standby)
+        yield from self._propose_mixed_groups(standby - self._unmixed_sites)
         pool = sorted(standby) if self._allow_isolation else self._select_never_grouped(standby)
         if len(pool) >= (1 if self._allow_isolation else self._group_size):
             regions, size = [site.region for site in self._sites], min(self._group_size, len(pool))
@@ -251,7 +312,8 @@ class _Regrouping:
             regrouped = [
                 index
                 for index in sorted(standby - new_sites)
-                if self._labels[index] == label or self._labels[index] not in groups
+                if self._labels[index] == label
+                or (self._labels[index] not in groups and index not in self._unmixed_sites)
             ][: max(size + _MAX_REGROUPED_COUNT - len(members), 0)]
             if regrouped and len(founders) >= size:
                 yield founders[:size], [*set(members).difference(founders[:size]), *regrouped]

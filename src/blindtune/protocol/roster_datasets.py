@@ -7,7 +7,8 @@ from functools import cached_property
 import msgspec
 import numpy as np
 
-from blindtune.schema.arrays import BoolArray, IntArray
+from blindtune.metrics.weights import equalize_weights
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.errors import InputError
 
 DEFAULT_DATASET = "default"
@@ -24,6 +25,9 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unkno
         standby_sites: The members that wait for a group.
         former_groups: The groups that earlier roster versions had and this one has not. Their
             totals remain known, so they restrict which new groups are safe.
+        predecessors: Ascending pairs of a site's new and previous index, after a key replacement
+            or a return. The site keeps its weight in earlier studies. Rosters up to format 3 list
+            no pairs, and the totals that were logged under them have a weight of 1 instead.
     """
 
     name: str
@@ -31,6 +35,7 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unkno
     grouped_sites: tuple[int, ...]
     standby_sites: tuple[int, ...] = ()
     former_groups: tuple[Group, ...] = ()
+    predecessors: tuple[tuple[int, int], ...] = ()
 
     def __post_init__(self) -> None:
         members = self.member_sites
@@ -95,6 +100,14 @@ class Dataset(msgspec.Struct, frozen=True, kw_only=True, dict=True, forbid_unkno
     def expand_groups(self, groups: BoolArray, sites: slice = slice(None)) -> BoolArray:
         """Convert masks of shape (cohorts, groups) to masks of shape (cohorts, `sites`)."""
         return groups.take(self.group_indices[sites], axis=-1) & self.active_mask[sites]
+
+    def compute_weights(self, site_weights: Sequence[float]) -> FloatArray:
+        """Return `equalize_weights`. An entry beyond `site_weights` has its predecessor's."""
+        weights = [*site_weights, *[1.0] * (len(self.group_labels) - len(site_weights))]
+        for index, previous_index in self.predecessors:
+            if index >= len(site_weights):
+                weights[index] = weights[previous_index]
+        return equalize_weights(weights, self.group_indices, self.active_mask)
 
     def list_groups(self) -> list[Group]:
         members: defaultdict[int, list[int]] = defaultdict(list)

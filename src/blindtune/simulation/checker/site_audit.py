@@ -58,13 +58,14 @@ class AuditResult:
 
 
 def compute_site_weight(roster: Roster, terms: StudyTerms, site_index: int) -> float:
-    """Return the lowest of the `site_weights` in the site's group."""
-    dataset, listed = roster.get_dataset(terms.dataset), dict(enumerate(terms.site_weights))
+    """Return the lowest of the `site_weights` in the site's group, by its members' names."""
+    dataset, names = roster.get_dataset(terms.dataset), [site.name for site in roster.sites]
+    weights_by_name = dict(zip(names, terms.site_weights, strict=False))
     is_group_peer = np.isin(
         dataset.group_indices, dataset.group_indices[site_index : site_index + 1]
     )
     group_peers = np.flatnonzero(is_group_peer & dataset.active_mask).tolist()
-    return min((listed.get(index, 1.0) for index in group_peers), default=1.0)
+    return min((weights_by_name.get(names[index], 1.0) for index in group_peers), default=1.0)
 
 
 class SiteAuditor:
