@@ -146,6 +146,28 @@ def _choose_dataset(state: CampaignState, spec: StudySpec) -> tuple[Dataset, dic
     return candidates[0]
 
 
+def _require_reported_charges(state: CampaignState, study: Study) -> None:
+    """Raise `StudyConflictError` until K sites have reported the study's releases that were lost.
+
+    Every cohort has some of those K, so their charges determine `compute_extended_fraction`.
+    """
+    if state.awaits_new_roster:
+        reported_count = 0
+    elif study.progress.created_roster_version < state.restored_version == state.roster.version > 1:
+        reported_count = sum(
+            state.sessions[index] is not None and index not in state.unreported_sites
+            for index in np.flatnonzero(study.dataset.active_mask).tolist()
+        )
+    else:
+        return
+    if reported_count < state.roster.minimum_cohort_size:
+        raise StudyConflictError(
+            f"the log was restored, and {reported_count} sites have since reported what study "
+            f"{study.spec.name!r} has spent; repeat this request once "
+            f"K = {state.roster.minimum_cohort_size} sites run the reissued roster"
+        )
+
+
 def plan_extension(
     state: CampaignState,
     study: Study,
@@ -161,6 +183,7 @@ def plan_extension(
     if not precision:
         raise StudyConflictError(f"study {spec.name!r} was planned without any privacy budget")
     if precision < math.inf:
+        _require_reported_charges(state, study)
         if repeat_request:  # The margin is for rounding.
             precision = (
                 study.spent_precision + (attempt_count + 1e-6) * study.confirmation_precision

@@ -70,6 +70,8 @@ class CampaignState:
         restored_version: The first roster version after the latest restore, or 1.
         spared_study_indices: Those of the latest `LogRestored`.
         awaits_new_roster: The log has been restored, and has no later roster yet.
+        unreported_sites: Those that have joined for the first time since a restore, and whose
+            charges may still be in transit. Only the leader sets it, and it is not replicated.
         history: The closed evaluations of the studies that are not archived.
         former_charges: The planned evaluations that a roster change renumbered, by their old ids.
         entry_hashes: Those from the log index `first_hash_index` on.
@@ -91,6 +93,7 @@ class CampaignState:
         self.restored_version = 1
         self.spared_study_indices: list[int] = []
         self.awaits_new_roster = False
+        self.unreported_sites: set[int] = set()
         self.sessions: list[Session | None] = []
         self.profiles: list[SiteProfile | None] = []
         self.rho = RhoMirror()

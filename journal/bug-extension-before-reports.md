@@ -1,0 +1,17 @@
+# An `extend` soon after a restore was acknowledged with too small a share
+
+A lead of an independent tester of the operator's tools (a model), who saw it once. It repeats on real processes if `extend` comes before
+the sites' restart: the study ended as `budget_exhausted` after 17 of 40 trials. The same command after their restart gave all 40. `confirm` had the same bug.
+
+**Cause.** An extension's `budget_fraction` covers what the log says that the study has spent. Sites count the lost releases too, and report them
+only once they run the new roster.
+
+**Fix.** Both commands are refused for a planned study from before the restore until K sites have joined under that roster, and their reports are
+logged. A site's first barrier answer follows its report, so the leader waits for that.
+
+**Rejected.** Raising the share when the reports arrive would spend more than the user was told, and race with the declines under the old share.
+
+**Cost.** The user repeats a refused command. The wait for the answers is not replicated: if the leader fails between the sites' joining and their
+reports, its successor accepts the command before they reconnect. `extend` with the present total then continues the study.
+
+**Test.** `test_the_first_accepted_extension_after_a_restore_finishes`.

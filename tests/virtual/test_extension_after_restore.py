@@ -1,0 +1,44 @@
+"""An extension's share must cover the lost releases, which only the sites' reports show."""
+
+import contextlib
+
+import pytest
+
+from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy
+from blindtune.protocol import records
+from blindtune.schema.api import StudyConflictError
+from tests.support.stepped_campaign import SteppedCampaign
+from tests.virtual.test_spending import PLANNED
+
+
+def execute_unless_refused(campaign, command):
+    with contextlib.suppress(StudyConflictError):
+        campaign.execute_command(command)
+    return campaign.state.studies[0].progress.extension is not None
+
+
+@pytest.mark.parametrize(
+    "command", [ExtendStudy("study", trial_count=16), ConfirmStudy("study", 2)]
+)
+@pytest.mark.parametrize("has_new_roster", [False, True])
+def test_the_first_accepted_extension_after_a_restore_finishes(command, has_new_roster):
+    campaign = SteppedCampaign()
+    campaign.create_study(budget_fraction=0.05, trial_count=8, concurrent_trials=2, **PLANNED)
+    campaign.run_to_end()
+    backup = list(campaign.payloads)
+    campaign.execute_command(ExtendStudy("study", trial_count=40))
+    campaign.run_to_end()
+
+    if has_new_roster:
+        campaign.restore_log(backup)
+    else:
+        campaign.payloads = [*backup, records.encode_record(campaign.now, records.LogRestored())]
+        campaign.elect_leader()
+        execute_unless_refused(campaign, command)
+        campaign.change_roster()
+    campaign.run_until(lambda: execute_unless_refused(campaign, command))
+    campaign.run_to_end()
+
+    (study,) = campaign.state.studies
+    assert study.progress.state == "completed"
+    assert campaign.sites[0].spent_rho <= study.spec.budget_fraction
