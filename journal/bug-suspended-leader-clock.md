@@ -34,7 +34,7 @@ is expected to fail.
 that releases on time, and pause the replicas' machines after that reading, until after the deadline. They resume with the same memory, disks and
 local clocks, so they commit, and the release is late. Checking again after the commit only moves that instant to just before the answer leaves.
 A reading of the sites' clocks before each release would shrink the interval from the whole deadline to the commit. It was not built, because it adds a
-round trip to every round. A majority on other hosts does prevent it: it replaces a leader that is paused for about 1 s, and the late append fails.
+round trip to every round. A majority on other hosts bounds the delay: it replaces a leader that is paused for about 1 s, and the late append fails.
 
 ## A new leader's clock
 

@@ -340,4 +340,5 @@ async def test_a_follower_reports_the_time_of_most_machines(tmp_path, monkeypatc
     monkeypatch.setattr(SiteGateway, "list_site_times", lambda _: [time.time() - DAY] * 4)
     async with RunningReplicas(tmp_path) as running:
         replica = await running.start_replica()
+        await running.connect_site(0)
         assert replica.get_time() == pytest.approx(time.time() - DAY, abs=60)
