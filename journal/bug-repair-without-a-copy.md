@@ -10,6 +10,9 @@ one, a restore, loses everything after the backup.
 **Fix.** While it still serves, the replica reads all that the repair would copy, with the repair's own function. It stops only if nothing is
 missing. Otherwise `/readyz` and its output name the entry and the recovery: a backup replaces one replica's `log.sqlite`, which loses nothing.
 
+The first version searched up to the current end at every retry. A busy leader with an unreadable file then never began its repair, because the others
+always lacked its last entry. Its author (a model) found that by reading it again.
+
 **Rejected, not built.** Checking only the first damaged entry misses a second one. Reporting such replicas as ready would hide that no lost disk
 can be replaced.
 
@@ -17,4 +20,5 @@ can be replaced.
 
 **Limit.** A copy that is lost between the check and the repair still leaves the replica waiting, with the same hint.
 
-**Test.** `test_replicas_without_a_copy_of_an_entry_serve_until_a_backup_supplies_it`.
+**Tests.** `test_a_leader_starts_its_repair_although_the_other_archives_always_lag` and
+`test_replicas_without_a_copy_of_an_entry_serve_until_a_backup_supplies_it`.

@@ -17,7 +17,7 @@ from blindtune.store.etcd.client import EtcdRequestError
 from blindtune.store.etcd.peers import Peer
 from blindtune.store.etcd.threaded_store import run_in_store_loop
 from blindtune.store.factory import repair_log_file
-from blindtune.store.interface import DamagedLogError
+from blindtune.store.interface import DamagedLogError, LeadershipLostError
 from tests.store.cluster import TIMEOUT_SECONDS, Cluster, read_payloads, wait_until
 
 PAYLOADS = [b"entry %d" % index for index in range(1, 51)]
@@ -373,6 +373,30 @@ async def test_replicas_without_a_copy_of_an_entry_serve_until_a_backup_supplies
     for store in cluster.stores.values():
         assert await read_payloads(store, 3 * len(PAYLOADS)) == 3 * PAYLOADS
     await wait_until(lambda: not any(store.describe_problem() for store in cluster.stores.values()))
+
+
+async def test_a_leader_starts_its_repair_although_the_other_archives_always_lag(
+    cluster, monkeypatch
+):
+    term, store = await append_payloads(cluster, 0), cluster.stores[0].store
+    for index in (1, 2):
+        archive = cluster.stores[index].store.log.archive
+
+        async def delay_insert(entries, insert_entries=archive.insert_entries):
+            await wait_until(lambda: store.log.archive.last_index > entries[-1].index + 1)
+            await insert_entries(entries)
+
+        monkeypatch.setattr(archive, "insert_entries", delay_insert)
+    await cluster.stores[0].append(term, len(PAYLOADS) + 1, [b"unarchived"])
+    damage_entry(cluster.configs[0], 7)
+    cluster.configs[0].log_path.unlink()
+    with pytest.raises(DamagedLogError):
+        await run_in_store_loop(store.log.read_archived_page(0))
+    with pytest.raises((DamagedLogError, LeadershipLostError)):
+        for index in range(len(PAYLOADS) + 2, 2 * len(PAYLOADS)):
+            await asyncio.sleep(0.5)
+            await cluster.stores[0].append(term, index, [b"unarchived"])
+    assert store._is_stopped
 
 
 async def test_a_repair_waits_for_a_learner_that_the_quorum_needs(cluster, monkeypatch):

@@ -44,6 +44,7 @@ class DamageHandler:
         self._comparison = comparison
         self._signal = signal
         self._repairable_head = Head(0, GENESIS_HASH)
+        self._search_end_index = 0
         self._missing_index: int | None = None
         self._search_lock = asyncio.Lock()
 
@@ -109,7 +110,9 @@ class DamageHandler:
     async def _can_finish_repair(self) -> bool:
         """Read what a repair would copy. A later call resumes at the entry that had no copy."""
         async with self._search_lock:
-            path, last_index = self._log.archive.path, self._log.archive.last_index
+            # The end is fixed, because the other archives never have a busy leader's last entry.
+            last_index = self._search_end_index or self._log.archive.last_index
+            path, self._search_end_index = self._log.archive.path, last_index
             while (head := self._repairable_head).index < last_index:
                 if not (page := await find_next_page(path, self._peers, head, last_index)):
                     self._missing_index = head.index + 1
