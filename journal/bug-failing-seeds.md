@@ -12,6 +12,7 @@ An independent analysis (by a model) traced 23 failing seeds of 0.3.0 to eight c
 | Each term restarts the timeout of a roster's adoption | None | Open |
 | Only followers reach an idle site that admission needs | The leader reports that it needs absent sites, and so hands over (5005573) | Fixed |
 | A leader with spare sites waited 3 s more for a silent site, although declines or dropouts made an open evaluation need it | It hands over as soon as one without spare sites (82005759, 82015381). With 14 real site processes, the next leader's `Lead` came 4.3 and 5.1 s after the cut, instead of 7.3 and 7.7 s. The cost is a failover for a cut that ends in those 3 s. An independent tester (a model) also saw one in 32 cuts of a needed site from all replicas, against 0 in 31 before; probably the leader noticed the silence first. That was not reproduced. | Fixed |
+| A silent site's result delayed its replacement | [It no longer counts near the deadline](bug-late-replacement.md) (84013213, 91000857) | Fixed after the counts below |
 | With K = n and dropouts, studies need longer than the seeds' time limit | The limit follows from the probability that K sites respond | The test's limit was wrong |
 
 Any added message shifts a seed's schedule, and many of the 23 already passed before these changes. Besides those in the table,

@@ -38,6 +38,8 @@ def expect_failure(reason):
         5005573,
         5081,
         7003301,
+        91000857,
+        84013213,
     ],
 )
 def test_a_schedule_keeps_p4_without_a_stall(seed):

@@ -128,6 +128,9 @@ class Assigner:
                 continue
             statuses = progress.get_statuses(rows)
             ready = (statuses & READY > 0) & context.sites.is_expected
+            # Near the deadline, a replacement cannot wait for a silent site's reconnection.
+            has_time = now + context.closing_seconds < evaluations.deadline_time[rows]
+            ready &= context.sites.is_responding | has_time[:, None]
             pending = progress.select_pending(rows, statuses) & context.sites.is_responding
             # A training that has taken half of the deadline may not finish within it.
             is_late = now > evaluations.deadline_time[rows] - progress.deadline_seconds[rows] / 2
