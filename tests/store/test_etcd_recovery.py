@@ -389,7 +389,8 @@ async def test_a_leader_starts_its_repair_although_the_other_archives_always_lag
         monkeypatch.setattr(archive, "insert_entries", delay_insert)
     await cluster.stores[0].append(term, len(PAYLOADS) + 1, [b"unarchived"])
     damage_entry(cluster.configs[0], 7)
-    cluster.configs[0].log_path.unlink()
+    # With a damaged header, only the connection that is already open can use the file.
+    monkeypatch.setattr("blindtune.store.etcd.repair.read_intact_entries", lambda *_: [])
     with pytest.raises(DamagedLogError):
         await run_in_store_loop(store.log.read_archived_page(0))
     with pytest.raises((DamagedLogError, LeadershipLostError)):
