@@ -21,7 +21,8 @@ from blindtune.coordinator.runtime.state_loader import ARCHIVE_DIRECTORY_NAME
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.deployment.kit_files import load_manifest
 from blindtune.deployment.kits import load_site_kit
-from blindtune.protocol.roster import set_format_version
+from blindtune.protocol.roster import build_roster, set_format_version
+from blindtune.protocol.roster_changes import change_roster
 from blindtune.protocol.roster_file import decode_signed_roster, sign_roster
 from blindtune.site.ledger.entries import encode_entry
 from blindtune.site.ledger.file import LedgerFile
@@ -52,6 +53,16 @@ def write_extended_roster(target):
     (target / "roster_with_datasets.json").write_bytes(sign_roster(roster, key))
 
 
+def write_rosters_with_predecessors(target):
+    """`predecessors` is a field of each named dataset, or else of the roster."""
+    key = Ed25519PrivateKey.from_private_bytes(bytes(32))
+    keys = [bytes([index]) * 32 for index in range(5)]
+    for name, members in {"default": None, "named": {"ct": range(4)}}.items():
+        roster = build_roster("sample", list("abcd"), keys[:4], dataset_members=members)
+        roster = change_roster(roster, revoked_indices=[1], added_keys={"b": keys[4]})
+        (target / f"roster_with_predecessors_{name}.json").write_bytes(sign_roster(roster, key))
+
+
 def create_samples(target, scratch):
     studies = [
         create_study_table("finished", trial_count=12, sampler="gaussian_process"),
@@ -74,6 +85,7 @@ def create_samples(target, scratch):
             snapshot_index = entry.index
     write_snapshot_and_archive(target, entries[:snapshot_index])
     write_extended_roster(target)
+    write_rosters_with_predecessors(target)
     write_record_samples(target)
 
     ledger_path = run / "data" / "site-0" / "ledger.sqlite"

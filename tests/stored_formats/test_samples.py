@@ -60,6 +60,15 @@ def test_version_3_roster_keeps_its_signature_and_fields():
     assert sign_roster(roster, key) == content
 
 
+@pytest.mark.parametrize("name", ["default", "named"])
+def test_version_4_roster_keeps_its_signature_and_predecessors(name):
+    path = Path(__file__).parent / f"version_4/roster_with_predecessors_{name}.json"
+    key = Ed25519PrivateKey.from_private_bytes(bytes(32))
+    roster = decode_signed_roster(path.read_bytes(), key.public_key(), "sample")
+    assert (roster.format_version, roster.datasets[0].predecessors) == (4, ((4, 1),))
+    assert sign_roster(roster, key) == path.read_bytes()
+
+
 def test_log_restores_and_replays(samples, expected, tmp_path):
     restore_log(samples / "log.sqlite", tmp_path / "restored")
     assert replay_log(tmp_path / "restored", CampaignState()) == expected["state"]
