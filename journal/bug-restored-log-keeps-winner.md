@@ -13,3 +13,6 @@ which withdraws a lost one and deletes no model.
 **Cost:** The lost end had deleted the first winner's model, so the sites train it again with its seed.
 
 **Test:** `tests/virtual/test_restored_winners.py`.
+
+**Second round:** A later tester (a model) saw in the code that a site whose ledger is restored too, without `studies/`, has no lost entry and keeps that winner.
+Every ledger from before the restore's roster version now gets all ends. The same test shows it.

@@ -38,3 +38,9 @@ def test_a_sync_after_a_restore_replaces_the_winners_of_lost_entries(is_running)
     ):
         (end,) = SyncBuilder(state).build_sync(0, lost).update.study_ends
         assert end.winner_number == (None if is_running else study.recommendation.trial)
+
+    state.restored_version = 2  # The ledger can be as old as the log, and `studies/` newer.
+    ends = SyncBuilder(state).build_sync(0, hello).update.study_ends
+    assert [item.winner_number for item in ends] == [end.winner_number]
+    current = replace(hello, ledger_roster_version=2)
+    assert SyncBuilder(state).build_sync(0, current).update.study_ends == []

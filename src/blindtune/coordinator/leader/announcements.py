@@ -217,7 +217,10 @@ class SyncBuilder:
         prefix_index = max(known_index, state.log_index - _MAX_SYNC_PREFIX_COUNT)
         is_charged = evaluations.select_charged(slice(None), site_index)
         study_ends = state.list_study_ends(known_index)
-        if (site_entry_hash := state.get_entry_hash(hello.log_index)) != hello.entry_hash:
+        site_entry_hash = state.get_entry_hash(hello.log_index)
+        # A ledger that was restored too does not show which lost entries its site has seen.
+        precedes_restore = max(hello.ledger_roster_version, 1) < state.restored_version
+        if site_entry_hash != hello.entry_hash or precedes_restore:
             # Lost entries can have named any study's winner. An end without one withdraws it.
             study_ends = [
                 study.create_end() if study.progress.is_final else StudyEnd(study.index)
