@@ -10,3 +10,7 @@ thread count.
 **Fix:** An audit hook also compares it at the first import of each preloadable library.
 
 **Test:** `test_variable_that_is_set_only_around_an_import_prevents_preloading`.
+
+**Second round:** A later tester (a model) saw in the code that a function can set a variable only for some settings, and then import the library. A training with other settings had
+already preloaded it. A library that only the function imports is no longer preloaded, so each such training pays for that import.
+Test: `test_variable_of_only_some_settings_precedes_an_import_in_the_function`.

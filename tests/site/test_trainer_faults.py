@@ -122,6 +122,19 @@ async def test_variable_that_is_set_only_around_an_import_prevents_preloading(op
     assert await driver.train_trial() == 0
 
 
+async def test_variable_of_only_some_settings_precedes_an_import_in_the_function(open_backend):
+    driver = await open_backend("""
+        import os, sys
+        def train(params, **_):
+            if params["behavior"] == "hang":
+                os.environ["THREADS"] = "2"
+            is_preloaded = "numpy" in sys.modules
+            import numpy
+            return is_preloaded
+    """)
+    assert await driver.train_trial("hang") == 0
+
+
 async def test_every_new_directory_above_a_checkpoint_or_model_is_synced(
     open_backend, tmp_path, monkeypatch
 ):

@@ -52,6 +52,8 @@ def import_trainer(module_name: str, request: dict[str, Any]) -> Iterator[Module
     may_preload = request["preload"] and _import_and_check_sharing(module_name)
     module = importlib.import_module(module_name)
     names = [module_name] if may_preload else list_new_modules()
+    # Before the function's own import of a library, other settings could change the environment.
+    libraries = sys.modules.keys() & FORK_SAFE_LIBRARIES
     try:
         yield module
     finally:
@@ -59,7 +61,8 @@ def import_trainer(module_name: str, request: dict[str, Any]) -> Iterator[Module
         names += [
             name
             for name in list_new_modules()
-            if name == "torch._dynamo" or not name.startswith("torch.")
+            if name.partition(".")[0] in libraries
+            and (name == "torch._dynamo" or not name.startswith("torch."))
         ]
         Path(request["module_list_file"]).write_text("\n".join(names))
 
