@@ -469,6 +469,10 @@ async def test_the_upgrade_keeps_a_model_with_the_worst_metric_unless_it_is_empt
     scores = ScoresStored(np.array([trial_id * 8 + 2]), np.zeros(1))
     async with open_ledger(Path("data"), create_ledger_owner(site_kit.roster, 0)) as ledger:
         await ledger.append_entries([UpdateReceived(update), scores], True)
+    if not has_files:  # Before the upgraded agent's first start.
+        with pytest.raises(InputError, match="diverged at this site"):
+            site_commands.export_model("ended", Path("output"), Path("data"))
+        assert store.list_records()[0].needs_ledger_check
 
     complete_migrated_records(store, Path("data/ledger.sqlite"))
 

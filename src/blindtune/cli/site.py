@@ -10,6 +10,7 @@ from blindtune.cli.logs import configure_logging
 from blindtune.cli.site_tables import format_status, format_studies
 
 if TYPE_CHECKING:
+    from blindtune.site.training.study_record import StudyRecord
     from blindtune.site.training.study_store import StudyStore
 
 app = typer.Typer(no_args_is_help=True, help="Run and inspect a site's agent.")
@@ -94,7 +95,19 @@ def export_model(
     data_directory: DataOption,
 ) -> None:
     """Copy this site's checkpoint of a study's winner, with its settings."""
-    model = _open_study_store(data_directory).export_model(study_name, output_directory)
+    from blindtune.schema.errors import BlindtuneError
+    from blindtune.site.runtime.status import get_ledger_path
+    from blindtune.site.training.model_migration import complete_record_in_memory
+
+    store = _open_study_store(data_directory)
+
+    def complete_record(record: "StudyRecord") -> None:
+        try:
+            complete_record_in_memory(store, get_ledger_path(data_directory), record)
+        except BlindtuneError as error:
+            typer.echo(f"warning: {error}; the model's training may have diverged", err=True)
+
+    model = store.export_model(study_name, output_directory, complete_record)
     if model.has_diverged:
         typer.echo(
             f"warning: the training of study {study_name!r} diverged at this site: most of the "

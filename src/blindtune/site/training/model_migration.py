@@ -23,10 +23,25 @@ def complete_migrated_records(store: StudyStore, ledger_path: Path) -> None:
     winner_ids, suspect_scores = _scan_ledger(ledger_path, records)
     for study_id in (record.study_id for record in records):
         with store.update_record(study_id) as record:
-            if record.winner and record.name in winner_ids:
-                record.winner = replace(record.winner, trial_id=winner_ids[record.name])
-            record.models = [_check_model(store, model, suspect_scores) for model in record.models]
-            record.needs_ledger_check = False
+            _complete_record(store, record, winner_ids, suspect_scores)
+
+
+def complete_record_in_memory(store: StudyStore, ledger_path: Path, record: StudyRecord) -> None:
+    """Write nothing, because an agent of the earlier release can still be running."""
+    if record.needs_ledger_check:
+        _complete_record(store, record, *_scan_ledger(ledger_path, [record]))
+
+
+def _complete_record(
+    store: StudyStore,
+    record: StudyRecord,
+    winner_ids: dict[str, int],
+    suspect_scores: dict[int, float],
+) -> None:
+    if record.winner and record.name in winner_ids:
+        record.winner = replace(record.winner, trial_id=winner_ids[record.name])
+    record.models = [_check_model(store, model, suspect_scores) for model in record.models]
+    record.needs_ledger_check = False
 
 
 def _check_model(

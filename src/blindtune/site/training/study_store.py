@@ -5,7 +5,7 @@ import logging
 import threading
 import time
 import uuid
-from collections.abc import Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
@@ -240,14 +240,19 @@ class StudyStore:
         for name in record.discarded_names if record else ():
             delete_tree(self._get_directory(study_id) / name)
 
-    def export_model(self, study_name: str, output_directory: Path) -> KeptModel:
+    def export_model(
+        self,
+        study_name: str,
+        output_directory: Path,
+        complete_record: Callable[[StudyRecord], None] = lambda record: None,
+    ) -> KeptModel:
         """Write the winner's `checkpoint/`, and its settings to `model.json`."""
         if damaged_paths := self.list_damaged_paths(study_name):
             raise InputError(f"{damaged_paths[0]} is damaged; restore it from a backup")
         records = [item for item in self.list_records(study_name) if not self._is_superseded(item)]
         if not records:
             raise InputError(f"this site has not trained for a study named {study_name!r}")
-        record = records[-1]
+        complete_record(record := records[-1])
         model = record.find_winning_model()
         if model is None or (path := self._get_model_path(model)) is None:
             reason = "the agent has yet to train it" if record.winner else "it has no winner"
