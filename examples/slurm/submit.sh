@@ -4,6 +4,7 @@
 # Runs one training as a Slurm job. The job's files are in a private subdirectory of
 # SHARED_DIRECTORY, which the compute nodes must see at the same path. Keep the agent's data
 # directory on a local disk, because it has the ledger and the round secrets.
+# Pass no --job-name, because this script finds its job by that name.
 set -eu
 umask 077
 

@@ -103,7 +103,7 @@ export function createConfirmationCard(analysis) {
     createHtml("p", { class: "summary" }, summary),
     missingSites.length ? createHtml("p", { class: "summary notice" }, `Missing sites: ${missingSites.join(", ")}`) : null,
     createProperties(metrics),
-    metrics.length ? createHtml("p", { class: "footnote" }, "These intervals cover only the privacy noise.") : null,
+    metrics.length ? createHtml("p", { class: "footnote" }, "These intervals cover the privacy noise and missing sites, and with repeats the training seed.") : null,
     analysis.confirmations.length ? createConfirmationTable(analysis) : null,
   );
 }
