@@ -15,3 +15,6 @@ a container can resolve the link differently. A link whose target no longer exis
 
 **Second round:** An independent tester of the clients and connectors (a model) showed the same under the Slurm example, where the link is relative to the job's directory.
 `job.sh` now makes it absolute. Test: `test_links_in_a_slurm_checkpoint_resolve_outside_the_job_directory`.
+
+A tester of that fix (a model) showed that each rewritten link reset its directory's mtime, so a trainer resumed from an older directory, and released 0.460 for 0.480.
+The rewrite of absolute links had the same mistake. Both now keep the times. Test: `test_a_slurm_job_keeps_the_modification_times_when_it_rewrites_a_link`.

@@ -18,18 +18,20 @@ find "$BLINDTUNE_CHECKPOINT_DIRECTORY" -mindepth 1 ! -type l -printf '%T@ %p\0' 
 
 # The checkpoint leaves the job's directory, so links into it must be relative, and others absolute.
 find "$BLINDTUNE_CHECKPOINT_DIRECTORY" -type l -exec sh -ec 'for link; do
-    case $(readlink "$link")/ in
-    "$BLINDTUNE_CHECKPOINT_DIRECTORY"/*)
-        chmod u+w "${link%/*}"
-        ln -sfT -- "$(realpath -ms --relative-to="${link%/*}" "$(readlink "$link")")" "$link"
-        ;;
-    [!/]*)
-        target=$(realpath -ms "${link%/*}/$(readlink "$link")")
-        case $target/ in
-        "$BLINDTUNE_CHECKPOINT_DIRECTORY"/*) ;;
-        *) chmod u+w "${link%/*}" && ln -sfT -- "$target" "$link" ;;
-        esac
+    target=$(readlink "$link") directory=${link%/*}
+    case $target/ in
+    "$BLINDTUNE_CHECKPOINT_DIRECTORY"/*) target=$(realpath -ms --relative-to="$directory" "$target") ;;
+    /*) continue ;;
+    *)
+        target=$(realpath -ms "$directory/$target")
+        case $target/ in "$BLINDTUNE_CHECKPOINT_DIRECTORY"/*) continue ;; esac
         ;;
     esac
+    # A trainer can resume from the newest mtime.
+    link_time=$(stat -c %y "$link") directory_time=$(stat -c %y "$directory")
+    chmod u+w "$directory"
+    ln -sfT -- "$target" "$link"
+    touch -hmd "$link_time" "$link"
+    touch -md "$directory_time" "$directory"
 done' sh {} +
 touch "$BLINDTUNE_JOB_DIRECTORY/succeeded"

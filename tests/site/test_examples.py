@@ -118,3 +118,14 @@ def test_a_slurm_job_gets_change_times_in_the_order_of_modification(tmp_path):
     subprocess.run([EXAMPLES / "slurm/job.sh", "true"], env=environment, check=True)
     change_times = [(tmp_path / "checkpoint" / name).stat().st_ctime for name in names]
     assert change_times == sorted(set(change_times))
+
+
+@pytest.mark.parametrize("target", ["$PWD/weights", "../../../pretrained"])
+def test_a_slurm_job_keeps_the_modification_times_when_it_rewrites_a_link(tmp_path, target):
+    (tmp_path / "initial-checkpoint/epoch").mkdir(parents=True)
+    script = f"""cd "$BLINDTUNE_CHECKPOINT_DIRECTORY"; ln -s "{target}" epoch/link
+        touch -hd @5.25 epoch/link; touch -d @7.5 epoch"""
+    environment = os.environ | {"BLINDTUNE_JOB_DIRECTORY": str(tmp_path)}
+    subprocess.run([EXAMPLES / "slurm/job.sh", "sh", "-c", script], env=environment, check=True)
+    link = tmp_path / "checkpoint/epoch/link"
+    assert (link.lstat().st_mtime, link.parent.stat().st_mtime) == (5.25, 7.5)

@@ -12,7 +12,7 @@ from tests.support.waiting import wait_until
 
 @pytest.mark.parametrize("is_relative", [False, True])
 async def test_a_training_runs_in_the_directory_that_replaced_the_policys(
-    tmp_path, exit_stack, monkeypatch, is_relative
+    tmp_path, monkeypatch, exit_stack, is_relative
 ):
     for name, score in (("site", "0.25"), ("new", "0.75")):
         (tmp_path / name).mkdir()
