@@ -4,6 +4,7 @@ import contextlib
 import gc
 import shutil
 import tracemalloc
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -77,7 +78,10 @@ def describe_state(state):
     return {
         "exports": [vars(capture_evaluations(state, study)()) for study in state.studies],
         "sources": [vars(study.copy_results()) | {"population": 0} for study in state.studies],
-        "views": [build_study(None, state, study) for study in state.studies[:-1]],
+        "views": [
+            build_study(Mock(get_time=lambda: state.time), state, study)
+            for study in state.studies[:-1]
+        ],
         "syncs": [describe_sync(state, index) for index in range(0, state.log_index, 40)],
         "closed_count": state.count_closed_evaluations(),
     }

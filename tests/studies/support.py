@@ -94,6 +94,7 @@ class ScriptedCampaign:
             kit=SimpleNamespace(roster=roster),
             get_connected_mask=lambda: roster.active_mask,
             get_awaited_sites=lambda _: [],
+            get_time=lambda: self.state.time,
         )
         return build_study(replica, self.state, study).notice
 

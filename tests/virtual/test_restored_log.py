@@ -1,5 +1,7 @@
 """No study, trial and rung is released twice, whatever a restore has lost."""
 
+from unittest.mock import Mock
+
 import pytest
 from typer.testing import CliRunner
 
@@ -57,7 +59,7 @@ def test_a_restored_study_continues_with_new_numbers_and_settings(
         new_rows = [row for (trial, epochs), row in current.items() if trial > 100 and epochs == 1]
         assert new_rows and not any(row.params in lost_params for row in new_rows)
     assert study.progress.finished_count == STUDY["trial_count"]
-    view = build_study(None, campaign.state, study)
+    view = build_study(Mock(get_time=lambda: campaign.now), campaign.state, study)
     assert view.recommendation.trial == study.create_end().winner_number > 20_000_000
     assert current[view.recommendation.trial, 2].params == view.recommendation.params
     rows = capture_evaluations(campaign.state, study)().build_records(study.spec)
