@@ -19,6 +19,7 @@ from tests.checker.support import run_checker
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.faults import (
     PauseStudy,
+    ResetConnections,
 )
 from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.deterministic.verdict import build_evidence, publish_results
@@ -70,6 +71,40 @@ def test_only_a_recent_restart_lets_a_new_leader_delay_prunes(
         Leases, "select_prunable", lambda _, rows, now: np.full(len(rows), now > START_TIME + 55)
     )
     assert ("opened nothing" in "".join(run_checker(cluster).stalls)) == is_reported
+
+
+@pytest.mark.parametrize(
+    ("start_seconds", "duration_seconds", "is_reported"),
+    [(39.0, 100.0, False), (39.0, 0.1, True), (1.0, 100.0, True)],
+)
+def test_only_an_unreachable_site_with_a_lease_delays_prunes(
+    monkeypatch, start_seconds, duration_seconds, is_reported
+):
+    """The leader prunes nothing before 55 s. The study's last release is at about 43 s."""
+    fault = ResetConnections(
+        at_seconds=start_seconds, duration_seconds=duration_seconds, sites=(0, 1)
+    )
+    cluster = build_cluster(
+        {"trial_count": 3, "concurrent_trials": 3, "deadline_base_seconds": 60.0},
+        training_seconds=(0.5, 20.0, 20.0, 20.0),
+        faults=(fault,),
+    )
+    monkeypatch.setattr(
+        Leases, "select_prunable", lambda _, rows, now: np.full(len(rows), now > START_TIME + 54)
+    )
+    assert ("opened nothing" in "".join(run_checker(cluster).stalls)) == is_reported
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a prune awaits every site's lease")
+def test_a_site_outside_the_dataset_delays_no_prune():
+    cluster = build_cluster(
+        {"dataset": "first"},
+        site_count=6,
+        minimum_cohort_size=4,
+        dataset_groups={"first": [[0, 1], [2, 3]], "second": [[2, 3], [4, 5]]},
+        faults=(ResetConnections(at_seconds=1.0, duration_seconds=100.0, sites=(5, 6)),),
+    )
+    assert run_checker(cluster).stalls == []
 
 
 @pytest.mark.parametrize(("leader_limit", "is_reported"), [(3, False), (2, True)])

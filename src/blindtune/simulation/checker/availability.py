@@ -149,25 +149,28 @@ class SiteActivity:
         last_start_times[self.training_rows[is_earlier]] = self.training_start_times[is_earlier]
         return np.asarray(last_start_times[rows] > process_starts.find_last_ends(times))
 
+    def _list_receive_times(self, *kinds: str) -> list[float]:
+        return [
+            event.time
+            for event in self._events
+            if isinstance(event, events.Received) and event.is_accepted and event.kind in kinds
+        ]
+
+    def find_rejoin_times(self, end_times: FloatArray) -> FloatArray:
+        """Return the first `Sync` of the last restart before `end_times`, or negative infinity."""
+        starts = [event.time for event in self._events if isinstance(event, events.Started)][1:]
+        sync_times = np.array([*self._list_receive_times("Sync"), np.inf])
+        join_times = np.append(-np.inf, sync_times[sync_times.searchsorted(starts)])
+        return np.asarray(join_times[np.searchsorted(starts, end_times)])
+
     def compute_restart_ages(self, fault_times: FloatArray, end_times: FloatArray) -> FloatArray:
         """Return how much older the last restart before `end_times` was than the log at a fault.
 
         It is a lower bound, from the site's updates, and infinite without a restart.
         """
-        starts = [event.time for event in self._events if isinstance(event, events.Started)][1:]
-        updates = [
-            event
-            for event in self._events
-            if isinstance(event, events.Received)
-            and event.is_accepted
-            and event.kind in ("Update", "Sync")
-        ]
-        sync_times = np.array([*(item.time for item in updates if item.kind == "Sync"), np.inf])
-        join_times = np.append(-np.inf, sync_times[sync_times.searchsorted(starts)])
-        join_times = join_times[np.searchsorted(starts, end_times)]
-        update_times = np.array([0.0, *(event.time for event in updates)])
+        update_times = np.array([0.0, *self._list_receive_times("Update", "Sync")])
         log_times = update_times[update_times[1:].searchsorted(fault_times)]
-        return np.asarray((log_times - join_times).clip(0))
+        return np.asarray((log_times - self.find_rejoin_times(end_times)).clip(0))
 
     def select_retrained(self) -> BoolArray:
         """Return, per row of the `DecisionTable`, whether the site trained it more than once."""

@@ -36,8 +36,7 @@ class SiteStalls(NamedTuple):
         is_idle: Per window without an offer, it could have trained for the study throughout.
         is_ready: Per delayed deadline, it had long been ready. So for `has_started`.
         is_awaited: It was assigned, might have seemed to respond, and had not started.
-        may_hold_lease: Per window without an offer, it was unreachable within the last lease,
-            or restarted within it, not counting the time between two terms, which no leader knows.
+        may_hold_lease: Per window without an offer, a prune may have had to await its lease.
     """
 
     unstarted_rows: IntArray
@@ -178,6 +177,37 @@ class StallCheck:
             )
         return is_ending
 
+    def _select_leased(self, site_index: int, activity: SiteActivity) -> BoolArray:
+        """Return in which windows the site may have a lease, and cannot acknowledge a release.
+
+        It is unreachable, or has replaced a process. No leader knows the time between two terms.
+        """
+        evidence, times, seconds = self._evidence, self._window_times, self._seconds
+        if not len(times):
+            return np.zeros(0, np.bool_)
+        outages = activity.absences + activity.list_silences(evidence.closing_seconds / 2)
+        outages = [(start, end + seconds) for start, end in outages if start > -np.inf]
+        leases = [
+            (start, min(end, start + seconds + LEASE_EXPIRY_SECONDS)) for start, end in outages
+        ]
+        is_leased = IntervalSet(leases).find_last_ends(times + seconds) > times
+        grant_times, expired_times = self._find_assumed_grant_times(), times - LEASE_EXPIRY_SECONDS
+        is_unreachable = IntervalSet(outages).find_last_ends(times + seconds) > times
+        is_leased |= is_unreachable & (grant_times > expired_times)
+        is_leased |= activity.find_rejoin_times(times + seconds) > expired_times
+        ages = activity.compute_restart_ages(
+            grant_times - evidence.closing_seconds, times + seconds
+        )
+        is_leased |= grant_times - ages > expired_times
+        names = {
+            dataset.name
+            for roster in evidence.rosters.values()
+            for dataset in roster.datasets
+            if dataset.active_mask[site_index : site_index + 1].any()
+        }
+        indices = [key for key, terms in self._decisions.studies.items() if terms.dataset in names]
+        return np.asarray(is_leased & np.isin(self._window_studies, indices))
+
     def examine_site(
         self, site_index: int, activity: SiteActivity, budgets: BudgetCheck
     ) -> SiteStalls:
@@ -209,14 +239,7 @@ class StallCheck:
             is_idle &= budgets.select_affordable(studies)
             for bounds in times, times + seconds:
                 is_idle &= ~activity.select_declining(studies, bounds)
-        silences = activity.list_silences(evidence.closing_seconds / 2) if len(times) else []
-        outages = IntervalSet(pair for pair in activity.absences + silences if pair[0] > -np.inf)
-        may_hold_lease = outages.find_last_ends(times + seconds) > times - LEASE_EXPIRY_SECONDS
-        if len(times):
-            grant_times = self._find_assumed_grant_times()
-            fault_times = grant_times - evidence.closing_seconds
-            ages = activity.compute_restart_ages(fault_times, times + seconds)
-            may_hold_lease |= grant_times - ages > times - LEASE_EXPIRY_SECONDS
+        may_hold_lease = self._select_leased(site_index, activity)
 
         rows, times = self._delayed_rows, self._due_times
         if not len(rows):

@@ -1,0 +1,31 @@
+# Second check of the checkers' changes since 0.3.0
+
+A model that wrote none of them read every change to `simulation/checker/`, `tests/deterministic/` and `scenarios/`, and compared each looser check with its promise.
+
+## Looser than in 0.3.0
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `stalls.py`: a study's last wait for a lease is no stall | Excused, but it was too wide. Narrowed below. | A stall is a wait *without need*. A site that missed a release can start the trial until its lease ends, so an earlier prune breaks P3. 25 of seeds 0 to 156 use the excuse, for 3 to 11 s. It never covers a study that opens anything later. |
+| `stalls.py`: a queued study is no stall | Excused | 0.3.0 documented the limit of 64 studies. The checker has its own copy of it, and a test with a lower limit in the leader fails. |
+| `budgets.py`: a restored sum stands for single charges | Excused | The log gives a lost ledger only sums. The sum must cover all earlier contributions, and the budget is still compared with the plans. |
+| `generator.py`: a time limit above 600 s | Excused; the limit was wrong | No promise bounds a study's duration, and P4 demands the abandonments. It affects 17 of 20,000 seeds, all with K = n and dropouts, and they all end within 500 s. 7005921 takes 616 s. A hang exceeds any limit, and the stall check covers the added time. No random draw changed. |
+| `replica.py`: `create` can refuse a seed's study | Excused | `run_seed` then runs the original workload too. In the 533 tests that use the virtual cluster, no study outside `run_seed` was refused, so none passes for lack of work. |
+| `replica.py`: a deposed leader that logs nothing ends its term | Excused; the harness was wrong | `runtime/replica.py` confirms the term under the same condition: a command, or `asserts_term`. |
+| `STOPPED` counts as released and finished | As strict | Those trials were `PRUNED`, and every check of a prune covers them. |
+| `scarce_slots`: the target of 0.6 is an expected failure | Not excused, and rightly a [known issue](bug-slot-share-target.md) | The target, the seeds and the workload are unchanged, and the other assertions still fail the test. SLOTS |
+
+The remaining changes are stricter or neutral. `scenarios/` only gained files.
+
+## The lease's excuse, narrowed
+
+Any outage of any site within the last 15.5 s excused the wait. P3 needs less:
+
+| No longer an excuse | The leader |
+|---|---|
+| The same process has reconnected, and can acknowledge the release | Does not wait |
+| The site has been absent for longer than a lease, without a failover | Does not wait |
+| The site has never had the study's dataset | Waits for up to 16 s: an open bug, since `Leases.select_prunable` ignores datasets |
+
+Two cases of `test_only_an_unreachable_site_with_a_lease_delays_prunes` failed with the earlier checker. `test_a_site_outside_the_dataset_delays_no_prune` is expected to fail.
+Seeds 0 to 699 have no stall under the narrower excuse.
