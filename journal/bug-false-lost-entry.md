@@ -12,6 +12,12 @@ trials must end in the first history, and therefore do in the second. Only evide
 | Require two reports in one step | The false report ends nothing, but a restored study with one connected witness does not finish in 2,000 steps |
 | Ignore a report once fewer than K - c sites can have seen a lost release | The false report ends nothing, and no release repeats. But a trial whose prune only one site had seen was promoted, and its study did not finish. A site that reports before the others connect would evade the rule anyway. |
 | [Spare later studies](bug-late-site-after-upgrade.md) | Kept. It protects only studies from after the roster change, whose names the report omits |
-| Authenticate each position and each commit that a site stores | Not built. Replicas share no lasting secret, and one in the log would reach sites in an export. So every update needs a replica's signature, and existing ledgers have none. |
+| Authenticate each position and commit with a key in the log | Not built, because it is unsound: a rollback can lose that key too, and the true witness's tag is then as invalid as a forged one. |
+| The same with a key outside the log | Not built; see below |
+
+**The one fix that is left** is a key in every replica's kit, with a tag in each update and commit, which the ledger stores and `Hello` returns. Kits and ledgers of 0.3.0 have neither, so
+an untagged report would have to count for every roster version that such a kit can have led. It changes the authority, the kits, the protocol and the ledger, and any mistake makes a
+leader ignore a true witness, which breaks P1 or P3. It would gain little: the report needs a modified agent, ends each trial at most once per roster change, and that agent can already
+[make every round fail](bug-faulty-site.md). So the bug stays by that judgment, and not by a proof that no fix exists.
 
 **Tests.** `tests/virtual/test_lost_entry_reports.py` has these histories. The false report is expected to fail.

@@ -27,6 +27,8 @@ version, and sites refuse every trial number of an earlier range. The leader mus
 
 The attempt hides nothing: the coordinator chooses the numbers, and gets the same total from the same sites for the same charge. In exchange it
 breaks P4 for every honest coordinator, and prunes trials whatever their scores. That bug is worse than this one, so the attempt was dropped.
+New sites could also demand signed trial bounds from enough former sites to meet every former quorum (not built). Then K responding sites would
+release nothing while those are absent, which breaks P4 too, and a new number evades it in the same way.
 An operator who needs P1 across that change passes `--minimum-cohort-size 11`, which the test covers.
 
 **Cost.** One integer per study in the ledger (format 4).
