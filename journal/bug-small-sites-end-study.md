@@ -1,4 +1,4 @@
-# Smaller added sites end a running study (open)
+# Smaller added sites end a running study (partly fixed)
 
 **Found by** an independent tester of the recovery tools (a model). Four sites with 1,000 records joined four with 2,500, and K rose from 3 to 6.
 A study with `record_cap` ended at 6 of 40 trials, and blamed the trainer's policy. One without ended at 13, as `budget_exhausted`.
@@ -12,9 +12,21 @@ A study with `record_cap` ended at 6 of 40 trials, and blamed the trainer's poli
 | New sites also ignore the study's share | 24 | 96% |
 | Plan the noise and weights again at the roster change | Not built | |
 
-So at the planned noise even a whole budget is too small, and the budget takes precedence. Only a new plan can work. But sites refuse any
-change of a study's terms, and the ledger, the audit and the budget's accounting price each study at one noise. A new study with `warm_start` is that plan.
+**Fixed: the missing confirmation.** The search reserved its confirmations within the planned precision, and the small sites reached their share first.
+After a roster change, the search now gets only the precision that K sites can still pay for. So it promotes less, and confirms in time. With rungs of 1, 3 and 9 epochs:
 
-**Fixed.** The notice names `record_cap` and that remedy.
+| Records of the new sites | Finished trials before, all unconfirmed | Now |
+|---|---|---|
+| 90% | 30 | 30, confirmed |
+| 70% | 21 | 30, confirmed |
+| 40% | 11 | 12, confirmed |
+| 20% | 6 | 6, unconfirmed: the share pays for no confirmation |
 
-**Tests.** `tests/virtual/test_added_small_sites.py`, whose cases with small sites are expected to fail.
+The cost is fewer promotions. The notice names the cause, also `record_cap`, and the remedy.
+
+**What remains, and why.** Three promises exclude every fix that finishes all trials. A release has K sites, so at least 2 of the 4 new ones. It has the noise that `create`
+planned, so the 26 remaining trials cost a new site about 125% of its budget, or half of that if two pairs take turns. And the study may take 30%. So one of K, the noise and the share
+must yield, and only the noise is no matter of privacy. But 2.4 times the noise is the researcher's decision, which `create` may refuse. A new study with `warm_start` is that decision: it finished
+the 26 trials with a confirmed result, with and without `record_cap`. Without it, `study confirm` also confirms the early result.
+
+**Tests.** `tests/virtual/test_added_small_sites.py`, in which finishing all trials with 40% of the records is expected to fail.

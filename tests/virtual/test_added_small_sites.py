@@ -16,10 +16,10 @@ SMALL_SITES_XFAIL = pytest.mark.xfail(
 )
 
 
-def run_study_with_added_sites(record_count, record_cap):
+def run_study_with_added_sites(record_count, record_cap, **fields):
     campaign = SteppedCampaign(4, 3)
     campaign.create_study(
-        trial_count=TRIAL_COUNT, budget_fraction=0.3, record_cap=record_cap, **PLANNED
+        trial_count=TRIAL_COUNT, budget_fraction=0.3, record_cap=record_cap, **PLANNED | fields
     )
     campaign.run_until(lambda: campaign.state.release_count >= 4)
     larger, campaign.keys = create_roster(8, 6, 0)
@@ -38,6 +38,17 @@ def run_study_with_added_sites(record_count, record_cap):
 def test_a_study_finishes_after_smaller_sites_have_raised_k(record_count, record_cap):
     (study,) = run_study_with_added_sites(record_count, record_cap).state.studies
     assert study.progress.finished_count == TRIAL_COUNT
+
+
+@pytest.mark.parametrize(("record_count", "is_complete"), [(40, False), (70, True), (90, True)])
+def test_a_study_confirms_its_result_within_the_share_of_smaller_sites(record_count, is_complete):
+    campaign = run_study_with_added_sites(record_count, None, rung_epochs=(1, 3, 9))
+    (study,) = campaign.state.studies
+    assert study.recommendation.confirmation_count
+    assert campaign.state.spent_rho["default"].max() <= study.spec.budget_fraction
+    assert (study.progress.state == "completed") == is_complete
+    notice = build_notice(SimpleNamespace(kit=campaign), study, 0) or ""
+    assert ("fewer than K = 6 sites" in notice) != is_complete
 
 
 def test_the_notice_names_record_cap_as_a_cause_of_declines():

@@ -13,16 +13,15 @@ from blindtune.coordinator.state.site_costs import (
     select_outliers,
 )
 from blindtune.coordinator.state.study import Study
+from blindtune.coordinator.studies.site_shares import sum_open_precision
 from blindtune.metrics.catalog import count_effective_records
 from blindtune.privacy.planner import (
     compute_evaluation_counts,
     count_confirmations,
     count_regular_sites,
 )
-from blindtune.protocol.bitmaps import unpack_rows
 from blindtune.protocol.messages import SiteProfile
 from blindtune.protocol.roster_datasets import Dataset
-from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema.api import StudyConflictError
 from blindtune.schema.arrays import FloatArray
 
@@ -69,7 +68,7 @@ def compute_extended_fraction(state: CampaignState, study: Study, precision_budg
     budgets = list_rho_budgets(state.profiles, study.terms.dataset)
     rates = compute_rho_per_precision(study, state.profiles)
     # The charges of open evaluations may not be permanent yet.
-    open_precision = _sum_open_precision(state, study)
+    open_precision = sum_open_precision(state, study)
     rho = rates * (precision_budget - study.spent_precision + open_precision)
     spent_rho = state.rho.study_rho.get(study.index, 0)
     rho = (rho + spent_rho) * (spent_rho > 0)  # A site that declines the study raises no share.
@@ -81,15 +80,6 @@ def compute_extended_fraction(state: CampaignState, study: Study, precision_budg
     lowest = np.sort(group_fractions[group_indices[is_active]])[: state.roster.minimum_cohort_size]
     required = float(lowest[np.isfinite(lowest)].max(initial=0)) * (1 + _TOLERANCE)
     return max(planned, required)
-
-
-def _sum_open_precision(state: CampaignState, study: Study) -> FloatArray:
-    """Return, per site, that of the study's open evaluations which the log has not charged."""
-    evaluations = state.evaluations
-    rows = np.flatnonzero(evaluations.study_indices == study.index)
-    precisions = study.rung_precisions[get_rungs(evaluations.evaluation_ids[rows])]
-    precisions[evaluations.is_confirmation[rows]] = study.confirmation_precision
-    return np.asarray(precisions @ ~unpack_rows(evaluations.charged[rows], state.roster.site_count))
 
 
 def _is_unfinished(study: Study) -> bool:

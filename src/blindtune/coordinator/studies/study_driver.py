@@ -10,6 +10,7 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.decisions import Pruner, find_waiting_ids
 from blindtune.coordinator.studies.enqueued import find_pending_indices
+from blindtune.coordinator.studies.site_shares import compute_affordable_precision
 from blindtune.coordinator.studies.study_end import Ending, find_short_deadline, find_trainer_fault
 from blindtune.protocol import records
 from blindtune.protocol.messages import NO_IDS
@@ -254,10 +255,19 @@ class StudyDriver:
             return Ending(EndReason.MAX_SECONDS)
         if reason == EndReason.STUDY_BUDGET:
             if missing_count > study.trials.has_failed[~study.trials.is_confirmation].sum():
-                return Ending(reason, "abandoned trials have used up the study's budget_fraction")
+                return self._describe_spent_share()
         elif reason and missing_count > 0:
             return Ending(reason)
         return Ending(EndReason.TRIAL_COUNT)
+
+    def _describe_spent_share(self) -> Ending:
+        study, size = self.study, self._state.roster.minimum_cohort_size
+        precision = study.spent_precision + compute_affordable_precision(self._state, study)
+        if precision + study.rung_precisions[0] < study.precision_budget:
+            detail = f"fewer than K = {size} sites can pay for more within the study's share"
+            return Ending(EndReason.SITE_BUDGETS, detail)
+        detail = "abandoned trials have used up the study's budget_fraction"
+        return Ending(EndReason.STUDY_BUDGET, detail)
 
     def log_recommendation(self, now: float, is_final: bool) -> None:
         """Log another recommended trial at once, and a mere change of its estimate rarely.
@@ -290,14 +300,18 @@ class StudyDriver:
     def _compute_limits(self, step_count: int, enqueued: IntArray, now: float) -> SearchLimits:
         study, progress, queue = self.study, self.study.progress, self._queue
         started_count = progress.started_count + int(_select_regular_starts(queue).sum())
-        spent_precision = study.spent_precision + float(self._get_precisions(queue).sum())
+        queued_precision = float(self._get_precisions(queue).sum())
+        precision = study.precision_budget - (study.spent_precision + queued_precision)
+        if not (study.repeat_request or self._needs_result()):
+            affordable_precision = compute_affordable_precision(self._state, study)
+            precision = min(precision, affordable_precision - queued_precision)
         queued_epochs = int(study.count_epochs(queue.rungs, queue.is_confirmation).sum())
         return SearchLimits(
             step_count=step_count,
             queued=queue,
             enqueued=study.enqueued_codes[enqueued],
             trial_count=max(study.spec.trial_count - started_count, 0),
-            precision=max(study.precision_budget - spent_precision, 0),
+            precision=max(precision, 0),
             rung_precisions=study.rung_precisions,
             confirmation_precision=study.confirmation_precision,
             epochs=(study.spec.max_epochs or math.inf) - progress.assigned_epochs - queued_epochs,
