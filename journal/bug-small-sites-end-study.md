@@ -22,7 +22,7 @@ After a roster change, the search now gets only the precision that K sites can s
 | 40% | 11 | 12, confirmed |
 | 20% | 6 | 6, unconfirmed: the share pays for no confirmation |
 
-The cost is fewer promotions. The notice names the cause, also `record_cap`, and the remedy.
+The confirmation costs promotions or trials. The notice names the cause, also `record_cap`, and the remedy.
 
 **What remains, and why.** Three promises exclude every fix that finishes all trials. A release has K sites, so at least 2 of the 4 new ones. It has the noise that `create`
 planned, so the 26 remaining trials cost a new site about 125% of its budget, or half of that if two pairs take turns. And the study may take 30%. So one of K, the noise and the share
