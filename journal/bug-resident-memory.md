@@ -25,5 +25,15 @@ The growth fell from 140 to 85 kB per study. Both runs have a step after 205 stu
 30 kB. So fragmentation explains much of the growth, but the size still exceeds 17 kB per study. The setting was not kept, because its cost in page
 faults at 240 sites was not measured.
 
+A third attempt limited glibc to one arena (`MALLOC_ARENA_MAX=1`), since snapshots and exports allocate on other threads. It ran like the second.
+
+| Archived studies | 96 | 219 | 342 | 465 |
+|---|---|---|---|---|
+| Unchanged | 188 | 205 | 223 | 240 |
+| With one arena | 187 | 205 | 220 | 235 |
+
+That is 141 and 130 kB per study, and neither levels off. The setting was not kept. In a further unchanged run, from 30 to 85 studies, `mallinfo2`
+showed the heap's used bytes going from 49 to 46 MB, and its free bytes from 9 to 19 MB. So most of the growth is free memory, not a leak.
+
 `tracemalloc` shows 16.5 kB of live objects for an archived study of 30 trials and 12 settings. Its history of recommendations stays in memory too, so a
 long study keeps more. `test_an_ended_study_keeps_about_17_kilobytes` shows that part, and is expected to fail. It does not show fragmentation.
