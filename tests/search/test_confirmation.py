@@ -136,6 +136,37 @@ def test_repeats_cover_the_score_and_gain_of_the_settings(repeat_count, seed_sd)
     assert np.mean(is_covered, axis=0) == pytest.approx([0.9, 0.9], abs=0.065)
 
 
+def build_outage_results(rng, repeat_count, repeat_noise_sd, seed_sd):
+    """Confirm x = 2 and x = 1 at all sites, and repeat x = 1 while the last group is offline."""
+    is_repeat = np.arange(2 + repeat_count) > 1
+    noise_sds = np.where(is_repeat, repeat_noise_sd, 0.001)
+    means = rng.normal(0.7, np.hypot(noise_sds, seed_sd))
+    cohorts = ~is_repeat[:, None] | (GROUP_INDICES < 2)
+    results = build_results([2] + [1] * (1 + repeat_count), means, cohorts=cohorts)
+    return replace(results, noise_sds=np.r_[0.001, noise_sds][:, None], unfinished_sites={})
+
+
+@pytest.mark.parametrize("repeat_count", [2, 6])
+@pytest.mark.parametrize("repeat_noise_sd", [0.0015, 0.01, 0.05])
+def test_repeats_during_an_outage_do_not_hide_the_seed_variance(repeat_noise_sd, repeat_count):
+    rng, predictor, is_covered = np.random.default_rng(0), build_predictor(group_sd=0.29), []
+    for _ in range(300):
+        results = build_outage_results(rng, repeat_count, repeat_noise_sd, 0.01)
+        result = recommend_confirmed(build_spec(), results, predictor, results.codes[:, 0] == 1)
+        is_covered.append(result.lower_bound <= 0.7 <= result.upper_bound)
+    assert np.mean(is_covered) >= 0.85
+
+
+def test_the_noise_of_repeats_does_not_become_the_seed_variance_of_other_settings():
+    rng, widths = np.random.default_rng(0), []
+    for _ in range(100):
+        results = build_outage_results(rng, 2, 0.05, 0.0)
+        results.means[1] = 0.95
+        result = recommend_confirmed(build_spec(), results, build_predictor(group_sd=0.29))
+        widths.append(result.upper_bound - result.lower_bound)
+    assert np.quantile(widths, 0.95) < 0.004
+
+
 def test_prior_decides_between_close_confirmations_but_not_against_clear_ones():
     predictor = build_predictor(means=[0.86, 0.80], sd=0.002)
     close, clear = (build_results([1, 2], means, 0.03) for means in ([0.82, 0.83], [0.6, 0.8]))

@@ -41,6 +41,15 @@ def test_summary_says_that_one_confirmation_describes_one_trained_model():
     assert "any gain describe that trained model alone" in get_summary(*complete_study())
 
 
+def test_summary_counts_the_repeats_that_lack_sites():
+    campaign, study = complete_study(baseline=None)
+    campaign.execute_command(ConfirmStudy("study", 2))
+    campaign.run_to_end()
+    assert "Confirmed by 3 fresh trials at every site." in get_summary(campaign, study)
+    study.trials.cohorts[-2:, -1] = 0x0F
+    assert "Confirmed by 3 fresh trials, 1 of them at every site." in get_summary(campaign, study)
+
+
 def get_width(estimate):
     return estimate.upper_bound - estimate.lower_bound
 

@@ -28,7 +28,7 @@ from blindtune.search.coverage import (
     select_dropouts,
     select_finished_sites,
 )
-from blindtune.search.intervals import build_estimate, estimate_seed_variance
+from blindtune.search.intervals import build_estimate, estimate_seed_variance, has_seed_effect
 from blindtune.search.results import StudyResults
 
 # A confirmation with this multiple of its study's lowest noise had an outage.
@@ -240,7 +240,7 @@ def _estimate_scores(
     A candidate's releases are pooled by generalized least squares. Releases that lack the same
     sites share an error. The groups' effects are averages over the settings, so at a candidate each
     is uncertain by its own size. A candidate without repeats gets the lowest variance between
-    training seeds that the repeats of another have measured.
+    training seeds that the repeats of another have measured, if it is significant.
     """
     trials, groups = np.concatenate(candidates), results.population.group_indices
     is_observed, participation = _measure_participation(results)
@@ -264,7 +264,7 @@ def _estimate_scores(
 
     worst_score = spec.score_range[spec.direction == "minimize"]
     candidate_rows = [np.flatnonzero(np.isin(trials, own_trials)) for own_trials in candidates]
-    seed_variances = {}
+    seed_variances, shared_variances = {}, []
     for index, rows in enumerate(candidate_rows):
         block, mean = np.ix_(rows, rows), scores[rows].mean()
         # Some groups may fail at this candidate alone. This is the variance between groups if its
@@ -274,11 +274,13 @@ def _estimate_scores(
         covariance[block] += shortfall * depth * site_excess[rows] @ site_excess[rows].T
         if len(rows) > MIN_REPEAT_COUNT:
             seed_variances[index] = estimate_seed_variance(scores[rows], covariance[block])
+            is_significant = has_seed_effect(scores[rows], covariance[block])
+            shared_variances.append(is_significant * seed_variances[index])
 
     pooling_weights = np.zeros((len(candidates), len(trials)))
     for index, rows in enumerate(candidate_rows):
         block = np.ix_(rows, rows)
-        covariance[rows, rows] += seed_variances.get(index, min(seed_variances.values(), default=0))
+        covariance[rows, rows] += seed_variances.get(index, min(shared_variances, default=0))
         # A release that lacks more sites than the others would widen the interval.
         penalties = (unmeasured_shares[rows] - unmeasured_shares[rows].min()) ** 2
         errors = covariance[block] + np.diag(penalties * np.ptp(spec.score_range) ** 2)

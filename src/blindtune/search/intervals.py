@@ -1,7 +1,7 @@
 """The 90% intervals of scores, gains and reported metrics."""
 
 import numpy as np
-from scipy.special import ndtri, stdtrit
+from scipy.special import chdtrc, ndtri, stdtrit
 
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.study import MIN_REPEAT_COUNT, Estimate
@@ -10,6 +10,9 @@ from blindtune.search.coverage import Coverage
 # Of the lower bound, the estimate and the upper bound.
 QUANTILES = (0.05, 0.5, 0.95)
 ALL_SITES = Coverage()
+# The p-value below which repeats show an effect of the training seed.
+SEED_EFFECT_SIGNIFICANCE = 0.01
+_ITERATION_COUNT = 20
 
 
 def build_estimate(
@@ -35,12 +38,34 @@ def extend_to_all_sites(
 def estimate_seed_variance(scores: FloatArray, covariance: FloatArray) -> float:
     """Return the variance of one configuration's `scores` that `covariance` does not explain.
 
-    It is scaled so that a normal interval has the width of Student's. Without `MIN_REPEAT_COUNT`
+    The estimate has the restricted maximum likelihood, so releases with equal cohorts decide it. It
+    is scaled so that a normal interval has the width of Student's. Without `MIN_REPEAT_COUNT`
     repeats it is 0, and an interval describes the trained models, not their configuration.
     """
-    repeat_count = len(scores) - 1
-    if repeat_count < MIN_REPEAT_COUNT:
+    if len(scores) <= MIN_REPEAT_COUNT:
         return 0.0
-    explained_variance = (covariance.trace() - covariance.sum() / len(scores)) / repeat_count
-    factor = stdtrit(repeat_count, QUANTILES[-1]) / ndtri(QUANTILES[-1])
-    return float(factor**2 * max(scores.var(ddof=1) - explained_variance, 0.0))
+    squares, error_variances = _compute_contrasts(scores, covariance)
+    variance = squares.mean()
+    for _ in range(_ITERATION_COUNT):
+        weights = ((error_variances.min() + variance) / (error_variances + variance)) ** 2
+        variance = max(np.average(squares - error_variances, weights=weights), 0.0)
+    factor = stdtrit(weights.sum(), QUANTILES[-1]) / ndtri(QUANTILES[-1])
+    # Repeats that are noisier than the most precise release can hide a variance of that difference.
+    lowest_variance, next_variance = np.sort(covariance.diagonal())[:2]
+    hidden_variance = min(error_variances.min(), next_variance) - lowest_variance
+    return float(max(factor**2 * variance, hidden_variance))
+
+
+def has_seed_effect(scores: FloatArray, covariance: FloatArray) -> bool:
+    """Return whether one configuration's `scores` differ significantly, given their errors."""
+    squares, error_variances = _compute_contrasts(scores, covariance)
+    return bool(chdtrc(len(squares), (squares / error_variances).sum()) < SEED_EFFECT_SIGNIFICANCE)
+
+
+def _compute_contrasts(scores: FloatArray, covariance: FloatArray) -> tuple[FloatArray, FloatArray]:
+    """Return the squares and error variances of independent, orthonormal contrasts of `scores`."""
+    basis = np.linalg.qr(np.diff(np.eye(len(scores)))).Q
+    error_variances, rotation = np.linalg.eigh(basis.T @ covariance @ basis)
+    # Rounding can make an eigenvalue zero or negative.
+    lowest_variance = max(1e-15 * covariance.max(), 1e-100)
+    return (scores @ basis @ rotation) ** 2, error_variances.clip(lowest_variance)

@@ -8,6 +8,8 @@ from blindtune.coordinator.studies.drivers import compute_active_study_limit
 from blindtune.deployment.names import join_names
 from blindtune.schema.api import RecommendedTrial
 from blindtune.schema.study import MIN_REPEAT_COUNT, EndReason, StudyState
+from blindtune.search.absent_sites import select_measured_sites
+from blindtune.search.confirmation import list_candidates
 
 RESTORED_LOG_NOTICE = (
     "The log was restored from a backup, or sites have seen entries that it lacks. No trial runs "
@@ -155,6 +157,16 @@ def _find_saturated_epochs(study: Study) -> int | None:
     return spec.rung_epochs[is_saturated.argmax()] if is_saturated.any() else None
 
 
+def _count_partial_confirmations(study: Study) -> int:
+    """Return how many of the confirmations behind the result lack a site."""
+    results, result = study.get_reported_results(), study.recommendation
+    for trials in list_candidates(study.spec, results):
+        if result and result.trial in trials:
+            is_measured = select_measured_sites(results, trials[: result.confirmation_count], -1)
+            return int((~is_measured & (results.population.weights > 0)).any(axis=1).sum())
+    return 0
+
+
 def _describe_confirmation(study: Study, best: RecommendedTrial | None) -> str:
     has_ended = study.progress.state.is_terminal
     if best is None:
@@ -179,6 +191,8 @@ def _describe_confirmation(study: Study, best: RecommendedTrial | None) -> str:
             f"{confirmed} without {join_names(best.missing_sites)}. "
             "The score was measured only at the other sites."
         )
+    elif count > 1 and (partial_count := _count_partial_confirmations(study)):
+        summary = f"{confirmed}, {count - partial_count} of them at every site."
     if count > MIN_REPEAT_COUNT:
         summary += " The intervals include the variance between training seeds."
     else:
