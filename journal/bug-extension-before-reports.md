@@ -11,7 +11,10 @@ logged. A site's first barrier answer follows its report, so the leader waits fo
 
 **Rejected.** Raising the share when the reports arrive would spend more than the user was told, and race with the declines under the old share.
 
-**Cost.** The user repeats a refused command. The wait for the answers is not replicated: if the leader fails between the sites' joining and their
-reports, its successor accepts the command before they reconnect. `extend` with the present total then continues the study.
+**Cost.** The user repeats a refused command. A restore adds up to one record per site, and snapshots list the sites that have yet to report.
 
-**Test.** `test_the_first_accepted_extension_after_a_restore_finishes`.
+**The first fix was incomplete**, as its author (a model) noted. Only the leader knew who had answered, and only under the first roster, so a failover or a second roster
+ended the wait. Now each site's first report or answer after a restore is logged, even if it is empty. `create` had the same mistake: it accepted a `budget_fraction` that
+lost studies had spent. It now waits for the same reports.
+
+**Tests.** `test_the_first_accepted_extension_after_a_restore_finishes` and `test_creation_after_a_restore_awaits_the_sites_charges`.

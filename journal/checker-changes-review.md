@@ -12,6 +12,7 @@ A model that wrote none of them read every change to `simulation/checker/`, `tes
 | `generator.py`: a time limit above 600 s | Excused; the limit was wrong | No promise bounds a study's duration, and P4 demands the abandonments. It affects 17 of 20,000 seeds, all with K = n and dropouts, and they all end within 500 s. 7005921 takes 616 s. A hang exceeds any limit, and the stall check covers the added time. No random draw changed. |
 | `replica.py`: `create` can refuse a seed's study | Excused | `run_seed` then runs the original workload too. In the 533 tests that use the virtual cluster, no study outside `run_seed` was refused, so none passes for lack of work. |
 | `replica.py`: a deposed leader that logs nothing ends its term | Excused; the harness was wrong | `runtime/replica.py` confirms the term under the same condition: a command, or `asserts_term`. |
+| `site_audit.py`: a site's weight is found by its name | As strict | It still expects one exact weight, and derives it without the roster's `predecessors`. In `test_roster.py` the unknown format is the next one, as before, and `test_roster_sequences.py` draws under the same condition. |
 | `STOPPED` counts as released and finished | As strict | Those trials were `PRUNED`, and every check of a prune covers them. |
 | `scarce_slots`: the target of 0.6 is an expected failure | Not excused, and rightly a [known issue](bug-slot-share-target.md) | The target, the seeds and the workload are unchanged, and the other assertions still fail the test. Seeds 101 to 140 average 0.576 in 0.3.0 and 0.580 now, each ± 0.007: no regression. |
 

@@ -6,7 +6,7 @@ import pytest
 
 from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy
 from blindtune.protocol import records
-from blindtune.schema.api import StudyConflictError
+from blindtune.schema.api import StudyConflictError, UnavailableError
 from tests.support.stepped_campaign import SteppedCampaign
 from tests.virtual.test_spending import PLANNED
 
@@ -20,8 +20,10 @@ def execute_unless_refused(campaign, command):
 @pytest.mark.parametrize(
     "command", [ExtendStudy("study", trial_count=16), ConfirmStudy("study", 2)]
 )
-@pytest.mark.parametrize("has_new_roster", [False, True])
-def test_the_first_accepted_extension_after_a_restore_finishes(command, has_new_roster):
+@pytest.mark.parametrize(
+    ("has_new_roster", "fault"), [(False, None), (True, None), (True, "failover"), (True, "roster")]
+)
+def test_the_first_accepted_extension_after_a_restore_finishes(command, has_new_roster, fault):
     campaign = SteppedCampaign()
     campaign.create_study(budget_fraction=0.05, trial_count=8, concurrent_trials=2, **PLANNED)
     campaign.run_to_end()
@@ -36,9 +38,34 @@ def test_the_first_accepted_extension_after_a_restore_finishes(command, has_new_
         campaign.elect_leader()
         execute_unless_refused(campaign, command)
         campaign.change_roster()
+    if fault == "failover":
+        campaign.run_until(lambda: all(campaign.state.sessions))
+        campaign.elect_leader()
+    elif fault == "roster":
+        campaign.run_steps(1)
+        campaign.change_roster()
     campaign.run_until(lambda: execute_unless_refused(campaign, command))
     campaign.run_to_end()
 
     (study,) = campaign.state.studies
     assert study.progress.state == "completed"
     assert campaign.sites[0].spent_rho <= study.spec.budget_fraction
+
+
+@pytest.mark.parametrize("has_lost_study", [False, True])
+def test_creation_after_a_restore_awaits_the_sites_charges(has_lost_study):
+    campaign = SteppedCampaign()
+    backup = list(campaign.payloads)
+    if has_lost_study:
+        campaign.create_study("lost", budget_fraction=0.9, trial_count=20, **PLANNED)
+        campaign.run_to_end()
+    campaign.restore_log(backup)
+    with pytest.raises(UnavailableError, match="0 sites have since reported"):
+        campaign.create_study(budget_fraction=0.9, **PLANNED)
+
+    campaign.run_steps(15)
+    campaign.agents = {}
+    campaign.elect_leader()
+    refusal = pytest.raises(StudyConflictError, match="that other studies have left")
+    with refusal if has_lost_study else contextlib.nullcontext():
+        campaign.create_study(budget_fraction=0.9, **PLANNED)

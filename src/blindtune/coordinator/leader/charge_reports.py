@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.protocol.messages import Decline
+from blindtune.protocol.messages import NO_IDS, Decline, DeclineReason
 from blindtune.protocol.records import ChargesReported
 
 
@@ -20,6 +20,14 @@ class ChargeReports:
         if report.rho_accounts or report.paid_rho or len(report.charged_ids):
             self._reports.setdefault(site_index, []).append(report)
 
+    def record_answer(self, site_index: int) -> None:
+        """A site's reports precede its barrier answer, so it has nothing more to report."""
+        if self._is_awaited(site_index):
+            self._reports.setdefault(site_index, [Decline(NO_IDS, DeclineReason.TRAINER_FAILURE)])
+
+    def _is_awaited(self, site_index: int) -> bool:
+        return self._state.roster.sites[site_index].name in self._state.unreported_site_names
+
     def collect_events(self) -> Iterator[ChargesReported]:
         evaluations, pending, self._reports = self._state.evaluations, self._reports, {}
         for site_index, reports in pending.items():
@@ -33,7 +41,7 @@ class ChargeReports:
             rows = rows[~evaluations.select_charged(rows, site_index)]
             paid_rho = dict(item for report in reports for item in report.paid_rho.items())
             paid_rho = self._state.rho.find_missing_paid_rho(site_index, paid_rho, evaluations)
-            if accounts or paid_rho or len(rows):
+            if accounts or paid_rho or len(rows) or self._is_awaited(site_index):
                 study_rho = {
                     index: rho
                     for report in reports

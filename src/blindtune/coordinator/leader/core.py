@@ -75,8 +75,6 @@ class LeaderCore:
     def _start_roster(self, now: float) -> None:
         """Create the volatile state for the logged roster."""
         state, outbox = self.state, self._outbox
-        state.unreported_sites.clear()
-        self._answered_indices: set[int] = set()
         self._study_pages: dict[int, list[messages.StudyTerms]] = {}
         self.sites = sites = SiteDirectory(state.roster)
         for site_index in self._connected_indices:
@@ -147,7 +145,7 @@ class LeaderCore:
         self.scheduler.handle_message(site_index, message, now)
         if isinstance(message, messages.BarrierAnswer):
             sites.barriers.record_answer(site_index, message.barrier_index, now)
-            self._answered_indices.add(site_index)  # A site's reports precede its answer.
+            self._charge_reports.record_answer(site_index)
             if message.requests_lease:
                 sites.lease_requests[site_index] = message.barrier_index
                 sites.request_times[site_index] = now
@@ -192,8 +190,6 @@ class LeaderCore:
             return self._outbox.collect_effects()
         for event in self._charge_reports.collect_events():
             self._outbox.log_event(replace(event, salts=[self._random_bytes(SALT_SIZE)]), now)
-        self.state.unreported_sites -= self._answered_indices
-        self._answered_indices.clear()
         self.scheduler.close_evaluations(now)
         if not has_restored_trials:  # A study would promote them.
             self.scheduler.assign_evaluations(now)
@@ -317,8 +313,6 @@ class LeaderCore:
             for index, hello in hellos.items()
             if restarted[index] or hello.profile != state.profiles[index]
         }
-        if state.roster.version == state.restored_version > 1:
-            state.unreported_sites.update(i for i in hellos if state.sessions[i] is None)
         if changed:
             event = records.SitesJoined(
                 list(changed),

@@ -59,6 +59,7 @@ def create_study(
         )
     plan = plan_study(spec, budgets, dataset.group_indices, cohort_size)
     if spec.total_noise is None:
+        _require_reported_charges(state, dataset, UnavailableError)
         require_free_fraction(state, dataset, spec.budget_fraction)
     for problem in find_noise_problems(
         spec, budgets, dataset.group_indices, cohort_size, may_serve
@@ -146,25 +147,21 @@ def _choose_dataset(state: CampaignState, spec: StudySpec) -> tuple[Dataset, dic
     return candidates[0]
 
 
-def _require_reported_charges(state: CampaignState, study: Study) -> None:
-    """Raise `StudyConflictError` until K sites have reported the study's releases that were lost.
+def _require_reported_charges(
+    state: CampaignState, dataset: Dataset, error_type: type[Exception]
+) -> None:
+    """Raise `error_type` until K sites have reported the charges that a restore has lost.
 
-    Every cohort has some of those K, so their charges determine `compute_extended_fraction`.
+    Every cohort has some of those K, so their charges determine the free and the extended shares.
     """
-    if state.awaits_new_roster:
-        reported_count = 0
-    elif study.progress.created_roster_version < state.restored_version == state.roster.version > 1:
-        reported_count = sum(
-            state.sessions[index] is not None and index not in state.unreported_sites
-            for index in np.flatnonzero(study.dataset.active_mask).tolist()
-        )
-    else:
-        return
-    if reported_count < state.roster.minimum_cohort_size:
-        raise StudyConflictError(
-            f"the log was restored, and {reported_count} sites have since reported what study "
-            f"{study.spec.name!r} has spent; repeat this request once "
-            f"K = {state.roster.minimum_cohort_size} sites run the reissued roster"
+    indices, names = np.flatnonzero(dataset.active_mask).tolist(), set(state.unreported_site_names)
+    other_indices = [index for index in indices if state.roster.sites[index].name not in names]
+    reported_count = sum(state.profiles[index] is not None for index in other_indices)
+    if other_indices != indices and reported_count < state.roster.minimum_cohort_size:
+        raise error_type(
+            f"the log was restored, and {reported_count} sites have since reported what they "
+            f"have spent; repeat this request once K = {state.roster.minimum_cohort_size} sites "
+            "run the reissued roster"
         )
 
 
@@ -183,7 +180,11 @@ def plan_extension(
     if not precision:
         raise StudyConflictError(f"study {spec.name!r} was planned without any privacy budget")
     if precision < math.inf:
-        _require_reported_charges(state, study)
+        if (
+            study.progress.created_roster_version < state.restored_version
+            or state.awaits_new_roster
+        ):
+            _require_reported_charges(state, study.dataset, StudyConflictError)
         if repeat_request:  # The margin is for rounding.
             precision = (
                 study.spent_precision + (attempt_count + 1e-6) * study.confirmation_precision

@@ -47,6 +47,7 @@ class _Header(msgspec.Struct, kw_only=True):
     profiles: list[SiteProfile | None]
     rho: RhoMirror
     restored_version: int
+    unreported_site_names: list[str] = []
     spared_study_indices: list[int] = []
     awaits_new_roster: bool
     site_release_counts: IntArray

@@ -70,8 +70,7 @@ class CampaignState:
         restored_version: The first roster version after the latest restore, or 1.
         spared_study_indices: Those of the latest `LogRestored`.
         awaits_new_roster: The log has been restored, and has no later roster yet.
-        unreported_sites: Those that have joined for the first time since a restore, and whose
-            charges may still be in transit. Only the leader sets it, and it is not replicated.
+        unreported_site_names: The sites of `restored_version` without a `ChargesReported` since.
         history: The closed evaluations of the studies that are not archived.
         former_charges: The planned evaluations that a roster change renumbered, by their old ids.
         entry_hashes: Those from the log index `first_hash_index` on.
@@ -93,7 +92,7 @@ class CampaignState:
         self.restored_version = 1
         self.spared_study_indices: list[int] = []
         self.awaits_new_roster = False
-        self.unreported_sites: set[int] = set()
+        self.unreported_site_names: list[str] = []
         self.sessions: list[Session | None] = []
         self.profiles: list[SiteProfile | None] = []
         self.rho = RhoMirror()
@@ -232,6 +231,7 @@ class CampaignState:
             case records.LogRestored():
                 self.awaits_new_roster = not event.has_new_roster
                 self.restored_version = self.roster.version
+                self.unreported_site_names = sorted({site.name for site in self.roster.sites})
                 self.spared_study_indices = event.spared_study_indices
             case records.SitesJoined():
                 self._record_restarts(event)
@@ -332,6 +332,7 @@ class CampaignState:
         self.adopted_roster = roster
         if self.awaits_new_roster:
             self.awaits_new_roster, self.restored_version = False, roster.version
+            self.unreported_site_names = sorted({site.name for site in roster.sites})
         self.roster_indices.append((roster.version, self.log_index))
         self.sessions = [None] * roster.site_count
         self.profiles += [None] * added_count
@@ -370,6 +371,8 @@ class CampaignState:
                 self.rho.raise_account(site_index, name, FORMER_FAILURE_ACCOUNT, amount)
 
     def _add_reported_charges(self, event: records.ChargesReported) -> None:
+        if (site_name := self.roster.sites[event.site_index].name) in self.unreported_site_names:
+            self.unreported_site_names.remove(site_name)
         for name, amounts in event.rho_accounts.items():
             for account, amount in amounts.items():
                 self.rho.raise_account(event.site_index, name, account, amount)
