@@ -89,6 +89,9 @@ Of the last 15,000, 59 failed, and all failed again in a replay on a later commi
 - A restarted site lacks the shares: 85001174, 85100125
 - No recommendation, traced: 85006999. One of its two trials and the other's confirmation score so low that they count as diverged.
 
+A model later read the log entries of 51 seeds with one leader fault or degraded links. In 84001696, the leader hands over 0.5 s after a commit, just before its shares arrive.
+Delaying a handover for a committed round was not tried: in many more of these seeds, the handover is already too late.
+
 ## What cannot be met
 
 A silent cut from all sites takes 1.75 s to notice and 0.5 s to hand over, and a new round 4 round trips: 4.65 s at 0.6 s. A deadline of 6 s has that

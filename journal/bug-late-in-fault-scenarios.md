@@ -57,8 +57,8 @@ Admission delays both on purpose while rounds are slow, here 3 s at the median. 
 **D. An evaluation that expires before the commit aborts its whole round (open).** After the outage of 50 to 54 s, the sites had synchronized by 59 s. A plan of 59.6 s had 2,325 evaluations,
 with deadlines from 61.2 to 63.6 s and cohorts of 184. 239 sites submitted, but the round ended without a commit at its first deadline. The next plans came at 62.0 s, too late for a retry.
 A simultaneous round of the same size ended at 63.5 s, so many of the 1,181 would have been late anyway.
-The packing already separates the evaluations that may expire from the rest, but not from each other. Finer classes need more rounds when the leader is busiest. A comparison in the model
-timed out without a result, so nothing was changed. Committing the expired evaluations too would let the leader compute abandoned totals.
+The packing already separates the evaluations that may expire from the rest, but not from each other. [Finer classes lost](#failed-attempts-for-cause-d).
+Committing the expired evaluations too would let the leader compute abandoned totals.
 Test: `test_an_expiring_evaluation_costs_no_other_its_deadline`, whose control passes without the shorter deadline.
 
 **E. A leader fault in a closing window of 8 s (open).** In `short_deadline_cuts`, the cut came at 20.0 s, the next leader's plan at 25.5 s and its commit at 27.4 s, for a deadline of 27.7 s.
@@ -93,6 +93,35 @@ Test: seed 84020608 of `test_a_schedule_keeps_p4_without_a_stall`.
 - **A failover is 0.3 s slower**, in the two runs with comparable waits. The replicas use 11% more CPU time, and their workers 18%. In the model's profile of a new term, the leader's work is 10% higher,
   spread over its functions, and the restarted searches take twice as long. In the third pair, `Sync` reached the sites 0.2 s later, and they took 0.1 s longer to report. No single fix accounts for it, and none was undone.
 - **The run with 3,419** lost 5 to 7 of its cores to the host from 24 to 31 s. Its first rounds after the failover took 3.5 s until their commit. It then planned nothing from 30 to 34 s with idle cores, which was not traced.
+
+## Failed attempts for cause D
+
+1. **Divide by deadline** (`experiments/rounds_by_deadline.patch`). While prepared rounds are left, a last attempt shares its round only with evaluations that have at most 1.5 times its remaining time.
+2. **Divide without a further round.** The same division takes the place of the one between retries and first attempts.
+3. **Omit the hopeless**, together with 1. A plan leaves out what has less than the measured round trip and two of the shortest.
+4. **Plan sooner.** The interval between plans ends early for an evaluation that has no time for a retry.
+
+The model ran `short_deadline_cuts` at one to three times the leader's costs. Its process forked at each fault, so that every variant continued the same state. These are all abandonments:
+
+| Variant | Pairs | After the leader's cut, unchanged | Changed | After the outage, unchanged | Changed |
+|---|---|---|---|---|---|
+| 1 | 24 | 7,640 | 5,747 | 102,111 | 103,447 |
+| 2 | 12 | 3,822 | 3,600 | 57,968 | 57,968 |
+| 3 | 12 | 3,818 | 4,119 | 44,143 | 48,612 |
+| 4 | 12 | 3,818 | 3,817 | 44,143 | 44,305 |
+
+Real processes then met an outage of 4 s every 25 s, and the leader changed its variant for each. All runs were short of CPU time, and the periods are not paired:
+
+| Released / abandoned | Unchanged | 1 | 1 and 2 |
+|---|---|---|---|
+| 36 sites at 0.6 Mbit/s, 8 outages each | 41,418 / 10,888 | 48,548 / 15,905 | 48,660 / 17,794 |
+| 240 sites, 3 outages each | 13,317 / 4,645 | 17,782 / 14,333 | 18,266 / 12,100 |
+
+Single outages ranged from 190 to 10,403 abandonments, so this does not prove harm, but it shows no gain. The division probably loses because it uses up the prepared rounds that the next plans need.
+Variant 3 discards evaluations that would have been in time, since the measured round trip includes a backlog that has passed.
+
+In 938 seeds with short deadlines, variant 1 changed no count. It does not fix the test either, whose leader has only one prepared round. Letting the later evaluations wait for
+another round abandoned 8 more in two seeds, and saved none. Nothing was adopted.
 
 ## What cannot be met
 
