@@ -5,7 +5,9 @@ import json
 import os
 import shutil
 import tempfile
+import threading
 from pathlib import Path
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -18,7 +20,7 @@ from blindtune.schema.errors import InputError
 from blindtune.site.ledger.entries import ScoresStored, UpdateReceived
 from blindtune.site.ledger.store import create_ledger_owner, open_ledger
 from blindtune.site.runtime.service import create_agent_with_backend
-from blindtune.site.training import model_keeper
+from blindtune.site.training import model_keeper, study_store
 from blindtune.site.training.model_migration import complete_migrated_records
 from blindtune.site.training.study_store import StudyStore
 from blindtune.site.training.training import create_training
@@ -77,6 +79,11 @@ def export_model(study_name="study", **creation_ids):
 
 def get_summary():
     return StudyStore(Path("data")).summarize_studies()[-1]
+
+
+async def wait_for_digest():
+    store = StudyStore(Path("data"))
+    await wait_until(lambda: store.list_records()[-1].find_winning_model().content_digest)
 
 
 async def wait_for_model():
@@ -527,6 +534,7 @@ async def test_a_model_with_changed_bytes_is_not_exported(open_backend):
     driver = await open_backend(SOURCE)
     model = await confirm_trial(driver, 1)
     end_study(driver, 1)
+    await wait_for_digest()
     Path(get_summary().model_path, "model").write_bytes(bytes(len(model)))
     with pytest.raises(InputError, match="is damaged"):
         StudyStore(Path("data")).export_model("study", Path("output"))
@@ -545,6 +553,7 @@ async def test_a_model_displaces_its_replacement_only_once_it_is_fully_restored(
         await confirm_trial(driver, 1)
     end_study(driver, 1)
     model = await wait_for_model()
+    await wait_for_digest()
     await driver.backend.close()
     (path := Path(get_summary().model_path, "model")).unlink()
     driver = await open_backend(SOURCE)
@@ -632,3 +641,40 @@ async def test_an_end_that_arrives_before_the_studies_are_mounted_applies_to_the
     Path("volume").rename("data/studies")
 
     assert export_model() == models[winner_number]
+
+
+async def test_hashing_a_model_delays_no_report(open_backend, monkeypatch):
+    """A diverged confirmation has no model, and must not be earlier than the others."""
+    has_reported, waits = threading.Event(), []
+
+    def compute_slowly(path):
+        waits.append(has_reported.wait(20))
+        return "digest"
+
+    monkeypatch.setattr(study_store, "compute_content_digest", compute_slowly)
+    driver = await open_backend(SOURCE)
+    for number in (1, 2):
+        await confirm_trial(driver, number)
+    has_reported.set()
+    await wait_until(lambda: len(waits) == 2)
+    assert waits == [True, True]
+
+
+async def test_a_damaged_model_is_hashed_only_once_per_change(open_backend, monkeypatch):
+    driver = await open_backend(SOURCE)
+    model = await confirm_trial(driver, 1)
+    end_study(driver, 1)
+    await wait_for_digest()
+    await driver.backend.close()
+    (path := Path(get_summary().model_path, "model")).write_bytes(bytes(len(model)))
+    store = StudyStore(Path("data"))
+    assert store.release_damaged_winner(store.list_records()[0].study_id, True) == path.parent
+    compute_digest = Mock(wraps=study_store.compute_content_digest)
+    monkeypatch.setattr(study_store, "compute_content_digest", compute_digest)
+
+    store = StudyStore(Path("data"))
+    assert (store.list_records()[0].models, compute_digest.call_count) == ([], 0)
+    damage_time = path.stat().st_ctime_ns
+    await wait_until(lambda: path.write_text(model) and path.stat().st_ctime_ns != damage_time)
+    for _ in range(2):
+        assert (len(store.list_records()[0].models), compute_digest.call_count) == (1, 1)

@@ -62,6 +62,12 @@ def compute_content_digest(directory: Path) -> str:
     return digest.hexdigest()
 
 
+def compute_change_key(directory: Path) -> str:
+    """Hash the ctimes, which every write or restore changes. Raises OSError."""
+    paths = iterate_tree(directory.resolve()) if directory.exists() else ()
+    return compute_path_key([path.lstat().st_ctime_ns for path in paths])
+
+
 def list_modification_times(directory: Path) -> dict[Path, int]:
     """Return the time of each entry below `directory`, in nanoseconds."""
     return {path: path.lstat().st_mtime_ns for path in iterate_tree(directory) if path != directory}

@@ -60,6 +60,7 @@ class ModelKeeper:
         self._copy_lock = asyncio.Lock()
         self._has_unkept_confirmation = asyncio.Event()
         self._has_new_winner = asyncio.Event()
+        self._has_new_model = asyncio.Event()
         self._missing_winners: dict[StudyId, tuple[Training, _Backoff]] = {}
         self.unkept_confirmations: dict[int, Training] = {}
         for path in studies.list_damaged_paths():
@@ -90,6 +91,18 @@ class ModelKeeper:
             "site trains the winner again unless it has another model of it, and exports that one "
             "until these files are restored"
         )
+
+    async def add_content_digests(self) -> None:
+        """No report or slot waits for this, because its time would show that a model exists."""
+        while True:
+            self._has_new_model.clear()
+            records = []
+            with contextlib.suppress(OSError):  # The next model or start repeats the attempt.
+                records = await run_thread_to_completion(self._studies.list_records)
+            for model in (model for record in records for model in record.models):
+                with contextlib.suppress(OSError):
+                    await run_thread_to_completion(self._studies.add_content_digest, model)
+            await self._has_new_model.wait()
 
     async def verify_winners(self) -> None:
         """Read every winner's bytes once. The agent's start waits only for their listings."""
@@ -188,6 +201,7 @@ class ModelKeeper:
         """Return False if the directory has no whole checkpoint."""
         if manifest := await asyncio.to_thread(read_whole_manifest, trial_directory):
             await run_thread_to_completion(self._studies.keep_model, manifest, trial_directory)
+            self._has_new_model.set()
         return manifest is not None
 
     async def _obtain_winner(self, winner: Training, is_retry: bool) -> bool:

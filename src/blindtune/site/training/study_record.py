@@ -25,7 +25,8 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
             trial that the model stands for.
         has_worst_score: Only from format 3, where non-finite predictions also gave that score.
         trainer_params: `training.params` in the types that the trainer got. Format 3 has none.
-        content_digest: Format 3 has none.
+        content_digest: It is added after the model is kept. Format 3 has none.
+        damage_key: The `compute_change_key` at which the files were found damaged.
         has_diverged: Most predictions of its training were not finite.
     """
 
@@ -36,6 +37,7 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
     has_worst_score: bool = False
     trainer_params: dict[str, Any] | None = None
     content_digest: str | None = None
+    damage_key: str | None = None
     has_diverged: bool = False
 
     def is_confirmation_of(self, winner: Training) -> bool:

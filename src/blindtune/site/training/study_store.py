@@ -9,6 +9,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import (
@@ -19,6 +20,7 @@ from blindtune.schema.files import (
 )
 from blindtune.site.training.checkpoints import CheckpointManifest
 from blindtune.site.training.directories import (
+    compute_change_key,
     compute_content_digest,
     compute_listing_digest,
     compute_path_key,
@@ -65,6 +67,7 @@ class StudyStore:
         self._root = data_directory.resolve() / "studies"
         self._creation_ids = creation_ids or {}
         self._record_lock = threading.Lock()
+        self._restore_results: dict[tuple[Path, str], bool] = {}
 
     def list_records(self, study_name: str | None = None) -> list[StudyRecord]:
         """Omit the records of `list_damaged_paths`."""
@@ -117,8 +120,14 @@ class StudyStore:
         return record
 
     def _is_restored(self, model: KeptModel) -> bool:
+        """Every read of the record asks this, so the files are hashed only after a change."""
+        path = self._get_model_path(model)
         try:
-            return not self._is_damaged(model, reads_content=True)
+            if path is None or (key := compute_change_key(path)) == model.damage_key:
+                return False
+            if (path, key) not in self._restore_results:
+                self._restore_results[path, key] = not self._is_damaged(model, reads_content=True)
+            return self._restore_results[path, key]
         except OSError:  # An unreadable former model must not make its replacement unavailable.
             return False
 
@@ -173,7 +182,6 @@ class StudyStore:
                 link_directory(trial_directory / content.directory_name, path)
                 sync_tree(path)
                 sync_path(path.parent)
-                content_digest = compute_content_digest(path)
             except OSError:
                 delete_tree(path)
                 raise
@@ -182,7 +190,6 @@ class StudyStore:
                 content.directory_name,
                 content.listing_digest,
                 trainer_params=manifest.trainer_params,
-                content_digest=content_digest,
                 has_diverged=manifest.scores.has_diverged,
             )
         with self.update_record(training.study_id) as record:
@@ -195,6 +202,20 @@ class StudyStore:
             if not (training.is_confirmation or is_missing):
                 record.discard_models([model])
         self.delete_discarded_models(training.study_id)
+
+    def add_content_digest(self, model: KeptModel) -> None:
+        """Hash a kept model, if it has no digest yet and its listing is intact. Raises OSError."""
+        path = self._get_model_path(model)
+        if path is None or model.content_digest or model.listing_digest is None:
+            return
+        if self._is_damaged(model, reads_content=False):
+            return
+        digest, name = compute_content_digest(path), model.directory_name
+        with self.update_record(model.training.study_id) as record:
+            record.models = [
+                replace(item, content_digest=digest) if item.directory_name == name else item
+                for item in record.models
+            ]
 
     def end_study(
         self, study_id: StudyId, winner: Training | None, confirmation_numbers: Sequence[int]
@@ -220,14 +241,17 @@ class StudyStore:
         """
         record = self.find_record(study_id)
         model = record.find_winning_model() if record else None
-        if model is None or not self._is_damaged(model, reads_content):
+        if model is None or (path := self._get_model_path(model)) is None:
+            return None
+        damage_key = compute_change_key(path)
+        if not self._is_damaged(model, reads_content):
             return None
         with self.update_record(study_id) as record:
             if (name := model.directory_name) in record.discarded_names:
                 return None  # An end has deleted it during the comparison.
             record.models = [item for item in record.models if item.directory_name != name]
-            record.damaged_models.append(model)
-        return self._get_model_path(model)
+            record.damaged_models.append(replace(model, damage_key=damage_key))
+        return path
 
     def set_winner_problem(self, winner: Training, problem: str | None) -> None:
         """Record why the site has not trained `winner`, unless the study has another by now."""

@@ -135,6 +135,7 @@ class SubprocessBackend:
         self._start_worker(self._models.retry_confirmations(self._delete_ended_trials))
         self._start_worker(self._models.train_missing_winners())
         self._start_worker(self._models.verify_winners())
+        self._start_worker(self._models.add_content_digests())
 
     def _start_worker(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         self._workers.append(asyncio.create_task(coroutine))
