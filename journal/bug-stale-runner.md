@@ -7,7 +7,8 @@ After the directory was deleted and restored, or a `PYTHONPATH` directory was mo
 
 **Cause:** A training is a fork of its slot's runner, and inherits its working directory and import caches. Only 300 idle seconds replaced a runner.
 
-**Fix:** The agent replaces a runner if the policy's directory has another inode, and after a training that exits with an error. A relative `--policy` is made absolute at the start.
+**Fix:** The agent replaces a runner if the policy's directory has another inode, and after a training that exits with an error or gives an invalid result.
+After a timeout it keeps the runner, because starting one in a hung mount would block the agent. A relative `--policy` is made absolute at the start.
 
 **Rejected** on paper: A `chdir` in each training would undo that of a preloaded module, and leave the import caches.
 

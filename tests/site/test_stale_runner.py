@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
 from blindtune.site.training import trainer_health
 from tests.site.backend_driver import INTERRUPTION, BackendDriver
@@ -46,3 +47,24 @@ async def test_a_suspension_ends_once_a_missing_import_directory_exists(
 
     await wait_until(lambda: not driver.health.error)
     assert await driver.train_trial(is_retry=True) == 0.5
+
+
+async def test_a_preloaded_module_is_imported_again_after_an_invalid_result(
+    open_backend, tmp_path, monkeypatch
+):
+    monkeypatch.setattr(trainer_health, "MIN_SUSPENSION_SECONDS", 0.02)
+    source = """
+        LABELS = [1] * int(open("record-count").read())
+        def train(**_):
+            return dict(predictions=LABELS, labels=LABELS)
+    """
+    for record_count in ("100", "50"):
+        (tmp_path / "record-count").write_text(record_count)
+        driver = await open_backend(source, metrics=("accuracy",), preload=True)
+        if record_count == "100":
+            await driver.backend.close()
+    driver.terms = replace(driver.terms, metric="accuracy")
+    assert await driver.train_trial() == INTERRUPTION
+    (tmp_path / "record-count").write_text("100")
+    await wait_until(lambda: not driver.health.error)
+    assert await driver.train_trial(is_retry=True) == 1

@@ -177,9 +177,13 @@ class TrainingSlot:
         )
         await process.run_request(request, cancellation, may_start)
         counts = self.policy.get_datasets()[trainer_id.dataset].get_record_counts()
-        return await asyncio.to_thread(
-            read_scores, directory / "score", training.metrics, counts, trainer.score_range
-        )
+        try:
+            return await asyncio.to_thread(
+                read_scores, directory / "score", training.metrics, counts, trainer.score_range
+            )
+        except TrainingError:
+            await process.stop_runner()  # The cause can be a module that it has preloaded.
+            raise
 
     def _keep_output(self, output_file: Path, training: Training) -> Path:
         """Keep the output of the last few failures. It can contain scores, so it is not logged."""
