@@ -242,7 +242,7 @@ async def test_a_model_is_kept_across_file_systems(open_backend, monkeypatch):
     driver = await open_backend(SOURCE)
     model = await confirm_trial(driver, 1)
     end_study(driver, 1)
-    assert (export_model(), driver.alarms) == (model, [])
+    assert (await wait_for_model(), driver.alarms) == (model, [])
 
 
 @pytest.mark.parametrize("is_restarted", [False, True])
@@ -678,3 +678,21 @@ async def test_a_damaged_model_is_hashed_only_once_per_change(open_backend, monk
     await wait_until(lambda: path.write_text(model) and path.stat().st_ctime_ns != damage_time)
     for _ in range(2):
         assert (len(store.list_records()[0].models), compute_digest.call_count) == (1, 1)
+
+
+async def test_a_copy_to_another_file_system_delays_no_report(open_backend, monkeypatch):
+    has_reported, waits, link_directory = threading.Event(), [], study_store.link_directory
+
+    def copy_slowly(source, destination):
+        waits.append(has_reported.wait(20))
+        link_directory(source, destination)
+
+    monkeypatch.setattr(os, "link", Mock(side_effect=OSError(errno.EXDEV, "cross-device link")))
+    monkeypatch.setattr(study_store, "link_directory", copy_slowly)
+    driver = await open_backend(SOURCE)
+    _, model = [await confirm_trial(driver, number) for number in (1, 2)]
+    end_study(driver, 2)
+    has_reported.set()
+    assert (await wait_for_model(), waits, driver.alarms) == (model, [True, True], [])
+    await wait_until(lambda: len(list(Path("data/studies").glob("*/*/"))) == 1)
+    await wait_until(lambda: not list(Path("data/checkpoints").iterdir()))

@@ -63,6 +63,7 @@ class ModelKeeper:
         self._has_new_model = asyncio.Event()
         self._missing_winners: dict[StudyId, tuple[Training, _Backoff]] = {}
         self.unkept_confirmations: dict[int, Training] = {}
+        self._unkept_at_end: dict[StudyId, list[Training]] = {}
         for path in studies.list_damaged_paths():
             raise_alarm(
                 f"studies/{path.parent.name}/{path.name} is damaged; restore it from a backup. "
@@ -120,7 +121,10 @@ class ModelKeeper:
     async def keep_confirmation(self, training: Training) -> None:
         """Store the model of a finished confirmation, or leave that to `retry_confirmations`."""
         self.unkept_confirmations[training.trial_id] = training
-        if not await self._store_confirmation(training.trial_id):
+        directory = self._queue.checkpoints.register_trial(training.trial_id)
+        # The report waits for this call, and the time of a copy would show that a model exists.
+        needs_copy = await asyncio.to_thread(self._studies.needs_copy, directory)
+        if needs_copy or not await self._store_confirmation(training.trial_id):
             self._has_unkept_confirmation.set()
 
     async def retry_confirmations(self, on_kept: Callable[[], None]) -> None:
@@ -133,8 +137,9 @@ class ModelKeeper:
             if all(results):
                 backoff = _Backoff()
                 await self._has_unkept_confirmation.wait()
-            backoff.record_failure()
-            await asyncio.sleep(backoff.interval_seconds)
+            else:
+                backoff.record_failure()
+                await asyncio.sleep(backoff.interval_seconds)
 
     def end_study(
         self, study_id: StudyId, winner: Training | None, confirmation_numbers: Sequence[int]
@@ -147,14 +152,17 @@ class ModelKeeper:
             raise BlindtuneError(message) from error
         loop = asyncio.get_running_loop()
         loop.run_in_executor(None, self._studies.delete_discarded_models, study_id)
+        self._unkept_at_end[study_id] = list(self.unkept_confirmations.values()) if winner else []
         self._missing_winners.pop(study_id, None)
         if missing_winner:
             self._missing_winners[study_id] = missing_winner, _Backoff()
             self._has_new_winner.set()
 
     def is_training_winner(self) -> bool:
-        """Return whether the first attempt or the first retry of some winner has yet to end."""
-        return any(backoff.failure_count < 2 for _, backoff in self._missing_winners.values())
+        """Return whether a copy, or a winner's first attempt or first retry, has yet to end."""
+        return self._copy_lock.locked() or any(
+            backoff.failure_count < 2 for _, backoff in self._missing_winners.values()
+        )
 
     async def train_missing_winners(self) -> None:
         while True:
@@ -185,6 +193,8 @@ class ModelKeeper:
                             f"{training.trial_number}, was deleted or changed before its model "
                             "was kept; the site trains it again if it wins"
                         )
+                    elif training in self._unkept_at_end.get(training.study_id, ()):
+                        await run_thread_to_completion(self._studies.discard_confirmation, training)
                 except (OSError, BlindtuneError) as error:
                     self._raise_alarm(
                         f"cannot keep the model of study {training.study_name!r}, trial "

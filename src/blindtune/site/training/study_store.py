@@ -1,6 +1,7 @@
 """What a site keeps of each study: the training time that it cost, and the winner's model."""
 
 import contextlib
+import errno
 import logging
 import threading
 import time
@@ -18,7 +19,7 @@ from blindtune.schema.files import (
     sync_path,
     write_file_atomically,
 )
-from blindtune.site.training.checkpoints import CheckpointManifest
+from blindtune.site.training.checkpoints import MANIFEST_FILE_NAME, CheckpointManifest
 from blindtune.site.training.directories import (
     compute_change_key,
     compute_content_digest,
@@ -162,6 +163,26 @@ class StudyStore:
         with self.update_record(study_id) as record:
             record.training_count += 1
             record.training_seconds += seconds
+
+    def needs_copy(self, trial_directory: Path) -> bool:
+        """Return whether `keep_model` has no hard links, so that its time grows with the model."""
+        path = self._root / f".link-{uuid.uuid4().hex}"
+        try:
+            create_private_directory(self._root)
+            path.hardlink_to(trial_directory / MANIFEST_FILE_NAME)
+            path.unlink()
+        except OSError as error:  # `keep_model` reports the other errors.
+            return error.errno in (errno.EXDEV, errno.EPERM, errno.EOPNOTSUPP)
+        return False
+
+    def discard_confirmation(self, training: Training) -> None:
+        """Delete a model that was kept after its study's end, unless it has won since."""
+        with self.update_record(training.study_id) as record:
+            winner = record.find_winning_model()
+            record.discard_models(
+                [item for item in record.models if item.is_of(training) and item is not winner]
+            )
+        self.delete_discarded_models(training.study_id)
 
     def keep_model(self, manifest: CheckpointManifest, trial_directory: Path) -> None:
         """Durably copy a trial's checkpoint into the store. A repeated call changes nothing.
