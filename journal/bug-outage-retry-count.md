@@ -30,5 +30,19 @@ its retry also failed those of three healthy trials, and their studies completed
 the recovery after each probe would break the device several more times under the other slots. Retries one at a time would make every slot wait for
 the others after a real outage. `test_crash_that_causes_an_outage_blocks_its_region` is expected to fail.
 
+**Failed attempt:** The first of those remedies was later built, as `experiments/device_crash_diagnosis.patch`. Before a suspension ends, it probes each training that has failed
+in two outages, and awaits the recovery after each failed probe. It passes that test. On 4 real sites, with 12 settings, a reset of 8 s, and a second, healthy trainer on the device (one run each):
+
+| | Region | Resets per site | The crashing trial's study | The healthy trainer's study |
+|---|---|---|---|---|
+| Without it | None | 3 | Completed in 225 s | Completed in 296 s |
+| With it | The right one | 36 | Completed in 457 s | 0 of 30 trials after 540 s |
+
+Each irrelevant setting costs three resets, so it was rejected. Probing from the working side would cost about one per cause, and has not been tried.
+With a reset of 2 s on overloaded cores, the check often passed, and the ordinary diagnosis ran. It caused 13 to 24 resets per site, and only one site blocked a region, which was too wide.
+
+**No bound on the attempts suits both cases.** Up to the third attempt's report, the site observes the same calls and results in `test_evaluation_outlasts_an_outage_in_each_attempt`
+as in the test of a crash, which expects the opposite report. That holds for any bound. A local probe does not separate them either, if the crash depends on the study or the seed.
+
 **Test:** `test_a_study_outlasts_a_trainer_outage_at_its_first_promotions` with a restart, `test_a_failed_attempt_leaves_exactly_one_retry`,
 `test_retry_waits_for_the_end_of_an_outage`, `test_crash_that_causes_an_outage_has_one_retry_and_one_charged_retry`.

@@ -15,4 +15,4 @@ one site can resume before the decline that leaves fewer than K arrives.
 **Cost.** None was measured. The statuses are read only for evaluations with enough declines to leave fewer than K sites in whole groups.
 
 **Test.** `test_a_suspension_that_ends_after_a_decline_abandons_nothing` runs the real leader and site cores in virtual time. Three of its four orders
-failed originally, and two after the failed attempt.
+failed originally, and two after the failed attempt. The test that found it then passed 110 of 110 runs without a restart, five at a time on busy cores.
