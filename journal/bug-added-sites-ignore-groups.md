@@ -12,3 +12,15 @@ consent, but a roster that separates them is refused before it is signed.
 **Not changed.** `relative_speed` and `validation_records` guide only `init`, as the reference now says. A label gives the same groups later.
 
 **Tests.** `test_added_sites_get_their_listed_groups` and `test_added_sites_with_one_label_are_never_separated`.
+
+## Three regressions of that fix
+
+An independent tester of roster changes (a model) found that labelled groups took standby sites differently from other groups.
+
+| Bug | Fix |
+|---|---|
+| A removed site's replacement stayed on standby, because it had never had a group | It joins with its mates, unless such sites are enough for a group of their own |
+| The first new group took standby sites up to its size limit, and so separated required mates | It takes whole labels. Only a label that fits in no new group is still split. |
+| Only the first dataset's standby sites were taken | `change_roster` starts with another dataset if that activates more sites |
+
+**Tests.** `test_labelled_sites_take_the_standby_sites_of_whole_labels` and `test_labelled_sites_take_the_standby_sites_of_a_later_dataset`.

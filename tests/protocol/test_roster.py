@@ -440,3 +440,40 @@ def test_added_sites_lose_no_dataset_to_a_mate_that_has_another_group(
 def test_added_sites_regroup_the_standby_sites_that_a_dataset_needs_for_k():
     counts = add_sites_beside_standby_sites(range(12, 20), range(12, 20), minimum_cohort_size=17)
     assert counts == [19, 17]
+
+
+def add_labelled_sites(roster, revoked_indices, added_labels, **options):
+    """Return the next roster. The earlier sites are labelled in fours."""
+    labels = [*(index // 4 for index in range(roster.site_count)), *added_labels]
+    changed = change_roster(
+        roster,
+        added_keys=create_keys(*(f"site-{i}" for i in range(roster.site_count, len(labels)))),
+        revoked_indices=revoked_indices,
+        group_labels={f"site-{index}": label for index, label in enumerate(labels)},
+        **options,
+    )
+    validate_successor(roster, changed)
+    assert compute_effective_group_size(changed) == 4
+    return changed
+
+
+@pytest.mark.parametrize(
+    ("revoked_indices", "added_labels", "expected_groups"),
+    [
+        ([3], [0, 3, 3, 3], {(0, 1, 2, 12, 13, 14, 15)}),
+        ([3, 7], [3] * 5 + [4] * 5, {(0, 1, 2, *range(12, 17)), (4, 5, 6, *range(17, 22))}),
+    ],
+)
+def test_labelled_sites_take_the_standby_sites_of_whole_labels(
+    revoked_indices, added_labels, expected_groups
+):
+    roster = create_roster(12, groups=[index // 4 for index in range(12)])
+    (dataset,) = add_labelled_sites(roster, revoked_indices, added_labels).datasets
+    assert expected_groups.issubset(dataset.list_groups())
+
+
+def test_labelled_sites_take_the_standby_sites_of_a_later_dataset():
+    members = {"ct": range(12), "mri": range(16)}
+    roster = create_roster(16, groups=[index // 4 for index in range(16)], dataset_members=members)
+    names = {key: [f"site-{i}" for i in (*members[key], 16, 17, 18)] for key in members}
+    assert add_labelled_sites(roster, [15], [4] * 3, dataset_members=names).active_count == 18

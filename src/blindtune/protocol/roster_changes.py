@@ -64,16 +64,21 @@ def change_roster(
         for site in sites
     ]
 
-    def regroup_sites(unmixed_sites: Collection[int]) -> _Regrouping:
+    def regroup_sites(unmixed_sites: Collection[int], first_dataset: str = "") -> _Regrouping:
         regrouping = _Regrouping(
             roster, sites, dataset_names, group_labels or {}, allow_isolation, unmixed_sites
         )
-        for name, names in member_names.items():
+        for name, names in sorted(member_names.items(), key=lambda item: item[0] != first_dataset):
             regrouping.change_dataset(previous.get(name, build_dataset(name, 0, [])), names)
+        regrouping.datasets.sort(key=lambda dataset: list(member_names).index(dataset.name))
         return regrouping
 
     unrestricted = regroup_sites(())
     candidates = [unrestricted, *map(regroup_sites, unrestricted.list_alternative_exclusions())]
+    if group_labels:  # A labelled group takes only the standby sites of the first dataset.
+        active_count = max(candidate.count_active_sites()[0] for candidate in candidates)
+        reordered = [regroup_sites((), name) for name in list(member_names)[1:]]
+        candidates += [item for item in reordered if item.count_active_sites()[0] > active_count]
     errors = []
     for regrouping in sorted(candidates, key=_Regrouping.count_active_sites, reverse=True):
         try:
@@ -307,18 +312,39 @@ class _Regrouping:
             for label, members in self._new_sites_by_label.items()
             if len(members) >= min(size, self._group_size) and new_sites.issuperset(members)
         }
+        capacities = {
+            label: max(size + _MAX_REGROUPED_COUNT - len(members), 0)
+            for label, members in groups.items()
+        }
+        unused = new_sites.difference(*groups.values())
         for label, members in groups.items():
             founders = [i for i in members if self._sites[i].name in self.non_splitting_sites]
-            regrouped = [
+            others = [
                 index
-                for index in sorted(standby - new_sites)
+                for index in sorted(
+                    standby - new_sites, key=lambda i: (self._labels[i] != label, i)
+                )
                 if self._labels[index] == label
                 or (self._labels[index] not in groups and index not in self._unmixed_sites)
-            ][: max(size + _MAX_REGROUPED_COUNT - len(members), 0)]
+            ]
+            if others and len(unused) < self._group_size:
+                others += sorted(unused & standby - self._unmixed_sites)
+            regrouped = self._select_whole_labels(
+                others, capacities[label], max(capacities.values())
+            )
             if regrouped and len(founders) >= size:
                 yield founders[:size], [*set(members).difference(founders[:size]), *regrouped]
             else:
                 yield [], members
+
+    def _select_whole_labels(self, indices: list[int], count: int, max_count: int) -> list[int]:
+        """Return up to `count` of `indices`. Only a label with over `max_count` sites is split."""
+        selected: list[int] = []
+        for label in dict.fromkeys(self._labels[index] for index in indices):
+            mates = [index for index in indices if self._labels[index] == label]
+            if len(selected) + len(mates) <= count or len(mates) > max_count:
+                selected += mates
+        return selected[:count]
 
     def _propose_mixed_groups(self, standby: set[int]) -> Iterator[tuple[list[int], list[int]]]:
         """Yield the founders and others of the groups that take members of dissolved groups."""
