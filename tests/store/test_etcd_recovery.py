@@ -431,3 +431,16 @@ async def test_a_slow_learner_gets_more_time_after_each_removal(monkeypatch):
                 lifetimes.append(seconds)
                 break
     assert lifetimes == [30, 60, 120]
+
+
+async def test_a_learners_timeout_outlasts_its_restarts_but_not_the_rejoin(monkeypatch):
+    clock, learner = mock.Mock(), mock.Mock(is_learner=True, peer_urls=["https://r0"])
+    monkeypatch.setattr(membership, "time", clock)
+    client = mock.Mock(send_request=mock.AsyncMock(return_value=mock.Mock(members=[learner])))
+    rival, rejoin_times = membership.Membership(client, "r1", "https://r1"), []
+    for seconds in range(0, 110, 10):
+        learner.id = clock.monotonic.return_value = seconds
+        with suppress(EtcdRequestError):
+            await rival.add_learner()
+            rejoin_times.append(seconds)
+    assert rejoin_times == [30, 100]

@@ -40,7 +40,7 @@ class Membership:
         self._client = client
         self._member_name = member_name
         self._peer_url = peer_url
-        self._learner_first_seen_times: dict[int, float] = {}
+        self._learner_first_seen_times: dict[tuple[str, ...], float] = {}
         self._learner_timeout_seconds = _STALLED_LEARNER_TIMEOUT_SECONDS
         self._catch_up_indices: dict[int, int] = {}
 
@@ -49,17 +49,18 @@ class Membership:
 
         The new member has a new ID, so Raft expects no earlier vote or entry of it.
         """
-        learner_ids = []
+        learners = []
         for member in (await self._client.send_request(MEMBER_LIST)).members:
             if member.name == self._member_name or self._peer_url in member.peer_urls:
                 await self._client.send_request(MEMBER_REMOVE, id=member.id)
             elif member.is_learner:
-                learner_ids.append(member.id)
-        for learner_id in learner_ids:
-            await self._remove_learner_if_stalled(learner_id)
+                learners.append(member)
+        for learner in learners:
+            await self._remove_learner_if_stalled(learner.id, tuple(learner.peer_urls))
         response = await self._client.send_request(
             MEMBER_ADD, peer_urls=[self._peer_url], is_learner=True
         )
+        self._learner_first_seen_times.clear()
         names = {member.id: member.name or f"{member.id:x}" for member in response.members}
         names[response.member.id] = self._member_name
         return ",".join(
@@ -77,9 +78,12 @@ class Membership:
         if applied_index >= self._catch_up_indices[member_id]:
             await self._client.send_request(MEMBER_PROMOTE, id=member_id)
 
-    async def _remove_learner_if_stalled(self, member_id: int) -> None:
-        """etcd allows one learner, so one whose replica died would block all others."""
-        first_seen_time = self._learner_first_seen_times.setdefault(member_id, time.monotonic())
+    async def _remove_learner_if_stalled(self, member_id: int, peer_urls: tuple[str, ...]) -> None:
+        """etcd allows one learner, so one whose replica died would block all others.
+
+        A replica that keeps restarting has a new `member_id` each time, but the same `peer_urls`.
+        """
+        first_seen_time = self._learner_first_seen_times.setdefault(peer_urls, time.monotonic())
         if time.monotonic() - first_seen_time < self._learner_timeout_seconds:
             raise EtcdRequestError(f"etcd member {member_id:x} is still a learner")
         await self._client.send_request(MEMBER_REMOVE, id=member_id)
