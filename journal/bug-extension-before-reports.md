@@ -17,4 +17,7 @@ logged. A site's first barrier answer follows its report, so the leader waits fo
 ended the wait. Now each site's first report or answer after a restore is logged, even if it is empty. `create` had the same mistake: it accepted a `budget_fraction` that
 lost studies had spent. It now waits for the same reports.
 
-**Tests.** `test_the_first_accepted_extension_after_a_restore_finishes` and `test_creation_after_a_restore_awaits_the_sites_charges`.
+An independent tester (a model) then showed that K reports can lack the smallest site, whose spending sets the share. An extension now assumes that a site without
+a report was in as many releases as any other. Awaiting it would let one absent site block the command.
+
+**Tests.** `test_an_extension_covers_the_lost_releases_of_a_small_site_that_reports_later`, `test_the_first_accepted_extension_after_a_restore_finishes` and `test_creation_after_a_restore_awaits_the_sites_charges`.

@@ -69,3 +69,24 @@ def test_creation_after_a_restore_awaits_the_sites_charges(has_lost_study):
     refusal = pytest.raises(StudyConflictError, match="that other studies have left")
     with refusal if has_lost_study else contextlib.nullcontext():
         campaign.create_study(budget_fraction=0.9, **PLANNED)
+
+
+def test_an_extension_covers_the_lost_releases_of_a_small_site_that_reports_later():
+    campaign = SteppedCampaign(4, 3)
+    campaign.restart_agent(small_site := campaign.sites[0], record_count=60)
+    campaign.run_steps(3)
+    campaign.create_study(budget_fraction=0.05, trial_count=8, concurrent_trials=2, **PLANNED)
+    campaign.run_to_end()
+    backup = list(campaign.payloads)
+    campaign.execute_command(ExtendStudy("study", trial_count=40))
+    campaign.run_to_end()
+    campaign.disconnect_site(0)
+    campaign.restore_log(backup)
+
+    command = ExtendStudy("study", trial_count=16)
+    campaign.run_until(lambda: execute_unless_refused(campaign, command))
+    campaign.restart_agent(small_site)
+    campaign.run_to_end()
+
+    assert not any("exceed its budget_fraction" in notice for notice in small_site.notices)
+    assert small_site.spent_rho <= campaign.state.studies[0].spec.budget_fraction

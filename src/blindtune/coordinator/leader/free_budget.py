@@ -70,7 +70,7 @@ def compute_extended_fraction(state: CampaignState, study: Study, precision_budg
     # The charges of open evaluations may not be permanent yet.
     open_precision = sum_open_precision(state, study)
     rho = rates * (precision_budget - study.spent_precision + open_precision)
-    spent_rho = state.rho.study_rho.get(study.index, 0)
+    spent_rho = _estimate_spent_rho(state, study, rates)
     rho = (rho + spent_rho) * (spent_rho > 0)  # A site that declines the study raises no share.
     fractions = np.divide(rho, budgets, out=np.full(len(rho), np.inf), where=budgets > 0)
     fractions[select_outliers(study, state.roster)] = 0
@@ -80,6 +80,16 @@ def compute_extended_fraction(state: CampaignState, study: Study, precision_budg
     lowest = np.sort(group_fractions[group_indices[is_active]])[: state.roster.minimum_cohort_size]
     required = float(lowest[np.isfinite(lowest)].max(initial=0)) * (1 + _TOLERANCE)
     return max(planned, required)
+
+
+def _estimate_spent_rho(state: CampaignState, study: Study, rates: FloatArray) -> FloatArray:
+    """A site that has not reported since a restore may have been in as many releases as any."""
+    spent_rho = state.rho.study_rho.get(study.index, np.zeros(len(rates)))
+    if study.progress.created_roster_version >= state.restored_version:
+        return spent_rho
+    precision = (spent_rho[rates > 0] / rates[rates > 0]).max(initial=0.0)
+    is_unreported = [site.name in state.unreported_site_names for site in state.roster.sites]
+    return np.maximum(spent_rho, np.where(is_unreported, precision * rates, 0.0))
 
 
 def _is_unfinished(study: Study) -> bool:

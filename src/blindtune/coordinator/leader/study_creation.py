@@ -150,10 +150,7 @@ def _choose_dataset(state: CampaignState, spec: StudySpec) -> tuple[Dataset, dic
 def _require_reported_charges(
     state: CampaignState, dataset: Dataset, error_type: type[Exception]
 ) -> None:
-    """Raise `error_type` until K sites have reported the charges that a restore has lost.
-
-    Every cohort has some of those K, so their charges determine the free and the extended shares.
-    """
+    """Raise `error_type` until K sites have reported the charges that a restore has lost."""
     indices, names = np.flatnonzero(dataset.active_mask).tolist(), set(state.unreported_site_names)
     other_indices = [index for index in indices if state.roster.sites[index].name not in names]
     reported_count = sum(state.profiles[index] is not None for index in other_indices)
