@@ -26,7 +26,7 @@ Any outage of any site within the last 15.5 s excused the wait. P3 needs less:
 |---|---|
 | The same process has reconnected, and can acknowledge the release | Does not wait |
 | The site has been absent for longer than a lease, without a failover | Does not wait |
-| The site has never had the study's dataset | Waits for up to 16 s: an open bug, since `Leases.select_prunable` ignores datasets |
+| The site has never had the study's dataset | Waited for up to 16 s. [Since fixed](bug-prune-awaits-other-dataset.md) |
 
-Two cases of `test_only_an_unreachable_site_with_a_lease_delays_prunes` failed with the earlier checker. `test_a_site_outside_the_dataset_delays_no_prune` is expected to fail.
+Two cases of `test_only_an_unreachable_site_with_a_lease_delays_prunes` failed with the earlier checker. `test_a_site_outside_the_dataset_delays_no_prune` showed the leader's wait.
 Seeds 0 to 699 have no stall under the narrower excuse.

@@ -95,7 +95,6 @@ def test_only_an_unreachable_site_with_a_lease_delays_prunes(
     assert ("opened nothing" in "".join(run_checker(cluster).stalls)) == is_reported
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a prune awaits every site's lease")
 def test_a_site_outside_the_dataset_delays_no_prune():
     cluster = build_cluster(
         {"dataset": "first"},

@@ -3,11 +3,13 @@
 import numpy as np
 import pytest
 
+from blindtune.coordinator.rounds.barriers import Barriers
+from blindtune.coordinator.scheduling.leases import Leases
 from blindtune.protocol import records
 from blindtune.schema.study import Outcome
 from blindtune.simulation import scenario_faults as faults
 from blindtune.simulation.trace.events import Trained
-from tests.deterministic.faults import PauseStudy
+from tests.deterministic.faults import ChangeRoster, PauseStudy
 from tests.virtual.support import build_cluster, list_events, list_times, run_without_failures
 
 CANCELLATION = faults.CancelStudy(at_seconds=4.0, study="study")
@@ -51,6 +53,43 @@ def test_a_prune_awaits_the_lease_of_a_replaced_process(leader_faults):
     cluster = build_cluster({"trial_count": 100}, faults=(restart, CANCELLATION, *leader_faults))
     run_without_failures(cluster)
     assert list_prune_times(cluster).min() > list_times(cluster, records.SitesJoined)[0] + 15
+
+
+def test_a_prune_awaits_the_lease_of_a_revoked_site():
+    revocation = ChangeRoster(at_seconds=2.0, duration_seconds=0.1, revoked_site=0)
+    cluster = build_cluster({"trial_count": 100}, site_count=5, faults=(revocation, CANCELLATION))
+    state = run_without_failures(cluster).state
+    assert not state.studies[0].dataset.active_mask[0]
+    adoption_time, times = list_times(cluster, records.RosterAdopted)[-1], list_prune_times(cluster)
+    assert times[times >= adoption_time].min() > adoption_time + 15
+
+
+def test_the_members_acknowledgements_do_not_end_the_lease_of_a_revoked_site():
+    revocation = ChangeRoster(at_seconds=3.0, duration_seconds=0.1, revoked_site=0)
+    pause = PauseStudy(at_seconds=0.5, duration_seconds=100.0)
+    cluster = build_cluster(site_count=5, faults=(pause, revocation), time_limit_seconds=8.0)
+    cluster.run_campaign()
+    state = cluster.find_leader().core.state
+    state.site_restart_time = None  # The members' restarts would delay the prunes too.
+    leases = Leases(state, barriers := Barriers(5, 3), 0.0)
+    barriers.answered_indices[1:] = barriers.start_barrier(0.0)
+    rows = np.arange(len(state.waiting))
+    assert len(rows)
+    assert not leases.select_prunable(rows, 15.0).any()
+    assert leases.select_prunable(rows, 16.0).all()
+
+
+def test_a_prune_awaits_no_replaced_process_outside_the_dataset():
+    restart = faults.RestartSites(at_seconds=0.7, duration_seconds=0.1, sites=(5, 6))
+    cluster = build_cluster(
+        {"trial_count": 100, "dataset": "first"},
+        site_count=6,
+        minimum_cohort_size=4,
+        dataset_groups={"first": [[0, 1], [2, 3]], "second": [[2, 3], [4, 5]]},
+        faults=(restart, CANCELLATION),
+    )
+    run_without_failures(cluster)
+    assert list_prune_times(cluster).max() < list_times(cluster, records.StudyStateChanged)[0] + 1
 
 
 def test_the_end_of_a_study_does_not_prune_its_recommendation():

@@ -5,7 +5,8 @@ import numpy as np
 from blindtune.coordinator.rounds.barriers import Barriers
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol.deadlines import LEASE_EXPIRY_SECONDS
-from blindtune.schema.arrays import AnyArray, BoolArray, IntArray
+from blindtune.protocol.trial_table import group_indices_by_value
+from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
 from blindtune.schema.columns import Column
 
 
@@ -25,13 +26,15 @@ class Leases:
 
     def __init__(self, state: CampaignState, barriers: Barriers, now: float) -> None:
         """Every site that has ever joined may have an earlier leader's lease."""
-        self._waiting, self._barriers = state.waiting, barriers
+        self._state, self._waiting, self._barriers = state, state.waiting, barriers
+        self._start_time = now
         self._waiting.add_declared_columns(Leases)
         self._grant_times = np.array([now if profile else -np.inf for profile in state.profiles])
-        # By its last answered barrier, the latest grant to a process that another has replaced.
-        self._replaced_grant_times: dict[int, float] = {}
+        # By its last answered barrier and site, the latest grant to a process that was replaced.
+        self._replaced_grant_times: dict[int, FloatArray] = {}
         if state.site_restart_time is not None:  # The time since the log's last entry is unknown.
-            self._replaced_grant_times[0] = now - max(state.time - state.site_restart_time, 0.0)
+            restart_time = now - max(state.time - state.site_restart_time, 0.0)
+            self._replaced_grant_times[0] = np.full_like(self._grant_times, restart_time)
         self.record_announcement(now)
 
     def __getitem__(self, name: str) -> AnyArray:
@@ -47,10 +50,11 @@ class Leases:
 
     def record_new_sessions(self, sites: BoolArray) -> None:
         """The earlier process may still run, such as a disconnected agent beside its standby."""
-        times = self._replaced_grant_times
+        replaced = self._replaced_grant_times
         for site_index in np.flatnonzero(sites).tolist():
             index = int(self._barriers.answered_indices[site_index])
-            times[index] = max(times.get(index, -np.inf), self._grant_times[site_index])
+            times = replaced.setdefault(index, np.full_like(self._grant_times, -np.inf))
+            times[site_index] = max(times[site_index], self._grant_times[site_index])
 
     def shift_times(self, seconds: float, now: float) -> None:
         """Follow a step of the leader's clock to `now`, during which no lease has run."""
@@ -58,15 +62,29 @@ class Leases:
             np.minimum(times + seconds, now, out=times, where=np.isfinite(times))
         for index in self._replaced_grant_times:
             self._replaced_grant_times[index] += seconds
+        self._start_time = min(self._start_time + seconds, now)
 
     def select_prunable(self, rows: IntArray, now: float) -> BoolArray:
         """Return whether no site can start the trial of each row of `CampaignState.waiting`."""
         expired_time, barriers = now - LEASE_EXPIRY_SECONDS, self._barriers
         self._replaced_grant_times = {
-            index: time for index, time in self._replaced_grant_times.items() if time > expired_time
+            index: times
+            for index, times in self._replaced_grant_times.items()
+            if times.max() > expired_time
         }
-        answered_index = barriers.answered_indices[self._grant_times > expired_time].min(
-            initial=min(self._replaced_grant_times, default=barriers.sent_index + 1)
-        )
-        is_acknowledged = self.barrier_index[rows] <= answered_index
-        return np.asarray(is_acknowledged | (self.announced_time[rows] <= expired_time))
+        next_index = barriers.sent_index + 1
+        answered = np.where(self._grant_times > expired_time, barriers.answered_indices, next_index)
+        for index, times in self._replaced_grant_times.items():
+            np.minimum(answered, index, out=answered, where=times > expired_time)
+        is_prunable = self.announced_time[rows] <= expired_time
+        for study_index, indices in group_indices_by_value(self._waiting.study_indices[rows]):
+            sites = self._select_training_sites(study_index, expired_time)
+            answered_index = answered[sites].min(initial=next_index)
+            is_prunable[indices] |= self.barrier_index[rows[indices]] <= answered_index
+        return np.asarray(is_prunable)
+
+    def _select_training_sites(self, study_index: int, expired_time: float) -> BoolArray:
+        """A site trains only its roster's datasets, but a lease can outlast that roster."""
+        study = self._state.studies[study_index]
+        has_earlier_roster = study.progress.created_roster_version != self._state.roster.version
+        return study.dataset.active_mask | (has_earlier_roster and self._start_time > expired_time)
