@@ -23,7 +23,7 @@ def test_worse_settings_do_not_win_by_crashing_a_low_group(sampler, direction, c
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the offset exceeds the margin")
-def test_worse_settings_do_not_win_by_crashing_a_much_lower_group():
+def test_worse_settings_do_not_win_if_a_much_lower_group_is_always_late():
     objective = TwoLevels(-0.01, -0.3, "maximize")
     study = AbsentGroupStudy(objective, select_crashing_trials, sampler="random").run_study()
     assert study.get_recommended_x() == STABLE_X

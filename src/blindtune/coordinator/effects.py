@@ -37,7 +37,7 @@ class ProposalRequest:
         setup: Present if the worker starts afresh, in which case `base_log_index` is 0.
         changed_rows: By column, the rows `changed_numbers` of the study's trials at `log_index`.
             No other row has changed since `base_log_index`.
-        unfinished_sites: As in `StudyResults`.
+        unfinished_sites: As in `StudyResults`, like `failed_sites`.
     """
 
     study_index: int
@@ -49,6 +49,7 @@ class ProposalRequest:
     limits: SearchLimits
     active_study_indices: frozenset[int]
     unfinished_sites: dict[int, list[int]] = field(default_factory=dict)
+    failed_sites: dict[int, list[int]] = field(default_factory=dict)
 
 
 @dataclass(frozen=True)

@@ -245,10 +245,15 @@ class RoundPlanned(Event, frozen=True):
 
 
 class ConfirmationsPlanned(Event, frozen=True):
-    """Per confirmation of a plan, the sites that were still training it, had failed or declined."""
+    """Per confirmation of a plan, the sites that were still training it, had failed or declined.
+
+    Attributes:
+        failed_sites: By index in `evaluation_ids`, those whose trainer had failed, if any.
+    """
 
     evaluation_ids: IntArray
     unfinished_sites: list[list[int]]
+    failed_sites: dict[int, list[int]] = {}
 
 
 class RoundCommitted(Event, frozen=True, omit_defaults=True):

@@ -13,6 +13,7 @@ from blindtune.search.coverage import (
     compute_weight_factors,
     select_finished_sites,
 )
+from blindtune.search.failed_sites import select_failed_sites
 from blindtune.search.results import StudyResults
 
 # A site that is only slow finishes the complete first rungs. An absent one misses at least this
@@ -73,6 +74,8 @@ def select_unproven_candidates(
     for index, trials in enumerate(candidates):
         for rival, rival_trial in find_rivals(results, candidates, trials).items():
             rival_trials = candidates[rival]
+            if select_failed_sites(results, rival_trials).any():
+                continue
             if rival_trial < trials[-1] and not select_absent_sites(results, rival_trials).any():
                 margin = compute_mismatch_sd(results, (trials, rival_trials), group_sds)
                 is_unproven[index] |= scores[index] - scores[rival] <= margin

@@ -28,6 +28,7 @@ from blindtune.search.coverage import (
     select_dropouts,
     select_finished_sites,
 )
+from blindtune.search.failed_sites import select_failing_candidates
 from blindtune.search.intervals import build_estimate, estimate_seed_variance, has_seed_effect
 from blindtune.search.results import StudyResults
 
@@ -63,7 +64,7 @@ def recommend_confirmed(
     """Return the best configuration, or None if no eligible confirmation has been released.
 
     The baseline wins unless another candidate leads it by more than their `compute_mismatch_sd`,
-    or also leads it in confirmations at the same sites.
+    or also leads it in confirmations at the same sites. None of `select_failing_candidates` wins.
     There is no gain without confirmations of both. The intervals allow for any score at a missing
     site, unless it is a dropout that another release has measured.
     """
@@ -86,6 +87,9 @@ def recommend_confirmed(
     is_excluded[rows] = select_unproven_candidates(
         results, [candidates[row] for row in rows], sign * scores[rows], group_sds
     )
+    worst_score = spec.score_range[spec.direction == "minimize"]
+    is_failing = select_failing_candidates(results, candidates, sign * (scores - worst_score))
+    is_excluded |= is_failing
     winner, gain = int(np.where(is_excluded, -np.inf, sign * scores).argmax()), None
     if is_baseline.any() and len(rows):
         baseline = int(is_baseline.argmax())
@@ -104,7 +108,7 @@ def recommend_confirmed(
         if (is_better := ~is_excluded & (sign * (scores - scores[baseline]) > margins)).any():
             winner = int(np.where(is_better, sign * scores, -np.inf).argmax())
             gain = estimate_gain(winner, variances[[winner, baseline]].sum())
-        else:
+        elif not is_failing[baseline]:
             winner = baseline
             if all(estimate_gain(row, 0.0).upper_bound < 1e-9 for row in rows.tolist()):
                 gain = Estimate(0.0, 0.0, 0.0)  # Unmeasured sites cannot reverse any order.

@@ -23,6 +23,7 @@ from blindtune.search.confirmation import (
     select_outdated_confirmations,
 )
 from blindtune.search.coverage import select_finished_sites
+from blindtune.search.failed_sites import select_failed_sites
 from blindtune.search.final_result import (
     RELEASE_MARGIN,
     bound_scores_by_releases,
@@ -144,6 +145,8 @@ class Finalists:
         if self._may_challenge:
             trial = self._find_challenger(winner, model, ranking, is_confirmable)
         if trial is None and is_confirmable and result is winner:
+            trial = self._find_failure_check(winner, ranking)
+        if trial is None and is_confirmable and result is winner:
             if winner.is_baseline:
                 trial = self._find_outage_check(winner)
             else:
@@ -205,6 +208,29 @@ class Finalists:
         scores = ranking.scores[self._history.find_original_trials(np.vstack([code, codes]))]
         return bool((scores[1:] + leads >= scores[0]).all())
 
+    def _find_failure_check(self, winner: Recommendation, ranking: Ranking) -> int | None:
+        """Return the next trial to confirm if `winner` or a higher candidate has failed sites.
+
+        The first is the best trial that those sites trained. If the candidate loses, `winner` must
+        have a later confirmation and the candidate a second one, since a failure can have another
+        cause than the settings. Each gets one attempt.
+        """
+        history, results = self._history, self._history.results
+        candidates = list_candidates(self._spec, results, ~history.is_refuted)
+        for trials in sorted(candidates, key=lambda row: -history.all_scores[row, -1].mean()):
+            if (has_failed := select_failed_sites(results, trials)).any():
+                trial = self._find_trained_trial(has_failed, min(results.failed_sites), ranking)
+                if trial is not None or winner.trial in trials:
+                    return trial
+                attempts = np.flatnonzero(results.is_confirmation)
+                pair = np.array([winner.trial, trials[0]])
+                later_codes = history.codes[attempts[attempts > trials[0]]]
+                pair = pair[~match_codes(history.codes[pair], later_codes)]
+                return int(pair[0]) if len(pair) else None
+            if winner.trial in trials:
+                break
+        return None
+
     def _find_outage_check(self, winner: Recommendation) -> int | None:
         """Return the next trial to confirm if the baseline `winner` trails at unequal cohorts.
 
@@ -223,6 +249,7 @@ class Finalists:
             for row in candidates
             if scores[row].mean() > scores[baseline_trials].mean()
             and (select_finished_sites(results, row) != is_finished).any()
+            and not select_failed_sites(results, row).any()
             and not match_cohorts(results, (row, baseline_trials)).any()
         ]
         if not leaders:
@@ -254,19 +281,29 @@ class Finalists:
         trials = next((row for row in candidates if winner.trial in row), None)
         if trials is None or not (is_absent := select_absent_sites(results, trials)).any():
             return None
-        attempts = np.flatnonzero(results.is_confirmation)
         if rivals := find_rivals(results, candidates, trials):
+            attempts = np.flatnonzero(results.is_confirmation)
             attempts = attempts[attempts > max(rivals.values())]
             is_repeated = match_codes(history.codes[attempts], history.codes[trials]).any()
             return None if is_repeated else winner.trial
-        others = np.flatnonzero(is_candidate & (history.release_counts > 0))
-        is_measured = select_measured_sites(results, others, history.release_counts[others] - 1)
-        others = others[is_measured[:, is_absent].all(axis=1) & ~select_failed(history)[others]]
-        attempts = attempts[(attempts >= self._limits.first_attempt_trial) & (attempts > trials[0])]
-        is_attempted = match_codes(history.codes[attempts], history.codes[others]).any()
-        is_attempted |= history.is_refuted[attempts].any()
         is_affordable = Budget(spec, results, self._limits, 2).confirmation_count == 2
-        if is_attempted or not is_affordable or not len(others):
+        return self._find_trained_trial(is_absent, trials[0], ranking) if is_affordable else None
+
+    def _find_trained_trial(
+        self, sites: BoolArray, first_trial: int, ranking: Ranking
+    ) -> int | None:
+        """Return the best trial that `sites` trained, unless one followed `first_trial`."""
+        history = self._history
+        is_candidate = ~match_codes(history.codes, self._baseline) & ~history.is_refuted
+        others = np.flatnonzero(
+            is_candidate & _select_trained(history, sites) & ~select_failed(history)
+        )
+        attempts = np.flatnonzero(history.results.is_confirmation)
+        attempts = attempts[attempts >= max(self._limits.first_attempt_trial, first_trial + 1)]
+        is_attempted = match_codes(history.codes[attempts], history.codes[others]).any()
+        failed_codes = history.codes[list(history.results.failed_sites)]
+        others = others[~match_codes(history.codes[others], failed_codes)]
+        if is_attempted or history.is_refuted[attempts].any() or not len(others):
             return None
         return int(others[ranking.scores[others].argmax()])
 
@@ -296,6 +333,9 @@ class Finalists:
         may_be_common = history.has_collapsed[winner.trial] and shortfall <= MIN_COLLAPSE
         is_unverified = may_be_common & np.isnan(history.scores[:, -1])
         is_eligible = is_confirmable | ~(is_unverified | select_unverified(history))
+        failed_trials = np.array(list(history.results.failed_sites), np.int64)
+        if (has_failed := select_failed_sites(history.results, failed_trials)).any():
+            is_eligible &= _select_trained(history, has_failed)
         is_better |= scores.clip(max=1) > compute_best_bound(history, winner)
         trials = np.flatnonzero(is_eligible & is_better)
         used_codes = np.vstack([self._used_codes, list_confirmed_codes(self._spec, history)])
@@ -347,6 +387,15 @@ def select_valid_confirmations(spec: StudySpec, results: StudyResults) -> BoolAr
     is_usable &= ~select_noisy_confirmations(results, np.ptp(spec.score_range))
     is_open = results.outcomes[:, -1] == Outcome.OPEN.value
     return np.asarray(results.is_confirmation & (is_open | is_usable))
+
+
+def _select_trained(history: History, sites: BoolArray) -> BoolArray:
+    """Return the trials whose latest release has measured all `sites`."""
+    is_trained = history.release_counts > 0
+    trials = np.flatnonzero(is_trained)
+    is_measured = select_measured_sites(history.results, trials, history.release_counts[trials] - 1)
+    is_trained[trials] = is_measured[:, sites].all(axis=1)
+    return is_trained
 
 
 def _find_period_leaders(history: History, ranking: Ranking) -> IntArray:

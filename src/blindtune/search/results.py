@@ -51,6 +51,7 @@ class StudyResults:
             Without it, `concurrent_trials` are assumed to have been open.
         unfinished_sites: By confirmation, the sites that were still training it, had failed or
             had declined when its cohort was chosen. Without an entry, any site may have.
+        failed_sites: By confirmation, those of `unfinished_sites` whose trainer had failed.
         outdated_trials: The confirmations that closed before `population.log_index`.
         population_indices: Shape (trials, rungs): `population.log_index` at each release. Without
             it, the sites have never changed.
@@ -68,6 +69,7 @@ class StudyResults:
     population: Population
     next_trials: IntArray | None = None
     unfinished_sites: dict[int, list[int]] = field(default_factory=dict)
+    failed_sites: dict[int, list[int]] = field(default_factory=dict)
     outdated_trials: frozenset[int] = frozenset()
     population_indices: IntArray | None = None
 

@@ -14,6 +14,7 @@ from blindtune.coordinator.studies.enqueued import (
 from blindtune.schema.study import MAX_REPEAT_COUNT, MIN_REPEAT_COUNT, EndReason, StudyState
 from blindtune.search.budget import needs_baseline_trial
 from blindtune.search.confirmation import encode_baseline, list_candidates, match_codes
+from blindtune.search.failed_sites import select_failed_sites
 from blindtune.search.finalists import count_missing_repeats
 from blindtune.search.history import History
 
@@ -26,6 +27,7 @@ def list_omissions(study: Study) -> list[str]:
     if study.progress.is_final:
         sentences += [*_describe_repeats(study), *_describe_confirmations(study)]
         sentences += [*_describe_baseline(study), *_describe_unrepeated_result(study)]
+        sentences += _describe_failed_sites(study)
     return sentences
 
 
@@ -98,6 +100,21 @@ def _describe_unrepeated_result(study: Study) -> Iterator[str]:
         if study.progress.state != StudyState.CANCELLED:
             repeat_count = min(count - 1, MAX_REPEAT_COUNT)
             yield f"`blindtune study confirm NAME --repeats {repeat_count}` repeats the result."
+
+
+def _describe_failed_sites(study: Study) -> Iterator[str]:
+    if not study.progress.failed_sites or not (result := study.recommendation):
+        return
+    results, other_trials = study.get_reported_results(), []
+    for trials in list_candidates(study.spec, results):
+        site_count = select_failed_sites(results, trials).sum()
+        if site_count and result.trial in trials:
+            yield f"Sites whose trainer failed at the recommended settings: {site_count}."
+        elif site_count:
+            other_trials.append(trials[0])
+    if other_trials:
+        numbers = ", ".join(map(str, study.get_public_numbers(np.array(other_trials))))
+        yield f"Some sites' trainers failed at other confirmed settings (trial {numbers})."
 
 
 def _describe_confirmations(study: Study) -> Iterator[str]:

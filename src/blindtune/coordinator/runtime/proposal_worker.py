@@ -27,7 +27,9 @@ class _StudySearch:
         for name, rows in request.changed_rows.items():
             trials[name][numbers] = rows
         self.log_index = request.log_index
-        results = trials.get_results(self._population, request.unfinished_sites)
+        results = trials.get_results(
+            self._population, request.unfinished_sites, request.failed_sites
+        )
         return self.search.compute_advice(results, request.limits)
 
 

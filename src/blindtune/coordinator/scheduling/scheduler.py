@@ -13,7 +13,15 @@ from blindtune.coordinator.scheduling.deadlines import (
     start_deadlines,
 )
 from blindtune.coordinator.scheduling.planner import RoundPlanner
-from blindtune.coordinator.scheduling.progress import DECLINED, ENDED, LOST, READY, Progress
+from blindtune.coordinator.scheduling.progress import (
+    DECLINED,
+    ENDED,
+    FAILED,
+    LOST,
+    MISSED,
+    READY,
+    Progress,
+)
 from blindtune.coordinator.scheduling.slots import SiteSlots
 from blindtune.coordinator.studies.drivers import StudyDrivers
 from blindtune.coordinator.studies.study_end import find_site_shortage
@@ -238,10 +246,18 @@ class Scheduler:
         evaluations = self._context.state.evaluations
         rows = np.flatnonzero(evaluations.is_confirmation & (evaluations.plan_index > log_index))
         for groups, own_rows in self._context.split_by_dataset(rows):
-            is_unfinished = self.progress.get_statuses(own_rows) & (READY | LOST) == 0
+            statuses = self.progress.get_statuses(own_rows)
+            is_unfinished = statuses & (READY | LOST) == 0
             is_unfinished &= groups.dataset.active_mask
             sites = [np.flatnonzero(row).tolist() for row in is_unfinished]
-            event = records.ConfirmationsPlanned(evaluations.evaluation_ids[own_rows], sites)
+            has_failed = statuses & (FAILED | MISSED) == FAILED  # An `Abstain` sets both bits.
+            failed_sites = {
+                index: np.flatnonzero(row).tolist()
+                for index, row in enumerate(has_failed)
+                if row.any()
+            }
+            ids = evaluations.evaluation_ids[own_rows]
+            event = records.ConfirmationsPlanned(ids, sites, failed_sites)
             self._context.outbox.log_event(event, now)
 
     def get_step_interval(self) -> float:

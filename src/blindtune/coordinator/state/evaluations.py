@@ -107,6 +107,8 @@ class EvaluationFold:
         for study, positions, numbers, _ in self._update_studies(self.evaluations, rows):
             for position, number in zip(positions.tolist(), numbers.tolist(), strict=True):
                 study.progress.unfinished_sites[number] = event.unfinished_sites[position]
+                if position in event.failed_sites:
+                    study.progress.failed_sites[number] = event.failed_sites[position]
 
     def close_without_release(self, event: records.EvaluationsClosed) -> None:
         rows = self.evaluations.find_rows(event.evaluation_ids)

@@ -60,7 +60,7 @@ class StudyProgress(msgspec.Struct):
         first_attempt_trial: The number of the first trial after the latest extension.
         population_index: `Population.log_index`.
         final_population: That with which the study ended, once a later roster is in force.
-        unfinished_sites: As in `StudyResults`.
+        unfinished_sites: As in `StudyResults`, like `failed_sites`.
         repeat_requests: The acknowledged ones, until a later one has at least the same `count`.
     """
 
@@ -98,6 +98,7 @@ class StudyProgress(msgspec.Struct):
     final_population: Population | None = None
     created_roster_version: int = 0
     repeat_requests: tuple[RepeatRequest, ...] = ()
+    failed_sites: dict[int, list[int]] = {}
 
     @property
     def is_queued(self) -> bool:
@@ -278,12 +279,16 @@ class Study:
 
     def get_results(self) -> StudyResults:
         """Return views that change with the state."""
-        return self.trials.get_results(self.population, self.progress.unfinished_sites)
+        return self.trials.get_results(
+            self.population, self.progress.unfinished_sites, self.progress.failed_sites
+        )
 
     def get_reported_results(self) -> StudyResults:
         """Return the same for the sites that the result describes, whatever roster followed it."""
         population = self.progress.final_population or self.population
-        return self.trials.get_results(population, self.progress.unfinished_sites)
+        return self.trials.get_results(
+            population, self.progress.unfinished_sites, self.progress.failed_sites
+        )
 
     def copy_results(self) -> StudyResults:
         """Return results that do not change with the state."""

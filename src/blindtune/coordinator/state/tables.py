@@ -138,7 +138,10 @@ class StudyTrials(GrowingTable):
         super().__init__(shapes | {"codes": (len(spec.search_space),), "cohorts": (rung_count, 0)})
 
     def get_results(
-        self, population: Population, unfinished_sites: dict[int, list[int]]
+        self,
+        population: Population,
+        unfinished_sites: dict[int, list[int]],
+        failed_sites: dict[int, list[int]],
     ) -> StudyResults:
         """Return views that change with the table."""
         is_outdated = self.is_confirmation & (self.changed_index < population.log_index)
@@ -156,5 +159,6 @@ class StudyTrials(GrowingTable):
             population_indices=self.population_indices,
             next_trials=self.next_trials,
             unfinished_sites=unfinished_sites,
+            failed_sites=failed_sites,
             outdated_trials=frozenset(np.flatnonzero(is_outdated).tolist()),
         )

@@ -344,6 +344,7 @@ class StudyDriver:
             limits=limits,
             active_study_indices=self.active_study_indices,
             unfinished_sites=dict(study.progress.unfinished_sites),
+            failed_sites=dict(study.progress.failed_sites),
         )
         self._outbox.effects.proposal_requests.append(self._request)
         self._request_time, self._requested_version = now, self._get_version(now)

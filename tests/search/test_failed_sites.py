@@ -1,0 +1,78 @@
+"""Settings must not win because a reported failure removes a group from their releases."""
+
+from dataclasses import replace
+
+import msgspec
+import numpy as np
+import pytest
+
+from blindtune.search.confirmation import recommend_confirmed
+from tests.search.test_absent_sites import STABLE_X, select_crashing_trials
+from tests.search.test_confirmation import build_predictor, build_results, build_spec
+from tests.search.test_unequal_cohorts import (
+    GROUP_INDICES,
+    OPTIMUM_X,
+    AbsentGroupStudy,
+    NarrowOptimum,
+    TwoLevels,
+)
+
+
+class FailingSiteStudy(AbsentGroupStudy):
+    """The last site reports a failure of each confirmation that lacks its group."""
+
+    def get_results(self):
+        results = super().get_results()
+        trials = np.flatnonzero(results.is_confirmation & self._select_trials(results))
+        trials = trials[~np.isnan(results.means[trials, -1])]
+        return replace(results, failed_sites={trial: [11] for trial in trials.tolist()})
+
+
+@pytest.mark.parametrize("baseline", [None, {"x": STABLE_X}, {"x": 0.5}])
+@pytest.mark.parametrize("direction", ["maximize", "minimize"])
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+def test_worse_settings_do_not_win_by_crashing_a_much_lower_group(sampler, direction, baseline):
+    objective = TwoLevels(-0.01, -0.3, direction)
+    study = FailingSiteStudy(objective, select_crashing_trials, sampler=sampler, baseline=baseline)
+    assert study.run_study().get_recommended_x() == STABLE_X
+    assert study.get_results().is_confirmation.sum() <= 6
+
+
+@pytest.mark.parametrize("added_epochs", [18, 26])
+def test_crashing_settings_do_not_win_an_extension_with_a_small_max_epochs(added_epochs):
+    study = FailingSiteStudy(
+        NarrowOptimum(-0.01, -0.2, "maximize"),
+        lambda results: results.codes[:, 0] == OPTIMUM_X,
+        sampler="random",
+    ).run_study()
+    study.spec = msgspec.structs.replace(study.spec, max_epochs=study.epochs + added_epochs)
+    study.extend_study(15, {"x": OPTIMUM_X})
+    assert study.run_study().get_recommended_x() != OPTIMUM_X
+
+
+@pytest.mark.parametrize("baseline", [None, {"x": STABLE_X}])
+@pytest.mark.parametrize("failure_count", [1, 99])
+def test_failures_that_the_settings_did_not_cause_leave_the_optimum(failure_count, baseline):
+    def select_trials(results):
+        is_in_extension = results.is_confirmation & ((~results.is_confirmation).cumsum() > 12)
+        return is_in_extension & (is_in_extension.cumsum() <= failure_count)
+
+    objective = NarrowOptimum(0.12, 0.0, "maximize")
+    study = FailingSiteStudy(objective, select_trials, sampler="random", baseline=baseline)
+    study.run_study().extend_study(24, {"x": OPTIMUM_X})
+    assert study.run_study().get_recommended_x() == OPTIMUM_X
+
+
+@pytest.mark.parametrize(("rival_score", "expected_trial"), [(0.59, 1), (0.61, 2)])
+def test_failing_settings_win_only_at_any_score_of_the_failed_group(rival_score, expected_trial):
+    cohorts = [GROUP_INDICES < 2, GROUP_INDICES < 3]
+    results = build_results([1, 2], [0.9, rival_score], 1e-4, cohorts)
+    results = replace(results, unfinished_sites={1: [11]}, failed_sites={1: [11]})
+    assert recommend_confirmed(build_spec(), results, build_predictor()).trial == expected_trial
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rival has a confirmation")
+def test_crashing_settings_do_not_win_with_the_only_affordable_confirmation():
+    objective = TwoLevels(-0.01, -0.3, "maximize")
+    study = FailingSiteStudy(objective, select_crashing_trials, sampler="random", max_epochs=30)
+    assert study.run_study().get_recommended_x() == STABLE_X
