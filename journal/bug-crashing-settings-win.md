@@ -17,13 +17,33 @@ The rival's confirmation must now lie between two of the winner's. Test: `test_n
 
 **Tests:** `tests/search/test_absent_sites.py`.
 
+## Reported failures
+
+That check omits groups with under an eighth of the weight, failing regions that under a quarter of the trials reach, offsets above the margin, and studies that cannot afford two more confirmations.
+An independent tester of the latest fixes (a model) showed the last case: after an extension by 26 epochs, settings that crash two of 12 sites won 2 of 6 studies.
+
+**Cause:** The leader knew that those trainers had failed, but logged the sites only as unfinished.
+
+**Fix:** `ConfirmationsPlanned` names the failed sites. Settings with such a site lose to a rival that it finished, unless they lead at the worst score for its group.
+The study confirms the best trial that the site trained, the rival again if it is older, and the failing settings once more, as far as it can afford that.
+The last two exclude a site that has begun to fail at everything, and a single failure. The notice names the failures. The tester's case passed 5 of 5 studies, of which two confirmed the crashing settings.
+
+| Results with crashing settings, of 100 seeded studies at 12 sites | Before | After |
+|---|---|---|
+| No limit | 33 | 2 |
+| With a baseline | 23 | 1 |
+| `max_epochs` of 4 to 7 last rungs | 49 | 23 |
+| The same, extended by 26 epochs | 64 | 15 |
+| An extension enqueues an optimum that crashes | 68 | 1 |
+
+**Cost:** Further confirmations in sequence, and a field in a record and in the snapshot. Settings that one site cannot train lose although they are better at the others:
+if a crash counted as the score that the site would have had, the mean regret rose by 0.003 to 0.006, and by 0.07 in the last row. So can settings of which a site falsely reports failures.
+
+**Tests:** `tests/search/test_failed_sites.py`, `test_a_reported_failure_of_a_confirmation_is_logged_and_in_the_notice`.
+
 **Open, each expected to fail:**
 
-- The group's offset exceeds the margin (`test_worse_settings_do_not_win_by_crashing_a_much_lower_group`). At scores near 0.5, an offset of 0.15 passes, and 0.2 failed in 2 of 8 cases.
+- No rival is confirmed, because none is affordable (`test_crashing_settings_do_not_win_with_the_only_affordable_confirmation`), or the site misses only confirmations,
+  so that no release identifies one (`test_settings_that_one_site_cannot_train_do_not_win_without_a_baseline`).
+- The site is late and reports no failure, and its group's offset exceeds the margin (`test_worse_settings_do_not_win_if_a_much_lower_group_is_always_late`). At scores near 0.5, an offset of 0.15 passes, and 0.2 failed in 2 of 8 cases.
   Twice the margin would discard a real lead of up to 0.24 with three groups.
-- The group misses only confirmations (`test_settings_that_one_site_cannot_train_do_not_win_without_a_baseline`). No release then identifies a rival, and a failed site looks like a late one.
-
-The check also omits groups with under an eighth of the weight, failing regions that under a quarter of the trials reach, and studies that cannot afford two more confirmations.
-
-An independent tester of the latest fixes (a model) showed the unaffordable case on real processes: after an extension by 26 epochs, settings that
-crash two of 12 sites won 2 of 6 studies, and 2 of 5 before e096ba3. No test has that trigger.

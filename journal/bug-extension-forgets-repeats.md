@@ -29,3 +29,7 @@ its seven confirmations were all exactly 0.80, so no seed explained 0.82.
 **A second bug:** Seven confirmations of 0.77 beat the seven of 0.80, since only the latest request's settings
 came first. Under a request, all settings with three or more confirmations, none collapsed, now do.
 Test: `test_the_notice_names_the_repeats_that_the_result_of_an_extension_lacks`.
+
+**A regression,** found by an independent tester of the fix (a model): repeats that diverged became every candidate's variance, so stable settings of 0.90 were reported as
+0.06 to 1. Collapsed releases are no longer shared. The tester also showed an older bug: an extension confirmed those unstable settings again, and never the stable ones.
+It now skips settings with a collapsed confirmation at the present sites. Test: `test_repeats_that_collapse_neither_blur_nor_displace_stable_settings`.

@@ -20,4 +20,7 @@ confirmation if it ranks first, or if it has no trial and the best trial has its
 **Cost:** One of `trial_count`. Like any trial, a baseline that is better only at the last rung can be pruned. The result then has no gain, and
 the notice gives an `extend` command that confirms the baseline.
 
-**Tests:** `test_a_better_baseline_wins_with_a_small_max_epochs` and the four after it.
+**Tests:** `test_a_better_baseline_wins_with_a_small_max_epochs`, and others in its file.
+
+**Two regressions of the first version,** found by an independent tester of it (a model): a baseline whose trial was the worst took the epochs of a diverged
+candidate's replacement, and an extension's only confirmation. It now comes after every other confirmation. Tests: `test_a_worse_baseline_leaves_*`.

@@ -18,3 +18,6 @@ The first equalizes the cohorts if the outage continues, and the second if it ha
 The margin still decides if the study cannot afford them (`test_an_outage_does_not_decide_the_result_if_no_repeat_is_affordable`, expected to fail), or if the group finishes only the candidate's confirmations.
 
 **Tests:** `test_no_outage_interval_makes_a_worse_baseline_win`, `test_an_outage_after_the_first_confirmation_does_not_decide_the_result`.
+
+**No rule can decide the unaffordable case.** A baseline that is 0.03 worse at every site, and one that is 0.03 better at every site while the absent group scores 0.18 higher, give the same releases:
+`test_without_a_repeat_a_better_and_a_worse_baseline_have_the_same_releases`. The result therefore has no gain, and says that other settings may be better.

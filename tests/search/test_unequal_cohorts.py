@@ -150,6 +150,14 @@ def test_an_outage_does_not_decide_the_result_if_no_repeat_is_affordable():
     assert run_with_outage(1, 99, max_epochs=45).get_recommended_x() != BASELINE_X
 
 
+def test_without_a_repeat_a_better_and_a_worse_baseline_have_the_same_releases():
+    study = run_with_outage(1, 99, max_epochs=45)
+    fields = {"baseline": {"x": BASELINE_X}, "enqueued": (), "max_epochs": 45}
+    other = AbsentGroupStudy(TwoLevels(-0.03, 0.18, "maximize"), study._select_trials, **fields)
+    np.testing.assert_allclose(study.get_results().means, other.run_study().get_results().means)
+    assert study.advice.recommendation.gain is None
+
+
 class NarrowOptimum(TwoLevels):
     """Only `OPTIMUM_X` has the `gain`, so no study finds it before it is enqueued."""
 
@@ -190,7 +198,7 @@ def test_a_group_that_both_confirmations_lack_causes_no_repeat_and_no_margin():
     assert study.get_results().is_confirmation.sum() == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a failed site looks like a late one")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no release identifies a rival")
 def test_settings_that_one_site_cannot_train_do_not_win_without_a_baseline():
     objective = TwoLevels(0.01, -0.2, "maximize")
     enqueued = ({"x": BASELINE_X},)

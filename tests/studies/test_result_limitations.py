@@ -7,7 +7,7 @@ import numpy as np
 import pytest
 
 from blindtune.coordinator.api.omissions import list_omissions
-from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy
+from blindtune.coordinator.leader.commands import ConfirmStudy, EnqueueTrials, ExtendStudy
 from blindtune.coordinator.runtime.snapshot import capture_snapshot, restore_snapshot
 from tests.studies.test_accepted_requests import complete_study
 from tests.studies.test_final_result import LINE, RUNG_EPOCHS, create_campaign, get_recommended_x
@@ -63,6 +63,32 @@ def test_repeats_compare_the_baseline_with_a_candidate_that_has_no_confirmation(
     campaign.execute_command(ConfirmStudy("study", 2, max_epochs=100))
     campaign.run_to_end()
     assert study.recommendation.is_baseline and study.recommendation.gain is not None
+
+
+def test_a_worse_baseline_leaves_the_epochs_that_replace_a_diverged_candidate():
+    campaign = create_campaign(lambda x, rungs: (0.3 + 0.6 * x) * ((x < 1) | (rungs < 3)))
+    fields = {"trial_count": 9, "rung_epochs": RUNG_EPOCHS, "max_epochs": 100, "total_noise": 0.01}
+    study = campaign.create_study(
+        search_space=LINE, baseline={"x": 0.125}, enqueued=({"x": 1},), **fields
+    )
+    for _ in range(100):  # Each step has an advice while evaluations are open.
+        campaign.replace_leader()
+        campaign.open_evaluations()
+        campaign.replace_leader()
+        campaign.run_steps(1)
+    campaign.run_to_end()
+    assert get_recommended_x(study) > 0.5 and study.recommendation.confirmation_count
+
+
+def test_a_worse_baseline_leaves_the_only_confirmation_of_an_extension():
+    campaign = create_campaign(lambda x, rungs: 0.3 + 0.4 * x + 0.1 * (x == 1))
+    fields = {"trial_count": 9, "rung_epochs": RUNG_EPOCHS, "max_epochs": 60, "total_noise": 0.01}
+    study = campaign.create_study(search_space=LINE, baseline={"x": 0.125}, **fields)
+    campaign.run_to_end()
+    campaign.execute_command(ExtendStudy("study", 12, max_epochs=90))
+    campaign.execute_command(EnqueueTrials("study", [{"x": 1}]))
+    campaign.run_to_end()
+    assert (get_recommended_x(study), study.recommendation.confirmation_count) == (1, 1)
 
 
 def test_an_abandoned_trial_of_the_baseline_runs_again():
@@ -136,6 +162,14 @@ def test_the_result_of_an_extension_uses_the_seed_variance_of_earlier_repeats(se
     result = study.recommendation
     assert get_recommended_x(study) == 1 and result.upper_bound > 0.82
     assert (result.lower_bound > 0.8) == (seed_sd == 0)
+
+
+@pytest.mark.parametrize("loss", [0.35, 0.85])
+@pytest.mark.parametrize("stable_score", [0.83, 0.9])
+def test_repeats_that_collapse_neither_blur_nor_displace_stable_settings(stable_score, loss):
+    _, study = extend_repeated_study(np.array([0.85, stable_score]), [0, -loss, 0, -loss])
+    assert get_recommended_x(study) == 1
+    assert study.recommendation.lower_bound == pytest.approx(stable_score, abs=0.005)
 
 
 @pytest.mark.parametrize(("repeated_score", "expected_x"), [(0.82, 1), (0.77, 0)])

@@ -36,6 +36,8 @@ from blindtune.search.results import StudyResults
 OUTAGE_NOISE_RATIO = 4.0
 # Unequal unfinished sites can reverse a lead of this many of their standard deviations.
 MISMATCH_SDS = 2.0
+# A collapse loses this fraction of the scores' magnitude, which counts as at most the range.
+MIN_COLLAPSE = 0.15
 # The sites that releases often lack, the slow ones, differ from the others in a common direction.
 # This share of the variance between groups is linear in their participation.
 PARTICIPATION_VARIANCE_SHARE = 1 / 3
@@ -278,8 +280,7 @@ def _estimate_scores(
         covariance[block] += shortfall * depth * site_excess[rows] @ site_excess[rows].T
         if len(rows) > MIN_REPEAT_COUNT:
             seed_variances[index] = estimate_seed_variance(scores[rows], covariance[block])
-            is_significant = has_seed_effect(scores[rows], covariance[block])
-            shared_variances.append(is_significant * seed_variances[index])
+            shared_variances += _list_shared_variances(spec, scores[rows], covariance[block])
 
     pooling_weights = np.zeros((len(candidates), len(trials)))
     for index, rows in enumerate(candidate_rows):
@@ -292,6 +293,22 @@ def _estimate_scores(
         pooling_weights[index, rows] = precisions / precisions.sum()
     coverages = [measure_coverage(results, row) for row in pooling_weights @ modeled_shares]
     return pooling_weights @ scores, pooling_weights @ covariance @ pooling_weights.T, coverages
+
+
+def _list_shared_variances(
+    spec: StudySpec, scores: FloatArray, covariance: FloatArray
+) -> list[float]:
+    """Return the seed variance that these repeats imply for other settings, if they imply one.
+
+    A collapse is a property of its own settings, so those `scores` are omitted.
+    """
+    values = _get_sign(spec) * scores
+    magnitude = min(np.abs(scores).max(), np.ptp(spec.score_range))
+    rows = np.flatnonzero(values >= values.max() - MIN_COLLAPSE * magnitude)
+    if len(rows) <= MIN_REPEAT_COUNT:
+        return []
+    scores, covariance = scores[rows], covariance[np.ix_(rows, rows)]
+    return [has_seed_effect(scores, covariance) * estimate_seed_variance(scores, covariance)]
 
 
 def _shrink_scores(

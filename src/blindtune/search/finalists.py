@@ -14,6 +14,7 @@ from blindtune.search.budget import (
     plan_confirmations,
 )
 from blindtune.search.confirmation import (
+    MIN_COLLAPSE,
     encode_baseline,
     list_candidates,
     match_codes,
@@ -33,7 +34,7 @@ from blindtune.search.final_result import (
     recommend_result,
 )
 from blindtune.search.former_result import compute_baseline_leads
-from blindtune.search.history import MIN_COLLAPSE, History
+from blindtune.search.history import History
 from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.forecast import TrialModel
 from blindtune.search.ranking import LOWER_BOUND_SDS, Ranking, select_failed
@@ -107,8 +108,13 @@ class Finalists:
             attempt_count += COLLAPSE_ATTEMPT_COUNT
         self._candidate_count = max(min(missing_count, attempt_count), 0)
         self._has_candidate = missing_count < candidate_count or has_only_candidates
-        # If only one is planned, the second of the pair needs epochs that the search has left.
-        self.missing_count = min(self._baseline_count + self._candidate_count, planned_count)
+        self._has_unplanned_baseline = False
+        if needs_baseline_trial(spec):
+            has_failed = match_codes(history.codes[history.has_failed.any(axis=1)], self._baseline)
+            is_needed = not (has_baseline or has_failed.any())
+            self._has_unplanned_baseline = is_needed and self._baseline_count > 0
+            self._baseline_count = 0
+        self.missing_count = self._baseline_count + self._candidate_count
         is_pending = len(queued_codes) > 0 or Outcome.OPEN in history.results.outcomes[trials, -1]
         self._is_settled = len(trials) > 0 and not is_pending
         self._may_challenge = attempt_count > 0 and missing_count >= 0
@@ -156,6 +162,8 @@ class Finalists:
                 steps = _build_confirmations(history, history.codes[[trial]][: limits.step_count])
             elif spec.baseline is None and result is winner:  # A gain needs a confirmation.
                 result = recommend_challenger(spec, history, model, trial, result)
+        elif is_confirmable and self._has_unplanned_baseline:
+            steps = _build_confirmations(history, self._baseline[: limits.step_count])
         return steps, result
 
     def _is_search_ending(self, new_rungs: IntArray) -> bool:
@@ -172,6 +180,8 @@ class Finalists:
 
     def _select_codes(self, ranking: Ranking, count: int) -> FloatArray:
         """Return up to `count` codes: the best, the baseline, then the likeliest to be better."""
+        if self._has_unplanned_baseline and self._prefers_baseline(ranking):
+            return self._baseline[:count]
         improvements = ranking.forecast.compute_improvements(ranking.incumbent_mean)
         rows = np.r_[
             0,
@@ -179,9 +189,15 @@ class Finalists:
             np.argsort(-improvements, kind="stable"),
         ]
         codes = self._history.codes[ranking.trials[rows[ranking.forecast.risks[rows] < 1]]]
-        codes = codes[~match_codes(codes, np.vstack([self._used_codes, self._baseline]))]
+        # The model does not see confirmations, and so no collapse of one before an extension.
+        results = self._history.results
+        has_collapsed = self._history.has_collapsed & select_valid_confirmations(
+            self._spec, results
+        )
+        excluded_codes = np.vstack([self._used_codes, self._baseline, results.codes[has_collapsed]])
+        codes = codes[~match_codes(codes, excluded_codes)]
         selected = list({row.tobytes(): row for row in codes}.values())[: self._candidate_count]
-        is_baseline_first = self._has_candidate or not selected or self._prefers_baseline(ranking)
+        is_baseline_first = self._has_candidate or not selected
         is_baseline_first = is_baseline_first or self._expects_baseline_lead(ranking, selected[0])
         selected.insert(int(not is_baseline_first), self._baseline[: self._baseline_count])
         return np.vstack(selected)[:count]
@@ -191,14 +207,11 @@ class Finalists:
 
         It is if its trial ranks first, or if it has none and the best trial has its last rung.
         """
-        if not needs_baseline_trial(self._spec):
-            return False
         history, best_trial = self._history, ranking.trials[0]
         is_baseline = match_codes(history.codes, self._baseline)
         if history.release_counts[is_baseline].any():
             return bool(is_baseline[best_trial])
-        is_complete = history.release_counts[best_trial] == history.rung_count
-        return bool(is_complete and not history.has_failed[is_baseline].any())
+        return bool(history.release_counts[best_trial] == history.rung_count)
 
     def _expects_baseline_lead(self, ranking: Ranking, code: FloatArray) -> bool:
         """Return whether the baseline led the former candidates by more than `code` does."""

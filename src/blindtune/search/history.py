@@ -7,7 +7,7 @@ import numpy as np
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import Outcome, StudySpec
-from blindtune.search.confirmation import match_codes
+from blindtune.search.confirmation import MIN_COLLAPSE, match_codes
 from blindtune.search.coverage import (
     MIN_MEASURED_WEIGHT,
     bound_cohort_effects,
@@ -20,9 +20,8 @@ DIVERGENCE_SDS = 3.0
 # A release is precise if it has at most this multiple of the first rung's lowest noise.
 MAX_NOISE_RATIO = 8.0
 MIN_OFFSET_RELEASE_COUNT = 3
-# A collapse loses this fraction of the scores' magnitude, which counts as at most the range.
-MIN_COLLAPSE = 0.15
-# It also loses this fraction of the lead over this quantile of the first rung.
+# Besides `MIN_COLLAPSE`, a collapse loses this fraction of the lead over this quantile of the
+# first rung.
 COLLAPSE_LEAD_FRACTION, POOR_QUANTILE = 0.5, 0.05
 # Scores at chance level differ by noise, and by up to this fraction of the largest loss.
 CHANCE_TOLERANCE = 0.1
