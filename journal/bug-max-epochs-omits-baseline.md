@@ -24,3 +24,5 @@ the notice gives an `extend` command that confirms the baseline.
 
 **Two regressions of the first version,** found by an independent tester of it (a model): a baseline whose trial was the worst took the epochs of a diverged
 candidate's replacement, and an extension's only confirmation. It now comes after every other confirmation. Tests: `test_a_worse_baseline_leaves_*`.
+In a third, a site was down, and a better last-rung release had to exceed the baseline's allowance for that site. It now needs to exceed only its noise:
+`test_an_outage_does_not_favor_a_baseline_with_the_only_confirmation`.

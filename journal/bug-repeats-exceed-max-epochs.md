@@ -9,6 +9,8 @@ those limits, and `confirm` repeats any ended study's result, including one that
 
 **Fix.** The limits hold. `confirm` is refused unless its repeats fit, and takes `--max-epochs` and `--max-seconds`, as `extend` does. Retries stop at the limits, and the notice names the missing repeats.
 
+An independent tester (a model) then found that `extend` ignored a total that `confirm` had already set: `test_an_extension_uses_the_epochs_that_repeats_have_left`.
+
 **Rejected.** Raising the limit silently would only hide the excess. `extend` cannot make room: it is refused once `trial_count` is used, and otherwise the search spends the added epochs.
 
 **Cost.** A script that confirms a study with such a limit must now pass a higher one. No tutorial or example of 0.3.0 sets either limit. A study that repeats beyond its limit during the upgrade ends with that notice.

@@ -158,6 +158,19 @@ def test_without_a_repeat_a_better_and_a_worse_baseline_have_the_same_releases()
     assert study.advice.recommendation.gain is None
 
 
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+@pytest.mark.parametrize("gain", [-0.1, 0.1])
+def test_an_outage_does_not_favor_a_baseline_with_the_only_confirmation(gain, sampler):
+    fields = {"baseline": {"x": BASELINE_X}, "enqueued": (), "rung_epochs": (9,), "max_epochs": 18}
+    study = AbsentGroupStudy(
+        TwoLevels(gain, 0.0, "maximize"),
+        lambda results: results.codes[:, 0] >= 0,
+        sampler=sampler,
+        **fields,
+    )
+    assert study.run_study().advice.recommendation.is_baseline == (gain < 0)
+
+
 class NarrowOptimum(TwoLevels):
     """Only `OPTIMUM_X` has the `gain`, so no study finds it before it is enqueued."""
 

@@ -174,6 +174,16 @@ def test_repeats_stay_within_max_epochs():
     assert "missing" not in campaign.get_notice(study)
 
 
+def test_an_extension_uses_the_epochs_that_repeats_have_left():
+    campaign, study = complete_study(trial_count=60, max_epochs=50)
+    campaign.execute_command(ConfirmStudy("study", 2, max_epochs=200))
+    campaign.run_to_end()
+    assert campaign.execute_command(ExtendStudy("study", max_epochs=200))
+    assert not campaign.execute_command(ExtendStudy("study", max_epochs=200))
+    campaign.run_to_end()
+    assert study.progress.finished_count == 60
+
+
 def test_no_repeat_starts_after_max_seconds():
     campaign, study = complete_study(max_seconds=100)
     trial_count = len(study.trials)

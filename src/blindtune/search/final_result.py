@@ -7,6 +7,7 @@ from scipy.special import ndtri
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import MIN_REPEAT_COUNT, Recommendation, StudySpec
+from blindtune.search.budget import needs_baseline_trial
 from blindtune.search.confirmation import encode_baseline, list_candidates, match_codes
 from blindtune.search.coverage import compute_weight_factors
 from blindtune.search.former_result import compute_baseline_leads, estimate_former_lead
@@ -50,6 +51,8 @@ def recommend_result(
             spec, history, rival.trial, history.periods[winner.trial]
         ):
             return winner
+        if needs_baseline_trial(spec):  # Missing sites must not favor the only confirmation.
+            threshold = compute_measured_bound(history, winner)
         if rival and (rival.estimate - history.worst_score) / history.score_span > threshold:
             is_complete = history.release_counts[rival.trial] == history.rung_count
             if is_complete or not _has_last_rung_failure(history):

@@ -126,7 +126,10 @@ def _extend_study(
         max_epochs=command.max_epochs or old.max_epochs,
         plateau_trials=None if progress.end_reason == EndReason.PLATEAU else old.plateau_trials,
     )
-    if spec == old and not _was_cut_short(study):
+    # A repeat request can have raised the limit that ended the search.
+    may_have_room = study.repeat_request is not None and progress.state.is_terminal
+    may_have_room &= progress.end_reason in (EndReason.MAX_SECONDS, EndReason.MAX_EPOCHS)
+    if spec == old and not _was_cut_short(study) and not may_have_room:
         return None
     if progress.state == StudyState.CANCELLED:
         raise StudyConflictError(f"study {old.name!r} was cancelled; use it as a warm_start")
