@@ -2,6 +2,7 @@
 
 Found by an independent tester of the archive (a model). An evaluation needed a site that went silent for all replicas. In 1 of 32 such cuts, at a round
 trip of 600 ms, the leader resigned although no other replica could do better. That costs one failover, and loses nothing.
+A rerun with real processes had none in 25 cuts, so the cause below is shown only in simulated time.
 
 **Cause.** A site pings all replicas together. Followers count that ping as liveness, but the leader ignores it if it is
 [unsolicited](bug-one-way-cut.md). The leader's timeout can thus begin seconds before theirs, and it hands over after being outranked for 0.5 s.
