@@ -4,9 +4,11 @@ import struct
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from blindtune.coordinator.runtime.snapshot import capture_snapshot
 from blindtune.crypto.fixed_point import SCALE
+from blindtune.crypto.shamir import SHARE_SIZE
 from blindtune.privacy.effective_size import MIN_SPLIT_WEIGHT
 from blindtune.privacy.exposure import BASE_SPLIT_WEIGHT
 from blindtune.protocol import mask_removal, messages, site_round
@@ -19,6 +21,14 @@ from tests.deterministic.faults import (
 )
 from tests.deterministic.verdict import compute_plaintext
 from tests.virtual.support import build_cluster, run_without_failures
+
+
+def remove_own_pad(message):
+    """Remove the sender's zero pad: with 3 random bytes of the next one, it resembles an int64."""
+    if not isinstance(message, messages.Submit):
+        return message
+    pads = [message.pads[i : i + SHARE_SIZE] for i in range(0, len(message.pads), SHARE_SIZE)]
+    return replace(message, pads=b"".join(filter(any, pads)))
 
 
 def find_exposed_scores(is_split):
@@ -37,7 +47,7 @@ def find_exposed_scores(is_split):
     received = []
 
     def record_message(site_index, message):
-        received.append(message)
+        received.append(remove_own_pad(message))
         return message
 
     cluster.network.intercept_message = record_message
