@@ -22,5 +22,6 @@ An independent tester of roster changes (a model) found that labelled groups too
 | A removed site's replacement stayed on standby, because it had never had a group | It joins with its mates, unless such sites are enough for a group of their own |
 | The first new group took standby sites up to its size limit, and so separated required mates | It takes whole labels. Only a label that fits in no new group is still split. |
 | Only the first dataset's standby sites were taken | `change_roster` starts with another dataset if that activates more sites |
+| That fix could leave a dataset without any group, for one more site in another | It applies only if no dataset loses its last group or an earlier site (`test_labelled_sites_leave_no_dataset_without_a_group_for_one_more_site`) |
 
 **Tests.** `test_labelled_sites_take_the_standby_sites_of_whole_labels` and `test_labelled_sites_take_the_standby_sites_of_a_later_dataset`.

@@ -477,3 +477,13 @@ def test_labelled_sites_take_the_standby_sites_of_a_later_dataset():
     roster = create_roster(16, groups=[index // 4 for index in range(16)], dataset_members=members)
     names = {key: [f"site-{i}" for i in (*members[key], 16, 17, 18)] for key in members}
     assert add_labelled_sites(roster, [15], [4] * 3, dataset_members=names).active_count == 18
+
+
+def test_labelled_sites_leave_no_dataset_without_a_group_for_one_more_site():
+    members = {"ct": [0, 1, 2, 4, 5, *range(8, 12)], "mri": range(12)}
+    roster = create_roster(8, groups=[0] * 8, dataset_members=dict.fromkeys(members, range(8)))
+    names = {key: [f"site-{i}" for i in members[key]] for key in members}
+    changed = add_labelled_sites(
+        roster, [3, 7], [2] * 4, dataset_members=names, minimum_cohort_size=6
+    )
+    assert all(dataset.has_groups for dataset in changed.datasets)

@@ -78,6 +78,7 @@ def change_roster(
     if group_labels:  # A labelled group takes only the standby sites of the first dataset.
         active_count = max(candidate.count_active_sites()[0] for candidate in candidates)
         reordered = [regroup_sites((), name) for name in list(member_names)[1:]]
+        reordered = [item for item in reordered if item.keeps_grouped_sites(unrestricted)]
         candidates += [item for item in reordered if item.count_active_sites()[0] > active_count]
     errors = []
     for regrouping in sorted(candidates, key=_Regrouping.count_active_sites, reverse=True):
@@ -220,6 +221,14 @@ class _Regrouping:
         """Return the number of active sites, and that of active new sites summed over datasets."""
         is_active = np.array([dataset.active_mask for dataset in self.datasets])
         return int(is_active.any(axis=0).sum()), int(is_active[:, self._new_sites].sum())
+
+    def keeps_grouped_sites(self, other: "_Regrouping") -> bool:
+        """Return whether each dataset has groups, and each earlier site in one, if `other` has."""
+        return all(
+            own.has_groups >= dataset.has_groups
+            and set(dataset.grouped_sites) <= {*own.grouped_sites, *self._new_sites}
+            for own, dataset in zip(self.datasets, other.datasets, strict=True)
+        )
 
     def list_alternative_exclusions(self) -> list[set[int]]:
         """Return the `unmixed_sites` to try if a new site's mate keeps a group in another dataset.
