@@ -8,3 +8,6 @@ Hundreds of patterns have only 3 significant bytes, and every submission has suc
 **Fix.** The search omits pads that are all zero. Its patterns, seed and workload are the same, and `test_the_search_finds_the_scores_of_an_unmasked_protocol` still finds unmasked scores.
 
 **Failed attempt.** `c4 60` is also a MessagePack header, but a search of the decoded fields had the same match.
+
+**Second check**, by a model that did not write the change. It was a coincidence: with every score raised by 0.0001, that submission's masked values changed, and the same 8 bytes stayed at
+offset 27 of its pads. Pads depend only on the pair keys and the plan. The test is as strict, because a pad that is all zero holds no score, and every other pad is still searched.

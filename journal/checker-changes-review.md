@@ -30,3 +30,10 @@ Any outage of any site within the last 15.5 s excused the wait. P3 needs less:
 
 Two cases of `test_only_an_unreachable_site_with_a_lease_delays_prunes` failed with the earlier checker. `test_a_site_outside_the_dataset_delays_no_prune` showed the leader's wait.
 Seeds 0 to 699 have no stall under the narrower excuse.
+
+## Two later changes, checked by reading
+
+| Change | Verdict |
+|---|---|
+| A prune awaits only the leases of its dataset | P3 holds. A site declines a dataset in which its roster does not have it active. A former member's lease precedes the roster's adoption, and each adoption and each term starts one lease in which an older study awaits every site. |
+| The oracle of `test_participant_selection.py` drops a site that alone denies a derived share | As strict. It still demands equal sets, and has its own formula for the derived distances, 1 to K - 1, which matches `store_shares`. |
