@@ -206,8 +206,11 @@ class Finalists:
         """Return whether the only planned confirmation is the baseline's.
 
         It is if its trial ranks first, or if it has none and the best trial has its last rung.
+        It also is if the baseline won at the former sites, and is expected to win again.
         """
         history, best_trial = self._history, ranking.trials[0]
+        if self._expects_baseline_lead(ranking, history.codes[best_trial]):
+            return True
         is_baseline = match_codes(history.codes, self._baseline)
         if history.release_counts[is_baseline].any():
             return bool(is_baseline[best_trial])
