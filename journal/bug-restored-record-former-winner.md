@@ -12,7 +12,7 @@ A `study.json` with a lower `end_count` is merged into the latest copy, so the c
 
 **Rejected** on paper: Applying the ledger's last end at the start. After a crash or its own restore, the ledger is older than the record, and that end would delete the winner's model.
 
-A study without any `study.json` stays lost, as documented for `studies/`. Reviving it from the copy would train every winner again into an empty mount point.
+A study without any `study.json` is [a separate bug](bug-missing-study-record.md).
 
 **Cost:** An optional field, and one small file per end.
 

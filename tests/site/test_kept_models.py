@@ -696,3 +696,88 @@ async def test_a_copy_to_another_file_system_delays_no_report(open_backend, monk
     assert (await wait_for_model(), waits, driver.alarms) == (model, [True, True], [])
     await wait_until(lambda: len(list(Path("data/studies").glob("*/*/"))) == 1)
     await wait_until(lambda: not list(Path("data/checkpoints").iterdir()))
+
+
+async def restart_without_studies(open_backend):
+    """Return the restarted driver, and the winner's model that was deleted with `studies/`."""
+    driver = await open_backend(SOURCE)
+    model = await confirm_trial(driver, 1)
+    end_study(driver, 1)
+    await driver.backend.close()
+    shutil.rmtree("data/studies")
+    return await open_backend(SOURCE), model
+
+
+async def test_a_missing_record_is_reported_with_the_copy_that_replaces_it(open_backend):
+    driver, model = await restart_without_studies(open_backend)
+    await driver.backend.close()
+    (copy_path,) = Path("data/study-ends").resolve().glob("*/*.json")
+    record_path = Path("data/studies", copy_path.parent.name, "study.json").resolve()
+
+    assert ["no study.json" in alarm for alarm in driver.alarms] == [True]
+    with pytest.raises(InputError) as error:
+        export_model()
+    for message in (str(error.value), get_summary().problem):
+        assert f"{record_path} is missing" in message and str(copy_path) in message
+    for arguments in ({"study_name": "other"}, {"study": b"later creation_id"}):
+        with pytest.raises(InputError, match="has not trained for"):
+            export_model(**arguments)
+
+    record_path.parent.mkdir(parents=True)
+    shutil.copy(copy_path, record_path)
+    driver = await open_backend(SOURCE)
+    assert json.loads(await wait_for_model())[:3] == json.loads(model)[:3]
+    assert not any("no study.json" in alarm for alarm in driver.alarms)
+
+
+@pytest.mark.xfail(strict=True, raises=InputError, reason="studies/ can be an empty mount point")
+async def test_the_winner_of_a_study_without_a_record_is_trained(open_backend):
+    driver, model = await restart_without_studies(open_backend)
+    await wait_until(lambda: not driver.backend.is_training_winner())
+    assert json.loads(export_model())[:3] == json.loads(model)[:3]
+
+
+async def mount_studies_after_winner_training(open_backend):
+    """The volume has only the model of trial 1, and hides that of the winner, trial 5."""
+    driver = await open_backend(SOURCE)
+    await confirm_trial(driver, 1)
+    await driver.backend.close()
+    Path("data/studies").rename("volume")
+    driver = await open_backend(SOURCE)
+    end_study(driver, 5)
+    await wait_until(lambda: not driver.backend.is_training_winner())
+    await wait_for_digest()
+    Path("data/studies").rename("hidden")
+    Path("volume").rename("data/studies")
+    return driver
+
+
+@pytest.mark.parametrize(
+    "is_restarted",
+    [
+        True,
+        pytest.param(
+            False,
+            marks=pytest.mark.xfail(
+                strict=True, raises=InputError, reason="only a start or an end reads the winner"
+            ),
+        ),
+    ],
+)
+async def test_a_winner_that_a_mount_hides_is_trained_again(open_backend, is_restarted):
+    driver = await mount_studies_after_winner_training(open_backend)
+    if is_restarted:
+        await driver.backend.close()
+        driver = await open_backend(SOURCE)
+    await wait_until(lambda: not driver.backend.is_training_winner())
+    assert json.loads(export_model())[0] == 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a merge discards no model")
+async def test_an_end_before_the_mount_deletes_the_losing_models(open_backend):
+    driver = await mount_studies_after_winner_training(open_backend)
+    await driver.backend.close()
+    (losing_path,) = Path("data/studies").glob("*/*/")
+    await open_backend(SOURCE)
+    await wait_for_model()
+    assert not losing_path.exists()

@@ -69,6 +69,11 @@ class ModelKeeper:
                 f"studies/{path.parent.name}/{path.name} is damaged; restore it from a backup. "
                 "If its study is still running, the site starts a new record instead"
             )
+        if missing_count := len(studies.describe_missing_records()):
+            raise_alarm(
+                f"studies/ has no study.json for {missing_count} of the ended studies; mount or "
+                "restore it, and restart the agent. `blindtune site studies` lists them"
+            )
         for record in studies.list_records():
             with contextlib.suppress(OSError):  # An unreadable model may be intact.
                 while model_path := studies.release_damaged_winner(record.study_id, False):

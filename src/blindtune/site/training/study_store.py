@@ -66,6 +66,7 @@ class StudyStore:
         self, data_directory: Path, creation_ids: Mapping[str, bytes] | None = None
     ) -> None:
         self._root = data_directory.resolve() / "studies"
+        self._end_root = self._root.with_name("study-ends")
         self._creation_ids = creation_ids or {}
         self._record_lock = threading.Lock()
         self._restore_results: dict[tuple[Path, str], bool] = {}
@@ -83,6 +84,22 @@ class StudyStore:
         prefix = "" if study_name is None else compute_path_key(study_name)
         return sorted(self._root.glob(f"{prefix}*/{RECORD_FILE_NAME}"))
 
+    def describe_missing_records(self) -> dict[str, str]:
+        """Return an error message by name for each study whose winner is only in `study-ends/`."""
+        messages = {}
+        for directory in sorted(self._end_root.glob("*/")):
+            path = self._root / directory.name / RECORD_FILE_NAME
+            copy_path = directory / f"{self._read_end_count(path.parent)}.json"
+            # An unreadable record may exist, and an unreadable copy names no study.
+            with contextlib.suppress(OSError, DamagedRecordError):
+                record = None if path.exists() else read_record(copy_path)
+                if record and record.winner and not self._is_superseded(record):
+                    messages[record.name] = (
+                        f"{path} is missing; mount or restore studies/, or copy {copy_path} to "
+                        "that path and restart the agent, which then trains the winner"
+                    )
+        return messages
+
     def has_record(self, study_id: StudyId) -> bool:
         return (self._get_directory(study_id) / RECORD_FILE_NAME).exists()
 
@@ -92,7 +109,7 @@ class StudyStore:
 
     def _get_end_directory(self, study_directory: Path) -> Path:
         """It has the record at each `end_count`, which no older state of `studies/` replaces."""
-        return self._root.with_name("study-ends") / study_directory.name
+        return self._end_root / study_directory.name
 
     def _read_end_count(self, study_directory: Path) -> int:
         paths = self._get_end_directory(study_directory).glob("*.json")
@@ -157,6 +174,8 @@ class StudyStore:
             )
         for path in self.list_damaged_paths():
             summaries.append(StudySummary("", 0, 0.0, None, None, f"{path} is damaged"))
+        for name, message in self.describe_missing_records().items():
+            summaries.append(StudySummary(name, 0, 0.0, None, None, message))
         return summaries
 
     def add_training_time(self, study_id: StudyId, seconds: float) -> None:
@@ -296,6 +315,8 @@ class StudyStore:
             raise InputError(f"{damaged_paths[0]} is damaged; restore it from a backup")
         records = [item for item in self.list_records(study_name) if not self._is_superseded(item)]
         if not records:
+            if message := self.describe_missing_records().get(study_name):
+                raise InputError(f"there is no model of study {study_name!r}: {message}")
             raise InputError(f"this site has not trained for a study named {study_name!r}")
         complete_record(record := records[-1])
         model = record.find_winning_model()

@@ -1,0 +1,23 @@
+# A site trains no winner of a study without a `study.json` (open)
+
+**Found by:** an independent tester of the sites (a model).
+
+**How it showed:** `studies/` was replaced by a backup from before a study, or mounted after a site that had missed the whole study received its end.
+After a restart the site had no model, trained none and raised no alarm. `export-model` said that it had not trained for the study.
+
+**Cause:** Only `studies/` lists the studies. The copy in `study-ends/` is read only for a record that exists.
+
+**Fixed:** The silence. The agent's start raises an alarm. `site studies` and `export-model` name the missing file, and the copy that an operator can put in its place, after which the agent trains the winner.
+
+**Open:** The agent does not do that by itself. It cannot tell an empty mount point from a restored empty directory, so each late mount would train every winner of the site's history again, onto the wrong file system.
+That was rejected on paper.
+
+Two related cases, which the tester suspected, were reproduced and are open:
+
+- A mount under a running agent hides a winner that it has trained. Only the next start trains it again, since the agent does not watch `studies/`.
+- A record from before the last end keeps its losing models until another end. The merge happens at every read, and cannot tell them from the confirmations of a running extension, so it deletes nothing.
+
+**Cost:** An operator who deletes `studies/KEY/` gets the alarm at each start, until `study-ends/KEY/` is deleted too.
+
+**Tests:** `test_a_missing_record_is_reported_with_the_copy_that_replaces_it`. Expected to fail: `test_the_winner_of_a_study_without_a_record_is_trained`,
+`test_a_winner_that_a_mount_hides_is_trained_again` without a restart, and `test_an_end_before_the_mount_deletes_the_losing_models`.
