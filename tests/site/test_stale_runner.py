@@ -68,3 +68,22 @@ async def test_a_preloaded_module_is_imported_again_after_an_invalid_result(
     (tmp_path / "record-count").write_text("100")
     await wait_until(lambda: not driver.health.error)
     assert await driver.train_trial(is_retry=True) == 1
+
+
+async def test_the_import_in_a_new_runner_does_not_time_out_a_finished_training(
+    open_backend, tmp_path
+):
+    source = """
+        import os, time
+        if os.getpid() == os.getsid(0) and os.path.exists("slow-import"):  # Only in the runner.
+            time.sleep(3.5)
+            os.remove("slow-import")
+        def train(**_):
+            return 0.5
+    """
+    await (await open_backend(source, preload=True)).backend.close()
+    (tmp_path / "slow-import").touch()
+    driver = await open_backend(source, preload=True, timeout_seconds=3)
+    assert await driver.train_trial() == 0.5
+    assert not (tmp_path / "slow-import").exists()
+    assert not list(tmp_path.glob("data/failed-trainings/*"))

@@ -106,7 +106,8 @@ class TrainerProcess:
         if refusal in finished:
             refusal.result()
             raise TrainingDeferredError
-        if not finished:
+        # With exit code 0 the training ended in time, and the runner then imported its modules.
+        if not finished and exit_code:
             raise TrainingError(
                 f"the trainer exceeded timeout_seconds = {trainer.timeout_seconds:g}"
             )
