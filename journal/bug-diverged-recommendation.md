@@ -66,3 +66,6 @@ studies now recommend a stable trial, against 25 at first. This costs a study in
 noise, a common fall to one level and a common overfit of similar trials give the same releases, so withholding the first result withholds
 the second. Test: `test_settings_at_chance_level_do_not_win_where_few_are_stable`, expected to fail. The tests of this round are
 `test_overfitting_that_exceeds_the_lead_leaves_a_confirmed_result` and `test_a_study_finds_the_stable_minority_of_the_settings`.
+
+**A failed attempt at chance-level results:** excluding up to 9/10 of the largest distance, a fifth per collapse. The expected failure stayed. In 100 seeded studies each, the mean regret
+went from 0.105 to 0.097 with a fall to chance level, which is within one standard error, and from 0.022 to 0.024 with divergences. It was not kept.

@@ -63,11 +63,41 @@ def test_failures_that_the_settings_did_not_cause_leave_the_optimum(failure_coun
     assert study.run_study().get_recommended_x() == OPTIMUM_X
 
 
+@pytest.mark.parametrize("max_epochs", range(36, 55, 3))
+@pytest.mark.parametrize("baseline_x", [None, STABLE_X, OPTIMUM_X])
+def test_one_failure_does_not_discard_the_optimum_with_a_small_max_epochs(baseline_x, max_epochs):
+    def select_trials(results):
+        is_optimum = results.is_confirmation & (results.codes[:, 0] == OPTIMUM_X)
+        return is_optimum & (is_optimum.cumsum() == 1)
+
+    study = FailingSiteStudy(
+        NarrowOptimum(0.2, 0.0, "maximize"),
+        select_trials,
+        sampler="random",
+        baseline=baseline_x and {"x": baseline_x},
+        enqueued=() if baseline_x == OPTIMUM_X else ({"x": OPTIMUM_X},),
+        max_epochs=max_epochs,
+    )
+    assert study.run_study().get_recommended_x() == OPTIMUM_X
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_a_site_that_fails_at_all_settings_suppresses_no_challenger(seed):
+    study = FailingSiteStudy(
+        NarrowOptimum(0.2, 0.0, "maximize"),
+        lambda results: results.codes[:, 0] >= 0,
+        enqueued=({"x": OPTIMUM_X},),
+        trial_count=36,
+        seed=seed,
+    )
+    assert study.run_study().get_recommended_x() == OPTIMUM_X
+
+
 @pytest.mark.parametrize(("rival_score", "expected_trial"), [(0.59, 1), (0.61, 2)])
 def test_failing_settings_win_only_at_any_score_of_the_failed_group(rival_score, expected_trial):
-    cohorts = [GROUP_INDICES < 2, GROUP_INDICES < 3]
-    results = build_results([1, 2], [0.9, rival_score], 1e-4, cohorts)
-    results = replace(results, unfinished_sites={1: [11]}, failed_sites={1: [11]})
+    cohorts, sites = [count > GROUP_INDICES for count in (2, 3, 2)], {1: [11], 3: [11]}
+    results = build_results([1, 2, 1], [0.9, rival_score, 0.9], 1e-4, cohorts)
+    results = replace(results, unfinished_sites=sites, failed_sites=sites)
     assert recommend_confirmed(build_spec(), results, build_predictor()).trial == expected_trial
 
 

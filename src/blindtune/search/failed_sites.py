@@ -24,12 +24,23 @@ def select_failed_sites(results: StudyResults, trials: IntArray) -> BoolArray:
     return has_failed & ~select_finished_sites(results, trials) if has_failed.any() else has_failed
 
 
+def has_persistent_failure(results: StudyResults, trials: IntArray) -> bool:
+    """Return whether a failed site failed twice, or is in no release of the configuration."""
+    counts = np.sum([_select_reporting_sites(results, row) for row in trials[:, None]], axis=0)
+    code_bits = results.codes.view(np.int64)  # An inactive setting is NaN.
+    is_same = (code_bits == code_bits[trials[0]]).all(axis=1, keepdims=True)
+    cohorts = results.unpack_cohorts(*np.nonzero(is_same & ~np.isnan(results.means)))
+    is_absent = ~cohorts.any(axis=0) & (len(cohorts) > len(trials))  # A baseline has no trial.
+    return bool(((counts > 1) | is_absent)[select_failed_sites(results, trials)].any())
+
+
 def select_failing_candidates(
     results: StudyResults, candidates: list[IntArray], scores: FloatArray
 ) -> BoolArray:
     """Return the candidates that trail a rival if their failed sites' groups get the worst score.
 
     A rival has no failed sites, and those of the candidate have finished it and never failed it.
+    A single failure of settings that the site has also trained may be transient, and is ignored.
 
     Args:
         scores: Per candidate, its lead over the worst score of the range.
@@ -38,6 +49,8 @@ def select_failing_candidates(
     failed_sites = np.array([select_failed_sites(results, trials) for trials in candidates])
     has_failure, is_failing = failed_sites.any(axis=1), np.zeros(len(candidates), np.bool_)
     for index in np.flatnonzero(has_failure):
+        if not has_persistent_failure(results, candidates[index]):
+            continue
         share = np.average(np.isin(groups, groups[failed_sites[index]]), weights=weights)
         for rival in np.flatnonzero(~has_failure & (scores >= (1 - share) * scores[index])):
             is_trained = select_finished_sites(results, candidates[rival])

@@ -24,7 +24,7 @@ from blindtune.search.confirmation import (
     select_outdated_confirmations,
 )
 from blindtune.search.coverage import select_finished_sites
-from blindtune.search.failed_sites import select_failed_sites
+from blindtune.search.failed_sites import has_persistent_failure, select_failed_sites
 from blindtune.search.final_result import (
     RELEASE_MARGIN,
     bound_scores_by_releases,
@@ -227,22 +227,24 @@ class Finalists:
     def _find_failure_check(self, winner: Recommendation, ranking: Ranking) -> int | None:
         """Return the next trial to confirm if `winner` or a higher candidate has failed sites.
 
-        The first is the best trial that those sites trained. If the candidate loses, `winner` must
-        have a later confirmation and the candidate a second one, since a failure can have another
-        cause than the settings. Each gets one attempt.
+        A failure can be transient, so the candidate is first, unless it wins despite a persistent
+        one. The best trial that those sites trained follows, and then a `winner` without a later
+        confirmation, since the sites may now fail at all settings. Each gets one attempt.
         """
         history, results = self._history, self._history.results
         candidates = list_candidates(self._spec, results, ~history.is_refuted)
         for trials in sorted(candidates, key=lambda row: -history.all_scores[row, -1].mean()):
             if (has_failed := select_failed_sites(results, trials)).any():
-                trial = self._find_trained_trial(has_failed, min(results.failed_sites), ranking)
-                if trial is not None or winner.trial in trials:
-                    return trial
                 attempts = np.flatnonzero(results.is_confirmation)
-                pair = np.array([winner.trial, trials[0]])
                 later_codes = history.codes[attempts[attempts > trials[0]]]
-                pair = pair[~match_codes(history.codes[pair], later_codes)]
-                return int(pair[0]) if len(pair) else None
+                codes = history.codes[[trials[0], winner.trial]]
+                is_repeated, has_later_winner = match_codes(codes, later_codes)
+                is_winner = winner.trial in trials
+                if not is_repeated and not (is_winner and has_persistent_failure(results, trials)):
+                    return int(trials[0])
+                trial = self._find_trained_trial(has_failed, min(results.failed_sites), ranking)
+                needs_winner = trial is None and not is_winner and not has_later_winner
+                return winner.trial if needs_winner else trial
             if winner.trial in trials:
                 break
         return None
@@ -351,7 +353,8 @@ class Finalists:
         is_eligible = is_confirmable | ~(is_unverified | select_unverified(history))
         failed_trials = np.array(list(history.results.failed_sites), np.int64)
         if (has_failed := select_failed_sites(history.results, failed_trials)).any():
-            is_eligible &= _select_trained(history, has_failed)
+            is_trained = _select_trained(history, has_failed)
+            is_eligible &= is_trained | (is_confirmable or not is_trained.any())
         is_better |= scores.clip(max=1) > compute_best_bound(history, winner)
         trials = np.flatnonzero(is_eligible & is_better)
         used_codes = np.vstack([self._used_codes, list_confirmed_codes(self._spec, history)])
