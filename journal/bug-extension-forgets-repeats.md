@@ -33,3 +33,6 @@ Test: `test_the_notice_names_the_repeats_that_the_result_of_an_extension_lacks`.
 **A regression,** found by an independent tester of the fix (a model): repeats that diverged became every candidate's variance, so stable settings of 0.90 were reported as
 0.06 to 1. Collapsed releases are no longer shared. The tester also showed an older bug: an extension confirmed those unstable settings again, and never the stable ones.
 It now skips settings with a collapsed confirmation at the present sites. Test: `test_repeats_that_collapse_neither_blur_nor_displace_stable_settings`.
+
+**Open, and not attempted:** A rerun of that tester's script showed that such unstable settings stay the result until an extension, if the stable ones have no confirmation. Repeats start no other settings.
+Test: `test_stable_settings_replace_a_result_whose_repeats_partly_diverge`, expected to fail.

@@ -81,14 +81,24 @@ def test_one_failure_does_not_discard_the_optimum_with_a_small_max_epochs(baseli
     assert study.run_study().get_recommended_x() == OPTIMUM_X
 
 
-@pytest.mark.parametrize("seed", range(6))
-def test_a_site_that_fails_at_all_settings_suppresses_no_challenger(seed):
+class OverfittingLeader(TwoLevels):
+    """`STABLE_X` leads until the last rung, and loses too little there to count as collapsed."""
+
+    def compute_scores(self, site_index, params, epochs):
+        leader_scores = np.where(np.asarray(epochs) < 9, 0.92, 0.7)
+        return np.select(
+            [params["x"] == STABLE_X, params["x"] == OPTIMUM_X], [leader_scores, 0.89], 0.3
+        )
+
+
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+def test_a_site_that_fails_at_all_settings_suppresses_no_challenger(sampler):
     study = FailingSiteStudy(
-        NarrowOptimum(0.2, 0.0, "maximize"),
+        OverfittingLeader(0.0, 0.0, "maximize"),
         lambda results: results.codes[:, 0] >= 0,
-        enqueued=({"x": OPTIMUM_X},),
-        trial_count=36,
-        seed=seed,
+        enqueued=({"x": STABLE_X}, {"x": OPTIMUM_X}),
+        trial_count=4,
+        sampler=sampler,
     )
     assert study.run_study().get_recommended_x() == OPTIMUM_X
 

@@ -172,6 +172,23 @@ def test_repeats_that_collapse_neither_blur_nor_displace_stable_settings(stable_
     assert study.recommendation.lower_bound == pytest.approx(stable_score, abs=0.005)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="repeats confirm no other settings")
+def test_stable_settings_replace_a_result_whose_repeats_partly_diverge():
+    scores = iter([0.85, 0, 0.85, 0.85, 0, 0.85])
+
+    def compute_scores(x, rungs):
+        flags = campaign.state.evaluations.is_confirmation & (x == 1)
+        return np.where(x == 1, [next(scores) if flag else 0.85 for flag in flags], 0.83)
+
+    campaign = create_campaign(compute_scores)
+    space = {"x": {"type": "int", "low": 0, "high": 1}}
+    study = campaign.create_study(search_space=space, trial_count=2, total_noise=0.01)
+    campaign.run_to_end()
+    campaign.execute_command(ConfirmStudy("study", 5))
+    campaign.run_to_end()
+    assert get_recommended_x(study) == 0
+
+
 @pytest.mark.parametrize(("repeated_score", "expected_x"), [(0.82, 1), (0.77, 0)])
 def test_the_notice_names_the_repeats_that_the_result_of_an_extension_lacks(
     repeated_score, expected_x
