@@ -13,3 +13,9 @@ its study's end is deleted unless it won.
 hard links and their syncs, whose time grows with the number of files.
 
 **Test:** `test_a_copy_to_another_file_system_delays_no_report`.
+
+**Regressions,** found by a tester of the models (a model):
+
+- After one failed copy, the models of all studies waited for its next retry, up to an hour. A new model now ends that wait, at the cost of another attempt at the failed copy. `test_a_failed_copy_delays_no_later_model` shows it, and the tester's script passes.
+- The losing models after a restart are open: 8 stayed instead of 1. Only the agent's memory tells a copy that an end has preceded from a confirmation of a later extension, which must be kept.
+  A fix has to store that list with the end, and was not attempted. `test_a_losing_model_that_is_copied_after_a_restart_is_deleted` is expected to fail.

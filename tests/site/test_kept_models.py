@@ -781,3 +781,82 @@ async def test_an_end_before_the_mount_deletes_the_losing_models(open_backend):
     await open_backend(SOURCE)
     await wait_for_model()
     assert not losing_path.exists()
+
+
+async def test_a_failed_copy_delays_no_later_model(open_backend, monkeypatch):
+    link_directory = study_store.link_directory
+
+    def copy_unless_first_trial(source, destination):
+        if json.loads((source / "model").read_text())[0] == 1:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        link_directory(source, destination)
+
+    for name in ("MIN_RETRY_SECONDS", "MAX_RETRY_SECONDS"):
+        monkeypatch.setattr(model_keeper, name, 3600)
+    monkeypatch.setattr(os, "link", Mock(side_effect=OSError(errno.EXDEV, "cross-device link")))
+    monkeypatch.setattr(study_store, "link_directory", copy_unless_first_trial)
+    driver = await open_backend(SOURCE)
+    await confirm_trial(driver, 1)
+    await wait_until(lambda: driver.alarms)
+    model = await confirm_trial(driver, 2)
+    end_study(driver, 2)
+    assert await wait_for_model() == model
+
+
+async def test_a_model_that_is_overwritten_before_its_digest_is_damaged(open_backend, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(StudyStore, "add_content_digest", Mock())
+        driver = await open_backend(SOURCE)
+        model = await confirm_trial(driver, 1)
+        end_study(driver, 1)
+        await driver.backend.close()
+    assert export_model() == model
+    shutil.copy2(path := Path(get_summary().model_path, "model"), "backup")
+    write_time = path.stat().st_mtime_ns
+    await wait_until(
+        lambda: path.write_bytes(bytes(len(model))) and path.stat().st_mtime_ns != write_time
+    )
+
+    with pytest.raises(InputError, match="is damaged"):
+        export_model()
+    driver = await open_backend(SOURCE)
+    assert await wait_for_model() == list_calls()[1]
+    assert "was deleted or changed" in driver.alarms[0]
+    shutil.copy2("backup", path)
+    assert export_model() == model
+
+
+@pytest.mark.parametrize("previous_winner_number", [0, 3, None])
+async def test_an_end_without_a_winner_withdraws_only_one_that_the_log_lacks(
+    open_backend, previous_winner_number
+):
+    driver = await open_backend(SOURCE)
+    model = await confirm_trial(driver, 0)
+    end_study(driver, 0)
+    extension_model = await confirm_trial(driver, 5)
+    (record,) = StudyStore(Path("data")).list_records()
+
+    driver.backend.end_study(record.study_id, None, (), previous_winner_number)
+
+    if previous_winner_number == 0:
+        assert export_model() == model
+    else:
+        with pytest.raises(InputError, match="it has no winner"):
+            export_model()
+    end_study(driver, 5)
+    assert export_model() == extension_model
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an end stores no pending copies")
+async def test_a_losing_model_that_is_copied_after_a_restart_is_deleted(open_backend, monkeypatch):
+    driver = await open_backend(SOURCE)
+    await confirm_trial(driver, 1)
+    with monkeypatch.context() as patch:
+        patch.setattr(study_store, "link_directory", Mock(side_effect=OSError(errno.ENOSPC, "")))
+        await confirm_trial(driver, 2)
+        end_study(driver, 1)
+        await driver.backend.close()
+    driver = await open_backend(SOURCE)
+    driver.backend.end_trials(np.array([1, 2]))
+    await wait_until(lambda: not list(Path("data/checkpoints").iterdir()))
+    assert len(list(Path("data/studies").glob("*/*/"))) == 1

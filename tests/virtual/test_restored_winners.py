@@ -15,6 +15,7 @@ def test_a_sync_after_a_restore_replaces_the_winners_of_lost_entries(is_running)
     cluster.run_campaign()
     state = cluster.find_leader().core.state
     (study,) = state.studies
+    winner_number = study.recommendation.trial
     if is_running:
         cluster.commands.append(ExtendStudy(study.spec.name, 1000))
         cluster.loop.run_until(cluster.loop.now + 2)
@@ -38,6 +39,7 @@ def test_a_sync_after_a_restore_replaces_the_winners_of_lost_entries(is_running)
     ):
         (end,) = SyncBuilder(state).build_sync(0, lost).update.study_ends
         assert end.winner_number == (None if is_running else study.recommendation.trial)
+        assert end.previous_winner_number == (winner_number if is_running else None)
 
     state.restored_version = 2  # The ledger can be as old as the log, and `studies/` newer.
     ends = SyncBuilder(state).build_sync(0, hello).update.study_ends

@@ -223,7 +223,11 @@ class SyncBuilder:
         if site_entry_hash != hello.entry_hash or precedes_restore:
             # Lost entries can have named any study's winner. An end without one withdraws it.
             study_ends = [
-                study.create_end() if study.progress.is_final else StudyEnd(study.index)
+                study.create_end()
+                if study.progress.is_final
+                else StudyEnd(
+                    study.index, previous_winner_number=study.progress.previous_winner_number
+                )
                 for study in state.studies
             ]
         return Sync(

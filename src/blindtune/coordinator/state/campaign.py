@@ -354,8 +354,11 @@ class CampaignState:
             table.widen_bitmaps(bitmap_size)
 
     def _change_study_state(self, event: records.StudyStateChanged) -> None:
-        self.studies[event.study_index].progress.change_state(event, self.time)
-        self._update_running_studies(self.studies[event.study_index])
+        study = self.studies[event.study_index]
+        if study.progress.is_final:
+            study.progress.previous_winner_number = study.create_end().winner_number
+        study.progress.change_state(event, self.time)
+        self._update_running_studies(study)
         self.study_change_index = self.log_index
         if event.state.is_terminal:
             self._site_costs.remove_study(event.study_index)

@@ -62,6 +62,7 @@ class StudyProgress(msgspec.Struct):
         final_population: That with which the study ended, once a later roster is in force.
         unfinished_sites: As in `StudyResults`, like `failed_sites`.
         repeat_requests: The acknowledged ones, until a later one has at least the same `count`.
+        previous_winner_number: `StudyEnd.winner_number` of the last end that the study has left.
     """
 
     created_time: float
@@ -99,6 +100,7 @@ class StudyProgress(msgspec.Struct):
     created_roster_version: int = 0
     repeat_requests: tuple[RepeatRequest, ...] = ()
     failed_sites: dict[int, list[int]] = {}
+    previous_winner_number: int | None = None
 
     @property
     def is_queued(self) -> bool:

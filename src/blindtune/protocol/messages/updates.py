@@ -115,6 +115,8 @@ class StudyEnd(msgspec.Struct, frozen=True, eq=False):
         winner_trial_id: Its stable id, which gives a site that trains it later the trial's seed.
         confirmation_numbers: The released confirmations of its settings. A site that lacks the
             winner's confirmed model keeps one of theirs.
+        previous_winner_number: For an unfinished study after a log restore, the winner of its last
+            logged end. A site withdraws any other winner.
     """
 
     study_index: Index
@@ -123,6 +125,7 @@ class StudyEnd(msgspec.Struct, frozen=True, eq=False):
     winner_trial_id: Index = 0
     is_winner_confirmed: bool = True
     confirmation_numbers: IntArray = NO_IDS
+    previous_winner_number: Index | None = None
 
 
 class ExposureStatement(msgspec.Struct, frozen=True, eq=False):

@@ -65,7 +65,8 @@ def create_agent_with_backend(
             for dataset in kit.roster.datasets
         )
         if backend.has_trained_for(study_id) or (is_member and not policy.find_violation(terms)):
-            backend.end_study(study_id, _find_winner(terms, end), end.confirmation_numbers.tolist())
+            winner, numbers = _find_winner(terms, end), end.confirmation_numbers.tolist()
+            backend.end_study(study_id, winner, numbers, end.previous_winner_number)
 
     def create_core(
         roster: Roster, site_index: int, key: IdentityKey, rules: SiteRules, ledger: LedgerState

@@ -68,6 +68,12 @@ def compute_change_key(directory: Path) -> str:
     return compute_path_key([path.lstat().st_ctime_ns for path in paths])
 
 
+def compute_modification_key(directory: Path) -> str:
+    """Hash the files' mtimes, which a write changes and a hard link does not. Raises OSError."""
+    statuses = map(Path.lstat, iterate_tree(directory.resolve()))
+    return compute_path_key([item.st_mtime_ns for item in statuses if stat.S_ISREG(item.st_mode)])
+
+
 def list_modification_times(directory: Path) -> dict[Path, int]:
     """Return the time of each entry below `directory`, in nanoseconds."""
     return {path: path.lstat().st_mtime_ns for path in iterate_tree(directory) if path != directory}

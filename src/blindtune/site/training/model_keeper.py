@@ -143,15 +143,24 @@ class ModelKeeper:
                 backoff = _Backoff()
                 await self._has_unkept_confirmation.wait()
             else:
-                backoff.record_failure()
-                await asyncio.sleep(backoff.interval_seconds)
+                if backoff.due_time <= time.monotonic():
+                    backoff.record_failure()
+                with contextlib.suppress(TimeoutError):  # A new model's first copy must not wait.
+                    async with asyncio.timeout(backoff.due_time - time.monotonic()):
+                        await self._has_unkept_confirmation.wait()
 
     def end_study(
-        self, study_id: StudyId, winner: Training | None, confirmation_numbers: Sequence[int]
+        self,
+        study_id: StudyId,
+        winner: Training | None,
+        confirmation_numbers: Sequence[int],
+        previous_winner_number: int | None = None,
     ) -> None:
         """Durably keep only the winner's model, and train it if the site lacks it."""
         try:
-            missing_winner = self._studies.end_study(study_id, winner, confirmation_numbers)
+            missing_winner = self._studies.end_study(
+                study_id, winner, confirmation_numbers, previous_winner_number
+            )
         except OSError as error:  # The agent exits, and receives the end again at its next start.
             message = f"cannot record the end of study {study_id.name!r}: {error}"
             raise BlindtuneError(message) from error

@@ -28,6 +28,7 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
         content_digest: It is added after the model is kept. Format 3 has none.
         damage_key: The `compute_change_key` at which the files were found damaged.
         has_diverged: Most predictions of its training were not finite.
+        modification_key: The `compute_modification_key` that applies without a `content_digest`.
     """
 
     training: Training
@@ -39,6 +40,7 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
     content_digest: str | None = None
     damage_key: str | None = None
     has_diverged: bool = False
+    modification_key: str | None = None
 
     def is_confirmation_of(self, winner: Training) -> bool:
         """Return whether a confirmation of the same settings and epochs has left this model."""

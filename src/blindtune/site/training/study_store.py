@@ -24,6 +24,7 @@ from blindtune.site.training.directories import (
     compute_change_key,
     compute_content_digest,
     compute_listing_digest,
+    compute_modification_key,
     compute_path_key,
     copy_directory,
     delete_tree,
@@ -152,7 +153,10 @@ class StudyStore:
     def _is_damaged(self, model: KeptModel, reads_content: bool) -> bool:
         if model.listing_digest is None or (path := self._get_model_path(model)) is None:
             return False
-        return not path.exists() or not _matches_digests(path, model, reads_content)
+        if not path.exists() or not _matches_digests(path, model, reads_content):
+            return True
+        key = None if model.content_digest else model.modification_key
+        return key is not None and key != compute_modification_key(path)
 
     def summarize_studies(self) -> list[StudySummary]:
         summaries = []
@@ -222,6 +226,7 @@ class StudyStore:
                 link_directory(trial_directory / content.directory_name, path)
                 sync_tree(path)
                 sync_path(path.parent)
+                modification_key = compute_modification_key(path)
             except OSError:
                 delete_tree(path)
                 raise
@@ -231,6 +236,7 @@ class StudyStore:
                 content.listing_digest,
                 trainer_params=manifest.trainer_params,
                 has_diverged=manifest.scores.has_diverged,
+                modification_key=modification_key,
             )
         with self.update_record(training.study_id) as record:
             if model.directory_name and model.directory_name in record.list_directory_names():
@@ -258,10 +264,19 @@ class StudyStore:
             ]
 
     def end_study(
-        self, study_id: StudyId, winner: Training | None, confirmation_numbers: Sequence[int]
+        self,
+        study_id: StudyId,
+        winner: Training | None,
+        confirmation_numbers: Sequence[int],
+        previous_winner_number: int | None = None,
     ) -> Training | None:
-        """Discard all models but that of `winner`, if any. Return it if its model is missing."""
+        """Discard all models but that of `winner`, if any. Return it if its model is missing.
+
+        A record whose winner has `previous_winner_number` stays as it is.
+        """
         with self.update_record(study_id) as record:
+            if record.winner and record.winner.trial_number == previous_winner_number:
+                return record.find_missing_winner()
             numbers = list(confirmation_numbers)
             record.end_count += (record.winner, record.confirmation_numbers) != (winner, numbers)
             record.winner, record.winner_problem = winner, None
@@ -331,7 +346,8 @@ class StudyStore:
             if destination.exists():
                 raise InputError(f"cannot export to {output_directory}: {destination} exists")
             copy_directory(path, partial_path)
-            if not _matches_digests(partial_path, model, reads_content=True):
+            is_damaged = self._is_damaged(model, reads_content=False)
+            if is_damaged or not _matches_digests(partial_path, model, reads_content=True):
                 raise InputError(
                     f"the model of study {study_name!r} is damaged: the files in {path} have "
                     "changed since its training; restore them, or restart the agent, which trains "

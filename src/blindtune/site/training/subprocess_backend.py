@@ -191,10 +191,14 @@ class SubprocessBackend:
         self._delete_ended_trials()
 
     def end_study(
-        self, study_id: StudyId, winner: Training | None, confirmation_numbers: Sequence[int] = ()
+        self,
+        study_id: StudyId,
+        winner: Training | None,
+        confirmation_numbers: Sequence[int] = (),
+        previous_winner_number: int | None = None,
     ) -> None:
         """Durably keep only the winner's model, and train it if the site lacks it."""
-        self._models.end_study(study_id, winner, confirmation_numbers)
+        self._models.end_study(study_id, winner, confirmation_numbers, previous_winner_number)
 
     def migrate_checkpoints(self, ledger: LedgerState) -> None:
         """Call it before any evaluation runs. A ledger of format 1 or 2 first needs a `Sync`."""
