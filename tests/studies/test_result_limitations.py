@@ -91,6 +91,13 @@ def test_a_worse_baseline_leaves_the_only_confirmation_of_an_extension():
     assert (get_recommended_x(study), study.recommendation.confirmation_count) == (1, 1)
 
 
+def test_the_notice_names_a_losing_baseline_whose_only_confirmation_lacks_sites():
+    study = run_small_study(-0.25, 54, (27,))
+    assert "may be better" not in " ".join(list_omissions(study))
+    study.trials.cohorts[-1, -1] = 0x0F
+    assert "may be better" in " ".join(list_omissions(study))
+
+
 def test_an_abandoned_trial_of_the_baseline_runs_again():
     campaign = create_campaign(lambda x, rungs: 0.7 + 0.25 * (x == 0.125))
     study = campaign.create_study(

@@ -12,6 +12,7 @@ from blindtune.coordinator.studies.enqueued import (
     select_proposed_codes,
 )
 from blindtune.schema.study import MAX_REPEAT_COUNT, MIN_REPEAT_COUNT, EndReason, StudyState
+from blindtune.search.absent_sites import select_measured_sites
 from blindtune.search.budget import needs_baseline_trial
 from blindtune.search.confirmation import encode_baseline, list_candidates, match_codes
 from blindtune.search.failed_sites import select_failed_sites
@@ -74,7 +75,11 @@ def _describe_baseline(study: Study) -> Iterator[str]:
     if spec.baseline is None or study.recommendation is None or study.recommendation.is_baseline:
         return
     is_released = results.is_confirmation & ~np.isnan(results.means[:, -1])
-    if match_codes(results.codes[is_released], encode_baseline(spec)).any():
+    trials = np.flatnonzero(is_released)
+    if len(trials := trials[match_codes(results.codes[trials], encode_baseline(spec))]):
+        is_missing = ~select_measured_sites(results, trials, -1).any(axis=0)
+        if not study.recommendation.confirmation_count and is_missing @ results.population.weights:
+            yield "The baseline's confirmation lacks sites, and it may be better than the result."
         return
     yield "The baseline has no released confirmation, and may be better than the result."
     if spec.max_epochs and needs_baseline_trial(spec) and progress.state != StudyState.CANCELLED:
