@@ -37,9 +37,11 @@ The last two exclude a site that has begun to fail at everything, and a single f
 | An extension enqueues an optimum that crashes | 68 | 1 |
 
 **A regression,** found by an independent tester of this fix (a model): after one transient failure, a study with a small `max_epochs` confirmed only a rival, and 0.60 beat 0.90.
-Settings now lose only if the site failed them twice, or is in none of their releases. Otherwise their repeat comes first. The table is from before this change.
+Settings now lose only if the site failed them twice, so their repeat comes first. The table is from before this change; its first four rows then had 2, 3, 36 and 41.
 That also covers a site that fails once and goes offline. In a third case, a site that failed at all settings made every challenger ineligible.
-Tests: `test_one_failure_does_not_discard_the_optimum_with_a_small_max_epochs` and the one after it.
+Tests: `test_one_failure_does_not_discard_the_optimum_with_a_small_max_epochs` and the two after it.
+Two attempts accepted one failure if the site was also in none of the settings' releases. A slow site met both, so they were removed.
+**That reopens the tester's extension** if it cannot afford the repeat: `test_crashing_settings_do_not_win_an_extension_with_a_small_max_epochs`, expected to fail. The notice now names the failure.
 
 **Cost:** Further confirmations in sequence, and a field in a record and in the snapshot. Settings that one site cannot train lose although they are better at the others:
 if a crash counted as the score that the site would have had, the mean regret rose by 0.003 to 0.006, and by 0.07 in the last row. So can settings of which a site falsely reports failures.

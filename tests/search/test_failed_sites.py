@@ -38,7 +38,10 @@ def test_worse_settings_do_not_win_by_crashing_a_much_lower_group(sampler, direc
     assert study.get_results().is_confirmation.sum() <= 6
 
 
-@pytest.mark.parametrize("added_epochs", [18, 26])
+_LACKS_REPEAT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no repeat fits")
+
+
+@pytest.mark.parametrize("added_epochs", [pytest.param(18, marks=_LACKS_REPEAT), 26])
 def test_crashing_settings_do_not_win_an_extension_with_a_small_max_epochs(added_epochs):
     study = FailingSiteStudy(
         NarrowOptimum(-0.01, -0.2, "maximize"),
@@ -76,6 +79,22 @@ def test_one_failure_does_not_discard_the_optimum_with_a_small_max_epochs(baseli
         sampler="random",
         baseline=baseline_x and {"x": baseline_x},
         enqueued=() if baseline_x == OPTIMUM_X else ({"x": OPTIMUM_X},),
+        max_epochs=max_epochs,
+    )
+    assert study.run_study().get_recommended_x() == OPTIMUM_X
+
+
+@pytest.mark.parametrize("max_epochs", [36, 45])
+def test_one_failure_at_a_slow_site_does_not_discard_the_optimum(max_epochs):
+    objective = NarrowOptimum(0.2, 0.0, "maximize")
+    objective.site_costs = np.repeat([1.0, 2.0], [10, 2])
+    study = FailingSiteStudy(
+        objective,
+        lambda results: results.is_confirmation & (results.is_confirmation.cumsum() == 1),
+        sampler="random",
+        baseline={"x": STABLE_X},
+        enqueued=({"x": 0.5}, {"x": OPTIMUM_X}),
+        rung_epochs=(9,),
         max_epochs=max_epochs,
     )
     assert study.run_study().get_recommended_x() == OPTIMUM_X

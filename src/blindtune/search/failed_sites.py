@@ -25,13 +25,9 @@ def select_failed_sites(results: StudyResults, trials: IntArray) -> BoolArray:
 
 
 def has_persistent_failure(results: StudyResults, trials: IntArray) -> bool:
-    """Return whether a failed site failed twice, or is in no release of the configuration."""
+    """Return whether one of `select_failed_sites` failed at least two of the `trials`."""
     counts = np.sum([_select_reporting_sites(results, row) for row in trials[:, None]], axis=0)
-    code_bits = results.codes.view(np.int64)  # An inactive setting is NaN.
-    is_same = (code_bits == code_bits[trials[0]]).all(axis=1, keepdims=True)
-    cohorts = results.unpack_cohorts(*np.nonzero(is_same & ~np.isnan(results.means)))
-    is_absent = ~cohorts.any(axis=0) & (len(cohorts) > len(trials))  # A baseline has no trial.
-    return bool(((counts > 1) | is_absent)[select_failed_sites(results, trials)].any())
+    return bool((counts[select_failed_sites(results, trials)] > 1).any())
 
 
 def select_failing_candidates(
@@ -40,7 +36,7 @@ def select_failing_candidates(
     """Return the candidates that trail a rival if their failed sites' groups get the worst score.
 
     A rival has no failed sites, and those of the candidate have finished it and never failed it.
-    A single failure of settings that the site has also trained may be transient, and is ignored.
+    A single failure may be transient, and is ignored.
 
     Args:
         scores: Per candidate, its lead over the worst score of the range.

@@ -243,8 +243,10 @@ class Finalists:
                 if not is_repeated and not (is_winner and has_persistent_failure(results, trials)):
                     return int(trials[0])
                 trial = self._find_trained_trial(has_failed, min(results.failed_sites), ranking)
-                needs_winner = trial is None and not is_winner and not has_later_winner
-                return winner.trial if needs_winner else trial
+                if trial is not None:
+                    return trial
+                if not is_winner and not has_later_winner:
+                    return winner.trial
             if winner.trial in trials:
                 break
         return None
