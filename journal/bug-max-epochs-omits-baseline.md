@@ -26,3 +26,6 @@ the notice gives an `extend` command that confirms the baseline.
 candidate's replacement, and an extension's only confirmation. It now comes after every other confirmation. Tests: `test_a_worse_baseline_leaves_*`.
 In a third, a site was down, and a better last-rung release had to exceed the baseline's allowance for that site. It now needs to exceed only its noise:
 `test_an_outage_does_not_favor_a_baseline_with_the_only_confirmation`.
+
+**Open:** A better baseline loses if its only confirmation lacks a high-scoring group, as another tester (a model) showed. The releases cannot decide that (bug-stopped-site-favors-baseline.md), and the notice says so.
+`test_a_better_baseline_wins_although_its_only_confirmation_lacks_a_high_group` is expected to fail.

@@ -16,3 +16,5 @@ on the first rungs. It must exceed the winner's score and noise, without the all
 by up to 2% with a crashing group, and not at all without a fault. With an outage and a narrow optimum, the mean regret fell from 0.0095 to 0.0083.
 
 **Test:** `test_a_narrow_optimum_that_is_released_during_an_outage_is_confirmed`. The tester's case passed 3 of 3 runs on real processes.
+
+**Open:** The check needs epochs for a further confirmation. `test_a_narrow_optimum_with_partial_releases_wins_with_a_small_max_epochs` is expected to fail.

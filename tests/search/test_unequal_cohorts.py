@@ -205,6 +205,26 @@ def test_a_narrow_optimum_that_is_released_during_an_outage_is_confirmed(has_out
         assert study.run_study().get_recommended_x() == OPTIMUM_X
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no further confirmation fits")
+def test_a_narrow_optimum_with_partial_releases_wins_with_a_small_max_epochs():
+    objective = NarrowOptimum(0.12, 0.0, "maximize")
+    for seed in range(6):
+        study = AbsentGroupStudy(
+            objective, lambda results: np.arange(len(results.codes)) > 12, enqueued=(), seed=seed
+        ).run_study()
+        study.spec = msgspec.structs.replace(study.spec, max_epochs=study.epochs + 50)
+        study.extend_study(36, {"x": OPTIMUM_X})
+        assert study.run_study().get_recommended_x() == OPTIMUM_X
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no repeat fits")
+def test_a_better_baseline_wins_although_its_only_confirmation_lacks_a_high_group():
+    fields = {"baseline": {"x": BASELINE_X}, "enqueued": (), "rung_epochs": (9,), "max_epochs": 18}
+    objective = TwoLevels(-0.03, 0.18, "maximize")
+    study = AbsentGroupStudy(objective, lambda results: results.is_confirmation, **fields)
+    assert study.run_study().advice.recommendation.is_baseline
+
+
 def test_a_group_that_both_confirmations_lack_causes_no_repeat_and_no_margin():
     study = InterruptedStudy(TwoLevels(0.02, -0.2, "maximize"), lambda x: x >= 0, 99).run_study()
     assert not study.advice.recommendation.is_baseline
