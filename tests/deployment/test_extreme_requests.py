@@ -150,10 +150,7 @@ async def test_each_extreme_request_is_refused_or_runs(consortium):
     queued = {"params": [[], [{}] * 1001, [{"x": 2**64}], [{"x": 5e-324}], [{"x": 1}]]}
     commands = {
         "extend": list_changes(list_numeric_values(ExtendRequest)),
-        "confirm": sorted(
-            ({"repeats": 2} | body for body in list_changes(list_numeric_values(ConfirmRequest))),
-            key=lambda body: (body["repeats"], *body.values()),  # The highest limits stay.
-        ),
+        "confirm": list_changes(list_numeric_values(ConfirmRequest)),
         "queue": list_changes(queued),
     }
     async with AsyncClient("out/kits/users/researcher", timeout_seconds=120) as client:

@@ -70,7 +70,7 @@ def test_a_failed_configuration_is_named_and_runs_after_an_extension():
 
 def test_repeats_wait_for_slots_after_max_seconds():
     campaign, study = complete_study(trial_count=60, max_seconds=12, seconds_per_epoch=0.01)
-    campaign.execute_command(ConfirmStudy("study", 2, max_seconds=100))
+    campaign.execute_command(ConfirmStudy("study", 2))
     for _ in range(60):
         campaign.open_evaluations(step_limit=0)
     campaign.run_to_end()
@@ -100,7 +100,7 @@ def test_missing_repeats_are_named_and_the_same_request_runs_them():
 @pytest.mark.parametrize("repeat_count", range(2, 8))
 def test_repeats_of_an_unconfirmed_study_confirm_its_baseline_as_often(repeat_count):
     campaign, study = complete_study(max_epochs=8, budget_fraction=0.07)
-    campaign.execute_command(ConfirmStudy("study", repeat_count, max_epochs=200))
+    campaign.execute_command(ConfirmStudy("study", repeat_count))
     campaign.run_to_end()
     assert study.trials.is_confirmation.sum() == 2 * (1 + repeat_count)
 

@@ -64,7 +64,7 @@ def test_repeats_that_diverge_replace_an_unconfirmed_result():
     campaign.run_to_end()
     assert get_recommended_x(study) == 1
     for expected_count in (0, 3):
-        assert campaign.execute_command(ConfirmStudy("study", 2, max_epochs=200))
+        assert campaign.execute_command(ConfirmStudy("study", 2))
         campaign.run_to_end()
         assert get_recommended_x(study) == 0.5
         assert study.recommendation.confirmation_count == expected_count

@@ -66,9 +66,8 @@ class RandomRun(ScriptedCampaign):
         if self.study.progress.assigned_epochs > epochs:
             assert not self.is_stopped
             assert self.study.progress.open_count <= self.study.spec.concurrent_trials
-            assert self.study.progress.assigned_epochs <= (self.limits["max_epochs"] or np.inf)
-            if self.repeat_count:
-                assert self.running_seconds <= (self.limits["max_seconds"] or np.inf)
+            if not self.repeat_count:
+                assert self.study.progress.assigned_epochs <= (self.limits["max_epochs"] or np.inf)
         if not trials.is_confirmation[trial_count:].all():
             is_lost = np.isin(trials.outcomes, [Outcome.ABANDONED, Outcome.CANCELLED]).any(axis=1)
             assert (~is_lost & ~trials.is_confirmation).sum() <= self.limits["trial_count"]
@@ -96,11 +95,8 @@ class RandomRun(ScriptedCampaign):
             self.repeat_count *= self.study.repeat_request is not None
 
     def confirm_study(self):
-        count, names = int(self.rng.integers(2, 5)), ("max_seconds", "max_epochs")
-        limits = {name: self.limits[name] + 30 * (count - 2) for name in names if self.limits[name]}
-        if self.try_command(ConfirmStudy("study", count, **limits)):
+        if self.try_command(ConfirmStudy("study", count := int(self.rng.integers(2, 5)))):
             self.repeat_count = count
-            self.limits |= limits
 
     def change_state(self):
         states = [StudyState.PAUSED, StudyState.RUNNING, StudyState.CANCELLED]

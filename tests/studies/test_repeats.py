@@ -73,10 +73,9 @@ def test_repeats_narrow_both_intervals_and_start_no_other_trial(fields):
         study.progress.end_reason,
     )
 
-    limits = dict.fromkeys(fields.keys() & {"max_seconds", "max_epochs"}, 200)
-    assert campaign.execute_command(ConfirmStudy("study", 3, **limits))
+    assert campaign.execute_command(ConfirmStudy("study", 3))
     assert estimate_progress(study, campaign.now) == 0
-    assert not campaign.execute_command(ConfirmStudy("study", 3, **limits))
+    assert not campaign.execute_command(ConfirmStudy("study", 3))
     campaign.run_to_end()
 
     result = study.recommendation
@@ -147,59 +146,6 @@ def test_repeats_are_refused_beyond_the_budget_that_other_studies_leave():
     with pytest.raises(StudyConflictError, match="repeats = 100 is not affordable"):
         campaign.execute_command(ConfirmStudy("study", 100))
     assert study.progress.state == StudyState.COMPLETED
-
-
-def test_repeats_stay_within_max_epochs():
-    campaign, study = complete_study(trial_count=60, max_epochs=50)
-    max_epochs = study.progress.assigned_epochs + 6 * 9
-    for too_low in (None, max_epochs - 1):
-        with pytest.raises(StudyConflictError, match=f"--max-epochs {max_epochs}`"):
-            campaign.execute_command(ConfirmStudy("study", 3, max_epochs=too_low))
-
-    campaign.execute_command(ConfirmStudy("study", 3, max_epochs=max_epochs))
-    with pytest.raises(StudyConflictError, match="is running"):
-        campaign.execute_command(ConfirmStudy("study", 3, max_epochs=max_epochs + 9))
-    campaign.open_evaluations()
-    campaign.abandon_evaluations(slice(1))
-    campaign.replace_leader()
-    campaign.run_to_end()
-    assert study.progress.assigned_epochs == study.spec.max_epochs == max_epochs
-    notice = campaign.get_notice(study)
-    assert "missing from repeats = 3: 1" in notice and "`--max-epochs` raises" in notice
-    assert notice.startswith("The search reached its max_epochs before the repeats.")
-
-    campaign.execute_command(ConfirmStudy("study", 3, max_epochs=max_epochs + 9))
-    campaign.run_to_end()
-    assert study.progress.assigned_epochs == max_epochs + 9
-    assert "missing" not in campaign.get_notice(study)
-
-
-def test_an_extension_uses_the_epochs_that_repeats_have_left():
-    campaign, study = complete_study(trial_count=60, max_epochs=50)
-    campaign.execute_command(ConfirmStudy("study", 2, max_epochs=200))
-    campaign.run_to_end()
-    assert campaign.execute_command(ExtendStudy("study", max_epochs=200))
-    assert not campaign.execute_command(ExtendStudy("study", max_epochs=200))
-    campaign.run_to_end()
-    assert study.progress.finished_count == 60
-
-
-def test_no_repeat_starts_after_max_seconds():
-    campaign, study = complete_study(max_seconds=100)
-    trial_count = len(study.trials)
-    campaign.execute_command(ConfirmStudy("study", 3))
-    campaign.open_evaluations(step_limit=2)
-    campaign.now += 100
-    campaign.run_to_end()
-    assert len(study.trials) == trial_count + 2
-    notice = campaign.get_notice(study)
-    assert "missing from repeats = 3: 4" in notice and "`--max-seconds` raises" in notice
-    with pytest.raises(StudyConflictError, match="max_seconds = 100"):
-        campaign.execute_command(ConfirmStudy("study", 3))
-
-    campaign.execute_command(ConfirmStudy("study", 3, max_seconds=200))
-    campaign.run_to_end()
-    assert (study.recommendation.confirmation_count, campaign.get_notice(study)) == (4, None)
 
 
 def test_only_a_study_that_has_ended_with_a_result_is_confirmed():

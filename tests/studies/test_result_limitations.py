@@ -60,7 +60,7 @@ def test_repeats_compare_the_baseline_with_a_candidate_that_has_no_confirmation(
         search_space=LINE, baseline={"x": 0.125}, max_epochs=30, total_noise=0.01
     )
     campaign.run_to_end()
-    campaign.execute_command(ConfirmStudy("study", 2, max_epochs=100))
+    campaign.execute_command(ConfirmStudy("study", 2))
     campaign.run_to_end()
     assert study.recommendation.is_baseline and study.recommendation.gain is not None
 
@@ -265,3 +265,21 @@ def test_an_unconfirmed_result_reports_whether_it_is_the_baseline(best_x):
     assert (get_recommended_x(study), result.confirmation_count, result.gain) == (best_x, 0, None)
     assert result.is_baseline == is_baseline
     assert ("may be better than the result" in (campaign.get_notice(study) or "")) != is_baseline
+
+
+EXCEEDS_MAX_EPOCHS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="repeats ignore max_epochs"
+)
+
+
+@pytest.mark.parametrize("repeat_count", [0, pytest.param(6, marks=EXCEEDS_MAX_EPOCHS)])
+def test_repeats_stay_within_max_epochs(repeat_count):
+    campaign = create_campaign(lambda x, rungs: 0.5 + 0.25 * x)
+    study = campaign.create_study(
+        search_space=LINE, trial_count=20, rung_epochs=RUNG_EPOCHS, max_epochs=108
+    )
+    campaign.run_to_end()
+    if repeat_count:
+        campaign.execute_command(ConfirmStudy("study", repeat_count))
+        campaign.run_to_end()
+    assert study.progress.assigned_epochs <= study.spec.max_epochs

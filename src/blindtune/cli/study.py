@@ -133,17 +133,12 @@ def confirm_study(
     name: NameArgument,
     kit: KitOption,
     repeats: Annotated[int, typer.Option(help="The total of further trainings, from 2 to 100.")],
-    max_seconds: Annotated[float | None, typer.Option(help="The new total running time.")] = None,
-    max_epochs: Annotated[int | None, typer.Option(help="The new total of epochs.")] = None,
     watch: WatchOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Train an ended study's result and baseline again with other seeds, and pool the scores."""
     with open_client(kit) as client:
-        study = client.confirm_study(
-            name, repeats=repeats, max_seconds=max_seconds, max_epochs=max_epochs
-        )
-        _report_study(client, study, watch, as_json)
+        _report_study(client, client.confirm_study(name, repeats=repeats), watch, as_json)
 
 
 @app.command("enqueue")

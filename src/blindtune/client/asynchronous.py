@@ -122,17 +122,9 @@ class AsyncClient:
         request = ExtendRequest(trial_count, max_seconds, max_epochs)
         return await self._change_study(name, "extend", request)
 
-    async def confirm_study(
-        self,
-        name: str,
-        *,
-        repeats: int,
-        max_seconds: float | None = None,
-        max_epochs: int | None = None,
-    ) -> Study:
+    async def confirm_study(self, name: str, *, repeats: int) -> Study:
         """Train an ended study's result and baseline `repeats` more times in total."""
-        request = ConfirmRequest(repeats, max_seconds, max_epochs)
-        return await self._change_study(name, "confirm", request)
+        return await self._change_study(name, "confirm", ConfirmRequest(repeats))
 
     async def wait_for_study(self, name: str, poll_interval_seconds: float = 1.0) -> Study:
         """Return the study once it has reached a terminal state."""

@@ -108,26 +108,14 @@ class ExtendRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def __post_init__(self) -> None:
         if self.trial_count is None and self.max_seconds is None and self.max_epochs is None:
             raise InputError("give at least one of trial_count, max_seconds and max_epochs")
-        _require_finite_seconds(self.max_seconds)
+        if isinstance(self.max_seconds, float) and not math.isfinite(self.max_seconds):
+            raise InputError(f"max_seconds = {self.max_seconds} must be finite")
 
 
-class ConfirmRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
-    """How often the result and the baseline are trained again with other seeds, in total.
-
-    `max_seconds` and `max_epochs` replace the study's limits, which include the repeats.
-    """
+class ConfirmRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """How often the result and the baseline are trained again with other seeds, in total."""
 
     repeats: Annotated[int, Meta(ge=MIN_REPEAT_COUNT, le=MAX_REPEAT_COUNT)]
-    max_seconds: PositiveFloat | None = None
-    max_epochs: PositiveInt | None = None
-
-    def __post_init__(self) -> None:
-        _require_finite_seconds(self.max_seconds)
-
-
-def _require_finite_seconds(max_seconds: float | None) -> None:
-    if isinstance(max_seconds, float) and not math.isfinite(max_seconds):
-        raise InputError(f"max_seconds = {max_seconds} must be finite")
 
 
 class RecommendedTrial(msgspec.Struct, frozen=True, kw_only=True):

@@ -383,8 +383,7 @@ def plan_repeats(
         missing_counts[index] = min(missing_counts[index], attempt_count) - queued_count
     # The configuration with fewer confirmations goes first, so an early end leaves equal counts.
     rows = np.nonzero(np.arange(request.count + 1)[::-1, None] < missing_counts)[1]
-    count = Budget(spec, results, limits, limits.step_count).confirmation_count
-    count *= limits.time_fraction < 1
+    count = int(min(limits.step_count, limits.precision / limits.confirmation_precision))
     steps = _build_confirmations(history, codes[rows[:count]])
     is_repeated = match_codes(history.codes, codes)
     result = recommend_result(spec, history, model, ranking, limits.recommendation, is_repeated)

@@ -84,10 +84,6 @@ def build_notice(replica: ReplicaInterface, study: Study, abandoned_count: int) 
         return "The result is being updated with the last releases."
     if progress.state == StudyState.RUNNING:
         return _describe_stall(replica, study, abandoned_count)
-    is_at_limit = progress.end_reason in (EndReason.MAX_SECONDS, EndReason.MAX_EPOCHS)
-    request = study.repeat_request  # It may have raised that limit.
-    if is_at_limit and request and request.end_reason == progress.end_reason:
-        return f"The search reached its {progress.end_reason} before the repeats. {_EXTEND}"
     if progress.end_reason is not None:
         notice = _END_NOTICES[progress.end_reason]
         if progress.end_reason == EndReason.SITE_POLICIES and study.spec.record_cap:

@@ -64,10 +64,6 @@ def _describe_repeats(study: Study) -> Iterator[str]:
             is_current = request == study.repeat_request
             effect = "runs them" if is_current else "runs them for the current result"
             yield f"`blindtune study confirm NAME --repeats {request.count}` {effect}."
-            for name in ("max_seconds", "max_epochs"):
-                if limit := getattr(study.spec, name):
-                    option = name.replace("_", "-")
-                    yield f"They count towards {name} = {limit:.10g}, which `--{option}` raises."
 
 
 def _describe_baseline(study: Study) -> Iterator[str]:

@@ -136,8 +136,7 @@ async def confirm_study(
     context: ApiContext, name: str, body: ConfirmRequest, query: Precondition
 ) -> Study:
     """Repeat the confirmations of an ended study's result and baseline, with other seeds."""
-    command = ConfirmStudy(name, body.repeats, body.max_seconds, body.max_epochs)
-    return await _change_in_order(context, command, query)
+    return await _change_in_order(context, ConfirmStudy(name, body.repeats), query)
 
 
 async def list_recommendations(context: ApiContext, name: str) -> list[RecommendedTrial]:

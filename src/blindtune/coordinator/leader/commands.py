@@ -73,12 +73,10 @@ class ExtendStudy:
 
 @dataclass(frozen=True)
 class ConfirmStudy:
-    """Repeats an ended study's confirmations `repeat_count` times in total. None keeps a limit."""
+    """Repeats the confirmations of an ended study's result, to a total of `repeat_count` times."""
 
     name: str
     repeat_count: int
-    max_seconds: float | None = None
-    max_epochs: int | None = None
 
 
 Command: TypeAlias = ConfirmStudy | ExtendStudy | CreateStudy | SetStudyState | EnqueueTrials
@@ -99,7 +97,7 @@ def convert_command(state: CampaignState, command: Command, now: float) -> recor
     if isinstance(command, ExtendStudy):
         return _extend_study(state, study, command, now)
     if isinstance(command, ConfirmStudy):
-        return _confirm_study(state, study, command, now)
+        return _confirm_study(state, study, command.repeat_count)
     if isinstance(command, SetStudyState) and command.state == study.progress.state:
         return None
     if study.progress.state.is_terminal:
@@ -126,10 +124,7 @@ def _extend_study(
         max_epochs=command.max_epochs or old.max_epochs,
         plateau_trials=None if progress.end_reason == EndReason.PLATEAU else old.plateau_trials,
     )
-    # A repeat request can have raised the limit that ended the search.
-    may_have_room = study.repeat_request is not None and progress.state.is_terminal
-    may_have_room &= progress.end_reason in (EndReason.MAX_SECONDS, EndReason.MAX_EPOCHS)
-    if spec == old and not _was_cut_short(study) and not may_have_room:
+    if spec == old and not _was_cut_short(study):
         return None
     if progress.state == StudyState.CANCELLED:
         raise StudyConflictError(f"study {old.name!r} was cancelled; use it as a warm_start")
@@ -163,16 +158,10 @@ def _was_cut_short(study: Study) -> bool:
 
 
 def _confirm_study(
-    state: CampaignState, study: Study, command: ConfirmStudy, now: float
+    state: CampaignState, study: Study, repeat_count: int
 ) -> records.StudyExtended | None:
     name, progress, previous = study.spec.name, study.progress, study.repeat_request
-    spec = replace(
-        study.spec,
-        max_seconds=command.max_seconds or study.spec.max_seconds,
-        max_epochs=command.max_epochs or study.spec.max_epochs,
-    )
-    repeat_count = command.repeat_count
-    is_repeated = previous is not None and repeat_count == previous.count and spec == study.spec
+    is_repeated = previous is not None and repeat_count == previous.count
     if is_repeated and (not progress.state.is_terminal or progress.state == StudyState.CANCELLED):
         return None
     if previous and repeat_count < previous.count:
@@ -197,30 +186,14 @@ def _confirm_study(
     missing_count = int(count_missing_repeats(study.spec, study.get_results(), request)[1].sum())
     if is_repeated and not missing_count:
         return None
-    _require_repeat_capacity(study, spec, missing_count, now)
     # One outage can abandon all repeats at once. An ended study returns what it has not used.
     with contextlib.suppress(StudyConflictError):
         attempt_count = ATTEMPTS_PER_CONFIRMATION * missing_count
-        return plan_extension(state, study, spec, request, attempt_count)
+        return plan_extension(state, study, study.spec, request, attempt_count)
     try:
-        return plan_extension(state, study, spec, request, missing_count + _MIN_SPARE_COUNT)
+        return plan_extension(state, study, study.spec, request, missing_count + _MIN_SPARE_COUNT)
     except StudyConflictError as error:
         raise StudyConflictError(f"repeats = {repeat_count} is not affordable: {error}") from error
-
-
-def _require_repeat_capacity(study: Study, spec: StudySpec, missing_count: int, now: float) -> None:
-    used_seconds = study.progress.get_running_seconds(now)
-    if used_seconds >= (spec.max_seconds or np.inf):
-        raise StudyConflictError(
-            f"study {spec.name!r} has used {used_seconds:.0f} of max_seconds = "
-            f"{spec.max_seconds:g}; give the repeats a higher total with `--max-seconds`"
-        )
-    used_epochs, epochs = study.progress.assigned_epochs, missing_count * spec.rung_epochs[-1]
-    if used_epochs + epochs > (spec.max_epochs or np.inf):
-        raise StudyConflictError(
-            f"study {spec.name!r} has used {used_epochs} of max_epochs = {spec.max_epochs}, and "
-            f"the repeats need {epochs} more; pass at least `--max-epochs {used_epochs + epochs}`"
-        )
 
 
 def _find_best_candidate(study: Study, result: Recommendation) -> int:

@@ -84,7 +84,7 @@ class StudyDriver:
         """Return the queued steps that may open now, best first."""
         self._discard_outdated_steps()
         if self._get_time_fraction(now) >= 1:
-            self._keep_steps(self._queue.is_confirmation & (self.study.repeat_request is None))
+            self._keep_steps(self._queue.is_confirmation)
         return self._queue[: self.count_demand()]
 
     def _get_commands(self) -> tuple[records.StudyExtended | None, int]:
@@ -242,7 +242,7 @@ class StudyDriver:
         if len(self._queue) or not self._has_all_steps:
             # Confirmations that cannot open get the time that one may take, after `max_seconds`.
             seconds = float(study.compute_deadline_seconds(np.array(study.spec.rung_epochs))[-1])
-            is_late = self._get_time_fraction(now - seconds) >= 1
+            is_late = self._get_time_fraction(now - seconds) >= 1 and not study.repeat_request
             is_blocked = now >= self._request_time + seconds
             return Ending(EndReason.MAX_SECONDS) if is_late and is_blocked else None
         if (request := study.repeat_request) and request.end_reason:
