@@ -812,9 +812,9 @@ async def test_a_model_that_is_overwritten_before_its_digest_is_damaged(open_bac
         await driver.backend.close()
     assert export_model() == model
     shutil.copy2(path := Path(get_summary().model_path, "model"), "backup")
-    write_time = path.stat().st_mtime_ns
+    write_time = path.stat().st_mtime
     await wait_until(
-        lambda: path.write_bytes(bytes(len(model))) and path.stat().st_mtime_ns != write_time
+        lambda: path.write_bytes(bytes(len(model))) and path.stat().st_mtime > write_time + 1
     )
 
     with pytest.raises(InputError, match="is damaged"):
@@ -823,6 +823,7 @@ async def test_a_model_that_is_overwritten_before_its_digest_is_damaged(open_bac
     assert await wait_for_model() == list_calls()[1]
     assert "was deleted or changed" in driver.alarms[0]
     shutil.copy2("backup", path)
+    os.utime(path, (int(write_time), int(write_time)))  # As tar's default format restores it.
     assert export_model() == model
 
 

@@ -69,9 +69,10 @@ def compute_change_key(directory: Path) -> str:
 
 
 def compute_modification_key(directory: Path) -> str:
-    """Hash the files' mtimes, which a write changes and a hard link does not. Raises OSError."""
+    """Hash the files' mtimes in whole seconds, which hard links and tar keep. Raises OSError."""
     statuses = map(Path.lstat, iterate_tree(directory.resolve()))
-    return compute_path_key([item.st_mtime_ns for item in statuses if stat.S_ISREG(item.st_mode)])
+    times = [item.st_mtime_ns // 10**9 for item in statuses if stat.S_ISREG(item.st_mode)]
+    return compute_path_key(times)
 
 
 def list_modification_times(directory: Path) -> dict[Path, int]:
