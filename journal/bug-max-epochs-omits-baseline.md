@@ -26,6 +26,11 @@ the notice gives an `extend` command that confirms the baseline.
 candidate's replacement, and an extension's only confirmation. It now comes after every other confirmation. Tests: `test_a_worse_baseline_leaves_*`.
 In a third, a site was down, and a better last-rung release had to exceed the baseline's allowance for that site. It now needs to exceed only its noise:
 `test_an_outage_does_not_favor_a_baseline_with_the_only_confirmation`.
+Confirming the baseline last also displaced one that had won at the former sites. It comes first again if it is expected to win.
 
-**Open:** A better baseline loses if its only confirmation lacks a high-scoring group, as another tester (a model) showed. The releases cannot decide that (bug-stopped-site-favors-baseline.md), and the notice says so.
+**Open:** A better baseline loses if its only confirmation lacks a high-scoring group, as another tester (a model) showed. The releases cannot decide that (bug-stopped-site-favors-baseline.md), and the notice, which the fix had lost, says so again:
+`test_the_notice_names_a_losing_baseline_whose_only_confirmation_lacks_sites`.
 `test_a_better_baseline_wins_although_its_only_confirmation_lacks_a_high_group` is expected to fail.
+
+The original symptom also remains if the baseline is pruned, or if only one trial fits. With `max_epochs = 100`, 0.70 still beats a baseline that has 0.95 only at the last rung.
+`test_a_baseline_that_leads_at_the_last_rung_wins_with_a_small_max_epochs` is expected to fail.

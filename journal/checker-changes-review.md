@@ -37,3 +37,19 @@ Seeds 0 to 699 have no stall under the narrower excuse.
 |---|---|
 | A prune awaits only the leases of its dataset | P3 holds. A site declines a dataset in which its roster does not have it active. A former member's lease precedes the roster's adoption, and each adoption and each term starts one lease in which an older study awaits every site. |
 | The oracle of `test_participant_selection.py` drops a site that alone denies a derived share | As strict. It still demands equal sets, and has its own formula for the derived distances, 1 to K - 1, which matches `store_shares`. |
+
+## Tests changed since f1218eb
+
+Another model, which wrote none of these changes, read those to the existing tests and to `simulation/`.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| The test of the notice about an untrained baseline had 3 cases instead of 9, and its known issue was removed | Not excused; restored | A better baseline still loses if it is pruned or only one trial fits. That has an expected failure and a row again. Each of the 9 cases now demands the baseline's win, or the notice and a working extension. |
+| `test_repeated_settings_come_first_after_an_extension` was replaced | Excused | It demanded settings of exactly 0.80 over exactly 0.82, which 0.3.0 does not promise, and its passing case had one trial. One better confirmation still wins, with a notice, and its interval must now include the seed's variance. |
+| `test_a_model_is_kept_across_file_systems` waits for the model | Excused by privacy | [A copy before the report showed divergence](bug-model-copy-shows-divergence.md). It demands the same model and no alarm. |
+| The lease's excuse, narrowed above | Stricter, with one exception | In seeds 0 to 20, 285 of 6,612 pairs of a site and a window lose the excuse, and 4 gain it. A restart's lease now counts from its first `Sync`, there 0.5 s after the outage's end. A new leader counts from the logged join too. None of the 4 is at a study's end, so they excuse nothing. |
+| `test_resumed_trainer.py` checks outcomes instead of a mock's calls | Stricter | It runs four cases on the real leader and site cores. |
+| The expected failure of a much lower group was renamed | As strict | Its body is the same, and its former name has a passing test with reported failures. |
+| The samples of format 4 were regenerated | Excused | That format is unreleased. The earlier samples are unchanged. |
+
+The other changes add cases or assertions, remove an `xfail`, or adapt a fixture. The tests that confirm a study after its limit have their original limits again.

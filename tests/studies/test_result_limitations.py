@@ -32,7 +32,7 @@ def run_small_study(baseline_lead, max_epochs, rung_epochs=RUNG_EPOCHS, **fields
 @pytest.mark.parametrize("baseline_lead", [-0.25, 0.25])
 @pytest.mark.parametrize(
     ("max_epochs", "rung_epochs"),
-    [(20, RUNG_EPOCHS), (53, RUNG_EPOCHS), *product([54, 100, 108], [RUNG_EPOCHS, (27,)])],
+    [(20, RUNG_EPOCHS), (53, RUNG_EPOCHS), *product([54, 100, 107, 108], [RUNG_EPOCHS, (27,)])],
 )
 def test_a_better_baseline_wins_with_a_small_max_epochs(
     max_epochs, rung_epochs, baseline_lead, concurrent_trials
@@ -110,12 +110,8 @@ def test_an_abandoned_trial_of_the_baseline_runs_again():
     assert study.recommendation.is_baseline
 
 
-@pytest.mark.parametrize(
-    ("max_epochs", "rung_epochs"), [(20, RUNG_EPOCHS), (54, RUNG_EPOCHS), (53, (27,))]
-)
-def test_the_notice_names_an_untrained_baseline_and_an_extension_that_trains_it(
-    max_epochs, rung_epochs
-):
+def run_study_with_last_rung_lead(max_epochs, rung_epochs):
+    """The baseline leads by 0.25 at the last rung, and trails by 0.25 at the others."""
     leads = np.where(np.array(rung_epochs) == 27, 0.25, -0.25)
     campaign = create_campaign(lambda x, rungs: 0.7 + leads[rungs] * (x == 0.125))
     study = campaign.create_study(
@@ -127,6 +123,25 @@ def test_the_notice_names_an_untrained_baseline_and_an_extension_that_trains_it(
         total_noise=0.01,
     )
     campaign.run_to_end()
+    return campaign, study
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the baseline has no last rung")
+@pytest.mark.parametrize(("max_epochs", "rung_epochs"), [(53, (27,)), (100, RUNG_EPOCHS)])
+def test_a_baseline_that_leads_at_the_last_rung_wins_with_a_small_max_epochs(
+    max_epochs, rung_epochs
+):
+    _, study = run_study_with_last_rung_lead(max_epochs, rung_epochs)
+    assert get_recommended_x(study) == 0.125
+
+
+@pytest.mark.parametrize(
+    ("max_epochs", "rung_epochs"), [*product([20, 53, 54, 100], [RUNG_EPOCHS]), (53, (27,))]
+)
+def test_the_notice_names_an_untrained_baseline_and_an_extension_that_trains_it(
+    max_epochs, rung_epochs
+):
+    campaign, study = run_study_with_last_rung_lead(max_epochs, rung_epochs)
     assert study.recommendation.gain is None and not study.recommendation.is_baseline
     notice = campaign.get_notice(study) or ""
     assert "The baseline has no released confirmation" in notice
