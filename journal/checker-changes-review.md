@@ -50,6 +50,7 @@ Another model, which wrote none of these changes, read those to the existing tes
 | The lease's excuse, narrowed above | Stricter, with one exception | In seeds 0 to 20, 285 of 6,612 pairs of a site and a window lose the excuse, and 4 gain it. A restart's lease now counts from its first `Sync`, there 0.5 s after the outage's end. A new leader counts from the logged join too. None of the 4 is at a study's end, so they excuse nothing. |
 | `test_resumed_trainer.py` checks outcomes instead of a mock's calls | Stricter | It runs four cases on the real leader and site cores. |
 | The expected failure of a much lower group was renamed | As strict | Its body is the same, and its former name has a passing test with reported failures. |
+| `test_a_model_that_is_overwritten_before_its_digest_is_damaged` overwrites a second later | Looser; excused | A restore by `tar` truncates mtimes, and an intact model must be exported. An overwrite of equal size, before the hash and within the second of the last write, is now undetected. 0.3.0 promises no detection. |
 | The samples of format 4 were regenerated | Excused | That format is unreleased. The earlier samples are unchanged. |
 
 The other changes add cases or assertions, remove an `xfail`, or adapt a fixture. The tests that confirm a study after its limit have their original limits again.
