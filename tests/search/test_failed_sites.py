@@ -135,3 +135,20 @@ def test_crashing_settings_do_not_win_with_the_only_affordable_confirmation():
     objective = TwoLevels(-0.01, -0.3, "maximize")
     study = FailingSiteStudy(objective, select_crashing_trials, sampler="random", max_epochs=30)
     assert study.run_study().get_recommended_x() == STABLE_X
+
+
+_TRUSTS_EARLIER_RIVAL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a rival counts that finished before the failures"
+)
+
+
+@pytest.mark.parametrize("is_failing", [False, pytest.param(True, marks=_TRUSTS_EARLIER_RIVAL)])
+def test_a_site_that_starts_to_fail_all_settings_leaves_the_optimum(is_failing):
+    def select_trials(results):
+        return results.is_confirmation & ((~results.is_confirmation).cumsum() > 12) & is_failing
+
+    study = FailingSiteStudy(NarrowOptimum(0.12, 0.0, "maximize"), select_trials, sampler="random")
+    study.run_study()
+    study.spec = msgspec.structs.replace(study.spec, max_epochs=study.epochs + 26)
+    study.extend_study(15, {"x": OPTIMUM_X})
+    assert study.run_study().get_recommended_x() == OPTIMUM_X
