@@ -102,3 +102,13 @@ Nothing below was adopted. Figures are CPU-seconds for the imports of a replica 
 
 A replica imports `scipy.special` again, for the intervals of reported metrics, which takes 0.17 s. A lazy import would block the
 leader's event loop for that long in mid-campaign.
+
+## A test near its timeout
+
+`test_promises_hold_under_seeded_faults` ran 100 seeds per case, and its first case timed out twice on contended cores. Seeds 0 to 99 took
+266 CPU-seconds, and 100 to 199 took 169. Five long schedules (30, 40, 47, 78 and 99) account for 93 s of the first figure. The longest, 78,
+runs twice because of the checks of `create`, and delivers 68,000 messages. Its profile has no hot spot.
+
+Each seed is now a case, of at most 37 s. Smaller blocks could not keep the check that a block covers every fault and outcome: seeds 50 to 99
+cancel no study. So that check is a test of its own, over the same two blocks. It reruns only the seeds that can add something, which costs
+44 and 16 s. `scripts/test` now prints its slowest tests.

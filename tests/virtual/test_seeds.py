@@ -3,31 +3,37 @@
 import os
 import subprocess
 import sys
-from collections import Counter
 
 import pytest
 
 from tests.deterministic.generator import FAULT_WEIGHTS, generate_scenario
 from tests.deterministic.seeds import run_seed
 
-SEEDS_PER_TEST = 100
+SEED_COUNT, SEEDS_PER_COVERAGE_CHECK = 200, 100
+EXPECTED_OUTCOMES = {
+    "grouped_total",
+    "fallback_total",
+    "confirmation",
+    "reported_metric",
+    "abandoned",
+    "study_budget_exhausted",
+}
 
 
-@pytest.mark.parametrize("first_seed", range(0, 200, SEEDS_PER_TEST))
-def test_promises_hold_under_seeded_faults(first_seed):
-    results = [run_seed(seed) for seed in range(first_seed, first_seed + SEEDS_PER_TEST)]
-    assert {result.seed: result.failures for result in results if result.failures} == {}
-    counts = sum((result.counts for result in results), Counter())
-    expected = {
-        *(kind.__struct_config__.tag for kind in FAULT_WEIGHTS),
-        "grouped_total",
-        "fallback_total",
-        "confirmation",
-        "reported_metric",
-        "abandoned",
-        "study_budget_exhausted",
-    }
-    assert expected - set(counts) == set()
+@pytest.mark.parametrize("seed", range(SEED_COUNT))
+def test_promises_hold_under_seeded_faults(seed):
+    assert run_seed(seed).failures == []
+
+
+@pytest.mark.parametrize("first_seed", range(0, SEED_COUNT, SEEDS_PER_COVERAGE_CHECK))
+def test_the_seeds_cover_every_fault_and_outcome(first_seed):
+    """Only the seeds that can add a missing fault or outcome run again."""
+    missing = EXPECTED_OUTCOMES | {kind.__struct_config__.tag for kind in FAULT_WEIGHTS}
+    for seed in range(first_seed, first_seed + SEEDS_PER_COVERAGE_CHECK):
+        fault_tags = {fault.__struct_config__.tag for fault in generate_scenario(seed).faults}
+        if missing & (EXPECTED_OUTCOMES | fault_tags):
+            missing -= {name for name, count in run_seed(seed).counts.items() if count > 0}
+    assert missing == set()
 
 
 def test_promises_hold_with_the_checks_of_create():
