@@ -1,13 +1,14 @@
 """An extension's share must cover the lost releases, which only the sites' reports show."""
 
 import contextlib
+import itertools
 
 import pytest
 
 from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy
 from blindtune.protocol import records
 from blindtune.schema.api import StudyConflictError, UnavailableError
-from tests.support.stepped_campaign import SteppedCampaign
+from tests.support.stepped_campaign import RECORD_COUNT, SteppedCampaign
 from tests.virtual.test_spending import PLANNED
 
 
@@ -90,3 +91,54 @@ def test_an_extension_covers_the_lost_releases_of_a_small_site_that_reports_late
 
     assert not any("exceed its budget_fraction" in notice for notice in small_site.notices)
     assert small_site.spent_rho <= campaign.state.studies[0].spec.budget_fraction
+
+
+def compute_share_without_a_report(raised_indices=(), raise_phase=None, restore_count=1):
+    """Return an extension's share while site 0 is absent. Some sites triple their records."""
+    campaign = SteppedCampaign(4, 3)
+
+    def start_phase(phase):
+        for index in raised_indices if phase == raise_phase else ():
+            campaign.restart_agent(campaign.sites[index], record_count=3 * RECORD_COUNT)
+        campaign.run_steps(15)
+
+    campaign.create_study(budget_fraction=0.02, trial_count=8, concurrent_trials=2, **PLANNED)
+    campaign.run_to_end()
+    start_phase("backup")
+    backup = list(campaign.payloads)
+    start_phase("lost_releases")
+    campaign.execute_command(ExtendStudy("study", trial_count=20))
+    campaign.run_to_end()
+    start_phase("restore")
+    campaign.disconnect_site(0)
+    for _ in range(restore_count):
+        campaign.restore_log(backup)
+        campaign.run_steps(15)
+        backup = list(campaign.payloads)
+    start_phase("extension")
+    campaign.execute_command(ExtendStudy("study", trial_count=16))
+    return campaign.state.studies[0].spec.budget_fraction
+
+
+@pytest.fixture(scope="module")
+def expected_share():
+    return pytest.approx(compute_share_without_a_report(), rel=1e-3)
+
+
+@pytest.mark.parametrize(
+    ("raised_indices", "raise_phase"),
+    [
+        *itertools.product([(3,)], ["backup", "lost_releases", "restore", "extension"]),
+        *itertools.product([(1, 2, 3)], ["backup", "extension"]),
+    ],
+)
+def test_raised_record_counts_do_not_inflate_a_share(raised_indices, raise_phase, expected_share):
+    assert compute_share_without_a_report(raised_indices, raise_phase) == expected_share
+
+
+def test_a_share_covers_lost_releases_that_all_sites_paid_at_raised_record_counts(expected_share):
+    assert compute_share_without_a_report((1, 2, 3), "lost_releases") == expected_share
+
+
+def test_a_second_restore_keeps_the_share_for_an_absent_site(expected_share):
+    assert compute_share_without_a_report(restore_count=2) == expected_share

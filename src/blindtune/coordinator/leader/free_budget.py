@@ -84,12 +84,9 @@ def compute_extended_fraction(state: CampaignState, study: Study, precision_budg
 
 def _estimate_spent_rho(state: CampaignState, study: Study, rates: FloatArray) -> FloatArray:
     """A site that has not reported since a restore may have been in as many releases as any."""
-    spent_rho = state.rho.study_rho.get(study.index, np.zeros(len(rates)))
-    if study.progress.created_roster_version >= state.restored_version:
-        return spent_rho
-    precision = (spent_rho[rates > 0] / rates[rates > 0]).max(initial=0.0)
     is_unreported = [site.name in state.unreported_site_names for site in state.roster.sites]
-    return np.maximum(spent_rho, np.where(is_unreported, precision * rates, 0.0))
+    precisions = state.lost_precision.estimate_unreported_precision(study) * is_unreported
+    return np.asarray(state.rho.study_rho.get(study.index, 0) + precisions * rates)
 
 
 def _is_unfinished(study: Study) -> bool:

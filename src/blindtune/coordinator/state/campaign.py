@@ -9,6 +9,7 @@ import numpy as np
 from blindtune.coordinator.state.archive import Archive, ArchivedStudy
 from blindtune.coordinator.state.evaluations import EvaluationFold
 from blindtune.coordinator.state.exposure import ExposureMirror
+from blindtune.coordinator.state.lost_precision import LostPrecision
 from blindtune.coordinator.state.release import Release, decode_release
 from blindtune.coordinator.state.rho import RhoMirror
 from blindtune.coordinator.state.site_costs import (
@@ -32,7 +33,7 @@ from blindtune.protocol.messages import (
 )
 from blindtune.protocol.plan import PlanCohorts, StudyCatalog
 from blindtune.protocol.profile_limits import trim_logged_profile
-from blindtune.protocol.rho_accounts import FORMER_FAILURE_ACCOUNT
+from blindtune.protocol.rho_accounts import FORMER_FAILURE_ACCOUNT, RELATIVE_TOLERANCE
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.trial_table import (
     IDS_PER_ROSTER_VERSION,
@@ -93,6 +94,7 @@ class CampaignState:
         self.spared_study_indices: list[int] = []
         self.awaits_new_roster = False
         self.unreported_site_names: list[str] = []
+        self.lost_precision = LostPrecision()
         self.sessions: list[Session | None] = []
         self.profiles: list[SiteProfile | None] = []
         self.rho = RhoMirror()
@@ -376,6 +378,7 @@ class CampaignState:
     def _add_reported_charges(self, event: records.ChargesReported) -> None:
         if (site_name := self.roster.sites[event.site_index].name) in self.unreported_site_names:
             self.unreported_site_names.remove(site_name)
+            self._add_lost_charges(event.site_index, event.study_rho)
         for name, amounts in event.rho_accounts.items():
             for account, amount in amounts.items():
                 self.rho.raise_account(event.site_index, name, account, amount)
@@ -385,10 +388,21 @@ class CampaignState:
             self.rho.raise_study_rho(event.site_index, study_index, amount)
         self.rho.raise_paid_rho(event.site_index, event.paid_rho, self.evaluations)
 
+    def _add_lost_charges(self, site_index: int, study_rho: dict[int, float]) -> None:
+        for study_index, amount in study_rho.items():
+            study, logged_rho = self.studies[study_index], self.rho.study_rho.get(study_index)
+            rho = amount - (0.0 if logged_rho is None else float(logged_rho[site_index]))
+            if study.spec.total_noise is None and rho > amount * RELATIVE_TOLERANCE:
+                self.lost_precision.add_charge(study, site_index, self.profiles[site_index], rho)
+        self.lost_precision.former_profiles.pop(site_index, None)
+
     def _replace_profile(self, site_index: int, profile: SiteProfile) -> None:
         """A charge at other record counts may not cover a plan, which then costs the difference."""
         evaluations, old_counts = self.evaluations, get_record_counts(self.profiles[site_index])
         if old_counts != (counts := get_record_counts(profile)):
+            if self.roster.sites[site_index].name in self.unreported_site_names:
+                former_profiles = self.lost_precision.former_profiles
+                former_profiles.setdefault(site_index, self.profiles[site_index])
             for name, rows in self.catalog.group_by_dataset(evaluations.study_indices):
                 if old_counts.get(name) == counts.get(name):
                     continue
