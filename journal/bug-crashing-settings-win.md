@@ -42,6 +42,7 @@ That also covers a site that fails once and goes offline. In a third case, a sit
 Tests: `test_one_failure_does_not_discard_the_optimum_with_a_small_max_epochs` and the two after it.
 Two attempts accepted one failure if the site was also in none of the settings' releases. A slow site met both, so they were removed.
 **That reopens the tester's extension** if it cannot afford the repeat: `test_crashing_settings_do_not_win_an_extension_with_a_small_max_epochs`, expected to fail. The notice now names the failure.
+[A later fix](bug-failing-site-keeps-worse-settings.md) also requires a success of the site between two failures.
 
 **Cost:** Further confirmations in sequence, and a field in a record and in the snapshot. Settings that one site cannot train lose although they are better at the others:
 if a crash counted as the score that the site would have had, the mean regret rose by 0.003 to 0.006, and by 0.07 in the last row. So can settings of which a site falsely reports failures.

@@ -1,6 +1,6 @@
 """Settings must not win because a reported failure removes a group from their releases."""
 
-from dataclasses import replace
+from dataclasses import asdict, replace
 
 import msgspec
 import numpy as np
@@ -21,6 +21,15 @@ from tests.search.test_unequal_cohorts import (
 class FailingSiteStudy(AbsentGroupStudy):
     """The last site reports a failure of each confirmation that lacks its group."""
 
+    def __init__(self, *args, **fields):
+        super().__init__(*args, **fields)
+        self._columns["next_trials"] = np.zeros(len(self._columns["codes"]), np.int64)
+
+    def _release_evaluations(self, trials, rungs):
+        super()._release_evaluations(trials, rungs)
+        is_first = self._columns["next_trials"][trials] == 0
+        self._columns["next_trials"][trials[is_first]] = self._count
+
     def get_results(self):
         results = super().get_results()
         trials = np.flatnonzero(results.is_confirmation & self._select_trials(results))
@@ -38,19 +47,28 @@ def test_worse_settings_do_not_win_by_crashing_a_much_lower_group(sampler, direc
     assert study.get_results().is_confirmation.sum() <= 6
 
 
-_LACKS_REPEAT = pytest.mark.xfail(strict=True, raises=AssertionError, reason="no repeat fits")
-
-
-@pytest.mark.parametrize("added_epochs", [pytest.param(18, marks=_LACKS_REPEAT), 26])
-def test_crashing_settings_do_not_win_an_extension_with_a_small_max_epochs(added_epochs):
-    study = FailingSiteStudy(
-        NarrowOptimum(-0.01, -0.2, "maximize"),
-        lambda results: results.codes[:, 0] == OPTIMUM_X,
-        sampler="random",
-    ).run_study()
+def run_small_extension(objective, select_trials, added_epochs):
+    study = FailingSiteStudy(objective, select_trials, sampler="random").run_study()
     study.spec = msgspec.structs.replace(study.spec, max_epochs=study.epochs + added_epochs)
     study.extend_study(15, {"x": OPTIMUM_X})
-    assert study.run_study().get_recommended_x() != OPTIMUM_X
+    return study.run_study()
+
+
+_LACKS_REPEAT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="under two further confirmations fit"
+)
+
+
+@pytest.mark.parametrize(
+    "added_epochs", [*(pytest.param(epochs, marks=_LACKS_REPEAT) for epochs in (18, 26)), 35, 44]
+)
+def test_crashing_settings_do_not_win_an_extension_with_a_small_max_epochs(added_epochs):
+    study = run_small_extension(
+        NarrowOptimum(-0.01, -0.2, "maximize"),
+        lambda results: results.codes[:, 0] == OPTIMUM_X,
+        added_epochs,
+    )
+    assert study.get_recommended_x() != OPTIMUM_X
 
 
 @pytest.mark.parametrize("baseline", [None, {"x": STABLE_X}])
@@ -137,18 +155,62 @@ def test_crashing_settings_do_not_win_with_the_only_affordable_confirmation():
     assert study.run_study().get_recommended_x() == STABLE_X
 
 
-_TRUSTS_EARLIER_RIVAL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a rival counts that finished before the failures"
+def select_extension_confirmations(results):
+    return results.is_confirmation & ((~results.is_confirmation).cumsum() > 12)
+
+
+@pytest.mark.parametrize("added_epochs", [18, 26, 35, 44])
+@pytest.mark.parametrize("is_failing", [False, True])
+def test_a_site_that_starts_to_fail_all_settings_leaves_the_optimum(is_failing, added_epochs):
+    study = run_small_extension(
+        NarrowOptimum(0.12, 0.0, "maximize"),
+        lambda results: select_extension_confirmations(results) & is_failing,
+        added_epochs,
+    )
+    assert study.get_recommended_x() == OPTIMUM_X
+
+
+def test_with_one_repeat_crashing_settings_and_a_failing_site_have_the_same_results():
+    objective = NarrowOptimum(0.12, 0.0, "maximize")
+    results, other_results = (
+        run_small_extension(objective, select_trials, 26).get_results()
+        for select_trials in (
+            select_extension_confirmations,
+            lambda results: results.is_confirmation & (results.codes[:, 0] == OPTIMUM_X),
+        )
+    )
+    assert len(results.failed_sites) == 2
+    np.testing.assert_equal(asdict(results), asdict(other_results))
+
+
+@pytest.mark.parametrize("failure_count", [1, 2, 3, 99])
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"trial_count": 100},
+        *({"baseline": {"x": STABLE_X}, "max_epochs": epochs} for epochs in (45, 54, 70, None)),
+    ],
 )
-
-
-@pytest.mark.parametrize("is_failing", [False, pytest.param(True, marks=_TRUSTS_EARLIER_RIVAL)])
-def test_a_site_that_starts_to_fail_all_settings_leaves_the_optimum(is_failing):
+def test_failures_that_start_between_concurrent_confirmations_leave_the_optimum(
+    fields, failure_count
+):
     def select_trials(results):
-        return results.is_confirmation & ((~results.is_confirmation).cumsum() > 12) & is_failing
+        """The site finishes the second confirmation before it fails the first."""
+        is_later = results.is_confirmation & (results.is_confirmation.cumsum() != 2)
+        return is_later & (is_later.cumsum() <= failure_count)
 
-    study = FailingSiteStudy(NarrowOptimum(0.12, 0.0, "maximize"), select_trials, sampler="random")
-    study.run_study()
-    study.spec = msgspec.structs.replace(study.spec, max_epochs=study.epochs + 26)
-    study.extend_study(15, {"x": OPTIMUM_X})
+    objective, enqueued = NarrowOptimum(0.2, 0.0, "maximize"), ({"x": OPTIMUM_X},)
+    study = FailingSiteStudy(
+        objective, select_trials, sampler="random", enqueued=enqueued, **fields
+    )
+    assert study.run_study().get_recommended_x() == OPTIMUM_X
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like crashing settings")
+def test_intermittent_failures_leave_the_optimum():
+    def select_trials(results):
+        return results.is_confirmation & np.isin(results.is_confirmation.cumsum(), (1, 3, 5))
+
+    fields = {"sampler": "random", "baseline": {"x": STABLE_X}, "enqueued": ({"x": OPTIMUM_X},)}
+    study = FailingSiteStudy(NarrowOptimum(0.2, 0.0, "maximize"), select_trials, **fields)
     assert study.run_study().get_recommended_x() == OPTIMUM_X

@@ -419,3 +419,10 @@ def test_a_noisy_result_pools_its_low_confirmations_too():
     campaign.run_to_end()
     result = study.recommendation
     assert (result.confirmation_count, result.estimate) == (3, pytest.approx(0.08, abs=0.001))
+
+
+def test_the_results_show_which_confirmations_were_concurrent():
+    _, study = run_default_study(lambda x, rungs: 0.5 + 0.2 * x, baseline={"x": 0.0})
+    results = study.get_results()
+    first_trial, second_trial = np.flatnonzero(results.is_confirmation)
+    assert results.next_trials[first_trial] == second_trial + 1

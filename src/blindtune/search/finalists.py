@@ -24,7 +24,14 @@ from blindtune.search.confirmation import (
     select_outdated_confirmations,
 )
 from blindtune.search.coverage import select_finished_sites
-from blindtune.search.failed_sites import has_persistent_failure, select_failed_sites
+from blindtune.search.failed_sites import (
+    find_first_failure,
+    find_successes,
+    select_failed_sites,
+    select_later_trials,
+    select_persistent_sites,
+    select_settings_dependent_sites,
+)
 from blindtune.search.final_result import (
     RELEASE_MARGIN,
     bound_scores_by_releases,
@@ -227,29 +234,66 @@ class Finalists:
     def _find_failure_check(self, winner: Recommendation, ranking: Ranking) -> int | None:
         """Return the next trial to confirm if `winner` or a higher candidate has failed sites.
 
-        A failure can be transient, so the candidate is first, unless it wins despite a persistent
-        one. The best trial that those sites trained follows, and then a `winner` without a later
-        confirmation, since the sites may now fail at all settings. Each gets one attempt.
+        These confirmations obtain the evidence that `select_failing_candidates` requires. Those of
+        a candidate with a single failure are first, since they also count for the others.
         """
         history, results = self._history, self._history.results
         candidates = list_candidates(self._spec, results, ~history.is_refuted)
-        for trials in sorted(candidates, key=lambda row: -history.all_scores[row, -1].mean()):
-            if (has_failed := select_failed_sites(results, trials)).any():
-                attempts = np.flatnonzero(results.is_confirmation)
-                later_codes = history.codes[attempts[attempts > trials[0]]]
-                codes = history.codes[[trials[0], winner.trial]]
-                is_repeated, has_later_winner = match_codes(codes, later_codes)
-                is_winner = winner.trial in trials
-                if not is_repeated and not (is_winner and has_persistent_failure(results, trials)):
-                    return int(trials[0])
-                trial = self._find_trained_trial(has_failed, min(results.failed_sites), ranking)
-                if trial is not None:
-                    return trial
-                if not is_winner and not has_later_winner:
-                    return winner.trial
-            if winner.trial in trials:
-                break
+        candidates.sort(key=lambda row: -history.all_scores[row, -1].mean())
+        count = next(
+            (index + 1 for index, row in enumerate(candidates) if winner.trial in row), None
+        )
+        leaders = [row for row in candidates[:count] if select_failed_sites(results, row).any()]
+        for trials in sorted(
+            leaders, key=lambda row: bool(select_persistent_sites(results, row).any())
+        ):
+            trial = self._find_candidate_check(trials, candidates, winner, ranking)
+            if trial is not None:
+                return trial
         return None
+
+    def _find_candidate_check(
+        self, trials: IntArray, candidates: list[IntArray], winner: Recommendation, ranking: Ranking
+    ) -> int | None:
+        """Return the next trial to confirm for the candidate whose `trials` have failed sites.
+
+        The order is the candidate, since a failure can be transient, a rival that those sites
+        trained, and the candidate again. The first is omitted if exactly two are affordable, or the
+        sites have failed some settings twice.
+        """
+        results = self._history.results
+        has_failed = select_failed_sites(results, trials)
+        trial, failure = int(trials[0]), find_first_failure(results, trials, has_failed)
+        is_repeated = self._has_later_attempt(trial, failure)
+        rival = self._find_trained_trial(has_failed, min(results.failed_sites), ranking)
+        if select_settings_dependent_sites(results, candidates)[has_failed].any():
+            return rival if is_repeated else trial
+
+        successes = [find_successes(results, row, has_failed) for row in candidates]
+        for row in successes:
+            later_trials = row[select_later_trials(results, row, failure)]
+            if len(later_trials) and not self._has_later_attempt(trial, later_trials[0]):
+                return trial
+            if rival is None and len(row) and not self._has_later_attempt(row[0], failure):
+                rival = int(row[0])
+        affordable_count = Budget(self._spec, results, self._limits, 3).confirmation_count
+        is_persistent = any(
+            select_persistent_sites(results, row)[has_failed].any() for row in candidates
+        )
+        is_rival_first = is_repeated or is_persistent or affordable_count == 2
+        if rival is not None and is_rival_first and affordable_count > 1:
+            return rival
+        if not is_repeated:
+            return trial
+        # A repeat gives `winner` the candidate's cohort if the sites now fail at all settings.
+        return None if self._has_later_attempt(winner.trial, failure) else winner.trial
+
+    def _has_later_attempt(self, trial: int, confirmation: int) -> bool:
+        """Return whether a confirmation of `trial` opened after the release of `confirmation`."""
+        results = self._history.results
+        attempts = np.flatnonzero(results.is_confirmation)
+        attempts = attempts[select_later_trials(results, attempts, confirmation)]
+        return bool(match_codes(results.codes[[trial]], results.codes[attempts])[0])
 
     def _find_outage_check(self, winner: Recommendation) -> int | None:
         """Return the next trial to confirm if the baseline `winner` trails at unequal cohorts.

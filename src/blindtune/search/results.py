@@ -48,7 +48,8 @@ class StudyResults:
         has_failed: Shape (trials, rungs): it was abandoned because the sites' trainers failed.
         is_confirmation: Shape (trials,): the trial is a confirmation, and has only the last rung.
         next_trials: Shape (trials,): the first trial that started after the trial's first release.
-            Without it, `concurrent_trials` are assumed to have been open.
+            Without it, `concurrent_trials` are assumed to have been open, and confirmations to
+            have run in sequence.
         unfinished_sites: By confirmation, the sites that were still training it, had failed or
             had declined when its cohort was chosen. Without an entry, any site may have.
         failed_sites: By confirmation, those of `unfinished_sites` whose trainer had failed.

@@ -360,7 +360,7 @@ class Study:
         trials.cohorts[numbers, rungs] = pack_rows(release.cohorts[positions])
         trials.population_indices[numbers, rungs] = progress.population_index
         trials.outcomes[numbers, rungs] = Outcome.WAITING.value
-        trials.next_trials[numbers[rungs == 0]] = len(trials)
+        trials.next_trials[numbers[(rungs == 0) | trials.is_confirmation[numbers]]] = len(trials)
         for position, (means, noise_sds) in release.reported.items():
             for number in numbers[positions == position].tolist():
                 progress.reported[number] = [*zip(means.tolist(), noise_sds.tolist(), strict=True)]
