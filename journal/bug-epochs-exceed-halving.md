@@ -21,8 +21,12 @@ diverged candidate, comes when the epochs are spent.
 It was not kept. It still breaks the bound, and a study of 25 trials with a baseline promotes nothing, so its first epoch alone chooses
 the result.
 
+**Second attempt** (`experiments/halving_epoch_limit.patch`, against 066af39): Treat halving's epochs as a hard limit, like `max_epochs`. This bug's test then passes, and 94 other
+tests of the search fail. With the random sampler, worse settings win by crashing a low-scoring group, and an outage makes a worse baseline win. Wrong results are worse than this bug.
+
 **Why no fix is complete:** Every trial's first rung, and the confirmations of a candidate and the baseline, are promised too. With 9 trials
-they need 9 + 2 x 27 = 63 epochs, and halving has 39. At any size, keeping the bound means either reserving three attempts per
+they need 9 + 2 x 27 = 63 epochs, and halving has 39. With the default rungs, these promises contradict each other at every size up to 24 trials, or up to 3 without a baseline.
+At any size, keeping the bound means either reserving three attempts per
 confirmation, or ending without a result after one divergence.
 
 **Test:** `test_a_study_uses_at_most_the_epochs_of_successive_halving`, expected to fail at 25 trials.

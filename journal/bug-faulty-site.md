@@ -30,6 +30,15 @@ one of 80 peers instead of one of 239. This costs nothing, and changes no messag
   | Keeps both | In the first run, let s drop out after the commit and exactly K sites answer, r among them. They hold K - 1 shares of its secret, so a committed round is lost. Dropping s releases it. |
   | Has a site disclose the cipher's key | That key encrypts and derives the pair's shares in every round of their sessions. A lying coordinator could claim a dispute with each peer of s, and learn both secrets of s (P0). |
 
+  The first three were run in virtual time, with 4 sites and K = 3, as changes of `select_participants`. In the first run, s also withholds its submission.
+
+  | The leader | s encrypts garbage | r denies a valid share |
+  |---|---|---|
+  | Drops s (kept) | 6 of 6 evaluations are released | 6 of 6, without the honest s |
+  | Drops r | 0 of 5 | 6 of 6, with s |
+  | Keeps both | 0 of 5 | 6 of 6, with s |
+
+  Both alternatives keep the honest s, but break P4.
   A signed complaint, with signed ciphertexts under one key per round, would settle it. That is a new cryptographic exchange, and was not built.
 - **Shares that decrypt, but are wrong.** Each share alone is uniform, so no receiver can reject it. The leader may learn only one of a site's two
   secrets, and the commit decides which. A check before the commit must therefore verify shares without disclosing them. That is verifiable

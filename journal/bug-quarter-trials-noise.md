@@ -16,6 +16,16 @@ count falls to a quarter. The reserve for two outages, the confirmations and the
 
 It was not kept: the last rung still misses, and one outage would spend the budget of a small study's remaining trials.
 
+**Second attempt** (`experiments/proportional_plans.py`): Scale one size's plan to all sizes, which halves the noise exactly.
+
+| Scaled from | Noise at 4,096 trials, over today's | Part of the share that one trial and its confirmation cost |
+|---|---|---|
+| 4,096 trials | 1 | 282% |
+| 16 trials | 1.2 to 1.6 | 112% |
+| 1 trial | 2.0 to 4.2 | 25% |
+
+So either the smallest studies cannot finish, or a large one leaves 78% of its share unspent. None was kept.
+
 **Why no fix exists:** A study of 25 trials needs at least one last-rung promotion and one confirmation, a third of the six of 100
 trials, and whole evaluations cannot be divided. The only way to an exact half is to give the larger study more noise than its budget
 requires, which improves no study.

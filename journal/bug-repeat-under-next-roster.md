@@ -15,7 +15,7 @@ both rosters, that is impossible if K1 + K2 > m + c. When 4 sites grow to 12, th
 past comes from the coordinator, so a history with the first release and one without look the same to them, and no rule of theirs can
 refuse only the former. Such a repeat has disjoint confirmers, and is charged.
 
-**Failed attempt** (`experiments/first_trial_version.patch`, a prototype). A roster whose quorums need not intersect the previous one's names its own
+**Failed attempt** (`experiments/first_trial_version.patch`, a prototype from c110378). A roster whose quorums need not intersect the previous one's names its own
 version, and sites refuse every trial number of an earlier range. The leader must then end those trials, as after a restore. With 4 sites that grow to 12:
 
 | | Now | Attempt |

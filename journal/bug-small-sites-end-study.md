@@ -10,7 +10,9 @@ A study with `record_cap` ended at 6 of 40 trials, and blamed the trainer's poli
 | Unchanged, with and without `record_cap` | 4 and 10 | 0% and 29% |
 | A new site accepts a weight above its `record_cap` weight | 10 | 29% |
 | New sites also ignore the study's share | 24 | 96% |
-| Plan the noise and weights again at the roster change | Not built | |
+| With `record_cap`, log the new sites' weights once they have declared their records: they connect together with the others | 30 | 22% |
+| The same, if they connect 2 s later | 4, then the sites refuse every plan | 3% |
+| Plan the noise again at the roster change | Not built | |
 
 **Fixed: the missing confirmation.** The search reserved its confirmations within the planned precision, and the small sites reached their share first.
 After a roster change, the search now gets only the precision that K sites can still pay for. So it promotes less, and confirms in time. With rungs of 1, 3 and 9 epochs:
@@ -24,7 +26,11 @@ After a roster change, the search now gets only the precision that K sites can s
 
 The confirmation costs promotions or trials. The notice names the cause, also `record_cap`, and the remedy.
 
-**What remains, and why.** Three promises exclude every fix that finishes all trials. A release has K sites, so at least 2 of the 4 new ones. It has the noise that `create`
+**Failed attempt: later weights** (`experiments/added_site_weights.patch`, against 066af39). Weights are part of the terms that each plan's digest covers, and a site accepts one set of terms per
+roster version. The earlier sites usually have theirs before a new one has declared its records. Withholding every `Sync` until then would let one absent site stop all studies.
+So with `record_cap` a fix is possible, but needs record counts in the signed roster, or a rule by which sites let a coordinator redefine terms. Neither was built.
+
+**What remains without `record_cap`, and why.** Three promises exclude every fix that finishes all trials. A release has K sites, so at least 2 of the 4 new ones. It has the noise that `create`
 planned, so the 26 remaining trials cost a new site about 125% of its budget, or half of that if two pairs take turns. And the study may take 30%. So one of K, the noise and the share
 must yield, and only the noise is no matter of privacy. But 2.4 times the noise is the researcher's decision, which `create` may refuse. A new study with `warm_start` is that decision: it finished
 the 26 trials with a confirmed result, with and without `record_cap`. Without it, `study confirm` also confirms the early result.

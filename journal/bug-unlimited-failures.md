@@ -32,6 +32,10 @@ time that no record influences, also when there is no score yet.
 | A substitute score | One record then moves the score across its range, which only the noise for `validation_records = 1` covers. |
 | Its score, always after `timeout_seconds` | Every training takes an hour, and one that hangs for longer is still visible. |
 
+No charge covers the first row. Take two datasets that differ in one record, and a trainer that hangs on only one. P4 requires a report on the other, so a report has the probabilities
+0 and 1, whose Rényi divergence is infinite. The second row is therefore the only private one. For 100 trials at 240 sites with 2,000 records, the planner then gives
+a last-rung mean a noise of 0.33 of the range instead of 0.00016, and `create` refuses above 0.1.
+
 So no agent can hide a duration that depends on a record at the charged noise. Limiting early cancellations would not help either:
 successful trainings show their times too. Only the trainer can close this.
 
