@@ -23,6 +23,9 @@ from tests.deterministic.scenario import build_study_spec
 from tests.support.waiting import wait_until
 
 DAY = 86_400.0
+SMALL_CLOCK_ERROR_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bug-shared-wrong-clock.md"
+)
 
 
 @pytest.mark.parametrize(
@@ -236,13 +239,8 @@ async def start_deadline(replica):
         (-7200, 0),
         (7200, 7200),
         (55, 55),
-        pytest.param(
-            55,
-            0,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-shared-wrong-clock.md"
-            ),
-        ),
+        pytest.param(55, 0, marks=SMALL_CLOCK_ERROR_XFAIL),
+        pytest.param(0, 55, marks=SMALL_CLOCK_ERROR_XFAIL),
     ],
 )
 async def test_a_deadline_expires_in_a_restart_only_if_the_sites_clocks_show_it(
@@ -266,6 +264,45 @@ async def test_a_deadline_expires_in_a_restart_only_if_the_sites_clocks_show_it(
         site_times.append(site_time)
         event = clock.adjust_time(state, has_commands=False)
     assert state.is_time_confirmed
+
+
+@pytest.fixture
+def clock_readings(monkeypatch):
+    """The wall clocks of a leader and of its connected sites. Its boot clock is constant."""
+    readings = SimpleNamespace(local_time=DAY, site_times=[])
+    monkeypatch.setattr(leader_clock, "time", SimpleNamespace(time=lambda: readings.local_time))
+    monkeypatch.setattr(leader_clock, "read_boot_time", lambda: 0.0)
+    return readings
+
+
+def start_term_after_outage(readings, outage_seconds):
+    clock = leader_clock.LeaderClock(readings.site_times.copy, machine_count=13)
+    state = SimpleNamespace(time=DAY - outage_seconds, log_index=1, is_time_confirmed=True)
+    clock.start_term(state)
+    return clock, state
+
+
+@pytest.mark.parametrize("outage_seconds", [0, 45, 100])
+@pytest.mark.parametrize("first_site_error", [0, -120])
+def test_a_slow_first_site_hides_no_outage(clock_readings, outage_seconds, first_site_error):
+    """Too few sites return to confirm a time. A later step of the local clock is still ignored."""
+    clock_readings.site_times.append(DAY + first_site_error)
+    clock, state = start_term_after_outage(clock_readings, outage_seconds)
+    clock.adjust_time(state, has_commands=False)
+    assert clock.get_time() == (state.time if first_site_error else DAY)
+
+    clock_readings.site_times += [DAY] * 4
+    for step_seconds in (0, 30):
+        clock_readings.local_time += step_seconds
+        clock.adjust_time(state, has_commands=False)
+        assert clock.get_time() == DAY
+
+
+def test_a_constant_error_of_the_replica_clock_hides_no_outage(clock_readings):
+    clock, state = start_term_after_outage(clock_readings, 55)
+    clock_readings.site_times += [DAY - 55] * 12
+    clock.adjust_time(state, has_commands=False)
+    assert clock.get_time() == state.time + 55
 
 
 async def test_progress_follows_the_log_time_instead_of_the_wall_clock(tmp_path, monkeypatch):

@@ -79,6 +79,7 @@ class LeaderClock:
             log_time = self._find_earlier_time(log_time, local_time, remote_times) or log_time
         self._clock = clock = TermClock(log_time, provisional_time, agreed_time, monotonic_time)
         now = clock.get_time(monotonic_time)
+        self._is_behind_local_time = now < local_time
         seconds = now - state.time
         has_elapsed = clock.is_confirmed and state.is_time_confirmed
         if seconds > 0 and (has_elapsed or seconds <= CLOCK_TOLERANCE_SECONDS):
@@ -118,8 +119,11 @@ class LeaderClock:
         elif not clock.is_confirmed and ((site_times := self._list_site_times()) or has_commands):
             clock.is_ahead = bool(self._find_earlier_time(previous_time, local_time, remote_times))
             provisional_time = _find_supported_time(local_time, remote_times, site_times)
-            if provisional_time > previous_time + CLOCK_TOLERANCE_SECONDS:
+            is_local_time = provisional_time == local_time
+            ends_lag = self._is_behind_local_time and is_local_time
+            if ends_lag or provisional_time > previous_time + CLOCK_TOLERANCE_SECONDS:
                 clock.advance_to(provisional_time, monotonic_time)
+                self._is_behind_local_time = not is_local_time
         return self._create_event(state, clock.get_time(monotonic_time) - previous_time)
 
     def _read_wall_clocks(self) -> tuple[float, list[float]]:
