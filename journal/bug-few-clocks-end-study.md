@@ -26,3 +26,10 @@ While at most half of the machines are connected, an outage of the coordinator o
 ## Tests
 
 `tests/coordinator/test_clock.py`
+
+## The script's failure under load
+
+The tester's script once failed in its set-up, because a site did not connect within 60 s. That recurred in 1 of 120 starts under `faketime` 0.9.10, with which
+Python's `time.sleep` raises `EINVAL`. A training then fails unless it needs no wait for its permission to start. Usually the whole first health check fails,
+and the site connects without the trainer. The late site was still starting and stopping runners, probably because one candidate had passed by chance, after
+which it probes each of 64 settings. A copy of the script that shifts only `clock_gettime` fails on 0.3.0, and passes with the fix.
