@@ -59,7 +59,11 @@ class BackendDriver:
     async def wait_for_checks(self):
         await wait_until(lambda: not self.health._record.failures)
 
-    async def train_trial(self, *arguments, **keywords):
+    async def train_trial(self, *arguments, waits_for_model=True, **keywords):
+        """With `waits_for_model`, return only once each confirmation is kept or has an alarm."""
         evaluation_id = self.start_trial(*arguments, **keywords)
         await wait_until(lambda: evaluation_id in self.results)
+        if waits_for_model:
+            unkept = self.backend._models.unkept_confirmations
+            await wait_until(lambda: not unkept or "cannot keep the model" in str(self.alarms))
         return self.results[evaluation_id]

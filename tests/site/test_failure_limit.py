@@ -1,5 +1,6 @@
 """Every failure and hang that the coordinator can see is charged, and their number is limited."""
 
+import shutil
 import textwrap
 
 import numpy as np
@@ -66,6 +67,30 @@ async def test_a_failure_counts_if_its_evaluation_is_cancelled_during_the_outage
     """)
     await cancel_hanging_training(driver, tmp_path)
     assert driver.health._record.failure_count == 1
+
+
+async def test_the_files_of_a_killed_agent_count_the_failures_of_every_slot(open_backend, tmp_path):
+    source = """
+        import pathlib, time
+        def train(study_name, **_):
+            assert not study_name
+            if pathlib.Path("hang").exists():
+                time.sleep(300)
+            return 0.5
+    """
+    driver = await open_backend(source, training_slots=3)
+    (tmp_path / "hang").touch()
+    for trial_id in range(5):
+        driver.start_trial(trial_id=trial_id)
+    await wait_until(lambda: len(driver.charged_failures) == 3)
+    shutil.copytree(tmp_path / "data/trainer-health", tmp_path / "at-kill")
+    await driver.backend.close()
+    shutil.copytree(tmp_path / "at-kill", tmp_path / "data/trainer-health", dirs_exist_ok=True)
+    (tmp_path / "hang").unlink()
+
+    restarted = await open_backend(source, training_slots=3)
+
+    assert restarted.health._record.failure_count == len(driver.charged_failures) == 3
 
 
 @pytest.mark.xfail(

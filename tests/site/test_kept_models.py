@@ -57,9 +57,11 @@ def list_calls():
     return Path("calls").read_text().splitlines() if Path("calls").exists() else []
 
 
-async def confirm_trial(driver, number, behavior="succeed"):
+async def confirm_trial(driver, number, behavior="succeed", **keywords):
     """Train a confirmation and end its trial. Return its model."""
-    await driver.train_trial(behavior, number, 2, is_confirmation=True, trial_numbers=number)
+    await driver.train_trial(
+        behavior, number, 2, is_confirmation=True, trial_numbers=number, **keywords
+    )
     driver.backend.end_trials(np.array([number]))
     return list_calls()[-1]
 
@@ -680,17 +682,19 @@ async def test_a_damaged_model_is_hashed_only_once_per_change(open_backend, monk
         assert (len(store.list_records()[0].models), compute_digest.call_count) == (1, 1)
 
 
-async def test_a_copy_to_another_file_system_delays_no_report(open_backend, monkeypatch):
+@pytest.mark.parametrize("has_hard_links", [False, True])
+async def test_keeping_a_model_delays_no_report(open_backend, monkeypatch, has_hard_links):
     has_reported, waits, link_directory = threading.Event(), [], study_store.link_directory
 
     def copy_slowly(source, destination):
         waits.append(has_reported.wait(20))
         link_directory(source, destination)
 
-    monkeypatch.setattr(os, "link", Mock(side_effect=OSError(errno.EXDEV, "cross-device link")))
+    if not has_hard_links:
+        monkeypatch.setattr(os, "link", Mock(side_effect=OSError(errno.EXDEV, "cross-device link")))
     monkeypatch.setattr(study_store, "link_directory", copy_slowly)
     driver = await open_backend(SOURCE)
-    _, model = [await confirm_trial(driver, number) for number in (1, 2)]
+    _, model = [await confirm_trial(driver, number, waits_for_model=False) for number in (1, 2)]
     end_study(driver, 2)
     has_reported.set()
     assert (await wait_for_model(), waits, driver.alarms) == (model, [True, True], [])
@@ -737,7 +741,7 @@ async def test_the_winner_of_a_study_without_a_record_is_trained(open_backend):
     assert json.loads(export_model())[:3] == json.loads(model)[:3]
 
 
-async def mount_studies_after_winner_training(open_backend):
+async def mount_studies_after_winner_training(open_backend, is_stopped):
     """The volume has only the model of trial 1, and hides that of the winner, trial 5."""
     driver = await open_backend(SOURCE)
     await confirm_trial(driver, 1)
@@ -747,36 +751,49 @@ async def mount_studies_after_winner_training(open_backend):
     end_study(driver, 5)
     await wait_until(lambda: not driver.backend.is_training_winner())
     await wait_for_digest()
+    if is_stopped:
+        await driver.backend.close()
     Path("data/studies").rename("hidden")
     Path("volume").rename("data/studies")
-    return driver
 
 
-@pytest.mark.parametrize(
-    "is_restarted",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=InputError, reason="only a start or an end reads the winner"
-            ),
-        ),
-    ],
-)
-async def test_a_winner_that_a_mount_hides_is_trained_again(open_backend, is_restarted):
-    driver = await mount_studies_after_winner_training(open_backend)
+@pytest.mark.parametrize("is_restarted", [True, False])
+async def test_a_winner_that_a_mount_hides_is_trained_again(
+    open_backend, monkeypatch, is_restarted
+):
+    monkeypatch.setattr(model_keeper, "MOUNT_POLL_SECONDS", 0.02)
+    await mount_studies_after_winner_training(open_backend, is_stopped=is_restarted)
     if is_restarted:
-        await driver.backend.close()
-        driver = await open_backend(SOURCE)
-    await wait_until(lambda: not driver.backend.is_training_winner())
+        await open_backend(SOURCE)
+    await wait_until(lambda: len(list_calls()) == 3)
+    assert await wait_for_model() == list_calls()[2]
     assert json.loads(export_model())[0] == 5
+
+
+async def test_a_mount_with_the_confirmed_model_causes_no_training(open_backend, monkeypatch):
+    monkeypatch.setattr(model_keeper, "MOUNT_POLL_SECONDS", 0.02)
+    driver = await open_backend(SOURCE)
+    model = await confirm_trial(driver, 1)
+    await driver.backend.close()
+    Path("data/studies").rename("volume")
+    driver = await open_backend(SOURCE)
+    end_study(driver, 1)
+    await wait_until(lambda: not driver.backend.is_training_winner())
+    await wait_for_digest()
+    store = driver.backend._studies
+    monkeypatch.setattr(store, "get_root_id", get_root_id := Mock(wraps=store.get_root_id))
+
+    Path("data/studies").rename("hidden")
+    Path("volume").rename("data/studies")
+
+    await wait_until(lambda: get_root_id.call_count > 3)
+    assert (export_model(), driver.alarms) == (model, [])
+    assert (len(list_calls()), driver.backend.is_training_winner()) == (2, False)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a merge discards no model")
 async def test_an_end_before_the_mount_deletes_the_losing_models(open_backend):
-    driver = await mount_studies_after_winner_training(open_backend)
-    await driver.backend.close()
+    await mount_studies_after_winner_training(open_backend, is_stopped=True)
     (losing_path,) = Path("data/studies").glob("*/*/")
     await open_backend(SOURCE)
     await wait_for_model()
@@ -848,16 +865,114 @@ async def test_an_end_without_a_winner_withdraws_only_one_that_the_log_lacks(
     assert export_model() == extension_model
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="an end stores no pending copies")
-async def test_a_losing_model_that_is_copied_after_a_restart_is_deleted(open_backend, monkeypatch):
+@pytest.mark.parametrize("winner_number", [1, 2])
+@pytest.mark.parametrize("is_extended", [False, True])
+async def test_a_losing_model_that_is_copied_after_a_restart_is_deleted(
+    open_backend, monkeypatch, winner_number, is_extended
+):
     driver = await open_backend(SOURCE)
-    await confirm_trial(driver, 1)
+    models = {1: await confirm_trial(driver, 1)}
     with monkeypatch.context() as patch:
         patch.setattr(study_store, "link_directory", Mock(side_effect=OSError(errno.ENOSPC, "")))
-        await confirm_trial(driver, 2)
-        end_study(driver, 1)
+        models[2] = await confirm_trial(driver, 2)
+        end_study(driver, winner_number)
+        if is_extended:
+            models[3] = await confirm_trial(driver, 3)
         await driver.backend.close()
     driver = await open_backend(SOURCE)
-    driver.backend.end_trials(np.array([1, 2]))
+    driver.backend.end_trials(np.array(list(models)))
     await wait_until(lambda: not list(Path("data/checkpoints").iterdir()))
-    assert len(list(Path("data/studies").glob("*/*/"))) == 1
+    assert len(list(Path("data/studies").glob("*/*/"))) == 1 + is_extended
+    assert export_model() == models[winner_number]
+    if is_extended:
+        end_study(driver, 3)
+        assert export_model() == models[3]
+
+
+@pytest.mark.parametrize(
+    "delay_ns",
+    [
+        10**7,
+        pytest.param(
+            0,
+            marks=pytest.mark.xfail(
+                strict=True, raises=pytest.fail.Exception, reason="the model has no digest yet"
+            ),
+        ),
+    ],
+)
+async def test_damage_in_the_second_of_the_save_is_detected(open_backend, monkeypatch, delay_ns):
+    monkeypatch.setattr(StudyStore, "add_content_digest", Mock())
+    driver = await open_backend("""
+        import os
+        def train(checkpoint_directory, epochs, **_):
+            (checkpoint_directory / "model").write_text("weights")
+            os.utime(checkpoint_directory / "model", (epochs + 0.5, epochs + 0.5))
+            return 0.5
+    """)
+    await driver.train_trial(rung=2, is_confirmation=True)
+    driver.end_study()
+    path, store = Path(get_summary().model_path, "model"), StudyStore(Path("data"))
+    save_time_ns = path.stat().st_mtime_ns
+    os.utime(path, ns=(0, save_time_ns + 200))  # As a backup that stores mtimes as floats.
+    store.export_model("study", Path("intact"))
+
+    path.write_text("damaged")
+    os.utime(path, ns=(0, save_time_ns + delay_ns))
+
+    with pytest.raises(InputError, match="is damaged"):
+        store.export_model("study", Path("output"))
+
+
+async def test_a_restored_end_deletes_no_later_confirmation(open_backend):
+    driver, _ = await restart_without_studies(open_backend)
+    Path("data/study-ends").rename("backup")
+    model = await confirm_trial(driver, 5, "hang")
+    await driver.backend.close()
+    Path("backup").rename("data/study-ends")
+
+    end_study(await open_backend(SOURCE), 5, "hang")
+
+    assert await wait_for_model() == model
+
+
+async def test_a_late_mount_trains_no_winner_of_an_earlier_study(open_backend):
+    """Such models would fill the file system of the ledger, below the mount point."""
+    driver, model = await restart_without_studies(open_backend)
+    await wait_until(lambda: not driver.backend.is_training_winner())
+    assert list_calls() == [model]
+
+
+async def test_pending_models_stay_in_the_checkpoints_until_the_store_recovers(open_backend):
+    driver = await open_backend(SOURCE)
+    Path("data/studies").touch()
+    await driver.train_trial(trial_id=9)
+    driver.backend.end_trials(np.array([9]))
+    models = {await confirm_trial(driver, number) for number in range(4)}
+    await wait_until(lambda: sorted(driver.backend.get_checkpointed_trial_ids()) == [0, 1, 2, 3])
+    Path("data/studies").unlink()
+    await wait_until(lambda: not list(Path("data/checkpoints").iterdir()))
+    assert {path.read_text() for path in Path("data/studies").glob("*/*/model")} == models
+
+
+async def test_a_model_that_is_overwritten_during_its_hash_is_damaged(open_backend, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(StudyStore, "add_content_digest", Mock())
+        driver = await open_backend(SOURCE)
+        model = await confirm_trial(driver, 1)
+        end_study(driver, 1)
+        await driver.backend.close()
+    store, compute_digest = StudyStore(Path("data")), study_store.compute_content_digest
+
+    def overwrite_and_hash(directory):
+        write_time = (directory / "model").stat().st_mtime + 2
+        (directory / "model").write_bytes(bytes(len(model)))
+        os.utime(directory / "model", (write_time, write_time))
+        return compute_digest(directory)
+
+    with monkeypatch.context() as patch:
+        patch.setattr(study_store, "compute_content_digest", overwrite_and_hash)
+        store.add_content_digest(store.list_records()[0].find_winning_model())
+
+    with pytest.raises(InputError, match="is damaged"):
+        store.export_model("study", Path("output"))

@@ -15,6 +15,7 @@ from blindtune.concurrency import run_thread_to_completion
 from blindtune.schema.errors import BlindtuneError
 from blindtune.site.training.checkpoints import read_manifest, read_whole_manifest
 from blindtune.site.training.local_queue import LocalQueue
+from blindtune.site.training.study_record import StudyRecord
 from blindtune.site.training.study_store import StudyStore
 from blindtune.site.training.trainer_health import TrainerHealth
 from blindtune.site.training.training import StudyId, TrainerId, Training, find_policy_violation
@@ -23,6 +24,7 @@ logger = logging.getLogger(__name__)
 
 MIN_RETRY_SECONDS = 5.0
 MAX_RETRY_SECONDS = 3600.0
+MOUNT_POLL_SECONDS = 10.0
 
 
 @dataclass
@@ -63,7 +65,6 @@ class ModelKeeper:
         self._has_new_model = asyncio.Event()
         self._missing_winners: dict[StudyId, tuple[Training, _Backoff]] = {}
         self.unkept_confirmations: dict[int, Training] = {}
-        self._unkept_at_end: dict[StudyId, list[Training]] = {}
         for path in studies.list_damaged_paths():
             raise_alarm(
                 f"studies/{path.parent.name}/{path.name} is damaged; restore it from a backup. "
@@ -98,39 +99,44 @@ class ModelKeeper:
             "until these files are restored"
         )
 
+    async def _list_records_if_readable(self) -> list[StudyRecord]:
+        with contextlib.suppress(OSError):  # The next model, mount or start repeats the attempt.
+            return await run_thread_to_completion(self._studies.list_records)
+        return []
+
     async def add_content_digests(self) -> None:
         """No report or slot waits for this, because its time would show that a model exists."""
         while True:
             self._has_new_model.clear()
-            records = []
-            with contextlib.suppress(OSError):  # The next model or start repeats the attempt.
-                records = await run_thread_to_completion(self._studies.list_records)
+            records = await self._list_records_if_readable()
             for model in (model for record in records for model in record.models):
                 with contextlib.suppress(OSError):
                     await run_thread_to_completion(self._studies.add_content_digest, model)
             await self._has_new_model.wait()
 
     async def verify_winners(self) -> None:
-        """Read every winner's bytes once. The agent's start waits only for their listings."""
-        studies = self._studies
-        for record in await run_thread_to_completion(studies.list_records):
-            release = functools.partial(studies.release_damaged_winner, record.study_id, True)
-            with contextlib.suppress(OSError):  # An unreadable model may be intact.
-                while model_path := await run_thread_to_completion(release):
-                    self._report_damage(record.study_id, model_path)
-                    current = await run_thread_to_completion(studies.find_record, record.study_id)
-                    if current and (winner := current.find_missing_winner()):
-                        self._missing_winners.setdefault(record.study_id, (winner, _Backoff()))
-                        self._has_new_winner.set()
+        """Read every winner's bytes after the start, and again after each mount of `studies/`."""
+        while True:
+            root_id = await asyncio.to_thread(self._studies.get_root_id)
+            for record in await self._list_records_if_readable():
+                with contextlib.suppress(OSError):  # An unreadable model may be intact.
+                    await self._verify_winner(record.study_id)
+            while await asyncio.to_thread(self._studies.get_root_id) == root_id:
+                await asyncio.sleep(MOUNT_POLL_SECONDS)
 
-    async def keep_confirmation(self, training: Training) -> None:
-        """Store the model of a finished confirmation, or leave that to `retry_confirmations`."""
+    async def _verify_winner(self, study_id: StudyId) -> None:
+        release = functools.partial(self._studies.release_damaged_winner, study_id, True)
+        while model_path := await run_thread_to_completion(release):
+            self._report_damage(study_id, model_path)
+        record = await run_thread_to_completion(self._studies.find_record, study_id)
+        if record and (winner := record.find_missing_winner()):
+            self._missing_winners.setdefault(study_id, (winner, _Backoff()))
+            self._has_new_winner.set()
+
+    def keep_confirmation(self, training: Training) -> None:
+        """Queue a model for `retry_confirmations`, whose time would show that a model exists."""
         self.unkept_confirmations[training.trial_id] = training
-        directory = self._queue.checkpoints.register_trial(training.trial_id)
-        # The report waits for this call, and the time of a copy would show that a model exists.
-        needs_copy = await asyncio.to_thread(self._studies.needs_copy, directory)
-        if needs_copy or not await self._store_confirmation(training.trial_id):
-            self._has_unkept_confirmation.set()
+        self._has_unkept_confirmation.set()
 
     async def retry_confirmations(self, on_kept: Callable[[], None]) -> None:
         backoff = _Backoff()
@@ -159,18 +165,31 @@ class ModelKeeper:
         """Durably keep only the winner's model, and train it if the site lacks it."""
         try:
             missing_winner = self._studies.end_study(
-                study_id, winner, confirmation_numbers, previous_winner_number
+                study_id,
+                winner,
+                confirmation_numbers,
+                previous_winner_number,
+                self._list_unkept_names(study_id),
             )
         except OSError as error:  # The agent exits, and receives the end again at its next start.
             message = f"cannot record the end of study {study_id.name!r}: {error}"
             raise BlindtuneError(message) from error
         loop = asyncio.get_running_loop()
         loop.run_in_executor(None, self._studies.delete_discarded_models, study_id)
-        self._unkept_at_end[study_id] = list(self.unkept_confirmations.values()) if winner else []
         self._missing_winners.pop(study_id, None)
         if missing_winner:
             self._missing_winners[study_id] = missing_winner, _Backoff()
             self._has_new_winner.set()
+
+    def _list_unkept_names(self, study_id: StudyId) -> list[str]:
+        names = []
+        for trial_id, training in self.unkept_confirmations.items():
+            if training.study_id == study_id:
+                with contextlib.suppress(OSError):  # That model then stays until the next end.
+                    manifest = read_manifest(self._queue.checkpoints.register_trial(trial_id))
+                    if manifest and manifest.content:
+                        names.append(manifest.content.directory_name)
+        return names
 
     def is_training_winner(self) -> bool:
         """Return whether a copy, or a winner's first attempt or first retry, has yet to end."""
@@ -207,8 +226,6 @@ class ModelKeeper:
                             f"{training.trial_number}, was deleted or changed before its model "
                             "was kept; the site trains it again if it wins"
                         )
-                    elif training in self._unkept_at_end.get(training.study_id, ()):
-                        await run_thread_to_completion(self._studies.discard_confirmation, training)
                 except (OSError, BlindtuneError) as error:
                     self._raise_alarm(
                         f"cannot keep the model of study {training.study_name!r}, trial "

@@ -29,6 +29,7 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
         damage_key: The `compute_change_key` at which the files were found damaged.
         has_diverged: Most predictions of its training were not finite.
         modification_key: The `compute_modification_key` that applies without a `content_digest`.
+        newest_mtime_ns: Shows a later write within the second that `modification_key` has.
     """
 
     training: Training
@@ -41,6 +42,7 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
     damage_key: str | None = None
     has_diverged: bool = False
     modification_key: str | None = None
+    newest_mtime_ns: int | None = None
 
     def is_confirmation_of(self, winner: Training) -> bool:
         """Return whether a confirmation of the same settings and epochs has left this model."""
@@ -71,6 +73,7 @@ class StudyRecord(msgspec.Struct):
         damaged_models: Former winners whose files have changed. They return to `models` once
             their digests match again.
         discarded_names: The directories of former `models`. No others are ever deleted.
+        unkept_names: The model directories that were still in `checkpoints/` at the latest end.
         confirmation_numbers: The released confirmations of the winner's settings.
         end_count: The ends that have changed `winner` or `confirmation_numbers`.
         winner_problem: Why the site has not trained a missing winner.
@@ -85,6 +88,7 @@ class StudyRecord(msgspec.Struct):
     models: list[KeptModel] = []
     damaged_models: list[KeptModel] = []
     discarded_names: list[str] = []
+    unkept_names: list[str] = []
     winner: Training | None = None
     confirmation_numbers: list[int] = []
     end_count: int = 0

@@ -1,7 +1,6 @@
 """What a site keeps of each study: the training time that it cost, and the winner's model."""
 
 import contextlib
-import errno
 import logging
 import threading
 import time
@@ -19,7 +18,7 @@ from blindtune.schema.files import (
     sync_path,
     write_file_atomically,
 )
-from blindtune.site.training.checkpoints import MANIFEST_FILE_NAME, CheckpointManifest
+from blindtune.site.training.checkpoints import CheckpointManifest
 from blindtune.site.training.directories import (
     compute_change_key,
     compute_content_digest,
@@ -30,6 +29,7 @@ from blindtune.site.training.directories import (
     delete_tree,
     link_directory,
     make_external_links_absolute,
+    read_newest_mtime_ns,
     sync_tree,
 )
 from blindtune.site.training.study_record import (
@@ -43,6 +43,8 @@ from blindtune.site.training.training import StudyId, Training
 logger = logging.getLogger(__name__)
 
 RECORD_FILE_NAME = "study.json"
+# A backup that stores mtimes as floats or milliseconds can round them up.
+MTIME_TOLERANCE_NS = 10**6
 
 
 class StudySummary(msgspec.Struct, frozen=True):
@@ -71,6 +73,14 @@ class StudyStore:
         self._creation_ids = creation_ids or {}
         self._record_lock = threading.Lock()
         self._restore_results: dict[tuple[Path, str], bool] = {}
+
+    def get_root_id(self) -> tuple[int, int] | None:
+        """Return the device and inode of `studies/`, or None if it is missing or unreadable."""
+        try:
+            status = self._root.stat()
+        except OSError:
+            return None
+        return status.st_dev, status.st_ino
 
     def list_records(self, study_name: str | None = None) -> list[StudyRecord]:
         """Omit the records of `list_damaged_paths`."""
@@ -155,8 +165,7 @@ class StudyStore:
             return False
         if not path.exists() or not _matches_digests(path, model, reads_content):
             return True
-        key = None if model.content_digest else model.modification_key
-        return key is not None and key != compute_modification_key(path)
+        return not model.content_digest and not _matches_mtimes(path, model)
 
     def summarize_studies(self) -> list[StudySummary]:
         summaries = []
@@ -187,30 +196,11 @@ class StudyStore:
             record.training_count += 1
             record.training_seconds += seconds
 
-    def needs_copy(self, trial_directory: Path) -> bool:
-        """Return whether `keep_model` has no hard links, so that its time grows with the model."""
-        path = self._root / f".link-{uuid.uuid4().hex}"
-        try:
-            create_private_directory(self._root)
-            path.hardlink_to(trial_directory / MANIFEST_FILE_NAME)
-            path.unlink()
-        except OSError as error:  # `keep_model` reports the other errors.
-            return error.errno in (errno.EXDEV, errno.EPERM, errno.EOPNOTSUPP)
-        return False
-
-    def discard_confirmation(self, training: Training) -> None:
-        """Delete a model that was kept after its study's end, unless it has won since."""
-        with self.update_record(training.study_id) as record:
-            winner = record.find_winning_model()
-            record.discard_models(
-                [item for item in record.models if item.is_of(training) and item is not winner]
-            )
-        self.delete_discarded_models(training.study_id)
-
     def keep_model(self, manifest: CheckpointManifest, trial_directory: Path) -> None:
         """Durably copy a trial's checkpoint into the store. A repeated call changes nothing.
 
         A confirmation replaces an earlier model of its trial, since the site reports its score.
+        One that was trained before the study's latest end is kept only if it has won.
         Any other training is kept only if it is the winner, and the site still lacks that model.
         """
         training, content = manifest.training, manifest.content
@@ -227,6 +217,7 @@ class StudyStore:
                 sync_tree(path)
                 sync_path(path.parent)
                 modification_key = compute_modification_key(path)
+                newest_mtime_ns = read_newest_mtime_ns(path)
             except OSError:
                 delete_tree(path)
                 raise
@@ -237,6 +228,7 @@ class StudyStore:
                 trainer_params=manifest.trainer_params,
                 has_diverged=manifest.scores.has_diverged,
                 modification_key=modification_key,
+                newest_mtime_ns=newest_mtime_ns,
             )
         with self.update_record(training.study_id) as record:
             if model.directory_name and model.directory_name in record.list_directory_names():
@@ -245,7 +237,9 @@ class StudyStore:
                 record.discard_models([item for item in record.models if item.is_of(training)])
             is_missing = (winner := record.find_missing_winner()) and model.is_of(winner)
             record.models.append(model)
-            if not (training.is_confirmation or is_missing):
+            precedes_end = model.directory_name in record.unkept_names
+            has_lost = precedes_end and model is not record.find_winning_model()
+            if has_lost or not (training.is_confirmation or is_missing):
                 record.discard_models([model])
         self.delete_discarded_models(training.study_id)
 
@@ -257,6 +251,8 @@ class StudyStore:
         if self._is_damaged(model, reads_content=False):
             return
         digest, name = compute_content_digest(path), model.directory_name
+        if self._is_damaged(model, reads_content=False):  # A file has changed during the hash.
+            return
         with self.update_record(model.training.study_id) as record:
             record.models = [
                 replace(item, content_digest=digest) if item.directory_name == name else item
@@ -269,6 +265,7 @@ class StudyStore:
         winner: Training | None,
         confirmation_numbers: Sequence[int],
         previous_winner_number: int | None = None,
+        unkept_names: Sequence[str] = (),
     ) -> Training | None:
         """Discard all models but that of `winner`, if any. Return it if its model is missing.
 
@@ -281,6 +278,7 @@ class StudyStore:
             record.end_count += (record.winner, record.confirmation_numbers) != (winner, numbers)
             record.winner, record.winner_problem = winner, None
             record.confirmation_numbers = numbers
+            record.unkept_names = list(unkept_names) if winner else []
             if winner:
                 model = record.find_winning_model()
                 record.discard_models([item for item in record.models if item is not model])
@@ -397,6 +395,14 @@ class StudyStore:
                 write_file_atomically(copy_path, path.read_bytes())
                 logger.error("replacing the damaged %s; its copy is %s", path, copy_path.name)
             write_file_atomically(path, msgspec.json.encode(record))
+
+
+def _matches_mtimes(directory: Path, model: KeptModel) -> bool:
+    """A write advances an mtime, whereas a backup can only round it. Raises OSError."""
+    if model.modification_key not in (None, compute_modification_key(directory)):
+        return False
+    newest_ns = model.newest_mtime_ns
+    return newest_ns is None or read_newest_mtime_ns(directory) <= newest_ns + MTIME_TOLERANCE_NS
 
 
 def _matches_digests(directory: Path, model: KeptModel, reads_content: bool) -> bool:

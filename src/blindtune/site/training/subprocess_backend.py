@@ -361,7 +361,7 @@ class SubprocessBackend:
                 self._sink.report_failures(ids)
             else:
                 if evaluation.is_confirmation:
-                    await self._models.keep_confirmation(training)
+                    self._models.keep_confirmation(training)
                 values = np.array(scores.values)
                 reported_scores = {evaluation.evaluation_id: values[1:]} if len(values) > 1 else {}
                 self._sink.report_results(ids, values[:1], reported_scores)
