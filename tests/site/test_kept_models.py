@@ -1,5 +1,6 @@
 """A site exports the model whose confirmation was released, and loses it to no fault or edit."""
 
+import contextlib
 import errno
 import json
 import os
@@ -21,7 +22,9 @@ from blindtune.site.ledger.entries import ScoresStored, UpdateReceived
 from blindtune.site.ledger.store import create_ledger_owner, open_ledger
 from blindtune.site.runtime.service import create_agent_with_backend
 from blindtune.site.training import model_keeper, study_store
+from blindtune.site.training.checkpoints import read_manifest
 from blindtune.site.training.model_migration import complete_migrated_records
+from blindtune.site.training.study_record import DamagedRecordError, read_record
 from blindtune.site.training.study_store import StudyStore
 from blindtune.site.training.training import create_training
 from tests.site.builders import BEHAVIOR_SPACE, create_policy, create_terms
@@ -976,3 +979,60 @@ async def test_a_model_that_is_overwritten_during_its_hash_is_damaged(open_backe
 
     with pytest.raises(InputError, match="is damaged"):
         store.export_model("study", Path("output"))
+
+
+@pytest.mark.parametrize("damage", ["truncated", "overwritten", "deleted before the upgrade"])
+async def test_a_damaged_model_of_format_3_is_trained_again(open_backend, damage):
+    shutil.copytree(FORMAT_3_SAMPLE, "data")
+    model, store = export_model("ended"), StudyStore(Path("data"))
+    (path,) = (Path(item.model_path) for item in store.summarize_studies() if item.name == "ended")
+    shutil.copytree(path, "backup")
+    if damage == "deleted before the upgrade":
+        shutil.rmtree(path)
+    else:
+        driver = await open_backend(SOURCE)
+        await wait_until(lambda: store.list_records("ended")[0].find_winning_model().content_digest)
+        await driver.backend.close()
+        assert export_model("ended") == model
+        (path / "model").write_bytes(bytes(len(model) * (damage == "overwritten")))
+    with pytest.raises(InputError):
+        export_model("ended")
+
+    driver = await open_backend(SOURCE)
+
+    await wait_until(lambda: "was deleted or changed" in str(driver.alarms))
+    await wait_until(lambda: store.list_records("ended")[0].find_winning_model())
+    assert export_model("ended") in list_calls()
+    shutil.copytree("backup", path, dirs_exist_ok=True)
+    assert export_model("ended") == model
+
+
+def iterate_bit_flips(path):
+    """Yield once per bit of the file, while that bit is inverted."""
+    with path.open("r+b", buffering=0) as file:
+        for offset, value in enumerate(file.read()):
+            for bit in range(8):
+                os.pwrite(file.fileno(), bytes([value ^ 1 << bit]), offset)
+                yield
+            os.pwrite(file.fileno(), bytes([value]), offset)
+
+
+@pytest.mark.parametrize("pattern", ["studies/*/study.json", "study-ends/*/1.json"])
+async def test_no_flipped_bit_changes_a_study_record_undetected(open_backend, pattern):
+    driver = await open_backend(SOURCE)
+    await confirm_trial(driver, 1)
+    end_study(driver, 1)
+    await driver.backend.close()
+    (path,) = Path("data").glob(pattern)
+    expected = repr(read_record(path))
+    for _ in iterate_bit_flips(path):
+        with contextlib.suppress(DamagedRecordError):
+            assert repr(read_record(path)) == expected
+
+
+async def test_no_flipped_bit_changes_a_manifest_undetected(open_backend):
+    await (await open_backend(SOURCE)).train_trial()
+    expected = read_manifest(directory := Path("data/checkpoints/0"))
+    assert expected is not None
+    for _ in iterate_bit_flips(directory / "manifest.msgpack"):
+        assert read_manifest(directory) in (None, expected)

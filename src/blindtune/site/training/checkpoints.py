@@ -12,6 +12,7 @@ import msgspec
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, convert_trial_ids
 from blindtune.schema.files import create_private_directory, sync_path, write_file_atomically
 from blindtune.site.policy import SitePolicy
+from blindtune.site.training.checksums import ChecksumHeader, encode_with_checksum
 from blindtune.site.training.directories import (
     DETACHED_PREFIX,
     compute_listing_digest,
@@ -70,6 +71,8 @@ def read_manifest(trial_directory: Path) -> CheckpointManifest | None:
     """Return None if the manifest is missing or damaged. Raises OSError if it is unreadable."""
     try:
         encoded = (trial_directory / MANIFEST_FILE_NAME).read_bytes()
+        if not msgspec.msgpack.decode(encoded, type=ChecksumHeader).matches_content(encoded):
+            return None
         return msgspec.msgpack.decode(encoded, type=CheckpointManifest)
     except (FileNotFoundError, msgspec.DecodeError, UnicodeDecodeError):
         return None
@@ -153,7 +156,7 @@ class TrialCheckpoint:
         manifest = CheckpointManifest(
             4, self._key, self._training, content, scores, self._scoring_key, params
         )
-        write_file_atomically(path, msgspec.msgpack.encode(manifest))
+        write_file_atomically(path, encode_with_checksum(manifest, msgspec.msgpack.encode))
         self._delete_other_entries(content)
 
     def _delete_other_entries(self, content: CheckpointContent | None) -> None:

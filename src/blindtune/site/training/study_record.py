@@ -6,13 +6,14 @@ from typing import Any
 import msgspec
 
 from blindtune.schema.errors import InputError
+from blindtune.site.training.checksums import ChecksumHeader
 from blindtune.site.training.training import StudyId, Training
 
 FORMAT_VERSION = 4
 
 
 class DamagedRecordError(InputError):
-    """A `study.json` does not decode."""
+    """A `study.json` does not decode, or does not match its checksum."""
 
 
 class KeptModel(msgspec.Struct, frozen=True, eq=False):
@@ -20,12 +21,12 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
 
     Attributes:
         directory_name: None if the training left no model.
-        listing_digest: Format 3 has none.
+        listing_digest: A model of format 3 gets it with its `content_digest`.
         migrated_number: Only from format 3, whose trial ids are unreliable: the number of the
             trial that the model stands for.
         has_worst_score: Only from format 3, where non-finite predictions also gave that score.
         trainer_params: `training.params` in the types that the trainer got. Format 3 has none.
-        content_digest: It is added after the model is kept. Format 3 has none.
+        content_digest: It is added after the model is kept, or after the upgrade from format 3.
         damage_key: The `compute_change_key` at which the files were found damaged.
         has_diverged: Most predictions of its training were not finite.
         modification_key: The `compute_modification_key` that applies without a `content_digest`.
@@ -149,7 +150,7 @@ class StudyRecord(msgspec.Struct):
         self.discarded_names += [model.directory_name for model in models if model.directory_name]
 
 
-class _RecordHeader(msgspec.Struct):
+class _RecordHeader(ChecksumHeader):
     format_version: int = 3
 
 
@@ -166,7 +167,10 @@ class _Format3Record(msgspec.Struct):
 def read_record(path: Path) -> StudyRecord | None:
     try:
         encoded = path.read_bytes()
-        version = msgspec.json.decode(encoded, type=_RecordHeader).format_version
+        header = msgspec.json.decode(encoded, type=_RecordHeader)
+        if not header.matches_content(encoded):
+            raise DamagedRecordError(f"{path} is damaged: its checksum does not match")
+        version = header.format_version
         if version < FORMAT_VERSION:
             return _migrate_record(msgspec.json.decode(encoded, type=_Format3Record))
         if version == FORMAT_VERSION:

@@ -19,6 +19,7 @@ from blindtune.schema.files import (
     write_file_atomically,
 )
 from blindtune.site.training.checkpoints import CheckpointManifest
+from blindtune.site.training.checksums import encode_with_checksum
 from blindtune.site.training.directories import (
     compute_change_key,
     compute_content_digest,
@@ -161,7 +162,7 @@ class StudyStore:
             return False
 
     def _is_damaged(self, model: KeptModel, reads_content: bool) -> bool:
-        if model.listing_digest is None or (path := self._get_model_path(model)) is None:
+        if (path := self._get_model_path(model)) is None:
             return False
         if not path.exists() or not _matches_digests(path, model, reads_content):
             return True
@@ -246,16 +247,19 @@ class StudyStore:
     def add_content_digest(self, model: KeptModel) -> None:
         """Hash a kept model, if it has no digest yet and its listing is intact. Raises OSError."""
         path = self._get_model_path(model)
-        if path is None or model.content_digest or model.listing_digest is None:
+        if path is None or model.content_digest:
             return
         if self._is_damaged(model, reads_content=False):
             return
+        listing_digest = model.listing_digest or compute_listing_digest(path)  # Format 3 has none.
         digest, name = compute_content_digest(path), model.directory_name
-        if self._is_damaged(model, reads_content=False):  # A file has changed during the hash.
-            return
+        if self._is_damaged(replace(model, listing_digest=listing_digest), reads_content=False):
+            return  # A file has changed during the hash.
         with self.update_record(model.training.study_id) as record:
             record.models = [
-                replace(item, content_digest=digest) if item.directory_name == name else item
+                replace(item, listing_digest=listing_digest, content_digest=digest)
+                if item.directory_name == name
+                else item
                 for item in record.models
             ]
 
@@ -284,7 +288,7 @@ class StudyStore:
                 record.discard_models([item for item in record.models if item is not model])
         directory = self._get_end_directory(self._get_directory(study_id))
         create_private_directory(directory)
-        write_file_atomically(directory / f"{record.end_count}.json", msgspec.json.encode(record))
+        _write_record(directory / f"{record.end_count}.json", record)
         return record.find_missing_winner()
 
     def release_damaged_winner(self, study_id: StudyId, reads_content: bool) -> Path | None:
@@ -394,7 +398,11 @@ class StudyStore:
                 copy_path = directory / f"{RECORD_FILE_NAME}.damaged-{uuid.uuid4().hex}"
                 write_file_atomically(copy_path, path.read_bytes())
                 logger.error("replacing the damaged %s; its copy is %s", path, copy_path.name)
-            write_file_atomically(path, msgspec.json.encode(record))
+            _write_record(path, record)
+
+
+def _write_record(path: Path, record: StudyRecord) -> None:
+    write_file_atomically(path, encode_with_checksum(record, msgspec.json.encode))
 
 
 def _matches_mtimes(directory: Path, model: KeptModel) -> bool:
