@@ -12,3 +12,6 @@ count was 0 and it served the trainer.
 **Cost:** An optional field, and two more writes per failure. A kill during the detection of an outage counts one failure per slot, as a clean stop does.
 
 **Test:** `test_a_failure_counts_if_the_agent_is_killed_during_the_outage_detection`, with a real agent.
+
+**No bug:** A tester of the models (a model) questioned the count of one per slot. A slot awaits that epoch, so it never has a second uncounted failure.
+One per outage would count too few, because the kill precedes the proof of an outage. `test_the_files_of_a_killed_agent_count_the_failures_of_every_slot` has 3 charged failures and a count of 3.

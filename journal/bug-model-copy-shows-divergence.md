@@ -6,16 +6,21 @@
 
 **Cause:** The delay of a diverged training is drawn from times that omit the copy.
 
-**Fix:** Where hard links do not work, the copy runs in the background. The trial's checkpoint stays until it is done, as after a failed copy. A model that arrives after
+**Fix:** Every model is kept in the background. The trial's checkpoint stays until that is done, as after a failed copy. A model that arrives after
 its study's end is deleted unless it won.
 
-**Cost:** At such a site, the export can fail after the study's end until the copy is done. After a restart between the end and the copy, a losing model stays until the study's next end. The report still waits for
-hard links and their syncs, whose time grows with the number of files.
+**Failed attempt:** At first the report still waited for hard links. A tester of the models (a model) suspected that these leak too. On a loaded machine, linking and syncing
+took 2 ms for one file and 3.5 s for 3,000. With 3,000, intact confirmations were released after 14 s on average and diverged ones after 7 s (4 each, and the ranges overlapped).
 
-**Test:** `test_a_copy_to_another_file_system_delays_no_report`.
+**Cost:** The export can fail after the study's end until the model is kept. A model is lost, and trained again if it wins, if `checkpoints/` is deleted between the report and the link.
 
-**Regressions,** found by a tester of the models (a model):
+**Test:** `test_keeping_a_model_delays_no_report`.
+
+**Regressions,** found by that tester of the models:
 
 - After one failed copy, the models of all studies waited for its next retry, up to an hour. A new model now ends that wait, at the cost of another attempt at the failed copy. `test_a_failed_copy_delays_no_later_model` shows it, and the tester's script passes.
-- The losing models after a restart are open: 8 stayed instead of 1. Only the agent's memory tells a copy that an end has preceded from a confirmation of a later extension, which must be kept.
-  A fix has to store that list with the end, and was not attempted. `test_a_losing_model_that_is_copied_after_a_restart_is_deleted` is expected to fail.
+- After a restart between the end and the copies, 8 models stayed instead of 1. Only the agent's memory told them from the confirmations of a later extension, which must be kept.
+  The end now stores their unique directory names in an optional field. `test_a_losing_model_that_is_copied_after_a_restart_is_deleted` shows it, and the tester's script passes.
+
+**No bug:** Nothing limits the pending models, as that tester noted. They are only confirmations, take the space that they would take with `studies/` on the same file system, and a failed copy raises an alarm.
+A limit would have to delete a confirmed model, or delay trainings by a time that again shows a divergence. `test_pending_models_stay_in_the_checkpoints_until_the_store_recovers` shows that none is lost or left behind.
