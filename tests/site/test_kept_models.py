@@ -1036,3 +1036,32 @@ async def test_no_flipped_bit_changes_a_manifest_undetected(open_backend):
     assert expected is not None
     for _ in iterate_bit_flips(directory / "manifest.msgpack"):
         assert read_manifest(directory) in (None, expected)
+
+
+@pytest.mark.parametrize("study_name", ["late", "ended"])
+@pytest.mark.parametrize("state", ["saved", "empty", "missing"])
+async def test_the_upgrade_does_not_trust_a_model_without_a_score(
+    capsys, site_kit, study_name, state
+):
+    shutil.copytree(FORMAT_3_SAMPLE, "data")
+    model, store = export_model(study_name), StudyStore(Path("data"))
+    (path,) = (
+        Path(item.model_path) for item in store.summarize_studies() if item.name == study_name
+    )
+    if state == "empty":
+        (path / "model").unlink()
+    elif state == "missing":
+        path.rename("backup")
+
+    async with open_ledger(Path("data"), create_ledger_owner(site_kit.roster, 0)):
+        complete_migrated_records(store, Path("data/ledger.sqlite"))
+
+    if state == "missing":
+        Path("backup").rename(path)
+    if state == "empty":
+        with pytest.raises(InputError, match="diverged at this site"):
+            site_commands.export_model(study_name, Path("output"), Path("data"))
+    else:
+        site_commands.export_model(study_name, Path("output"), Path("data"))
+        assert Path("output/checkpoint/model").read_text() == model
+        assert "has no score" in capsys.readouterr().err

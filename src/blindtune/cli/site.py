@@ -114,9 +114,10 @@ def export_model(
             "model's predictions were not finite",
             err=True,
         )
-    if model.has_worst_score:
+    if model.has_worst_score or model.has_no_score:
+        score_description = "has no score" if model.has_no_score else "had the worst possible score"
         typer.echo(
-            f"warning: the model of study {study_name!r} had the worst possible score at this "
+            f"warning: the model of study {study_name!r} {score_description} at this "
             "site, and 0.3.0 or earlier did not record whether its training diverged",
             err=True,
         )

@@ -36,7 +36,7 @@ def _complete_record(
     store: StudyStore,
     record: StudyRecord,
     winner_ids: dict[str, int],
-    suspect_scores: dict[int, float],
+    suspect_scores: dict[int, float | None],
 ) -> None:
     if record.winner and record.name in winner_ids:
         record.winner = replace(record.winner, trial_id=winner_ids[record.name])
@@ -45,19 +45,30 @@ def _complete_record(
 
 
 def _check_model(
-    store: StudyStore, model: KeptModel, suspect_scores: dict[int, float]
+    store: StudyStore, model: KeptModel, suspect_scores: dict[int, float | None]
 ) -> KeptModel:
     """Withhold a diverged model. The worst score is no proof: finite predictions can have it."""
-    trial_id = model.training.trial_id
-    if not trial_id or (score := suspect_scores.get(convert_trial_ids(trial_id, 1))) is None:
+    if model.migrated_number is None:
         return model
-    if math.isnan(score) or not store.has_model_files(model):
+    trial_id = model.training.trial_id and convert_trial_ids(model.training.trial_id, 1)
+    if trial_id not in suspect_scores:  # A winner that was trained after its study has no score.
+        model = replace(model, has_no_score=True)
+    elif (score := suspect_scores[trial_id]) is None:
+        return model
+    elif math.isnan(score):
         return replace(model, directory_name=None)  # The directory stays on the disk.
-    return replace(model, has_worst_score=True)
+    else:
+        model = replace(model, has_worst_score=True)
+    return replace(model, directory_name=None) if store.is_model_empty(model) else model
 
 
-def _scan_ledger(path: Path, records: list[StudyRecord]) -> tuple[dict[str, int], dict[int, float]]:
-    """Return the winners' stable trial ids by study name, and NaN or worst scores by trial id."""
+def _scan_ledger(
+    path: Path, records: list[StudyRecord]
+) -> tuple[dict[str, int], dict[int, float | None]]:
+    """Return the winners' stable trial ids by study name, and the models' scores by trial id.
+
+    None stands for a score that is neither NaN nor the worst.
+    """
     winner_numbers = {item.name: item.winner.trial_number for item in records if item.winner}
     names_by_model_id = {
         convert_trial_ids(model.training.trial_id, 1): record.name
@@ -98,7 +109,8 @@ def _scan_ledger(path: Path, records: list[StudyRecord]) -> tuple[dict[str, int]
     }
     suspect_scores = {
         trial_id: score
-        for trial_id, score in scores.items()
         if math.isnan(score) or score == worst_scores.get(names_by_model_id[trial_id])
+        else None
+        for trial_id, score in scores.items()
     }
     return winner_ids, suspect_scores

@@ -25,6 +25,7 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
         migrated_number: Only from format 3, whose trial ids are unreliable: the number of the
             trial that the model stands for.
         has_worst_score: Only from format 3, where non-finite predictions also gave that score.
+        has_no_score: Only from format 3: the ledger cannot tell whether its training diverged.
         trainer_params: `training.params` in the types that the trainer got. Format 3 has none.
         content_digest: It is added after the model is kept, or after the upgrade from format 3.
         damage_key: The `compute_change_key` at which the files were found damaged.
@@ -44,6 +45,7 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
     has_diverged: bool = False
     modification_key: str | None = None
     newest_mtime_ns: int | None = None
+    has_no_score: bool = False
 
     def is_confirmation_of(self, winner: Training) -> bool:
         """Return whether a confirmation of the same settings and epochs has left this model."""

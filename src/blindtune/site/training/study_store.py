@@ -367,9 +367,11 @@ class StudyStore:
             delete_tree(partial_path)
         return model
 
-    def has_model_files(self, model: KeptModel) -> bool:
+    def is_model_empty(self, model: KeptModel) -> bool:
         path = self._get_model_path(model)
-        return path is not None and any(path.glob("*"))
+        with contextlib.suppress(OSError):  # A missing or unreadable directory may return.
+            return path is None or not any(path.iterdir())
+        return False
 
     def _is_superseded(self, record: StudyRecord) -> bool:
         return self._creation_ids.get(record.name, record.creation_id) != record.creation_id
