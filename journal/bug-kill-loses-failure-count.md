@@ -15,3 +15,4 @@ count was 0 and it served the trainer.
 
 **No bug:** A tester of the models (a model) questioned the count of one per slot. A slot awaits that epoch, so it never has a second uncounted failure.
 One per outage would count too few, because the kill precedes the proof of an outage. `test_the_files_of_a_killed_agent_count_the_failures_of_every_slot` has 3 charged failures and a count of 3.
+The same reason applies to a SIGTERM during that epoch.

@@ -53,12 +53,14 @@ def compute_listing_digest(directory: Path) -> str:
 
 
 def compute_content_digest(directory: Path) -> str:
-    """Hash the bytes of each file, which `compute_listing_digest` omits. Raises OSError."""
+    """Hash file contents and link targets, which `compute_listing_digest` omits. Raises OSError."""
     digest = hashlib.sha256()
     for path in iterate_tree(directory.resolve()):
         if stat.S_ISREG(path.lstat().st_mode):
             with path.open("rb") as file:
                 digest.update(hashlib.file_digest(file, "sha256").digest())
+        elif path.is_symlink():
+            digest.update(os.fsencode(path.readlink()) + b"\0")
     return digest.hexdigest()
 
 
