@@ -282,6 +282,21 @@ async def test_a_failure_counts_if_the_agent_is_killed_during_the_outage_detecti
     await wait_until(lambda: "no longer serves it" in str(read_status(tmp_path / "data").alarms))
 
 
+async def test_an_agent_starts_with_an_alarm_for_a_damaged_health_record(deployment, tmp_path):
+    agent, data_directory = deployment.start_command("run"), tmp_path / "data"
+    await deployment.leader.synchronize()
+    await wait_until(lambda: read_status(data_directory).replicas[0].is_connected)
+    agent.kill()
+    await wait_for_output(agent)
+    assert not read_status(data_directory).alarms
+    for path in (*data_directory.glob("trainer-health/*.json"), data_directory / "status.json"):
+        path.write_bytes(path.read_bytes().replace(b'":"', b'":"\xff', 1))
+
+    deployment.start_command("run")
+
+    await wait_until(lambda: ".json is damaged" in str(read_status(data_directory).alarms))
+
+
 async def test_status_omits_the_connections_of_an_earlier_agent(deployment, tmp_path, monkeypatch):
     earlier_agent, data_directory, statuses = deployment.start_command("run"), tmp_path / "data", []
     await deployment.leader.synchronize()

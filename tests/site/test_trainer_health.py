@@ -329,7 +329,7 @@ async def test_trainer_of_an_earlier_release_is_checked_again_and_keeps_its_regi
     await driver.backend.close()
     (path,) = (tmp_path / "data/trainer-health").iterdir()
     record = json.loads(path.read_text())
-    del record["check_version"]
+    del record["check_version"], record["checksum"]
     path.write_text(json.dumps(record))
     (tmp_path / "events.jsonl").unlink()
     assert get_problems(await open_backend()) == "not served with behavior = 'raise'"

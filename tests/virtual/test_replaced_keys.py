@@ -1,10 +1,14 @@
 """Both sites of a group with few records replace their keys during a weighted study."""
 
+import contextlib
+from unittest import mock
+
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from blindtune.protocol.plan_values import compute_usual_weights
+from blindtune.site.core.budgets import SiteBudgets
 from tests.lying_coordinator.sites import create_roster
 from tests.support.stepped_campaign import RECORD_COUNT, Agent, SteppedCampaign, compute_rho
 
@@ -55,3 +59,17 @@ def test_a_key_that_an_earlier_release_replaced_keeps_the_weight_of_its_logged_t
     replace_small_site_keys(campaign := start_weighted_study())
     (dataset,) = replace(campaign.roster, format_version=1, predecessors=()).datasets
     assert compute_usual_weights(campaign.state.studies[0].terms, dataset)[4:].tolist() == [1, 1]
+
+
+@pytest.mark.parametrize("has_restored_charges", [True, False])
+def test_an_audit_with_a_new_ledger_covers_the_former_key(has_restored_charges, tmp_path):
+    (campaign := start_weighted_study()).run_to_end()
+    concealment = mock.patch.object(SiteBudgets, "restore_charges")
+    with contextlib.nullcontext() if has_restored_charges else concealment:
+        replace_small_site_keys(campaign)
+
+    report = campaign.run_audit(campaign.agents[5], tmp_path)
+
+    assert report.site_release_count == campaign.state.release_count
+    assert report.log_rho == pytest.approx(campaign.sites[3].spent_rho)
+    assert [item.check for item in report.findings] == ([] if has_restored_charges else ["P2"])

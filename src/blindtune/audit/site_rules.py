@@ -69,8 +69,8 @@ class SiteLogRules:
             entries and entries[0].identity_key != owner.identity_key
         ):
             raise RecordError("ledger", "the roster lacks this site: is the log another's?")
-        for index, site in enumerate(entries, owner.site_index):
-            if site.name == entries[0].name:
+        for index, site in enumerate(roster.sites):
+            if site.name == (entries[0].name if entries else owner.site_name):
                 self._site_index = index
 
     def _check_plan(self, log_index: int, plan: Plan) -> None:

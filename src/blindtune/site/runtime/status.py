@@ -15,6 +15,7 @@ from blindtune.site.ledger.file import LEDGER_FILE_NAME, Alarm, LedgerFile
 from blindtune.site.ledger.state import LedgerState
 from blindtune.site.ledger.store import restore_ledger_state
 from blindtune.site.runtime.directory_lock import is_directory_locked
+from blindtune.site.training.checksums import decode_intact_json, encode_with_checksum
 
 STATUS_FILE_NAME = "status.json"
 
@@ -86,14 +87,16 @@ def get_ledger_path(data_directory: Path) -> Path:
 
 
 def _read_activity(data_directory: Path) -> Activity:
-    with contextlib.suppress(OSError, msgspec.DecodeError):
-        return msgspec.json.decode((data_directory / STATUS_FILE_NAME).read_bytes(), type=Activity)
+    with contextlib.suppress(OSError):
+        encoded = (data_directory / STATUS_FILE_NAME).read_bytes()
+        return decode_intact_json(encoded, Activity) or Activity()
     return Activity()
 
 
 def write_activity(data_directory: Path, activity: Activity) -> None:
     with contextlib.suppress(OSError):  # The ledger reports a full disk.
-        write_file_atomically(data_directory / STATUS_FILE_NAME, msgspec.json.encode(activity))
+        encoded = encode_with_checksum(activity, msgspec.json.encode)
+        write_file_atomically(data_directory / STATUS_FILE_NAME, encoded)
 
 
 def reset_activity(data_directory: Path) -> None:

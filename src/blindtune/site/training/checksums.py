@@ -2,8 +2,11 @@
 
 import zlib
 from collections.abc import Callable
+from typing import TypeVar
 
 import msgspec
+
+T = TypeVar("T")
 
 _PLACEHOLDER = "00000000"
 
@@ -23,6 +26,15 @@ class ChecksumHeader(msgspec.Struct):
 def encode_with_checksum(value: msgspec.Struct, encode: Callable[[object], bytes]) -> bytes:
     encoded = encode(msgspec.structs.asdict(value) | {"checksum": _PLACEHOLDER})
     return _replace_last(encoded, _PLACEHOLDER, _compute_checksum(encoded))
+
+
+def decode_intact_json(encoded: bytes, struct_type: type[T]) -> T | None:
+    """Return None if `encoded` does not decode, or has a wrong `checksum`."""
+    try:
+        is_intact = msgspec.json.decode(encoded, type=ChecksumHeader).matches_content(encoded)
+        return msgspec.json.decode(encoded, type=struct_type) if is_intact else None
+    except (msgspec.DecodeError, UnicodeDecodeError):
+        return None
 
 
 def _compute_checksum(encoded: bytes) -> str:

@@ -110,6 +110,7 @@ class SubprocessBackend:
         complete_migrated_records(self._studies, self._data_directory / LEDGER_FILE_NAME)
         self._models = ModelKeeper(self._studies, self._local_queue, self.health, self._raise_alarm)
         for health in self.health.values():
+            health.report_damaged_record()
             health.count_pending_failures()
         self._start_worker(self._stop_orphans())
         for slot in self._slots:

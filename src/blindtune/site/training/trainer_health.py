@@ -19,6 +19,7 @@ from msgspec.structs import replace
 
 from blindtune.schema.files import create_private_directory, write_file_atomically
 from blindtune.site.policy import SitePolicy
+from blindtune.site.training.checksums import decode_intact_json, encode_with_checksum
 from blindtune.site.training.directories import compute_path_key
 from blindtune.site.training.durations import sample_delay_seconds
 from blindtune.site.training.failure_regions import (
@@ -113,7 +114,9 @@ class TrainerHealth:
         self._format_3_path = self._path.with_stem(policy_key)
         self._raise_alarm = raise_alarm
         self._failure_limit = policy.max_failed_trainings
-        self._record = _read_record(self._path if self._path.exists() else self._format_3_path)
+        path = self._path if self._path.exists() else self._format_3_path
+        record = _read_record(path)
+        self._record, self._damaged_path = record or HealthRecord(), None if record else path
         if not self._path.exists() and self._format_3_path.with_suffix(".cleared").exists():
             self._record.regions, self._record.initial_region_count = [], 0
         if self._record.policy_key not in (None, policy_key):
@@ -244,6 +247,14 @@ class TrainerHealth:
             self.count_failure_once_per_outage()
             self.save_record()
 
+    def report_damaged_record(self) -> None:
+        """Call it at the start. The agent accepts no alarm during the construction."""
+        if path := self._damaged_path:
+            self._raise_alarm(
+                f"{path} is damaged, so the failures and blocked regions of trainer "
+                f"{self.trainer_id} are lost"
+            )
+
     def count_pending_failures(self) -> None:
         """Count what a killed agent has left in `defer_failure_count`. Call it at the start."""
         while self._record.pending_failure_count > 0:
@@ -327,7 +338,8 @@ class TrainerHealth:
     def save_record(self) -> None:
         with contextlib.suppress(OSError):  # The ledger reports a full disk.
             create_private_directory(self._path.parent)
-            write_file_atomically(self._path, msgspec.json.encode(self._record))
+            encoded = encode_with_checksum(self._record, msgspec.json.encode)
+            write_file_atomically(self._path, encoded)
             self._format_3_path.unlink(missing_ok=True)
 
     def _list_successes(self) -> list[Observation]:
@@ -419,8 +431,9 @@ def _reset_checks(record: HealthRecord, trainer_id: TrainerId, policy: SitePolic
     )
 
 
-def _read_record(path: Path) -> HealthRecord:
+def _read_record(path: Path) -> HealthRecord | None:
+    """Return None if the file is damaged."""
     try:
-        return msgspec.json.decode(path.read_bytes(), type=HealthRecord)
-    except (FileNotFoundError, msgspec.DecodeError):
+        return decode_intact_json(path.read_bytes(), HealthRecord)
+    except FileNotFoundError:
         return HealthRecord()
