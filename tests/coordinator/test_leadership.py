@@ -152,3 +152,21 @@ def test_a_leader_resigns_at_once_unless_the_sites_refuse_every_leader():
 def test_a_leader_waits_while_sites_return_and_while_it_has_k():
     assert measure_term(ResignationPolicy(ROSTER), 0, lambda now: min(2 * now, 2)) == 1.5
     assert measure_term(ResignationPolicy(ROSTER), 0, lambda now: 3) == 3.5
+
+
+@pytest.mark.parametrize("refused_term_count", [0, 8])
+def test_earlier_resignations_do_not_delay_a_leader_that_loses_most_sites(refused_term_count):
+    policy = ResignationPolicy(ROSTER)
+    for _ in range(refused_term_count):
+        measure_term(policy, 0)
+    assert [measure_term(policy, 10, lambda now: 4 * (now < 10)) for _ in range(8)] == [10.5] * 8
+
+
+@pytest.mark.parametrize(("loss_time", "remaining_count"), [(2, 0), (10, 2)])
+def test_the_backoff_remains_if_sites_refuse_their_sync_or_few_are_lost(loss_time, remaining_count):
+    def count_sites(now):
+        return 4 if now < loss_time else remaining_count
+
+    policy = ResignationPolicy(ROSTER)
+    delays = [measure_term(policy, loss_time, count_sites) - loss_time for _ in range(4)]
+    assert delays == [0.5, 1, 2, 4]

@@ -17,6 +17,8 @@ _MIN_DELAY_SECONDS = 0.5
 _MAX_DELAY_SECONDS = 60.0
 # A leader with K sites keeps its deadlines, so it can wait for a brief disconnection to end.
 _QUORUM_DELAY_SECONDS = 3.0
+# Sites that stay synchronized for this long have accepted the leader's roster and log.
+_ACCEPTANCE_SECONDS = 3.0
 # Up to this fraction of K, plus one, spare sites may all drop out of a round after its commit.
 _SPARE_SITE_FRACTION = 0.1
 
@@ -33,7 +35,8 @@ class ResignationPolicy:
     """One replica's state across its terms. Times are in seconds.
 
     Sites that refuse every leader, such as those with an older roster, disconnect only from the
-    leader. So the delay doubles with each resignation, until a term has lasted.
+    leader. So the delay doubles with each resignation, until a term has lasted. That does not apply
+    to a leader that K sites have accepted, and that then reaches under half as many: it is cut off.
     """
 
     def __init__(self, roster: Roster) -> None:
@@ -43,7 +46,8 @@ class ResignationPolicy:
         self._rank_key: tuple[bytes, int] | None = None
         self._rank = self._site_count = 0
         self._spare_count = math.ceil(_SPARE_SITE_FRACTION * roster.minimum_cohort_size) + 1
-        self._is_urgent = False
+        self._is_urgent = self._was_accepted = False
+        self._quorum_time = math.inf
 
     def compute_priority(
         self, state: CampaignState, sites: BoolArray, core: LeaderCore | None = None
@@ -84,15 +88,20 @@ class ResignationPolicy:
     def start_term(self, now: float) -> None:
         """Begin to observe a new term."""
         self._outranked_time, self._start_time = math.inf, now
+        self._quorum_time, self._was_accepted = math.inf, False
 
     def should_resign(self, is_outranked: bool, synchronized: BoolArray, now: float) -> bool:
         """Observe one step. The caller ends the term if the result is True."""
         self._outranked_time = min(self._outranked_time, now) if is_outranked else math.inf
+        has_quorum = self._rank > 0 and count_reachable_datasets(self._roster, synchronized) > 0
+        self._quorum_time = min(self._quorum_time, now) if has_quorum else math.inf
+        self._was_accepted |= now >= self._quorum_time + _ACCEPTANCE_SECONDS
         if not is_outranked:
             if now >= self._start_time + _MAX_DELAY_SECONDS:
                 self._delay = _MIN_DELAY_SECONDS
             return False
-        has_quorum = self._rank > 0 and count_reachable_datasets(self._roster, synchronized) > 0
+        if self._was_accepted and 2 * self._site_count < self._roster.minimum_cohort_size:
+            return now >= self._outranked_time + _MIN_DELAY_SECONDS
         delay = self._delay + (has_quorum and not self._is_urgent) * _QUORUM_DELAY_SECONDS
         if now < self._outranked_time + delay:
             return False
