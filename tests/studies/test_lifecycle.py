@@ -5,10 +5,13 @@ import re
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from blindtune.coordinator.leader.commands import EnqueueTrials, ExtendStudy, SetStudyState
+from blindtune.coordinator.leader.study_creation import plan_extension
 from blindtune.protocol import records
 from blindtune.schema.api import StudyConflictError
+from blindtune.schema.errors import InputError
 from blindtune.schema.study import EndReason, Outcome, StudyState
 from tests.studies.support import ScriptedCampaign
 
@@ -144,3 +147,38 @@ def test_a_configuration_enqueued_at_any_step_runs_or_is_refused(limit, expected
             is_enqueued = study.trials.enqueued_index == 0
             assert np.isfinite(study.trials.means[is_enqueued, 0]).tolist() == [True], step_count
     assert causes == expected_causes
+
+
+@pytest.mark.parametrize("rung_epochs", [(1, 3, 9), (2, 4), (5,)])
+@pytest.mark.parametrize("max_epochs", [5, 20, 90])
+def test_more_epochs_are_refused_exactly_if_they_would_run_nothing(rung_epochs, max_epochs):
+    for limit in range(max_epochs + 1, max_epochs + 6):
+        campaign = ScriptedCampaign()
+        study = campaign.create_study(
+            trial_count=90, max_epochs=max_epochs, rung_epochs=rung_epochs, sampler="random"
+        )
+        campaign.run_to_end()
+        used_epochs, is_accepted = study.progress.assigned_epochs, True
+        try:
+            campaign.execute_command(ExtendStudy("study", max_epochs=limit))
+        except InputError:
+            is_accepted, spec = False, replace(study.spec, max_epochs=limit)
+            campaign.log_event(plan_extension(campaign.state, study, spec))
+        campaign.run_to_end()
+        assert (study.progress.assigned_epochs > used_epochs) == is_accepted
+
+
+def test_more_seconds_that_would_run_nothing_are_refused_with_a_sufficient_limit():
+    campaign = ScriptedCampaign()
+    study = campaign.create_study(trial_count=90, max_seconds=1000, sampler="random")
+    campaign.run_steps(3)
+    campaign.now += 950
+    campaign.run_to_end()
+    started_count = study.progress.started_count
+    with pytest.raises(InputError, match="max_seconds = 1050 allows no further trial") as error:
+        campaign.execute_command(ExtendStudy("study", max_seconds=1050))
+
+    (limit,) = re.findall(r"at least (\d+)", str(error.value))
+    campaign.execute_command(ExtendStudy("study", max_seconds=float(limit)))
+    campaign.run_to_end()
+    assert study.progress.started_count > started_count

@@ -25,12 +25,18 @@ from blindtune.schema.study import (
     StudySpec,
     StudyState,
 )
-from blindtune.search.budget import LAST_STEP_TIME_FRACTION, plan_confirmations
+from blindtune.search.budget import (
+    LAST_STEP_TIME_FRACTION,
+    compute_required_epochs,
+    plan_confirmations,
+)
 from blindtune.search.confirmation import match_codes
 from blindtune.search.finalists import ATTEMPTS_PER_CONFIRMATION, count_missing_repeats
 
 # Repeats are refused unless the budget can replace this many abandoned ones.
 _MIN_SPARE_COUNT = 2
+# An extension needs this much running time to request its first trial.
+_MIN_EXTENSION_SECONDS = 1.0
 
 
 class NotLeaderError(UnavailableError):
@@ -144,7 +150,25 @@ def _extend_study(
             raise InputError(
                 f"{name} = {limit:.10g} must be above the {used:.0f} that the study has used"
             )
+    if is_at_limit:
+        _require_further_step(study, spec, now)
     return plan_extension(state, study, spec)
+
+
+def _require_further_step(study: Study, spec: StudySpec, now: float) -> None:
+    """Refuse limits under which an ended study would start neither a trial nor a confirmation."""
+    progress = study.progress
+    seconds = (progress.get_running_seconds(now) + _MIN_EXTENSION_SECONDS) / LAST_STEP_TIME_FRACTION
+    epochs = progress.assigned_epochs + spec.rung_epochs[0]
+    if not len(find_missing_indices(study)):
+        epochs = max(epochs, compute_required_epochs(spec, progress.started_count))
+    if plan_confirmations(spec):
+        epochs = min(epochs, progress.assigned_epochs + spec.rung_epochs[-1])
+    for name, required in (("max_seconds", int(seconds) + 1), ("max_epochs", epochs)):
+        if (limit := getattr(spec, name)) is not None and limit < required:
+            raise InputError(
+                f"{name} = {limit:.10g} allows no further trial; it must be at least {required}"
+            )
 
 
 def _was_cut_short(study: Study) -> bool:
