@@ -6,6 +6,7 @@ from blindtune.coordinator.effects import ProposalResult
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
 from blindtune.coordinator.runtime.snapshot import SnapshotError
 from blindtune.coordinator.studies.study_driver import StudyDriver
+from blindtune.simulation.scenario_faults import DisconnectSites
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.deterministic.verdict import verify_campaign
@@ -68,3 +69,23 @@ def test_a_study_with_a_subnormal_time_limit_ends_at_once():
     cluster = build_cluster({"max_seconds": 5e-324})
     assert cluster.run_campaign()
     assert cluster.replicas[0].load_state().studies[0].progress.end_reason == "max_seconds"
+
+
+@pytest.mark.parametrize(
+    "outage_seconds",
+    [
+        5,
+        pytest.param(
+            200,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="journal/bug-outage-uses-max-seconds.md"
+            ),
+        ),
+    ],
+)
+def test_a_study_with_max_seconds_outlasts_an_outage(outage_seconds):
+    outage = DisconnectSites(at_seconds=0.3, duration_seconds=outage_seconds)
+    studies = (build_study_spec(max_seconds=60),)
+    cluster = VirtualCluster(build_scenario(studies=studies, faults=(outage,)))
+    cluster.run_campaign()
+    assert cluster.replicas[0].load_state().studies[0].progress.release_count > 0
