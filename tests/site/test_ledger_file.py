@@ -113,3 +113,10 @@ def test_writers_are_excluded_until_the_commit_returns(path, monkeypatch):
         file.clear_alarms()
         assert not is_write_locked()
     assert is_locked_after_commit == [True, True, True]
+
+
+@pytest.mark.parametrize("entry_index", ["0", "3", "66", "NULL"])
+def test_corrupt_checkpoint_index_skips_and_repeats_no_entry(path, entry_index):
+    execute_sql(path, f"UPDATE checkpoint SET entry_index = {entry_index}")
+    with LedgerFile(path) as file:
+        assert file.read_checkpoint() == (0, None)

@@ -102,7 +102,8 @@ class LedgerFile:
         """Return the last index that the checkpoint covers and its payload, or (0, None)."""
         with self._translate_errors():
             row = self._connection.execute("SELECT * FROM checkpoint").fetchone()
-        return (row[0], row[2]) if row and _is_intact(row[1], row[2]) else (0, None)
+        is_intact = row and _is_intact(row[1], row[2], _compute_index_checksum(row[0]))
+        return (row[0], row[2]) if is_intact else (0, None)
 
     def read_alarms(self) -> list[Alarm]:
         with self._translate_errors():
@@ -123,9 +124,11 @@ class LedgerFile:
             )
             if checkpoint is not None:
                 connection.execute("DELETE FROM checkpoint")
+                query = "SELECT ifnull(max(entry_index), 0) FROM entries"
+                (index,) = connection.execute(query).fetchone()
                 connection.execute(
-                    "INSERT INTO checkpoint SELECT max(entry_index), ?, ? FROM entries",
-                    (zlib.crc32(checkpoint), checkpoint),
+                    "INSERT INTO checkpoint VALUES (?, ?, ?)",
+                    (index, zlib.crc32(checkpoint, _compute_index_checksum(index)), checkpoint),
                 )
             if not payloads:  # SQLite does not sync a transaction that changes nothing.
                 connection.execute(
@@ -224,5 +227,10 @@ class LedgerFile:
             raise LedgerError(f"cannot use the ledger {self.path}: {error}") from error
 
 
-def _is_intact(checksum: object, payload: object) -> bool:
-    return isinstance(payload, bytes) and checksum == zlib.crc32(payload)
+def _compute_index_checksum(entry_index: object) -> int:
+    """A checkpoint's checksum continues this one, since a wrong `entry_index` skips charges."""
+    return zlib.crc32(repr(entry_index).encode())
+
+
+def _is_intact(checksum: object, payload: object, initial_checksum: int = 0) -> bool:
+    return isinstance(payload, bytes) and checksum == zlib.crc32(payload, initial_checksum)
