@@ -19,6 +19,7 @@ from blindtune.protocol.messages import NO_BYTES, NO_IDS, LogPosition, StudyEnd,
 from blindtune.protocol.trial_table import convert_trial_ids
 from blindtune.schema.errors import InputError
 from blindtune.site.ledger.entries import ScoresStored, UpdateReceived
+from blindtune.site.ledger.state import LedgerState
 from blindtune.site.ledger.store import create_ledger_owner, open_ledger
 from blindtune.site.runtime.service import create_agent_with_backend
 from blindtune.site.training import model_keeper, study_store
@@ -405,6 +406,55 @@ async def test_a_site_that_missed_the_whole_study_trains_the_winner(open_backend
     await (await open_backend(SOURCE)).backend.close()
     await deliver_end(lambda policy: policy)
     assert [await wait_for_model()] == list_calls()
+
+
+@pytest.fixture
+def restart_agent(site_kit, tmp_path, exit_stack):
+    """Start an agent with an edited policy, up to its first connection."""
+
+    async def restart(edit_policy=lambda policy: policy):
+        policy = edit_policy(create_policy(tmp_path, function="trainer:train"))
+        agent, backend = create_agent_with_backend(site_kit, policy, tmp_path, tmp_path / "data")
+        await backend.open(None)
+        exit_stack.push_async_callback(backend.close)
+        agent._create_core(site_kit.roster, 0, site_kit.identity_key, agent.rules, LedgerState())
+        return agent
+
+    return restart
+
+
+@pytest.mark.parametrize("edit_policy", NARROWER_POLICIES.values(), ids=NARROWER_POLICIES)
+async def test_the_winner_of_a_missed_study_waits_for_a_wider_policy(
+    open_backend, deliver_end, restart_agent, edit_policy
+):
+    await (await open_backend(SOURCE)).backend.close()
+    await (await deliver_end(edit_policy)).close()
+    await (await restart_agent(edit_policy)).backend.close()
+    assert StudyStore(Path("data")).summarize_studies() == []
+    await restart_agent()
+    assert [await wait_for_model()] == list_calls()
+    assert list(Path("data/deferred-ends").iterdir()) == []
+
+
+async def test_an_outdated_deferred_end_deletes_no_model(open_backend, deliver_end, restart_agent):
+    await (await open_backend(SOURCE)).backend.close()
+    await (await deliver_end(NARROWER_POLICIES["max_epochs"])).close()
+    driver = await open_backend(SOURCE)
+    model = await confirm_trial(driver, 2)
+    end_study(driver, 2)
+    await driver.backend.close()
+    await restart_agent()
+    assert export_model() == model
+
+
+async def test_a_damaged_deferred_end_raises_an_alarm(open_backend, deliver_end, restart_agent):
+    await (await open_backend(SOURCE)).backend.close()
+    await (await deliver_end(NARROWER_POLICIES["max_epochs"])).close()
+    (path,) = Path("data/deferred-ends").iterdir()
+    path.write_bytes(path.read_bytes().replace(b"winner_number\x01", b"winner_number\x03"))
+    (alarm,) = (await restart_agent())._alarms
+    assert f"{path.name} is damaged" in alarm
+    assert StudyStore(Path("data")).summarize_studies() == []
 
 
 async def test_models_and_blocked_settings_of_format_3_survive_the_upgrade(open_backend):

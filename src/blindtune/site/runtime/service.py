@@ -16,7 +16,7 @@ from blindtune.crypto.keys import IdentityKey
 from blindtune.deployment.kits import SiteKit
 from blindtune.protocol.messages import StudyEnd, StudyTerms
 from blindtune.protocol.roster import Roster
-from blindtune.schema.errors import InputError
+from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.space import SearchSpace
 from blindtune.site.core.effects import SiteRules
 from blindtune.site.core.state_machine import SiteCore
@@ -24,6 +24,7 @@ from blindtune.site.ledger.state import LedgerState
 from blindtune.site.policy import SitePolicy
 from blindtune.site.runtime.agent import SiteAgent, create_site_core
 from blindtune.site.runtime.connection import ConnectionSettings
+from blindtune.site.training.deferred_ends import DeferredEnds
 from blindtune.site.training.subprocess_backend import SubprocessBackend
 from blindtune.site.training.training import (
     Evaluation,
@@ -57,25 +58,41 @@ def create_agent_with_backend(
         agent.core.handle_failed_retry(evaluation.evaluation_id)
         agent.request_effects()
 
-    def handle_study_end(terms: StudyTerms, end: StudyEnd) -> None:
+    def handle_study_end(terms: StudyTerms, end: StudyEnd, is_deferred: bool = False) -> None:
         """The policy has no say in which models are kept, only in whether one is trained."""
         study_id = StudyId(terms.name, terms.creation_id)
         is_member = any(
             dataset.name == terms.dataset and dataset.active_mask[kit.site_index]
             for dataset in kit.roster.datasets
         )
-        if backend.has_trained_for(study_id) or (is_member and not policy.find_violation(terms)):
-            winner, numbers = _find_winner(terms, end), end.confirmation_numbers.tolist()
-            backend.end_study(study_id, winner, numbers, end.previous_winner_number)
+        has_trained = backend.has_trained_for(study_id)
+        try:
+            if has_trained or (is_member and not policy.find_violation(terms)):
+                if not (has_trained and is_deferred):  # A record is newer than a deferred end.
+                    winner, numbers = _find_winner(terms, end), end.confirmation_numbers.tolist()
+                    backend.end_study(study_id, winner, numbers, end.previous_winner_number)
+                deferred_ends.delete_end(terms)
+            elif is_deferred:
+                return
+            elif is_member and end.winner_number is not None:
+                deferred_ends.save_end(terms, end)
+            else:
+                deferred_ends.delete_end(terms)
+        except OSError as error:  # The agent exits, and handles the end again at its next start.
+            message = f"cannot update the deferred end of study {terms.name!r}: {error}"
+            raise BlindtuneError(message) from error
 
     def create_core(
         roster: Roster, site_index: int, key: IdentityKey, rules: SiteRules, ledger: LedgerState
     ) -> SiteCore:
         backend.migrate_checkpoints(ledger)
+        for deferred in deferred_ends.read_ends(agent.raise_alarm):
+            handle_study_end(deferred.terms, deferred.end, is_deferred=True)
         rules = _omit_unchecked_trainers(rules, backend)
         return create_site_core(roster, site_index, key, rules, ledger)
 
     policy.check_roster(kit.roster, kit.name)
+    deferred_ends = DeferredEnds(data_directory)
     backend = SubprocessBackend(
         policy,
         working_directory,
