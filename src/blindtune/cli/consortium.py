@@ -197,11 +197,17 @@ def replace_replica(
     """Revoke a replica's keys and issue new ones, optionally for a new address."""
     from blindtune.deployment import changes
     from blindtune.deployment.addresses import parse_replica_address
+    from blindtune.deployment.authority import load_authority
 
     changes.replace_replica(
         directory, name, None if address is None else parse_replica_address(name, address)
     )
     print("Install the replica kits and restart all replicas together.")
+    if len(load_authority(directory).replicas) == 1:
+        print(
+            f"Warning: {name} has the only copy of the log. Keep its data directory, or use "
+            "`blindtune log restore` and `reissue-roster`. An empty one loses all studies."
+        )
     print("Sites and users accept the revoked keys until they install their kits.")
 
 
