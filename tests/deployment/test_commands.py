@@ -299,3 +299,18 @@ def test_default_groups_hold_sites_of_similar_size(run_cli):
     run_cli(*INIT, "--generate-keys")
     groups = load_site_kit(find_site_kit("s0")).roster.list_all_groups()
     assert groups == [(0, 2, 4, 6), (1, 3, 5, 7)]
+
+
+def test_a_single_replica_is_told_to_keep_its_log(run_cli, consortium):
+    Path("sites.csv").write_text("\n".join(["name", *"abcdef"]))
+    run_cli(*INIT, "--generate-keys")
+    assert "only copy of the log" in run_cli("consortium", "replace-replica", "out", "replica-1")
+    output = run_cli("consortium", "replace-replica", consortium.directory, "replica-1")
+    assert "only copy of the log" not in output
+
+
+def test_a_revocation_that_leaves_no_group_names_the_effect_and_the_remedy(run_cli):
+    Path("sites.csv").write_text("\n".join(["name", *"abcdef"]))
+    run_cli(*INIT, "--generate-keys")
+    output = run_cli("consortium", "revoke-site", "out", "f")
+    assert "studies wait" in output and "3 new sites" in output

@@ -117,13 +117,13 @@ class Agent:
 class SteppedCampaign:
     """Sites in pairs. `agents` has the connected ones by site index, and `sites` all."""
 
-    def __init__(self, site_count=6, minimum_cohort_size=4, dataset_names=()):
+    def __init__(self, site_count=6, minimum_cohort_size=4, dataset_names=(), group_size=2):
         pairs = [[index, index + 1] for index in range(0, site_count, 2)]
         self.roster, self.keys = create_roster(
             site_count,
             minimum_cohort_size,
             0,
-            group_size=2,
+            group_size=group_size,
             dataset_groups=dict.fromkeys(dataset_names, pairs) or None,
         )
         self.rng, self.now, self.term, self.payloads = random.Random(0), 1.0, 0, []

@@ -54,7 +54,7 @@ def build_status_view(replicas: Sequence[ReplicaHealth]) -> RenderableType:
             f"are connected; it has {status.connected_counts_by_dataset[name]}."
             for name in status.list_stalled_datasets()
         ]
-    warnings = (format_text(notice, "yellow") for notice in notices)
+    warnings = (format_text(notice, "yellow") for notice in notices + status.roster_warnings)
     return Group(*map(format_text, lines), *warnings, "", table)
 
 

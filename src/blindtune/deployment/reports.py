@@ -15,7 +15,11 @@ from blindtune.deployment.kit_signature import SIGNED_FORMAT_VERSION, verify_kit
 from blindtune.deployment.names import format_fingerprint
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import Dataset
-from blindtune.protocol.roster_groups import DEFAULT_GROUP_SIZE, SUFFICIENT_MEMBER_COUNT
+from blindtune.protocol.roster_groups import (
+    DEFAULT_GROUP_SIZE,
+    NO_GROUP_NOTICE,
+    SUFFICIENT_MEMBER_COUNT,
+)
 from blindtune.protocol.roster_history import (
     compute_effective_group_size,
     find_unsafe_groups,
@@ -70,6 +74,7 @@ def _describe_groups(roster: Roster, dataset: Dataset) -> Iterator[str]:
         yield f"Take part only while their whole group responds: {_join_names(names)}"
     if not dataset.has_groups:
         yield "No group is left, so all sites take part and every release spends exposure budget."
+        yield f"Warning: {NO_GROUP_NOTICE}"
     elif standby := {roster.sites[index].name for index in dataset.standby_sites}:
         new_names, required_count = standby.difference(*history), DEFAULT_GROUP_SIZE
         if new_names != standby:

@@ -16,6 +16,11 @@ DEFAULT_GROUP_SIZE = 4
 MEAN_SIZE_ALLOWANCE = 1.2
 # Some groups may be this small. A roster that was founded by 3 sites keeps their group.
 SUFFICIENT_MEMBER_COUNT = 3
+NO_GROUP_NOTICE = (
+    "releases without a group are usually too noisy, so studies wait. The operator forms a group "
+    f"by adding {SUFFICIENT_MEMBER_COUNT} new sites in one `blindtune consortium add-site`, or by "
+    "adding the revoked sites again."
+)
 
 # Sites by the names of the datasets in which they take part.
 _Pools = dict[frozenset[str], list[int]]

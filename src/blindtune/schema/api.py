@@ -218,6 +218,7 @@ class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
     problem: str | None = None
     replica_urls: dict[str, str] = {}
     connected_counts_by_dataset: dict[str, int] = {}
+    roster_warnings: list[str] = []
 
     def list_stalled_datasets(self) -> list[str]:
         """Return the datasets with fewer connected sites than `minimum_cohort_size`."""

@@ -6,6 +6,7 @@ from blindtune.coordinator.api.context import ReplicaInterface
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.drivers import compute_active_study_limit
 from blindtune.deployment.names import join_names
+from blindtune.protocol.roster_groups import NO_GROUP_NOTICE
 from blindtune.schema.api import RecommendedTrial
 from blindtune.schema.study import MIN_REPEAT_COUNT, EndReason, StudyState
 from blindtune.search.absent_sites import select_measured_sites
@@ -94,6 +95,10 @@ def build_notice(replica: ReplicaInterface, study: Study, abandoned_count: int) 
     return None
 
 
+def describe_missing_group(dataset_name: str) -> str:
+    return f"Dataset {dataset_name!r} has no group: {NO_GROUP_NOTICE}"
+
+
 def _describe_stall(replica: ReplicaInterface, study: Study, abandoned_count: int) -> str | None:
     roster = replica.kit.roster
     is_member = study.dataset.active_mask[: roster.site_count]
@@ -103,6 +108,8 @@ def _describe_stall(replica: ReplicaInterface, study: Study, abandoned_count: in
             f"Waiting for sites: {connected_count} are connected to {replica.name}, and a release "
             f"needs {roster.minimum_cohort_size}. See `blindtune status --sites`."
         )
+    if not study.dataset.has_groups:
+        return describe_missing_group(study.dataset.name)
     if awaited := [roster.sites[index].name for index in replica.get_awaited_sites(study)]:
         return (
             f"Waiting for {join_names(awaited)}: without them too few groups are whole, and "

@@ -5,6 +5,7 @@ import math
 import numpy as np
 
 from blindtune.coordinator.api.context import ReplicaInterface
+from blindtune.coordinator.api.notices import describe_missing_group
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.deployment.reports import map_group_ids
 from blindtune.protocol.messages import SiteProfile
@@ -32,6 +33,9 @@ def build_status(replica: ReplicaInterface, state: CampaignState) -> api.Replica
             dataset.name: int(is_connected[dataset.active_mask].sum())
             for dataset in roster.datasets
         },
+        roster_warnings=[
+            describe_missing_group(item.name) for item in roster.datasets if not item.has_groups
+        ],
         slot_utilization=float(utilization.mean()) if len(utilization) else None,
         study_count=len(state.studies),
         unfinished_study_count=sum(study.progress.ended_time is None for study in state.studies),

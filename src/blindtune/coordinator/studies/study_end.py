@@ -35,11 +35,11 @@ def find_site_shortage(
     if can_serve(study, remaining):
         return None
     policy_count, budget_count = int(by_policy.sum()), int(by_budget.sum())
+    if not policy_count + budget_count:
+        return None  # The dataset has no group, so the study waits for the next roster.
     shortage = f"which leaves fewer than K = {size}"
     if remaining.sum() >= size:
         shortage += " in whole groups; the exposure budgets allow no useful release from the others"
-    if not policy_count + budget_count:
-        return Ending(EndReason.SITE_BUDGETS, f"the roster has incomplete groups, {shortage}")
     if not budget_count or not can_serve(study, remaining | by_budget):
         causes = f"the policies of {policy_count} sites"
     elif can_serve(study, remaining | by_policy) and not study.progress.release_count:
