@@ -10,7 +10,10 @@ that `site status` shows. Neither reader handled invalid UTF-8.
 **Fix.** Both have one. A damaged health record raises an alarm, and its trainer is checked as new. A damaged status file is ignored. Files of 0.3.0 open without a checksum.
 The alarm waits for `open`: a first version raised it in the constructor, before the agent exists.
 
-**Other files.** The ledger and `round-secrets/` had checksums. Save markers and lock files store nothing that is read back. An open trial's checkpoint has only a digest of its listing.
+**Other files.** The ledger and `round-secrets/` had checksums. Save markers and lock files store nothing that is read back.
+
+**Open.** An open trial's checkpoint has only a digest of its listing, so `test_a_checkpoint_with_a_flipped_bit_is_trained_again` is expected to fail. Hashing before the report was tried
+for kept models, and [showed a divergence](bug-model-copy-shows-divergence.md). A hash in the background would shorten the interval without that leak. It was not built.
 
 **Cost.** A record that is edited by hand counts as damaged.
 
