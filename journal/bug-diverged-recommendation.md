@@ -69,3 +69,4 @@ the second. Test: `test_settings_at_chance_level_do_not_win_where_few_are_stable
 
 **A failed attempt at chance-level results:** excluding up to 9/10 of the largest distance, a fifth per collapse. The expected failure stayed. In 100 seeded studies each, the mean regret
 went from 0.105 to 0.097 with a fall to chance level, which is within one standard error, and from 0.022 to 0.024 with divergences. It was not kept.
+No choice among the trials can pass that test: its stable settings end at x = 0.1, and its lowest trial has x = 0.15.

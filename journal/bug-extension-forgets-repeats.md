@@ -34,5 +34,22 @@ Test: `test_the_notice_names_the_repeats_that_the_result_of_an_extension_lacks`.
 0.06 to 1. Collapsed releases are no longer shared. The tester also showed an older bug: an extension confirmed those unstable settings again, and never the stable ones.
 It now skips settings with a collapsed confirmation at the present sites. Test: `test_repeats_that_collapse_neither_blur_nor_displace_stable_settings`.
 
-**Open, and not attempted:** A rerun of that tester's script showed that such unstable settings stay the result until an extension, if the stable ones have no confirmation. Repeats start no other settings.
-Test: `test_stable_settings_replace_a_result_whose_repeats_partly_diverge`, expected to fail.
+## Partly diverged repeats stayed the result
+
+A rerun of that tester's script showed that such unstable settings stay the result until an extension, if the stable ones have no confirmation. Repeats started no other settings.
+
+**Fix:** If some repeats collapse, far beyond the spread of the others, the best distant trial gets as many confirmations, up to 7. They must fit the study's limits.
+The script then showed a second cause: the hierarchical model raised a measured mean of 0.57 to 0.71, because its prior sees no confirmation. Such settings are no longer pooled.
+
+**What lost:** Recommending that trial unconfirmed. Where all settings are unstable, 41 of 72 seeded studies then replaced a measured result by too good an estimate.
+
+| Mean regret, 72 seeded studies in which a third of the repeats collapse | Before | After | Epochs |
+|---|---|---|---|
+| Near the optimum | 0.059 | 0.038 | +9% |
+| At all settings | 0.194 | 0.197 | +37% |
+
+**Cost:** Up to 7 confirmations that nobody requested, from the request's reserve for retries. In the second row, the luckier of two unstable settings wins.
+
+**Tests:** `test_stable_settings_replace_a_result_whose_repeats_partly_diverge`, and the two after it.
+
+**Open:** The limits can leave no room. `test_stable_settings_replace_a_partly_diverged_result_with_a_small_max_epochs` is expected to fail.

@@ -7,7 +7,8 @@ from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy, Set
 from blindtune.protocol import records
 from blindtune.protocol.roster_changes import change_roster
 from blindtune.protocol.trial_table import get_rungs
-from blindtune.schema.study import StudyState
+from blindtune.schema.errors import InputError
+from blindtune.schema.study import Outcome, StudyState
 from tests.studies.support import SPACE, ScriptedCampaign
 from tests.studies.test_lifecycle import cancel_study
 
@@ -407,6 +408,27 @@ def test_the_only_trial_is_the_result_if_its_noisy_confirmation_is_above_the_wor
     assert (study.recommendation is not None) == (last_score > 0)
 
 
+def run_study_with_low_confirmations(scores, **fields):
+    """The only trial's confirmations have `scores`, and by default a noise of about 0.04."""
+    last_scores = iter(scores)
+    return run_default_study(
+        lambda x, rungs: np.array([next(last_scores) if rung == 3 else 0.9 for rung in rungs]),
+        **{"trial_count": 1, "total_noise": 0.32, "allow_high_noise": True} | fields,
+    )[1]
+
+
+def test_repeats_distinguish_a_low_score_from_a_divergence():
+    result = run_study_with_low_confirmations([0.09, 0.09]).recommendation
+    assert (result.confirmation_count, result.estimate) == (2, pytest.approx(0.09, abs=0.001))
+    study = run_study_with_low_confirmations([0.09, 0.0])
+    assert study.recommendation is None and study.trials.is_confirmation.sum() == 2
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no repeat fits")
+def test_a_score_near_the_worst_is_a_result_with_a_small_max_epochs():
+    assert run_study_with_low_confirmations([0.09, 0.09], max_epochs=54).recommendation
+
+
 def test_a_noisy_result_pools_its_low_confirmations_too():
     last_scores = iter([0.16, 0.02, 0.06])
     campaign, study = run_default_study(
@@ -426,3 +448,58 @@ def test_the_results_show_which_confirmations_were_concurrent():
     results = study.get_results()
     first_trial, second_trial = np.flatnonzero(results.is_confirmation)
     assert results.next_trials[first_trial] == second_trial + 1
+
+
+@pytest.mark.parametrize("step_count", [0, 1])
+def test_a_discrete_study_retries_the_configurations_that_the_sites_declined(step_count):
+    campaign = create_campaign(lambda x, rungs: 0.5 + 0.1 * x)
+    space = {"x": {"type": "int", "low": 0, "high": 3}}
+    study = campaign.create_study(search_space=space, total_noise=0.01)
+    campaign.run_steps(step_count)
+    campaign.open_evaluations()
+    ids = campaign.state.evaluations.evaluation_ids.copy()
+    campaign.log_event(records.EvaluationsClosed(ids, Outcome.CANCELLED))
+    campaign.run_to_end()
+    assert study.progress.finished_count == 4 and get_recommended_x(study) == 3
+
+
+@pytest.mark.parametrize("direction", ["maximize", "minimize"])
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+def test_an_unconfirmed_interval_allows_for_the_gain_of_unreleased_rungs(sampler, direction):
+    def compute_scores(x, rungs):
+        scores = 0.3 + 0.05 * x + 0.2 * rungs
+        return scores if direction == "maximize" else 1 - scores
+
+    _, study = run_default_study(
+        compute_scores, max_epochs=20, sampler=sampler, direction=direction
+    )
+    result = study.recommendation
+    assert result.lower_bound <= compute_scores(get_recommended_x(study), 3) <= result.upper_bound
+
+
+@pytest.mark.parametrize("has_fault_passed", [False, True])
+@pytest.mark.parametrize("baseline", [None, {"x": 0.8}])
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+def test_repeats_retry_the_best_candidate_after_all_confirmations_failed(
+    sampler, baseline, has_fault_passed
+):
+    campaign = create_campaign(lambda x, rungs: 0.3 + 0.4 * x + 0.1 * rungs)
+    enqueued = tuple({"x": x} for x in (1, 0, 0.1, 0.3, 0.4, 0.5))
+    fields = {"trial_count": 6, "total_noise": 0.01, "sampler": sampler, "baseline": baseline}
+    study = campaign.create_study(search_space=LINE, enqueued=enqueued, **fields)
+    campaign.run_to_end(lambda trials: trials.is_confirmation)
+    failure_count = study.trials.has_failed.sum()
+    campaign.execute_command(ConfirmStudy("study", 2))
+    campaign.run_to_end(lambda trials: (trials.codes[:, 0] == 1) & (not has_fault_passed))
+    assert (get_recommended_x(study) == 1) == has_fault_passed
+    assert study.recommendation.confirmation_count == 3
+    assert study.progress.state == StudyState.COMPLETED
+    assert study.trials.has_failed.sum() == failure_count + (not has_fault_passed)
+
+
+def test_the_notice_names_the_unconfirmed_trials_of_a_cancelled_extension():
+    campaign, study = run_default_study(lambda x, rungs: 0.3 + 0.1 * x + 0.1 * rungs, trial_count=4)
+    campaign.execute_command(ExtendStudy("study", 12))
+    campaign.run_steps(1)
+    cancel_study(campaign)
+    assert "The latest trials have no confirmation" in (campaign.get_notice(study) or "")

@@ -1,7 +1,7 @@
 """Known cases in which a study's result omits a comparison that the documents promise."""
 
 import re
-from itertools import product
+from itertools import cycle, product
 
 import numpy as np
 import pytest
@@ -194,21 +194,50 @@ def test_repeats_that_collapse_neither_blur_nor_displace_stable_settings(stable_
     assert study.recommendation.lower_bound == pytest.approx(stable_score, abs=0.005)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="repeats confirm no other settings")
-def test_stable_settings_replace_a_result_whose_repeats_partly_diverge():
-    scores = iter([0.85, 0, 0.85, 0.85, 0, 0.85])
+def repeat_unstable_settings(scores, other_scores, **fields):
+    """The confirmations of x = 1, which leads the search, cycle through `scores`."""
+    iterators = cycle(other_scores), cycle(scores)
 
     def compute_scores(x, rungs):
-        flags = campaign.state.evaluations.is_confirmation & (x == 1)
-        return np.where(x == 1, [next(scores) if flag else 0.85 for flag in flags], 0.83)
+        pairs = zip(x.astype(int), campaign.state.evaluations.is_confirmation, strict=True)
+        return np.array(
+            [
+                next(iterators[index]) if flag else (other_scores[0], 0.85)[index]
+                for index, flag in pairs
+            ]
+        )
 
     campaign = create_campaign(compute_scores)
     space = {"x": {"type": "int", "low": 0, "high": 1}}
-    study = campaign.create_study(search_space=space, trial_count=2, total_noise=0.01)
+    study = campaign.create_study(search_space=space, trial_count=2, total_noise=0.01, **fields)
     campaign.run_to_end()
     campaign.execute_command(ConfirmStudy("study", 5))
     campaign.run_to_end()
-    assert get_recommended_x(study) == 0
+    return study
+
+
+@pytest.mark.parametrize(("low_score", "stable_score"), [(0, 0.83), (0.5, 0.83), (0, 0.62)])
+def test_stable_settings_replace_a_result_whose_repeats_partly_diverge(low_score, stable_score):
+    study = repeat_unstable_settings([0.85, low_score, 0.85], [stable_score])
+    assert (get_recommended_x(study), study.recommendation.confirmation_count) == (0, 6)
+
+
+def test_a_replacement_that_diverges_more_often_does_not_win():
+    study = repeat_unstable_settings([0.85, 0, 0.85], [0.83, 0])
+    assert (get_recommended_x(study), study.trials.is_confirmation.sum()) == (1, 12)
+
+
+@pytest.mark.parametrize(
+    ("scores", "max_epochs"), [([0.85, 0, 0.85], 100), ([0.85, 0.6, 0.75, 0.95, 0.65, 0.7], None)]
+)
+def test_no_replacement_runs_beyond_max_epochs_or_for_ordinary_seed_variance(scores, max_epochs):
+    study = repeat_unstable_settings(scores, [0.83], max_epochs=max_epochs)
+    assert study.trials.is_confirmation.sum() == 6
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no replacement fits")
+def test_stable_settings_replace_a_partly_diverged_result_with_a_small_max_epochs():
+    assert get_recommended_x(repeat_unstable_settings([0.85, 0, 0.85], [0.83], max_epochs=100)) == 0
 
 
 @pytest.mark.parametrize(("repeated_score", "expected_x"), [(0.82, 1), (0.77, 0)])

@@ -84,7 +84,6 @@ def test_an_overload_delays_no_deadline_and_no_offer():
     run_without_failures(cluster)
 
 
-@expect_failure("scores within the noise of the worst score count as diverged")
 def test_a_study_whose_scores_are_near_the_worst_has_a_recommendation():
     assert run_seed(85006999).failures == []
 

@@ -78,10 +78,13 @@ def recommend_confirmed(
     scores, covariance, coverages = _estimate_scores(spec, results, candidates, prior)
     variances, sign = covariance.diagonal().copy(), _get_sign(spec)
     is_baseline = match_codes(codes, encode_baseline(spec))
-    if len(rows := np.flatnonzero(~is_baseline)) > 1:
+    # The prior knows nothing of collapsed repeats, and would undo their effect on the score.
+    is_pooled = ~is_baseline & [not has_collapsed_repeats(spec, results, row) for row in candidates]
+    if len(rows := np.flatnonzero(is_pooled)) > 1:
         scores[rows], variances[rows] = _shrink_scores(
             scores[rows], covariance[np.ix_(rows, rows)], prior.means[rows], prior.sds[rows]
         )
+    rows = np.flatnonzero(~is_baseline)
     # A wide `score_range` would otherwise put the margin above any gain.
     group_sds = np.hypot(prior.group_sds, prior.group_effects)
     group_sds = group_sds.clip(max=UNKNOWN_GROUP_SD * np.abs(scores).max())
@@ -128,6 +131,14 @@ def recommend_confirmed(
         is_baseline=bool(is_baseline[winner]),
         gain=gain,
     )
+
+
+def has_collapsed_repeats(spec: StudySpec, results: StudyResults, trials: IntArray) -> bool:
+    """Return whether some confirmations trail the others by their spread plus `MIN_COLLAPSE`."""
+    scores = np.sort(_get_sign(spec) * results.means[trials, -1])
+    magnitude = min(np.abs(scores).max(), np.ptp(spec.score_range))
+    has_gap = np.diff(scores) > MIN_COLLAPSE * magnitude + scores[-1] - scores[1:]
+    return len(trials) > MIN_REPEAT_COUNT and bool(has_gap.any())
 
 
 def match_cohorts(results: StudyResults, pair: tuple[IntArray, IntArray]) -> BoolArray:

@@ -8,7 +8,12 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import MIN_REPEAT_COUNT, Recommendation, StudySpec
 from blindtune.search.budget import needs_baseline_trial
-from blindtune.search.confirmation import encode_baseline, list_candidates, match_codes
+from blindtune.search.confirmation import (
+    encode_baseline,
+    has_collapsed_repeats,
+    list_candidates,
+    match_codes,
+)
 from blindtune.search.coverage import compute_weight_factors
 from blindtune.search.former_result import compute_baseline_leads, estimate_former_lead
 from blindtune.search.history import History
@@ -93,6 +98,7 @@ def bound_scores_by_releases(
     a cohort lacks, and the best to those that have left the population. If a confirmation will
     check the trial against the confirmation `challenged_trial`, a complete evaluation counts as
     lacking none, and a partial one loses at most what the difference of their cohorts can explain.
+    If `challenged_trial` is no confirmation, a complete evaluation loses that too.
     """
     results, weights = history.results, history.results.population.weights
     is_unstable = select_unstable(SearchSpace(spec.search_space), history)
@@ -108,9 +114,26 @@ def bound_scores_by_releases(
     bounds[trials] = scores * _compute_measured_shares(history, trials)
     if challenged_trial is not None and len(trials):
         leads = history.bound_cohort_leads(trials, rungs, np.array([challenged_trial]))
-        leads = leads.clip(0) * ~results.is_complete[trials, rungs]
+        is_exempt = results.is_complete[trials, rungs] & results.is_confirmation[challenged_trial]
+        leads = leads.clip(0) * ~is_exempt
         bounds[trials] = np.maximum(bounds[trials], scores - leads)
     return bounds
+
+
+def find_underrated_trials(spec: StudySpec, history: History, best_trial: int) -> IntArray:
+    """Return unconfirmed trials whose release clearly exceeds all of `best_trial`, best first."""
+    releases = history.scores[best_trial] + ndtri(QUANTILES[-1]) * history.noise_sds[best_trial]
+    bounds = bound_scores_by_releases(spec, history, best_trial)
+    trials = np.flatnonzero(bounds > np.fmax.reduce(releases, initial=0))
+    rungs = history.release_counts[trials].clip(max=history.release_counts[best_trial]) - 1
+    leads = history.scores[trials, rungs] - history.scores[best_trial, rungs]
+    # A lead must not come only from a higher rung, or from a change of the sites.
+    is_same_period = (
+        history.release_periods[trials, rungs] == history.release_periods[best_trial, rungs]
+    )
+    trials = trials[(leads > RELEASE_MARGIN) & is_same_period]
+    trials = trials[~match_codes(history.codes[trials], list_confirmed_codes(spec, history))]
+    return np.asarray(trials[np.argsort(-bounds[trials], kind="stable")])
 
 
 def _compute_measured_shares(history: History, trials: IntArray) -> FloatArray:
@@ -177,6 +200,40 @@ def _find_winner(
     if repeated.is_baseline and not (winner.is_baseline and winner.gain):
         return replace(repeated, gain=None)  # A candidate that was not repeated may be better.
     return repeated
+
+
+def find_stable_trial(
+    spec: StudySpec, history: History, ranking: Ranking, winner: Recommendation
+) -> int | None:
+    """Return the unconfirmed trial that may replace `winner` if some of its repeats collapsed.
+
+    It must be distant from all collapses. At their highest common rung, it may trail the trial of
+    `winner` by less than the collapses cost.
+    """
+    is_same = match_codes(history.codes, history.codes[[winner.trial]])
+    (confirmations,) = list_candidates(spec, history.results, is_same)
+    scores, has_collapsed = (
+        history.all_scores[confirmations, -1],
+        history.has_collapsed[confirmations],
+    )
+    if has_collapsed.all() or not has_collapsed.any():
+        return None
+    stable_scores = scores[~has_collapsed]
+    if not has_collapsed_repeats(spec, history.results, confirmations):
+        return None  # An ordinary variance between seeds applies to other settings too.
+    is_eligible = ~select_unstable(SearchSpace(spec.search_space), history, ~is_same)
+    is_eligible &= ~(select_failed(history) | select_unverified(history) | history.has_collapsed)
+    attempted_codes = history.codes[history.results.is_confirmation]
+    is_eligible &= (history.release_counts > 0) & ~match_codes(history.codes, attempted_codes)
+    trials = np.flatnonzero(is_eligible)
+    (original_trial,) = history.find_original_trials(history.codes[[winner.trial]])
+    original_scores = history.scores[original_trial]
+    if not history.release_counts[original_trial]:  # The baseline has no trial.
+        original_scores = np.full(history.rung_count, stable_scores.mean())
+    deficits = original_scores - history.scores[trials]
+    deficits = deficits[np.arange(len(trials)), (~np.isnan(deficits)).sum(axis=1) - 1]
+    trials = trials[deficits < stable_scores.mean() - scores.mean()]
+    return int(trials[ranking.scores[trials].argmax()]) if len(trials) else None
 
 
 def _has_last_rung_failure(history: History) -> bool:

@@ -37,6 +37,8 @@ from blindtune.search.final_result import (
     bound_scores_by_releases,
     compute_best_bound,
     compute_measured_bound,
+    find_stable_trial,
+    find_underrated_trials,
     list_confirmed_codes,
     recommend_result,
 )
@@ -46,6 +48,8 @@ from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.forecast import TrialModel
 from blindtune.search.ranking import LOWER_BOUND_SDS, Ranking, select_failed
 from blindtune.search.recommendation import (
+    MAX_DIVERGED_SCORE,
+    bound_mean_score,
     predict_prior,
     recommend_challenger,
     recommend_finalist,
@@ -59,6 +63,8 @@ ATTEMPTS_PER_CONFIRMATION = 3
 COLLAPSE_ATTEMPT_COUNT = 2
 # The best trials of at most this many periods are confirmed.
 MAX_PERIOD_COUNT = 4
+# The replacement of repeated settings gets as many confirmations as they did, up to this limit.
+MAX_REPLACEMENT_COUNT = 7
 
 
 def find_current_confirmations(
@@ -147,13 +153,16 @@ class Finalists:
             steps += _build_confirmations(history, self._select_codes(ranking, count))
         result = recommend_result(spec, history, model, ranking, limits.recommendation)
         is_final = self._is_settled and is_ending and not len(steps)
-        if not is_final or result is None:
-            return steps, result
-        winner = result if result.confirmation_count else recommend_finalist(spec, history, model)
-        if winner is None:
+        if not is_final:
             return steps, result
         budget = Budget(spec, history.results, limits, confirmation_count=1)
         is_confirmable = budget.confirmation_count > 0 and limits.time_fraction < 1
+        if result is None:
+            codes = self._select_divergence_checks()[: min(is_confirmable, limits.step_count)]
+            return _build_confirmations(history, codes), None
+        winner = result if result.confirmation_count else recommend_finalist(spec, history, model)
+        if winner is None:
+            return steps, result
         trial = None
         if self._may_challenge:
             trial = self._find_challenger(winner, model, ranking, is_confirmable)
@@ -172,6 +181,19 @@ class Finalists:
         elif is_confirmable and self._has_unplanned_baseline:
             steps = _build_confirmations(history, self._baseline[: limits.step_count])
         return steps, result
+
+    def _select_divergence_checks(self) -> FloatArray:
+        """Return the codes to repeat because they may have a low score rather than a divergence."""
+        history, results = self._history, self._history.results
+        attempted_codes = history.codes[results.is_confirmation]
+        trials = []
+        for row in list_candidates(self._spec, results):
+            lower_bound, upper_bound = bound_mean_score(history, row)
+            is_ambiguous = lower_bound > 0 and upper_bound > MAX_DIVERGED_SCORE
+            attempt_count = match_codes(attempted_codes, history.codes[row]).sum()
+            if is_ambiguous and attempt_count < ATTEMPTS_PER_CONFIRMATION:
+                trials.append(row[0])
+        return history.codes[trials]
 
     def _is_search_ending(self, new_rungs: IntArray) -> bool:
         """Return whether the unreleased steps, `new_rungs` included, are too few to wait for.
@@ -195,7 +217,12 @@ class Finalists:
             _find_period_leaders(self._history, ranking),
             np.argsort(-improvements, kind="stable"),
         ]
-        codes = self._history.codes[ranking.trials[rows[ranking.forecast.risks[rows] < 1]]]
+        trials = ranking.trials[rows[ranking.forecast.risks[rows] < 1]]
+        budget = Budget(self._spec, self._history.results, self._limits, self.missing_count + 1)
+        if len(trials) and budget.confirmation_count <= self.missing_count:
+            # No challenger will be affordable, so a planned confirmation checks the likeliest one.
+            trials = np.r_[find_underrated_trials(self._spec, self._history, trials[0])[:1], trials]
+        codes = self._history.codes[trials]
         # The model does not see confirmations, and so no collapse of one before an extension.
         results = self._history.results
         has_collapsed = self._history.has_collapsed & select_valid_confirmations(
@@ -416,7 +443,7 @@ def plan_repeats(
     limits: SearchLimits,
     request: RepeatRequest,
 ) -> Advice:
-    """Confirm the requested configuration and the baseline again, and start nothing else."""
+    """Confirm the requested configuration and the baseline again, and then any replacement."""
     results = history.results
     codes, missing_counts = count_missing_repeats(spec, results, request)
     attempts = results.codes[limits.first_attempt_trial :]
@@ -431,7 +458,58 @@ def plan_repeats(
     steps = _build_confirmations(history, codes[rows[:count]])
     is_repeated = match_codes(history.codes, codes)
     result = recommend_result(spec, history, model, ranking, limits.recommendation, is_repeated)
+    is_pending = len(rows) or len(limits.queued) or Outcome.OPEN in results.outcomes[:, -1]
+    if result and result.confirmation_count and not is_pending:
+        codes = _select_replacement_codes(spec, history, ranking, limits, request, result)
+        steps = _build_confirmations(history, codes[: limits.step_count])
     return Advice(steps, rows[:0], result, request.end_reason)
+
+
+def _select_replacement_codes(
+    spec: StudySpec,
+    history: History,
+    ranking: Ranking,
+    limits: SearchLimits,
+    request: RepeatRequest,
+    result: Recommendation,
+) -> FloatArray:
+    """Return a row per confirmation that the replacement of the repeated settings lacks.
+
+    A request has at most one replacement. It was not requested, so all its repeats must fit within
+    the study's limits. Its first runs alone, and a failure or a divergence ends them.
+    """
+    results = history.results
+    requested_codes, _ = count_missing_repeats(spec, results, request)
+    attempts = np.arange(limits.first_attempt_trial, len(results.codes))
+    attempts = attempts[~match_codes(results.codes[attempts], requested_codes)]
+    trial = int(attempts[0]) if len(attempts) else find_stable_trial(spec, history, ranking, result)
+    if trial is None:
+        trial = _find_failed_candidate(spec, history, ranking, limits)
+    has_failed = (results.has_failed[:, -1] | history.is_refuted)[attempts].any()
+    if trial is None or limits.time_fraction >= 1 or has_failed:
+        return results.codes[:0]
+    is_valid = select_valid_confirmations(spec, results)[attempts]
+    count = max(min(_count_remaining(min(1 + request.count, MAX_REPLACEMENT_COUNT), is_valid)), 0)
+    if Budget(spec, results, limits, count).confirmation_count < count:
+        return results.codes[:0]
+    return np.repeat(results.codes[[trial]], count if len(attempts) else 1, axis=0)
+
+
+def _find_failed_candidate(
+    spec: StudySpec, history: History, ranking: Ranking, limits: SearchLimits
+) -> int | None:
+    """Return the best candidate whose confirmations failed, if the first success is a repeat.
+
+    The cause of the failures may then have been a fault of the trainers, which has passed.
+    """
+    results = history.results
+    is_candidate = results.is_confirmation & ~match_codes(results.codes, encode_baseline(spec))
+    is_released = is_candidate & ~np.isnan(results.means[:, -1])
+    codes = results.codes[is_candidate & results.has_failed[:, -1]]
+    trials = history.find_original_trials(codes[~match_codes(codes, results.codes[is_released])])
+    if not len(trials) or not is_released.any() or is_released[: limits.first_attempt_trial].any():
+        return None
+    return int(trials[ranking.scores[trials].argmax()])
 
 
 def count_missing_repeats(

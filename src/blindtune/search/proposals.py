@@ -92,13 +92,15 @@ class Proposer:
         count: int,
         rng: np.random.Generator,
     ) -> list[FloatArray]:
-        """A code is untried again after an abandonment that its trainers did not cause."""
+        """A code is untried again once it is cancelled, or abandoned without a failure."""
         for trial in range(self._trial_count, len(history.codes)):
             if not history.results.is_confirmation[trial]:
                 self._latest_trials[history.codes[trial].tobytes()] = trial
         self._trial_count = len(history.codes)
-        abandoned = history.find_trials(Outcome.ABANDONED)
-        repeatable = {None, *abandoned[~history.has_failed[abandoned].any(axis=1)].tolist()}
+        lost_trials = np.concatenate(
+            [history.find_trials(Outcome.ABANDONED), history.find_trials(Outcome.CANCELLED)]
+        )
+        repeatable = {None, *lost_trials[~history.has_failed[lost_trials].any(axis=1)].tolist()}
         planned_keys = {row.tobytes() for row in planned}
         selected: list[FloatArray] = []
         for row in self._iterate_candidates(preferred, rng):

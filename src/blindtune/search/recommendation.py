@@ -5,7 +5,7 @@ from functools import partial
 import numpy as np
 from scipy.special import ndtri
 
-from blindtune.schema.arrays import BoolArray, FloatArray
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Recommendation, StudySpec
 from blindtune.search.confirmation import (
@@ -109,11 +109,20 @@ def recommend_noisy_finalist(
     """
     is_eligible = np.zeros(len(history.codes), np.bool_)
     for trials in list_candidates(spec, history.results):
-        scores = history.all_scores[trials, -1]
-        margin = -ndtri(QUANTILES[0]) * np.linalg.norm(history.noise_sds[trials, -1])
-        is_eligible[trials] = scores.max() > MAX_DIVERGED_SCORE and scores.sum() > margin
+        is_high = history.all_scores[trials, -1].max() > MAX_DIVERGED_SCORE
+        is_reproduced = bound_mean_score(history, trials[1:])[0] > 0
+        is_eligible[trials] = (is_high or is_reproduced) and bound_mean_score(history, trials)[
+            0
+        ] > 0
     predictor = partial(predict_prior, history, model)
     return recommend_confirmed(spec, history.results, predictor, is_eligible)
+
+
+def bound_mean_score(history: History, confirmations: IntArray) -> tuple[float, float]:
+    """Return the 90% interval that their noise gives the mean of `confirmations`."""
+    margin = -ndtri(QUANTILES[0]) * np.linalg.norm(history.noise_sds[confirmations, -1])
+    total, count = history.all_scores[confirmations, -1].sum(), max(len(confirmations), 1)
+    return float(total - margin) / count, float(total + margin) / count
 
 
 def recommend_challenger(
@@ -140,7 +149,8 @@ def _recommend_forecast(
 ) -> Recommendation:
     """Return `trial` with its forecast, widened for any score at the sites that never ran it.
 
-    Those that ran only its lower rungs may still diverge.
+    Those that ran only its lower rungs may still diverge. Until a trial has released the last
+    rung, the model cannot bound what that rung adds.
     """
     forecast, results = model.forecast_trials(np.array([trial])), history.results
     rungs = np.arange(history.release_counts[trial])
@@ -151,7 +161,8 @@ def _recommend_forecast(
         for shares in convert_to_shares(results, np.array([factors.max(axis=0), factors[-1]]))
     )
     lowest = latest_rung.lower_bound if len(rungs) == history.rung_count else 0.0
-    scores = np.array([lowest, any_rung.estimate, any_rung.upper_bound])
+    highest = any_rung.upper_bound if history.rung_count in history.release_counts else 1.0
+    scores = np.array([lowest, any_rung.estimate, highest])
     values = (history.worst_score + history.score_span * scores).clip(*spec.score_range)
     lower_bound, estimate, upper_bound = np.sort(values).tolist()
     is_baseline = bool(match_codes(history.codes[[trial]], encode_baseline(spec))[0])

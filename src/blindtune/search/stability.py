@@ -19,12 +19,14 @@ MAX_NEIGHBOR_COUNT = 64
 SETTINGS_WEIGHT = 1 / 9
 
 
-def select_unstable(space: SearchSpace, history: History) -> BoolArray:
-    """Return the trials that are near a last-rung divergence, and nearer than to any success."""
+def select_unstable(
+    space: SearchSpace, history: History, is_eligible: BoolArray | bool = True
+) -> BoolArray:
+    """Return the trials near a last-rung divergence, and nearer than to any eligible success."""
     has_diverged = history.has_collapsed
     if not has_diverged.any():
         return has_diverged
-    has_succeeded = ~np.isnan(history.results.means[:, -1]) & ~has_diverged
+    has_succeeded = ~np.isnan(history.results.means[:, -1]) & ~has_diverged & is_eligible
     diverged, succeeded = (
         _compute_distances(space, history, np.flatnonzero(mask)[-MAX_NEIGHBOR_COUNT:])
         for mask in (has_diverged, has_succeeded)

@@ -16,7 +16,7 @@ from blindtune.search.absent_sites import select_measured_sites
 from blindtune.search.budget import needs_baseline_trial
 from blindtune.search.confirmation import encode_baseline, list_candidates, match_codes
 from blindtune.search.failed_sites import select_failed_sites
-from blindtune.search.finalists import count_missing_repeats
+from blindtune.search.finalists import count_missing_repeats, find_current_confirmations
 from blindtune.search.history import History
 
 _MAX_LISTED_COUNT = 5
@@ -28,7 +28,7 @@ def list_omissions(study: Study) -> list[str]:
     if study.progress.is_final:
         sentences += [*_describe_repeats(study), *_describe_confirmations(study)]
         sentences += [*_describe_baseline(study), *_describe_unrepeated_result(study)]
-        sentences += _describe_failed_sites(study)
+        sentences += [*_describe_failed_sites(study), *_describe_later_trials(study)]
     return sentences
 
 
@@ -101,6 +101,15 @@ def _describe_unrepeated_result(study: Study) -> Iterator[str]:
         if study.progress.state != StudyState.CANCELLED:
             repeat_count = min(count - 1, MAX_REPEAT_COUNT)
             yield f"`blindtune study confirm NAME --repeats {repeat_count}` repeats the result."
+
+
+def _describe_later_trials(study: Study) -> Iterator[str]:
+    trials, result = study.trials, study.recommendation
+    if not study.progress.extension or not result or not result.confirmation_count:
+        return
+    is_confirmation = trials.is_confirmation[~np.isnan(trials.means).all(axis=1)]
+    if not len(find_current_confirmations(study.spec, is_confirmation, not study.repeat_request)):
+        yield "The latest trials have no confirmation, and may be better than the result."
 
 
 def _describe_failed_sites(study: Study) -> Iterator[str]:

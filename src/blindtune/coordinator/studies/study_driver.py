@@ -245,11 +245,16 @@ class StudyDriver:
             is_late = self._get_time_fraction(now - seconds) >= 1 and not study.repeat_request
             is_blocked = now >= self._request_time + seconds
             return Ending(EndReason.MAX_SECONDS) if is_late and is_blocked else None
+        missing_count = study.spec.trial_count - study.progress.started_count
         if (request := study.repeat_request) and request.end_reason:
-            return Ending(request.end_reason, request.end_detail)
+            # Released repeats complete a study that lacked only its confirmations.
+            may_be_complete = (
+                request.end_reason == EndReason.TRAINER_FAILURES and missing_count <= 0
+            )
+            if not may_be_complete:
+                return Ending(request.end_reason, request.end_detail)
         if fault := find_trainer_fault(study, is_final=True):
             return fault
-        missing_count = study.spec.trial_count - study.progress.started_count
         reason = self._search_end_reason
         if missing_count > 0 and self._get_time_fraction(now) >= 1:
             return Ending(EndReason.MAX_SECONDS)
