@@ -7,7 +7,6 @@ from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy, Set
 from blindtune.protocol import records
 from blindtune.protocol.roster_changes import change_roster
 from blindtune.protocol.trial_table import get_rungs
-from blindtune.schema.errors import InputError
 from blindtune.schema.study import Outcome, StudyState
 from tests.studies.support import SPACE, ScriptedCampaign
 from tests.studies.test_lifecycle import cancel_study
