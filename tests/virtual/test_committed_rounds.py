@@ -16,7 +16,9 @@ from tests.virtual.support import (
     create_study,
     list_cohorts,
     list_events,
+    list_times,
     run_without_failures,
+    silence_sites,
 )
 from tests.virtual.test_roster_change import RunningChange, audit_events, list_released_ids
 
@@ -203,3 +205,23 @@ def test_a_continued_round_has_shares_for_a_site_that_missed_its_preparation():
     assert run_without_failures(cluster).counts["abandoned"] == 0
     first_round_id = list_events(cluster, records.RoundPlanned)[0].plan.round_id
     assert list_events(cluster, records.RoundReleased)[0].round_id == first_round_id
+
+
+def test_a_delayed_handshake_does_not_extend_the_timeout_of_a_continued_round():
+    """The new leader's `Lead` takes 9 s of a deadline of 17 s, and site 3 never answers it."""
+    cluster = build_cluster(create_study(1))
+
+    def start_faults():
+        cluster.start_fault(faults.KillLeader(at_seconds=0.02, duration_seconds=30.0))
+        silence_sites(cluster, {3}, messages.Submit)
+
+    def delay_handshakes():
+        cluster.network.added_delays.update(dict.fromkeys(range(4), 9.0))
+        cluster.loop.call_later(0.03, cluster.network.added_delays.clear)
+
+    call_after_events(cluster, records.RoundPlanned, start_faults)
+    call_after_events(cluster, records.RoundsAborted, delay_handshakes)
+    assert cluster.run_campaign()
+    assert not list_events(cluster, records.EvaluationsClosed)
+    plan_time = list_times(cluster, records.RoundPlanned)[0]
+    assert list_times(cluster, records.RoundReleased)[0] > plan_time + 9

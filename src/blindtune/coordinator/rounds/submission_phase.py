@@ -131,8 +131,6 @@ class ResubmissionPhase(SubmissionPhase):
     The commit needs the escrow of every participant, and the log has none.
     """
 
-    _handshake_time = math.inf
-
     def handle_handshakes(self, sites: BoolArray) -> None:
         request = messages.RepeatSubmission(self._data.round_id)
         self._context.outbox.broadcast_message(sites & self._participants, request)
@@ -161,8 +159,6 @@ class ResubmissionPhase(SubmissionPhase):
         )
         if not missing.any():
             return super().advance_phase(now)
-        if sites.is_synchronized.sum() >= self._context.threshold:
-            self._handshake_time = min(self._handshake_time, now)
-        # By then, a new round has been prepared.
-        is_overdue = now > 2 * self._handshake_time - self._start_time
+        # K sites answer the first barrier one round trip after `Sync`, as a new preparation ends.
+        is_overdue = sites.barriers.quorum_index >= self._barrier_index
         return RoundEvent.FAILED if is_overdue or not sites.is_connected[missing].all() else None
