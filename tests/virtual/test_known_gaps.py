@@ -40,6 +40,8 @@ def expect_failure(reason):
         7003301,
         91000857,
         84013213,
+        84010910,
+        82002353,
     ],
 )
 def test_a_schedule_keeps_p4_without_a_stall(seed):

@@ -122,10 +122,21 @@ class PoolPolicy:
             or (opened_time < expiry_time and (joined_count or is_blocking))
         )
 
+    def _awaits_absent_sites(self, unplanned: Round) -> bool:
+        """Return whether K sites respond, but an unfinished preparation invited fewer of them."""
+        responding = self._context.sites.is_responding
+        invited_count = (unplanned.data.invited & responding).sum()
+        is_short = invited_count < self._context.threshold <= responding.sum()
+        return bool(is_short) and unplanned.phase is not Phase.PREPARED
+
     def plan_openings(self, pool: Sequence[Round], now: float) -> list[BoolArray]:
         """Return the sites to invite, for each round that the caller must open now."""
         sites = self._context.sites
-        pool = [round_ for round_ in pool if round_ not in self._stale_rounds]
+        pool = [
+            round_
+            for round_ in pool
+            if round_ not in self._stale_rounds and not self._awaits_absent_sites(round_)
+        ]
         round_count, invited = self._count_missing_rounds(pool, now), sites.select_reachable()
         if round_count <= 0 or invited.sum() < self._context.threshold:
             self._deferral_start_time = math.inf
