@@ -10,7 +10,7 @@ import pytest
 
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.store import local_log
-from blindtune.store.etcd.client import Endpoint, EtcdRequestError
+from blindtune.store.etcd.client import REQUEST_TIMEOUT_SECONDS, Endpoint, EtcdRequestError
 from blindtune.store.etcd.member_state import MemberStateFile
 from blindtune.store.etcd.messages import TXN
 from blindtune.store.etcd.replay import MAX_LAG_SECONDS, ReplayProgress
@@ -134,6 +134,25 @@ async def test_a_candidate_that_reaches_only_one_other_member_leads(cluster, mon
     term, _ = await cluster.acquire_leadership(0)
     await cluster.stores[0].append(term, 1, [b"a"])
     assert await read_payloads(cluster.stores[1], 1) == [b"a"]
+
+
+async def test_a_failed_confirmation_is_retried_while_another_member_hangs(cluster, monkeypatch):
+    store = cluster.stores[0].store
+    _, hung_endpoint, failing_endpoint = store.client.endpoints
+    confirm_leader, failed_terms = store.tail.confirm_leader, []
+
+    async def confirm_with_faults(record, endpoint=None):
+        if endpoint is hung_endpoint:
+            await asyncio.sleep(REQUEST_TIMEOUT_SECONDS)
+            raise EtcdRequestError("Deadline Exceeded")
+        if endpoint is failing_endpoint and not failed_terms:
+            failed_terms.append(record.term)
+            raise EtcdRequestError("failed to connect to all addresses")
+        return await confirm_leader(record, endpoint)
+
+    monkeypatch.setattr(store.tail, "confirm_leader", confirm_with_faults)
+    term, _ = await cluster.acquire_leadership(0)
+    assert failed_terms == [term]
 
 
 async def test_a_leader_whose_disk_hangs_is_replaced(cluster, monkeypatch):

@@ -7,7 +7,7 @@ both, and members with different keys then evaluate the same transactions withou
 import asyncio
 from contextlib import suppress
 
-from blindtune.store.etcd.client import Endpoint, EtcdRequestError
+from blindtune.store.etcd.client import RETRY_INTERVAL_SECONDS, Endpoint, EtcdRequestError
 from blindtune.store.etcd.committed_log import CommittedLog
 from blindtune.store.etcd.peers import Peer
 from blindtune.store.etcd.tail import EtcdTail, LeaderRecord
@@ -68,11 +68,18 @@ class MemberComparison:
         """Return whether a majority of members has `record`.
 
         It also suffices if all that answer have it, unless that is only the local one.
+        A failed request is retried while another member's first request is pending.
         """
+        pending_endpoints = set(self._endpoints)
 
         async def query_member(endpoint: Endpoint) -> bool | None:
-            with suppress(EtcdRequestError):
-                return await self._tail.confirm_leader(record, endpoint)
+            while pending_endpoints:
+                with suppress(EtcdRequestError):
+                    try:
+                        return await self._tail.confirm_leader(record, endpoint)
+                    finally:
+                        pending_endpoints.discard(endpoint)
+                await asyncio.sleep(RETRY_INTERVAL_SECONDS)
             return None
 
         tasks = [asyncio.create_task(query_member(endpoint)) for endpoint in self._endpoints]
