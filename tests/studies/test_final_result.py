@@ -327,7 +327,7 @@ def test_a_roster_change_keeps_a_baseline_that_is_not_confirmed_again(changes):
     adopt_roster_change(campaign, **changes)
     campaign.execute_command(ExtendStudy("study", None, max_epochs=72))
     campaign.run_to_end()
-    assert study.trials.is_confirmation.sum() == 2 + (changes is REVOCATION)
+    assert study.trials.is_confirmation.sum() == 3
     assert study.recommendation.is_baseline
 
 

@@ -159,13 +159,17 @@ def test_more_epochs_are_refused_exactly_if_they_would_run_nothing(rung_epochs, 
         )
         campaign.run_to_end()
         used_epochs, is_accepted = study.progress.assigned_epochs, True
+        confirmation_count = study.trials.is_confirmation.sum()
         try:
             campaign.execute_command(ExtendStudy("study", max_epochs=limit))
         except InputError:
             is_accepted, spec = False, replace(study.spec, max_epochs=limit)
             campaign.log_event(plan_extension(campaign.state, study, spec))
         campaign.run_to_end()
-        assert (study.progress.assigned_epochs > used_epochs) == is_accepted
+        lacks_confirmation = 0 < confirmation_count == study.trials.is_confirmation.sum()
+        assert (
+            study.progress.assigned_epochs > used_epochs and not lacks_confirmation
+        ) == is_accepted
 
 
 def test_more_seconds_that_would_run_nothing_are_refused_with_a_sufficient_limit():

@@ -78,7 +78,12 @@ class Search:
         else:
             reserved_count = finalists.count_early_confirmations(budget, candidates)
             others = replace(limits, step_count=limits.step_count - reserved_count)
-            steps, end_reason = self._plan_steps(history, ranking, others, budget, promotions)
+            step_budget = budget
+            is_first_step = limits.is_extended and limits.first_attempt_trial == len(results.codes)
+            if is_first_step and not finalists.missing_count and results.is_confirmation.any():
+                # The earlier confirmations stop being current only once a new trial has started.
+                step_budget = Budget(self._spec, results, limits, confirmation_count=1)
+            steps, end_reason = self._plan_steps(history, ranking, others, step_budget, promotions)
         if candidates is None:
             return Advice(steps, waiting, None, end_reason)
 

@@ -20,6 +20,7 @@ from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableE
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import (
     EndReason,
+    Outcome,
     Recommendation,
     RepeatRequest,
     StudySpec,
@@ -31,7 +32,11 @@ from blindtune.search.budget import (
     plan_confirmations,
 )
 from blindtune.search.confirmation import match_codes
-from blindtune.search.finalists import ATTEMPTS_PER_CONFIRMATION, count_missing_repeats
+from blindtune.search.finalists import (
+    ATTEMPTS_PER_CONFIRMATION,
+    count_missing_repeats,
+    select_valid_confirmations,
+)
 
 # Repeats are refused unless the budget can replace this many abandoned ones.
 _MIN_SPARE_COUNT = 2
@@ -150,9 +155,27 @@ def _extend_study(
             raise InputError(
                 f"{name} = {limit:.10g} must be above the {used:.0f} that the study has used"
             )
+    _require_confirmation_epochs(study, spec)
     if is_at_limit:
         _require_further_step(study, spec, now)
     return plan_extension(state, study, spec)
+
+
+def _require_confirmation_epochs(study: Study, spec: StudySpec) -> None:
+    """Refuse further trials that could not be compared with the study's earlier confirmations."""
+    progress, trials = study.progress, study.trials
+    has_new_trials = progress.state.is_terminal or spec.trial_count > study.spec.trial_count
+    has_new_trials &= spec.trial_count > progress.started_count
+    is_released_or_open = ~np.isnan(trials.means[:, -1]) | (trials.outcomes[:, -1] == Outcome.OPEN)
+    required = progress.assigned_epochs + spec.rung_epochs[-1]
+    if select_valid_confirmations(spec, study.get_results()).any():  # None is due without a trial.
+        required += spec.rung_epochs[0]
+    is_too_low = spec.max_epochs is not None and spec.max_epochs < required
+    if has_new_trials and is_too_low and (trials.is_confirmation & is_released_or_open).any():
+        raise InputError(
+            f"max_epochs = {spec.max_epochs} allows no confirmation of further trials; "
+            f"it must be at least {required}"
+        )
 
 
 def _require_further_step(study: Study, spec: StudySpec, now: float) -> None:
