@@ -7,7 +7,7 @@ that `site status` shows. Neither reader handled invalid UTF-8.
 
 **Cause.** Neither file had a checksum, and a health record that did not decode counted as missing.
 
-**Fix.** Both have one. A damaged health record raises an alarm, and its trainer is checked as new. A damaged status file is ignored. Files of 0.3.0 open without a checksum.
+**Fix.** Both have one. A damaged health record raises an alarm, and blocks its trainer until `site clear-alarms`: with the alarm alone, the blocked settings were served again. A damaged status file is ignored. Files of 0.3.0 open without a checksum.
 The alarm waits for `open`: a first version raised it in the constructor, before the agent exists.
 
 **Other files.** The ledger and `round-secrets/` had checksums. Save markers and lock files store nothing that is read back.
@@ -15,6 +15,6 @@ The alarm waits for `open`: a first version raised it in the constructor, before
 **Open.** An open trial's checkpoint has only a digest of its listing, so `test_a_checkpoint_with_a_flipped_bit_is_trained_again` is expected to fail. Hashing before the report was tried
 for kept models, and [showed a divergence](bug-model-copy-shows-divergence.md). A hash in the background would shorten the interval without that leak. It was not built.
 
-**Cost.** A record that is edited by hand counts as damaged.
+**Cost.** A record that is edited by hand counts as damaged. The site's studies lack it until its administrator reacts.
 
 **Tests.** `tests/site/test_damaged_files.py` and `test_an_agent_starts_with_an_alarm_for_a_damaged_health_record`.

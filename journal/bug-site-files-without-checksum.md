@@ -10,6 +10,6 @@ After one bit of a checkpoint's manifest had flipped, a roster change released 0
 **Fix:** Both, and the copies in `study-ends/`, end with a CRC-32 of their bytes. A mismatch is handled as a file that does not decode: a record raises an alarm, and a trial trains from epoch 0.
 Checking a re-encoding instead was rejected, because a library that formats floats differently would invalidate every file.
 
-**Cost:** An optional field. A record of 0.3.0 has no checksum until it is next written. The records in `trainer-health/` have none.
+**Cost:** An optional field. A record of 0.3.0 has no checksum until it is next written. The records in `trainer-health/` [have one too](bug-damaged-health-record.md).
 
 **Tests:** `test_no_flipped_bit_changes_a_study_record_undetected` and `test_no_flipped_bit_changes_a_manifest_undetected` flip every bit.

@@ -248,11 +248,14 @@ class TrainerHealth:
             self.save_record()
 
     def report_damaged_record(self) -> None:
-        """Call it at the start. The agent accepts no alarm during the construction."""
+        """Block a damaged record's trainer at the start, once the agent accepts alarms."""
         if path := self._damaged_path:
+            self._path.with_suffix(".cleared").unlink(missing_ok=True)
+            self._record.regions = [Region()]
+            self.save_record()
             self._raise_alarm(
                 f"{path} is damaged, so the failures and blocked regions of trainer "
-                f"{self.trainer_id} are lost"
+                f"{self.trainer_id} are lost; the site does not serve it until `site clear-alarms`"
             )
 
     def count_pending_failures(self) -> None:
