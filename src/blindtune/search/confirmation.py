@@ -34,6 +34,8 @@ from blindtune.search.results import StudyResults
 
 # A confirmation with this multiple of its study's lowest noise had an outage.
 OUTAGE_NOISE_RATIO = 4.0
+# The largest standard deviation of any distribution of scores, as a fraction of the range.
+MAX_SCORE_SD = 0.5
 # Unequal unfinished sites can reverse a lead of this many of their standard deviations.
 MISMATCH_SDS = 2.0
 # A collapse loses this fraction of the scores' magnitude, which counts as at most the range.
@@ -182,9 +184,21 @@ def match_codes(codes: FloatArray, other_codes: FloatArray) -> BoolArray:
 
 def select_noisy_confirmations(results: StudyResults, score_span: float) -> BoolArray:
     """Return, by trial, the confirmations that an outage made too noisy. They are repeated."""
+    is_noisy = _select_outage_releases(results, MAX_USEFUL_NOISE * score_span)
+    return np.asarray(results.is_confirmation & is_noisy[:, -1])
+
+
+def select_pure_noise(results: StudyResults, score_span: float) -> BoolArray:
+    """Return, by trial and rung, the releases that an outage made noisier than `MAX_SCORE_SD`.
+
+    Such a release passes a test about as often as its significance level, whatever the true score.
+    """
+    return _select_outage_releases(results, MAX_SCORE_SD * score_span)
+
+
+def _select_outage_releases(results: StudyResults, min_noise_sd: float) -> BoolArray:
     lowest_noise = np.fmin.reduce(results.noise_sds, axis=None, initial=np.inf)
-    limit = max(MAX_USEFUL_NOISE * score_span, OUTAGE_NOISE_RATIO * lowest_noise)
-    return np.asarray(results.is_confirmation & (results.noise_sds[:, -1] > limit))
+    return np.asarray(results.noise_sds > max(min_noise_sd, OUTAGE_NOISE_RATIO * lowest_noise))
 
 
 def select_outdated_confirmations(results: StudyResults) -> BoolArray:
@@ -229,7 +243,8 @@ def list_candidates(
     """
     is_used = results.is_confirmation & is_eligible & ~np.isnan(results.means[:, -1])
     is_noisy = select_noisy_confirmations(results, np.ptp(spec.score_range))
-    for is_inferior in (is_noisy, select_outdated_confirmations(results)):
+    is_pure_noise = select_pure_noise(results, np.ptp(spec.score_range))[:, -1]
+    for is_inferior in (is_pure_noise, is_noisy, select_outdated_confirmations(results)):
         if (is_used & ~is_inferior).any():
             is_used &= ~is_inferior
     trials_by_code: dict[bytes, list[int]] = {}

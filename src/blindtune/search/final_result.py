@@ -16,7 +16,7 @@ from blindtune.search.confirmation import (
 )
 from blindtune.search.coverage import compute_weight_factors
 from blindtune.search.former_result import compute_baseline_leads, estimate_former_lead
-from blindtune.search.history import History
+from blindtune.search.history import History, find_latest_rungs
 from blindtune.search.intervals import QUANTILES
 from blindtune.search.model.forecast import TrialModel
 from blindtune.search.ranking import Ranking, select_failed
@@ -52,14 +52,14 @@ def recommend_result(
         return recommend_challenger(spec, history, model, trial, winner)
     if winner.is_baseline and len(list_confirmed_codes(spec, history, ~history.is_refuted)) == 1:
         rival = recommend_provisional(spec, history, model, ranking, current)
-        if rival and _cannot_beat_baseline(
-            spec, history, rival.trial, history.periods[winner.trial]
-        ):
+        if rival is None or history.usable_rungs[rival.trial] < 0:
+            return winner
+        if _cannot_beat_baseline(spec, history, rival.trial, history.periods[winner.trial]):
             return winner
         if needs_baseline_trial(spec):  # Missing sites must not favor the only confirmation.
             threshold = compute_measured_bound(history, winner)
-        if rival and (rival.estimate - history.worst_score) / history.score_span > threshold:
-            is_complete = history.release_counts[rival.trial] == history.rung_count
+        if (rival.estimate - history.worst_score) / history.score_span > threshold:
+            is_complete = history.usable_rungs[rival.trial] == history.rung_count - 1
             if is_complete or not _has_last_rung_failure(history):
                 return rival
     return winner
@@ -92,7 +92,7 @@ def list_confirmed_codes(
 def bound_scores_by_releases(
     spec: StudySpec, history: History, challenged_trial: int | None = None
 ) -> FloatArray:
-    """Return a lower bound of each trial's true score, from its latest release alone.
+    """Return a lower bound of each trial's true score, from its latest usable release alone.
 
     The bounds hold for all trials at once (Bonferroni). They give the worst score to the sites that
     a cohort lacks, and the best to those that have left the population. If a confirmation will
@@ -102,9 +102,9 @@ def bound_scores_by_releases(
     """
     results, weights = history.results, history.results.population.weights
     is_unstable = select_unstable(SearchSpace(spec.search_space), history)
-    is_excluded = select_failed(history) | is_unstable & np.isnan(history.scores[:, -1])
-    trials = np.flatnonzero((history.release_counts > 0) & ~is_excluded)
-    rungs = history.release_counts[trials] - 1
+    is_excluded = select_failed(history) | is_unstable & np.isnan(history.usable_scores[:, -1])
+    trials = np.flatnonzero((history.usable_rungs >= 0) & ~is_excluded)
+    rungs = history.usable_rungs[trials]
     margins = ndtri(QUANTILES[0] / max(len(trials), 1)) * history.noise_sds[trials, rungs]
     cohorts = results.unpack_cohorts(trials, rungs)
     cohort_weights, former_weights = cohorts @ weights, cohorts[:, weights == 0].sum(axis=1)
@@ -122,11 +122,12 @@ def bound_scores_by_releases(
 
 def find_underrated_trials(spec: StudySpec, history: History, best_trial: int) -> IntArray:
     """Return unconfirmed trials whose release clearly exceeds all of `best_trial`, best first."""
-    releases = history.scores[best_trial] + ndtri(QUANTILES[-1]) * history.noise_sds[best_trial]
+    scores = history.usable_scores
+    releases = scores[best_trial] + ndtri(QUANTILES[-1]) * history.noise_sds[best_trial]
     bounds = bound_scores_by_releases(spec, history, best_trial)
     trials = np.flatnonzero(bounds > np.fmax.reduce(releases, initial=0))
-    rungs = history.release_counts[trials].clip(max=history.release_counts[best_trial]) - 1
-    leads = history.scores[trials, rungs] - history.scores[best_trial, rungs]
+    rungs = history.usable_rungs[trials].clip(max=history.usable_rungs[best_trial])
+    leads = scores[trials, rungs] - scores[best_trial, rungs]
     # A lead must not come only from a higher rung, or from a change of the sites.
     is_same_period = (
         history.release_periods[trials, rungs] == history.release_periods[best_trial, rungs]
@@ -137,8 +138,8 @@ def find_underrated_trials(spec: StudySpec, history: History, best_trial: int) -
 
 
 def _compute_measured_shares(history: History, trials: IntArray) -> FloatArray:
-    """Return the share of the population that each trial's latest release has measured."""
-    results, rungs = history.results, history.release_counts[trials] - 1
+    """Return the share of the population that each trial's latest usable release has measured."""
+    results, rungs = history.results, history.usable_rungs[trials]
     weights = results.population.weights
     return np.asarray(compute_weight_factors(results, trials, rungs) @ weights / weights.sum())
 
@@ -227,11 +228,11 @@ def find_stable_trial(
     is_eligible &= (history.release_counts > 0) & ~match_codes(history.codes, attempted_codes)
     trials = np.flatnonzero(is_eligible)
     (original_trial,) = history.find_original_trials(history.codes[[winner.trial]])
-    original_scores = history.scores[original_trial]
-    if not history.release_counts[original_trial]:  # The baseline has no trial.
+    original_scores = history.usable_scores[original_trial]
+    if history.usable_rungs[original_trial] < 0:  # As for a baseline without a trial.
         original_scores = np.full(history.rung_count, stable_scores.mean())
-    deficits = original_scores - history.scores[trials]
-    deficits = deficits[np.arange(len(trials)), (~np.isnan(deficits)).sum(axis=1) - 1]
+    deficits = original_scores - history.usable_scores[trials]
+    deficits = deficits[np.arange(len(trials)), find_latest_rungs(deficits)]
     trials = trials[deficits < stable_scores.mean() - scores.mean()]
     return int(trials[ranking.scores[trials].argmax()]) if len(trials) else None
 
@@ -250,7 +251,8 @@ def _find_better_trial(spec: StudySpec, history: History, threshold: float) -> i
 
     def find_best_release(is_selected: BoolArray, first_rung: int = 0) -> float:
         trials = history.find_original_trials(history.codes[results.is_confirmation & is_selected])
-        return float(np.fmax.reduce(history.scores[trials, first_rung:], axis=None, initial=np.nan))
+        releases = history.usable_scores[trials, first_rung:]
+        return float(np.fmax.reduce(releases, axis=None, initial=np.nan))
 
     is_released = ~np.isnan(results.means[:, -1])
     last_rung_limits = [
@@ -258,7 +260,7 @@ def _find_better_trial(spec: StudySpec, history: History, threshold: float) -> i
         find_best_release(is_released & ~history.has_diverged[:, -1], first_rung=-1),
     ]
     is_comparable = np.where(
-        history.release_counts == history.rung_count,
+        history.usable_rungs == history.rung_count - 1,
         scores > np.fmax.reduce(last_rung_limits, initial=0),
         scores > find_best_release(is_released | history.has_failed[:, -1]),  # A baseline has NaN.
     )

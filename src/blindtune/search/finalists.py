@@ -422,7 +422,8 @@ class Finalists:
         np.maximum.at(scores, ranking.trials, (1 - forecast.risks) * expected)
         # A small collapse can be the overfitting of all settings, which no lower rung shows.
         may_be_common = history.has_collapsed[winner.trial] and shortfall <= MIN_COLLAPSE
-        is_unverified = may_be_common & np.isnan(history.scores[:, -1])
+        is_unverified = may_be_common & np.isnan(history.usable_scores[:, -1])
+        is_unverified |= history.usable_rungs < 0
         is_eligible = is_confirmable | ~(is_unverified | select_unverified(history))
         failed_trials = np.array(list(history.results.failed_sites), np.int64)
         if (has_failed := select_failed_sites(history.results, failed_trials)).any():

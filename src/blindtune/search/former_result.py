@@ -56,14 +56,14 @@ def compute_baseline_leads(spec: StudySpec, history: History) -> tuple[FloatArra
     """
     results, baseline = history.results, encode_baseline(spec)
     is_former = results.is_confirmation & select_outdated_confirmations(results)
-    trials = np.flatnonzero(is_former & ~np.isnan(history.all_scores[:, -1]))
+    trials = np.flatnonzero(is_former & ~np.isnan(history.informative_scores[:, -1]))
     if len(trials := trials[match_codes(history.codes[trials], baseline)]):
         scores = _average_confirmations(history, int(trials[-1]))
         score = scores.pop(baseline.tobytes())
         if scores and score >= max(scores.values()):
             codes = np.array([np.frombuffer(key) for key in scores])
             is_in_period = history.release_periods == history.periods[trials[-1]]
-            releases = np.where(is_in_period, history.all_scores, np.nan)
+            releases = np.where(is_in_period, history.informative_scores, np.nan)
             peaks = [np.nanmax(releases[match_codes(history.codes, row)]) for row in codes[:, None]]
             return codes, score - np.array(peaks)
     return history.codes[:0], np.zeros(0)
@@ -72,7 +72,9 @@ def compute_baseline_leads(spec: StudySpec, history: History) -> tuple[FloatArra
 def _restrict_to_latest_period(history: History, result: Recommendation) -> Recommendation:
     """Return `result` with the trial and the estimate of its latest confirmations' period."""
     code = history.codes[[result.trial]]
-    trials = np.flatnonzero(history.results.is_confirmation & ~np.isnan(history.all_scores[:, -1]))
+    trials = np.flatnonzero(
+        history.results.is_confirmation & ~np.isnan(history.informative_scores[:, -1])
+    )
     trial = int(trials[match_codes(history.codes[trials], code)][-1])
     if history.periods[trial] == history.periods[result.trial]:
         return result
@@ -82,7 +84,10 @@ def _restrict_to_latest_period(history: History, result: Recommendation) -> Reco
 
 def _average_confirmations(history: History, trial: int) -> dict[bytes, float]:
     """Return, by code, the mean score of the confirmations in the period of `trial`."""
-    scores, is_selected = history.all_scores[:, -1], history.periods == history.periods[trial]
+    scores, is_selected = (
+        history.informative_scores[:, -1],
+        history.periods == history.periods[trial],
+    )
     scores_by_code: dict[bytes, list[float]] = {}
     for row in np.flatnonzero(is_selected & history.results.is_confirmation & ~np.isnan(scores)):
         scores_by_code.setdefault(history.codes[row].tobytes(), []).append(scores[row])

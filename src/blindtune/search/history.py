@@ -5,9 +5,10 @@ from typing import NamedTuple
 
 import numpy as np
 
+from blindtune.privacy.planner import MAX_USEFUL_NOISE
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 from blindtune.schema.study import Outcome, StudySpec
-from blindtune.search.confirmation import MIN_COLLAPSE, match_codes
+from blindtune.search.confirmation import MIN_COLLAPSE, match_codes, select_pure_noise
 from blindtune.search.coverage import (
     MIN_MEASURED_WEIGHT,
     bound_cohort_effects,
@@ -35,6 +36,14 @@ class _ReleaseBounds(NamedTuple):
     trials: IntArray
     rungs: IntArray
     scores: FloatArray
+
+
+def find_latest_rungs(scores: FloatArray) -> IntArray:
+    """Return, per row of `scores`, the last column that is not NaN, or -1."""
+    rungs = np.full(len(scores), -1)
+    for rung, column in enumerate(scores.T):
+        rungs[~np.isnan(column)] = rung
+    return rungs
 
 
 class History:
@@ -77,6 +86,26 @@ class History:
         )
 
     @cached_property
+    def is_pure_noise(self) -> BoolArray:
+        return select_pure_noise(self.results, abs(self.score_span))
+
+    @cached_property
+    def informative_scores(self) -> FloatArray:
+        """`all_scores`, with NaN for pure noise."""
+        return np.where(self.is_pure_noise, np.nan, self.all_scores)
+
+    @cached_property
+    def usable_scores(self) -> FloatArray:
+        """`scores`, with NaN for the releases that are too noisy to stand for a trial's score."""
+        is_usable = (self.is_precise | (self.noise_sds <= MAX_USEFUL_NOISE)) & ~self.is_pure_noise
+        return np.where(is_usable, self.scores, np.nan)
+
+    @cached_property
+    def usable_rungs(self) -> IntArray:
+        """Per trial, the latest rung of `usable_scores`, or -1."""
+        return find_latest_rungs(self.usable_scores)
+
+    @cached_property
     def has_diverged(self) -> BoolArray:
         """Marks the releases at the worst score, where their rung's others are clearly better.
 
@@ -84,12 +113,11 @@ class History:
         A confirmation needs less evidence, since its configuration was among the best.
         """
         cutoffs = DIVERGENCE_SDS * self.noise_sds
-        is_worst = self.all_scores <= cutoffs
+        is_worst = self.informative_scores <= cutoffs
         if not is_worst.any():
             return is_worst
-        others = [
-            scores[scores > low] for scores, low in zip(self.scores.T, cutoffs.T, strict=True)
-        ]
+        is_other = (self.scores > cutoffs) & ~self.is_pure_noise
+        others = [scores[mask] for scores, mask in zip(self.scores.T, is_other.T, strict=True)]
         medians = np.maximum.accumulate([np.median(row) if len(row) else 0.0 for row in others])
         factors = np.where(self.results.is_confirmation, 2, 3)[:, None]
         return np.asarray(is_worst & (factors * cutoffs < medians))
@@ -119,7 +147,7 @@ class History:
     @cached_property
     def _is_lowest(self) -> BoolArray:
         """Marks the last rungs that are not clearly above any other, divergences aside."""
-        scores = np.where(self.has_diverged[:, -1], np.nan, self.all_scores[:, -1])
+        scores = np.where(self.has_diverged[:, -1], np.nan, self.informative_scores[:, -1])
         margins = DIVERGENCE_SDS * self.noise_sds[:, -1]
         lowest_score = np.fmin.reduce(scores + margins, initial=np.inf)
         return np.asarray(scores - margins <= lowest_score + self._chance_tolerance)
@@ -145,7 +173,7 @@ class History:
     @cached_property
     def _losses(self) -> FloatArray:
         """Per trial, a lower bound of its last rung's loss, or 0."""
-        last_scores = self.all_scores[:, -1] + DIVERGENCE_SDS * self.noise_sds[:, -1]
+        last_scores = self.informative_scores[:, -1] + DIVERGENCE_SDS * self.noise_sds[:, -1]
         return np.asarray(np.fmax(self._earlier_bounds.scores - last_scores, 0))
 
     @cached_property
@@ -184,7 +212,7 @@ class History:
         if is_confirmation.any():
             trials[is_confirmation] = self.find_original_trials(self.codes[is_confirmation])
         bounds = (self.scores - DIVERGENCE_SDS * self.noise_sds)[trials]
-        bounds[~is_confirmation, -1] = np.nan
+        bounds[~is_confirmation, -1] = bounds[self.is_pure_noise[trials]] = np.nan
         rungs = np.where(np.isnan(bounds), -np.inf, bounds).argmax(axis=1)
         return _ReleaseBounds(trials, rungs, bounds[np.arange(len(trials)), rungs])
 

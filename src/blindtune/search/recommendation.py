@@ -91,6 +91,7 @@ def recommend_finalist(
     spec: StudySpec, history: History, model: TrialModel, is_eligible: BoolArray | bool = True
 ) -> Recommendation | None:
     """Return the best configuration with an eligible confirmation, unless it is refuted."""
+    is_eligible = is_eligible & ~history.is_pure_noise[:, -1]
     if (is_refuted := history.is_refuted).any():  # A baseline that diverges still gives the gain.
         is_eligible = is_eligible & (
             ~is_refuted | match_codes(history.codes, encode_baseline(spec))
@@ -128,12 +129,12 @@ def bound_mean_score(history: History, confirmations: IntArray) -> tuple[float, 
 def recommend_challenger(
     spec: StudySpec, history: History, model: TrialModel, trial: int, confirmed: Recommendation
 ) -> Recommendation:
-    """Return `trial`, unconfirmed, with its latest release as the estimate.
+    """Return `trial`, unconfirmed, with its latest usable release as the estimate.
 
     The interval includes that of `confirmed`, because the trial can fall as short of its releases.
     """
     forecast = _recommend_forecast(spec, history, model, trial)
-    mean = history.results.means[trial, history.release_counts[trial] - 1]
+    mean = history.results.means[trial, history.usable_rungs[trial]]
     estimate = float(np.clip(mean, *spec.score_range))
     return Recommendation(
         trial,
@@ -160,8 +161,9 @@ def _recommend_forecast(
         extend_to_all_sites(scores, (0, 1), measure_coverage(results, shares))
         for shares in convert_to_shares(results, np.array([factors.max(axis=0), factors[-1]]))
     )
-    lowest = latest_rung.lower_bound if len(rungs) == history.rung_count else 0.0
-    highest = any_rung.upper_bound if history.rung_count in history.release_counts else 1.0
+    has_last_rung = history.usable_rungs == history.rung_count - 1
+    lowest = latest_rung.lower_bound if has_last_rung[trial] else 0.0
+    highest = any_rung.upper_bound if has_last_rung.any() else 1.0
     scores = np.array([lowest, any_rung.estimate, highest])
     values = (history.worst_score + history.score_span * scores).clip(*spec.score_range)
     lower_bound, estimate, upper_bound = np.sort(values).tolist()

@@ -26,7 +26,7 @@ def select_unstable(
     has_diverged = history.has_collapsed
     if not has_diverged.any():
         return has_diverged
-    has_succeeded = ~np.isnan(history.results.means[:, -1]) & ~has_diverged & is_eligible
+    has_succeeded = ~np.isnan(history.informative_scores[:, -1]) & ~has_diverged & is_eligible
     diverged, succeeded = (
         _compute_distances(space, history, np.flatnonzero(mask)[-MAX_NEIGHBOR_COUNT:])
         for mask in (has_diverged, has_succeeded)
@@ -43,7 +43,7 @@ def select_unverified(history: History) -> BoolArray:
     confirmed or every last rung diverged. Their distance from those is then no evidence. A release
     with more than `MAX_USEFUL_NOISE` does not count, since it may be an ordinary low score.
     """
-    is_released = ~np.isnan(history.results.means[:, -1])
+    is_released = ~np.isnan(history.informative_scores[:, -1])
     has_diverged = history.has_diverged[:, -1] & (history.noise_sds[:, -1] <= MAX_USEFUL_NOISE)
     has_cliff = len({row.tobytes() for row in history.codes[has_diverged]}) > 1
     has_cliff &= bool(history.is_refuted.any() or has_diverged[is_released].all())
@@ -53,7 +53,7 @@ def select_unverified(history: History) -> BoolArray:
 def _compute_distances(space: SearchSpace, history: History, neighbors: IntArray) -> FloatArray:
     """Return each trial's distance to the nearest of the trials `neighbors`."""
     points = space.convert_to_unit(history.codes)
-    scores = np.where(history.has_diverged[:, 0], np.nan, history.scores[:, 0])
+    scores = np.where(history.has_diverged[:, 0], np.nan, history.usable_scores[:, 0])
     scores /= np.fmax(np.fmax.reduce(scores) - np.fmin.reduce(scores), 1e-12)
     squares = np.full(len(points), np.inf)
     for trial in history.find_original_trials(history.codes[neighbors]):

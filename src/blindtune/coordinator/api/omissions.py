@@ -14,12 +14,23 @@ from blindtune.coordinator.studies.enqueued import (
 from blindtune.schema.study import MAX_REPEAT_COUNT, MIN_REPEAT_COUNT, EndReason, StudyState
 from blindtune.search.absent_sites import select_measured_sites
 from blindtune.search.budget import needs_baseline_trial
-from blindtune.search.confirmation import encode_baseline, list_candidates, match_codes
+from blindtune.search.confirmation import (
+    encode_baseline,
+    list_candidates,
+    match_codes,
+    select_pure_noise,
+)
 from blindtune.search.failed_sites import select_failed_sites
 from blindtune.search.finalists import count_missing_repeats, find_current_confirmations
 from blindtune.search.history import History
 
 _MAX_LISTED_COUNT = 5
+_LIMIT_REASONS = (
+    EndReason.SITE_BUDGETS,
+    EndReason.STUDY_BUDGET,
+    EndReason.MAX_EPOCHS,
+    EndReason.MAX_SECONDS,
+)
 
 
 def list_omissions(study: Study) -> list[str]:
@@ -29,7 +40,22 @@ def list_omissions(study: Study) -> list[str]:
         sentences += [*_describe_repeats(study), *_describe_confirmations(study)]
         sentences += [*_describe_baseline(study), *_describe_unrepeated_result(study)]
         sentences += [*_describe_failed_sites(study), *_describe_later_trials(study)]
+        sentences += [*_describe_noisy_trials(study), *_describe_failure_streak(study)]
     return sentences
+
+
+def _describe_noisy_trials(study: Study) -> Iterator[str]:
+    history = History(study.spec, study.get_reported_results())
+    is_noisy = history.is_pure_noise.any(axis=1) & np.isnan(history.informative_scores).all(axis=1)
+    is_confirmation = history.results.is_confirmation
+    for kind, is_counted in (("Trials", ~is_confirmation), ("Confirmations", is_confirmation)):
+        if count := np.count_nonzero(is_noisy & is_counted):
+            yield f"{kind} whose releases were too noisy to count: {count}."
+
+
+def _describe_failure_streak(study: Study) -> Iterator[str]:
+    if study.progress.end_reason in _LIMIT_REASONS and (count := study.progress.failure_streak):
+        yield f"Evaluations at which the sites' trainers failed since the last release: {count}."
 
 
 def _describe_enqueued(study: Study) -> Iterator[str]:
@@ -71,13 +97,16 @@ def _describe_baseline(study: Study) -> Iterator[str]:
     if spec.baseline is None or study.recommendation is None or study.recommendation.is_baseline:
         return
     is_released = results.is_confirmation & ~np.isnan(results.means[:, -1])
-    trials = np.flatnonzero(is_released)
+    is_pure_noise = select_pure_noise(results, np.ptp(spec.score_range))[:, -1]
+    trials = np.flatnonzero(is_released & ~is_pure_noise)
     if len(trials := trials[match_codes(results.codes[trials], encode_baseline(spec))]):
         is_missing = ~select_measured_sites(results, trials, -1).any(axis=0)
         if not study.recommendation.confirmation_count and is_missing @ results.population.weights:
             yield "The baseline's confirmation lacks sites, and it may be better than the result."
         return
-    yield "The baseline has no released confirmation, and may be better than the result."
+    is_noisy = match_codes(results.codes[is_released], encode_baseline(spec)).any()
+    adjective = "usable" if is_noisy else "released"
+    yield f"The baseline has no {adjective} confirmation, and may be better than the result."
     if spec.max_epochs and needs_baseline_trial(spec) and progress.state != StudyState.CANCELLED:
         # The extension has two confirmations, which get at most half of `max_epochs`.
         max_epochs = spec.max_epochs + 4 * spec.rung_epochs[-1]

@@ -3,7 +3,7 @@
 import numpy as np
 
 from blindtune.schema.arrays import FloatArray, IntArray
-from blindtune.search.history import History
+from blindtune.search.history import History, find_latest_rungs
 from blindtune.search.model.features import FeatureEncoder
 from blindtune.search.model.forecast import Forecast
 from blindtune.search.model.likelihood import MEDIAN_OFFSET_VARIANCE
@@ -50,7 +50,9 @@ class Extrapolation:
 
     def forecast_trials(self, trials: IntArray) -> Forecast:
         history = self._history
-        rungs = history.release_counts[trials] - 1
+        release_counts = history.release_counts[trials]
+        precise_rungs = find_latest_rungs(self._scores[trials])
+        rungs = np.where(precise_rungs >= 0, precise_rungs, release_counts - 1)
         sds = np.sqrt(history.noise_sds[trials, rungs] ** 2 + self._variances[rungs])
         # A trial without a release can have any score of the range, and is expected to be average.
         average = float(np.nanmean(self._scores[:, 0]))
@@ -60,7 +62,7 @@ class Extrapolation:
             scores + self._gains[np.maximum(rungs, 0)],
             sds,
             sds,
-            1 / np.maximum(history.rung_count - 1 - rungs, 1),
+            1 / np.maximum(history.rung_count - release_counts, 1),
             np.zeros(len(trials)),
         )
 

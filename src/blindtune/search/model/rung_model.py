@@ -196,7 +196,9 @@ class RungModel:
 
     def _compute_noise(self, releases: Releases) -> tuple[FloatArray, FloatArray]:
         """Return the variances of the privacy noise, and the distances below the best score."""
-        noise = (releases.noise_sds * self.warp.compute_slopes(releases.scores)) ** 2
+        # The slope at a mean far below the range would make an imprecise release look precise.
+        slopes = np.where(releases.is_precise, self.warp.compute_slopes(releases.scores), 1.0)
+        noise = (releases.noise_sds * slopes) ** 2
         return noise, np.maximum(-self.warp.warp_scores(releases.scores), 0.0)
 
     def _measure_outliers(self, releases: Releases, known_count: int) -> FloatArray:

@@ -1,0 +1,109 @@
+"""A release that an outage made very noisy is no evidence for or against any settings."""
+
+from dataclasses import replace
+
+import numpy as np
+import pytest
+
+from blindtune.schema.study import Outcome, Recommendation
+from blindtune.search.former_result import compute_baseline_leads, estimate_former_lead
+from blindtune.search.history import History
+from blindtune.search.search import Search
+from blindtune.search.stability import select_unstable, select_unverified
+from tests.search.driver import DrivenStudy, build_spec
+from tests.search.test_search import SAMPLERS, Hill
+
+HIGH_NOISE, LOW_NOISE = (340.0, 106.0), (-420.0, 125.0)
+parametrize_samplers = pytest.mark.parametrize("sampler", SAMPLERS)
+
+
+class FinishedStudy(DrivenStudy):
+    """Has no budget left. A row is `x`, and per rung None, a mean, or a mean and its `noise_sd`."""
+
+    def __init__(self, rows, **fields):
+        objective = Hill(names="x")
+        spec = build_spec(objective, trial_count=len(rows), rung_epochs=(1, 4), **fields)
+        super().__init__(objective, spec, precision=0)
+        self._count = len(rows)
+        results = self.get_results()
+        for trial, (x, *releases) in enumerate(rows):
+            results.codes[trial], results.is_confirmation[trial] = x, releases[0] is None
+            for rung, release in enumerate(releases):
+                if release is not None:
+                    values = release if isinstance(release, tuple) else (release, 0.005)
+                    results.means[trial, rung], results.noise_sds[trial, rung] = values
+                    results.outcomes[trial, rung] = Outcome.COMPLETED if rung else Outcome.PRUNED
+                    results.cohorts[trial, rung] = np.packbits(self._members[1], bitorder="little")
+                    results.is_complete[trial, rung] = True
+        self.history = History(spec, results)
+
+    def compute_result(self):
+        advice = Search(self.spec).compute_advice(self.get_results(), self.build_limits())
+        return advice.recommendation
+
+
+@parametrize_samplers
+@pytest.mark.parametrize("first_release", [0.7, LOW_NOISE])
+@pytest.mark.parametrize("releases", [(HIGH_NOISE,), (0.3, HIGH_NOISE), ((1.9, 0.6),)])
+def test_noise_does_not_replace_a_confirmation(releases, first_release, sampler):
+    rows = [(0.6, first_release), (0.0, *releases), (0.6, None, 0.73)]
+    result = FinishedStudy(rows, sampler=sampler).compute_result()
+    assert (result.trial, result.confirmation_count) == (2, 1)
+
+
+@parametrize_samplers
+def test_noise_does_not_replace_a_confirmed_baseline(sampler):
+    rows = [(0.0, HIGH_NOISE), (0.6, None, 0.73)]
+    assert FinishedStudy(rows, sampler=sampler, baseline={"x": 0.6}).compute_result().is_baseline
+
+
+@parametrize_samplers
+@pytest.mark.parametrize("last_releases", [(HIGH_NOISE, 0.9), (None, LOW_NOISE)])
+def test_noise_does_not_hide_a_clearly_better_trial(last_releases, sampler):
+    rows = [(0.1, 0.5, last_releases[0]), (0.6, 0.9, last_releases[1]), (0.1, None, 0.5)]
+    result = FinishedStudy(rows, sampler=sampler).compute_result()
+    assert (result.trial, result.estimate) == (1, 0.9)
+
+
+@parametrize_samplers
+@pytest.mark.parametrize("noise", [HIGH_NOISE, LOW_NOISE])
+def test_the_best_trial_keeps_its_rank_after_a_noisy_promotion(noise, sampler):
+    rows = [(0.1, 0.5), (0.3, 0.6, 0.62), (0.6, 0.8, noise), (0.9, 0.65, 0.67)]
+    result = FinishedStudy(rows, sampler=sampler).compute_result()
+    assert (result.trial, result.lower_bound) == (2, 0)
+    assert 0.7 < result.estimate < 0.9
+
+
+@parametrize_samplers
+def test_confirmations_of_pure_noise_do_not_decide_the_result(sampler):
+    rows = [(0.1, 0.3), (0.6, 0.8, 0.82), (0.6, None, LOW_NOISE), (0.1, None, HIGH_NOISE)]
+    result = FinishedStudy(rows, sampler=sampler, baseline={"x": 0.1}).compute_result()
+    assert (result.trial, result.confirmation_count, result.gain) == (1, 0, None)
+
+
+@pytest.mark.parametrize("releases", [(HIGH_NOISE, 0.8), (0.8, LOW_NOISE)])
+def test_noise_is_no_collapse(releases):
+    assert not FinishedStudy([(0.1, 0.5), (0.6, *releases)]).history.has_collapsed.any()
+
+
+def test_a_last_rung_of_pure_noise_does_not_show_stability():
+    rows = [(0.1, 0.5), (0.9, 0.8, 0.0), (0.92, 0.8, 0.0), (0.91, 0.8, HIGH_NOISE)]
+    study = FinishedStudy(rows)
+    assert select_unstable(study.space, study.history)[3]
+    assert select_unverified(study.history)[3]
+
+
+def test_noise_does_not_scale_the_distances_to_a_divergence():
+    study = FinishedStudy([(0.89, 0.5), (0.9, 0.8, 0.0), (0.1, HIGH_NOISE)])
+    assert not select_unstable(study.space, study.history)[0]
+
+
+def test_noise_does_not_change_the_leads_at_the_former_sites():
+    rows = [(0.6, 0.6, HIGH_NOISE), (0.6, None, 0.6), (0.1, None, 0.8), (0.1, None, LOW_NOISE)]
+    study = FinishedStudy([*rows, (0.6, None, HIGH_NOISE), (0.6, None, 0.6)], baseline={"x": 0.1})
+    periods = np.array([[0, 0]] * 5 + [[0, 1]])
+    results = replace(study.get_results(), outdated_trials={1, 2, 3, 4}, population_indices=periods)
+    history = History(study.spec, results)
+    assert compute_baseline_leads(study.spec, history)[1] == pytest.approx([0.2])
+    former, winner = Recommendation(2, 0.8, 0.79, 0.81), Recommendation(5, 0.6, 0.59, 0.61)
+    assert estimate_former_lead(study.spec, history, former, winner) == pytest.approx(0.195)
