@@ -54,3 +54,27 @@ Another model, which wrote none of these changes, read those to the existing tes
 | The samples of format 4 were regenerated | Excused | That format is unreleased. The earlier samples are unchanged. |
 
 The other changes add cases or assertions, remove an `xfail`, or adapt a fixture. The tests that confirm a study after its limit have their original limits again.
+
+## Tests changed since 8b5c106
+
+Another model, which wrote none of these changes, checked them: by reading, unless a row names a run.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| Each fault seed is a case (ce9f379) | As strict | It collects seeds 0 to 199, with the same `run_seed` and virtual time limits. Each block of 100 must cover the same faults and outcomes, and a skipped seed can only fail that check. The wall-clock timeout, a guard against hangs, now applies per seed. |
+| 26 epochs in `test_crashing_settings_do_not_win_an_extension_with_a_small_max_epochs` became an expected failure | Looser; a [trade](bug-failing-site-keeps-worse-settings.md), and a known issue | It loses 0.01 of score, where the case that now passes lost 0.12. The proof of identical results covers settings that fail only at the last rung. In this case they lack the group at every rung, and a run shows that its results differ from those of a failing site. |
+| `BackendDriver.train_trial` waits until a model is kept | Looser; excused by privacy | Keeping it before the report showed divergence. `test_keeping_a_model_delays_no_report` still has an end that precedes the copy. |
+| `test_a_winner_that_a_mount_hides_is_trained_again` waits for the poll | Stricter | It loses an `xfail`, and compares the exact model. |
+| `test_more_epochs_are_refused_exactly_if_they_would_run_nothing` also demands a refusal if nothing new would be confirmed | Another rule, as exact | It still checks both directions. The changelog lists the refusal as breaking. |
+| `test_a_roster_change_keeps_a_baseline_that_is_not_confirmed_again` expects 3 confirmations after a new key | As strict | In a run, the third is the rival's, and the baseline still wins with its one. |
+| `test_stable_settings_replace_a_result_whose_repeats_partly_diverge` | Stricter | Its first case has the original scores, without the `xfail`. |
+| The health record of an earlier release also loses its `checksum` | As strict | 0.3.0 writes none. |
+| The tester's script of [two wrong clocks](bug-few-clocks-end-study.md) preloads its own library instead of `faketime` | As strict | The offsets, waits and verdict are the same. In one run each, it fails on 0.3.0 and passes now. |
+
+Three earlier changes had no second check yet:
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `test_a_damaged_archive_stops_only_its_own_store_and_is_repaired` waits for the third voter | As strict | The first read must raise the error again. |
+| `test_a_replica_returns_from_a_wrong_key_prefix_while_another_is_down` | Stricter | It keeps its final assertion, and also demands that the adoption fails. |
+| The tester's script that damages each file accepts a `/readyz` that names damage just after a 200 | Looser there; excused | The background verification is meant to find that damage. Both waits share the original 120 s, and all three logs must now be intact at the end. |
