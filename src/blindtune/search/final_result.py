@@ -224,7 +224,7 @@ def find_stable_trial(
         return None  # An ordinary variance between seeds applies to other settings too.
     is_eligible = ~select_unstable(SearchSpace(spec.search_space), history, ~is_same)
     is_eligible &= ~(select_failed(history) | select_unverified(history) | history.has_collapsed)
-    attempted_codes = history.codes[history.results.is_confirmation]
+    attempted_codes = history.codes[history.results.select_confirmation_attempts()]
     is_eligible &= (history.release_counts > 0) & ~match_codes(history.codes, attempted_codes)
     trials = np.flatnonzero(is_eligible)
     (original_trial,) = history.find_original_trials(history.codes[[winner.trial]])

@@ -54,7 +54,7 @@ from blindtune.search.recommendation import (
     recommend_challenger,
     recommend_finalist,
 )
-from blindtune.search.results import StudyResults
+from blindtune.search.results import StudyResults, select_attempts
 from blindtune.search.stability import select_unverified
 
 # A study makes at most this many attempts per planned confirmation, so that it always ends.
@@ -99,6 +99,7 @@ class Finalists:
         has_baseline = match_codes(history.codes[is_valid], self._baseline).any()
         has_only_candidates = (is_valid & ~history.has_collapsed).any() and not has_baseline
         trials = trials[is_valid[trials] | (trials >= limits.first_attempt_trial)]
+        trials = trials[select_attempts(history.results.outcomes[trials])]
         queued_codes = limits.queued.codes[limits.queued.is_confirmation]
         codes, is_queued = (
             np.vstack([history.codes[trials], queued_codes]),
@@ -185,7 +186,7 @@ class Finalists:
     def _select_divergence_checks(self) -> FloatArray:
         """Return the codes to repeat because they may have a low score rather than a divergence."""
         history, results = self._history, self._history.results
-        attempted_codes = history.codes[results.is_confirmation]
+        attempted_codes = history.codes[results.select_confirmation_attempts()]
         trials = []
         for row in list_candidates(self._spec, results):
             lower_bound, upper_bound = bound_mean_score(history, row)
@@ -318,7 +319,7 @@ class Finalists:
     def _has_later_attempt(self, trial: int, confirmation: int) -> bool:
         """Return whether a confirmation of `trial` opened after the release of `confirmation`."""
         results = self._history.results
-        attempts = np.flatnonzero(results.is_confirmation)
+        attempts = np.flatnonzero(results.select_confirmation_attempts())
         attempts = attempts[select_later_trials(results, attempts, confirmation)]
         return bool(match_codes(results.codes[[trial]], results.codes[attempts])[0])
 
@@ -351,6 +352,7 @@ class Finalists:
             for row in sorted(pair, key=lambda row: select_finished_sites(results, row).sum())
         )
         trials = find_current_confirmations(spec, results.is_confirmation, self._limits.is_extended)
+        trials = trials[select_attempts(results.outcomes[trials])]
         smaller_cohort_attempts, larger_cohort_attempts = (
             trials[match_codes(history.codes[trials], history.codes[[trial]])]
             for trial in (smaller_cohort_trial, larger_cohort_trial)
@@ -373,7 +375,7 @@ class Finalists:
         if trials is None or not (is_absent := select_absent_sites(results, trials)).any():
             return None
         if rivals := find_rivals(results, candidates, trials):
-            attempts = np.flatnonzero(results.is_confirmation)
+            attempts = np.flatnonzero(results.select_confirmation_attempts())
             attempts = attempts[attempts > max(rivals.values())]
             is_repeated = match_codes(history.codes[attempts], history.codes[trials]).any()
             return None if is_repeated else winner.trial
@@ -389,7 +391,7 @@ class Finalists:
         others = np.flatnonzero(
             is_candidate & _select_trained(history, sites) & ~select_failed(history)
         )
-        attempts = np.flatnonzero(history.results.is_confirmation)
+        attempts = np.flatnonzero(history.results.select_confirmation_attempts())
         attempts = attempts[attempts >= max(self._limits.first_attempt_trial, first_trial + 1)]
         is_attempted = match_codes(history.codes[attempts], history.codes[others]).any()
         failed_codes = history.codes[list(history.results.failed_sites)]
@@ -447,7 +449,7 @@ def plan_repeats(
     """Confirm the requested configuration and the baseline again, and then any replacement."""
     results = history.results
     codes, missing_counts = count_missing_repeats(spec, results, request)
-    attempts = results.codes[limits.first_attempt_trial :]
+    attempts = results.codes[_find_request_attempts(results, limits)]
     for index, row in enumerate(codes[:, None]):
         attempt_count = ATTEMPTS_PER_CONFIRMATION * (1 + request.count)
         attempt_count -= int(match_codes(attempts, row).sum())
@@ -466,6 +468,12 @@ def plan_repeats(
     return Advice(steps, rows[:0], result, request.end_reason)
 
 
+def _find_request_attempts(results: StudyResults, limits: SearchLimits) -> IntArray:
+    """Return the trials that count as attempts of the latest repeat request."""
+    trials = np.flatnonzero(select_attempts(results.outcomes))
+    return trials[trials >= limits.first_attempt_trial]
+
+
 def _select_replacement_codes(
     spec: StudySpec,
     history: History,
@@ -481,7 +489,7 @@ def _select_replacement_codes(
     """
     results = history.results
     requested_codes, _ = count_missing_repeats(spec, results, request)
-    attempts = np.arange(limits.first_attempt_trial, len(results.codes))
+    attempts = _find_request_attempts(results, limits)
     attempts = attempts[~match_codes(results.codes[attempts], requested_codes)]
     trial = int(attempts[0]) if len(attempts) else find_stable_trial(spec, history, ranking, result)
     if trial is None:

@@ -5,6 +5,16 @@ from dataclasses import dataclass, field
 import numpy as np
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
+from blindtune.schema.study import Outcome
+
+
+def select_attempts(outcomes: UInt8Array) -> BoolArray:
+    """Return which trials count towards a limit on attempts, given their `outcomes` by rung.
+
+    A running study's evaluation is cancelled if sites decline it whatever its settings. Each new
+    leader makes such an offer to suspended trainers, so one outage could use up every attempt.
+    """
+    return np.asarray((outcomes != Outcome.CANCELLED.value).all(axis=1))
 
 
 @dataclass(frozen=True)
@@ -73,6 +83,10 @@ class StudyResults:
     failed_sites: dict[int, list[int]] = field(default_factory=dict)
     outdated_trials: frozenset[int] = frozenset()
     population_indices: IntArray | None = None
+
+    def select_confirmation_attempts(self) -> BoolArray:
+        """Return, by trial, the confirmations among `select_attempts`."""
+        return self.is_confirmation & select_attempts(self.outcomes)
 
     def unpack_cohorts(self, trials: IntArray, rungs: IntArray | int) -> BoolArray:
         """Return the sites in each of these releases, with shape (releases, sites)."""

@@ -21,7 +21,7 @@ from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.proposals import MIN_MODELED_TRIAL_COUNT, Proposer
 from blindtune.search.ranking import Promotions, Ranker, Ranking, queue_promotions
 from blindtune.search.recommendation import rank_candidates
-from blindtune.search.results import StudyResults
+from blindtune.search.results import StudyResults, select_attempts
 from blindtune.search.tournaments import MIN_TRIAL_COUNT
 from blindtune.search.warm_start import Source, fit_predictors
 
@@ -162,6 +162,7 @@ class Search:
         is_lost = np.isin(history.results.outcomes[:, 0], [Outcome.ABANDONED, Outcome.CANCELLED])
         has_trial = (is_attempt & (~is_lost | history.has_failed[:, 0])).any()
         is_planned = match_codes(baseline, np.vstack([limits.queued.codes, limits.enqueued]))[0]
+        is_attempt &= select_attempts(history.results.outcomes)
         if has_trial or is_planned or is_attempt.sum() >= ATTEMPTS_PER_CONFIRMATION:
             return limits
         return replace(limits, enqueued=np.vstack([limits.enqueued, baseline]))

@@ -6,6 +6,7 @@ from blindtune.coordinator.state.study import Study
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.schema.study import Outcome
 from blindtune.search.confirmation import match_codes
+from blindtune.search.results import select_attempts
 
 # A configuration that is too slow for its deadline is abandoned at every attempt.
 MAX_ATTEMPT_COUNT = 3
@@ -59,6 +60,7 @@ def find_pending_indices(study: Study) -> IntArray:
     if not len(indices := find_missing_indices(study)):
         return indices
     is_attempt = np.arange(len(study.trials)) >= study.progress.first_attempt_trial
+    is_attempt &= select_attempts(study.trials.outcomes)
     is_pending = _count_trials(study, is_attempt) < MAX_ATTEMPT_COUNT
     is_pending &= _count_trials(study, is_attempt & study.trials.has_failed[:, 0]) == 0
     return np.asarray(indices[is_pending[indices]])
