@@ -39,24 +39,25 @@ class Agent:
         running: The study index of each unfinished training, by evaluation id.
         revealed_rho: By evaluation id, the highest cost of a submitted score or a failure.
         retry_rho: The cost of all attempts that followed a failed retry.
+        violation: Why the policy declines every study, if it does.
     """
 
     def __init__(self, campaign, index, record_count=RECORD_COUNT, rho_budget=1.0):
         self._campaign, self.index = campaign, index
         self.record_count, self.rho_budget = record_count, rho_budget
         self.payloads, self.alarms, self.notices = [], [], []
-        self.revealed_rho, self.retry_rho = {}, 0.0
+        self.revealed_rho, self.retry_rho, self.violation = {}, 0.0, None
         self.restart_process()
 
     def restart_process(self):
         campaign, budget = self._campaign, SiteBudget(self.rho_budget, self.record_count, 0.0)
         checkpoint = replay_ledger(self.payloads).create_checkpoint()
-        self.running = {}
+        self.running, datasets = {}, {"default": messages.DatasetProfile(budget)}
         self.core = SiteCore(
             campaign.roster,
             self.index,
             campaign.keys[self.index],
-            SiteRules(None, 0, lambda terms: None, {"default": messages.DatasetProfile(budget)}),
+            SiteRules(None, 0, lambda terms: self.violation, datasets),
             replay_ledger([entries.encode_entry(checkpoint)]),
             campaign.rng.randbytes,
             np.zeros_like,

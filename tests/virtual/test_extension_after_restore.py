@@ -142,3 +142,38 @@ def test_a_share_covers_lost_releases_that_all_sites_paid_at_raised_record_count
 
 def test_a_second_restore_keeps_the_share_for_an_absent_site(expected_share):
     assert compute_share_without_a_report(restore_count=2) == expected_share
+
+
+def compute_share_with_a_declining_site(record_count, has_spent=False, record_cap=RECORD_COUNT):
+    """Site 0 declares `record_count` after the plan, and is absent from the backup onwards."""
+    campaign = SteppedCampaign(4, 3)
+    campaign.disconnect_site(0)
+    fields = PLANNED | {"trial_count": 8, "concurrent_trials": 2, "record_cap": record_cap}
+    campaign.create_study(budget_fraction=0.002, **fields)
+    if has_spent:
+        campaign.restart_agent(campaign.sites[0])
+        campaign.run_to_end()
+    campaign.restart_agent(campaign.sites[0], record_count=record_count, violation="refused")
+    campaign.run_steps(15)
+    campaign.run_to_end()
+    assert (campaign.sites[0].spent_rho > 0) == has_spent
+    backup = list(campaign.payloads)
+    campaign.disconnect_site(0)
+    campaign.execute_command(ExtendStudy("study", trial_count=20))
+    campaign.run_to_end()
+    campaign.restore_log(backup)
+    campaign.run_steps(15)
+    campaign.execute_command(ExtendStudy("study", trial_count=16))
+    return campaign.state.studies[0].spec.budget_fraction
+
+
+@pytest.mark.parametrize("has_spent", [False, True])
+def test_a_site_that_declines_its_weight_raises_no_share(has_spent):
+    expected = pytest.approx(compute_share_with_a_declining_site(RECORD_COUNT, has_spent), rel=1e-3)
+    assert compute_share_with_a_declining_site(10, has_spent) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log has no site's policy")
+def test_an_absent_site_whose_policy_declines_a_study_raises_no_share():
+    expected = compute_share_with_a_declining_site(RECORD_COUNT, record_cap=None)
+    assert compute_share_with_a_declining_site(60, record_cap=None) == pytest.approx(expected, 1e-3)
