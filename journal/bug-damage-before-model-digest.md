@@ -13,8 +13,8 @@ No file may be over 1 ms newer than the newest at that time: a write advances an
 
 **Cost:** Two optional fields. A copy that loses the mtimes of a model without a digest counts as damage, so the site trains the winner again.
 
-**Open:** Before the hash, damage that keeps the sizes and mtimes is not detected, nor is damage that keeps the sizes while the model is still in `checkpoints/`.
-Hashing before the report was built, and [showed a divergence](bug-model-copy-shows-divergence.md) as the copy did. It would also only shorten the interval, since the trainer supplies no digest.
+**Replaced:** That fix missed damage that kept the mtimes, or came while the model was still in `checkpoints/`.
+A model now [has its checkpoint's digest from the start](bug-checkpoint-damage-keeps-sizes.md), and the two fields are gone.
 
-**Test:** `test_a_model_that_is_overwritten_before_its_digest_is_damaged`, `test_a_model_that_is_overwritten_during_its_hash_is_damaged`, and
-`test_damage_in_the_second_of_the_save_is_detected`, which is expected to fail with an unchanged mtime. The tester's script passes.
+**Test:** `test_a_model_that_is_overwritten_before_its_digest_is_damaged`, `test_a_model_that_is_overwritten_before_it_is_kept_is_damaged` and
+`test_damage_in_the_second_of_the_save_is_detected`.

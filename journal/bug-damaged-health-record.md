@@ -12,7 +12,7 @@ The alarm waits for `open`: a first version raised it in the constructor, before
 
 **Other files.** The ledger and `round-secrets/` had checksums. Save markers and lock files store nothing that is read back.
 
-**Open.** An open trial's checkpoint has only a digest of its listing, so `test_a_checkpoint_with_a_flipped_bit_is_trained_again` is expected to fail. Hashing before the report was tried
+An open trial's checkpoint had only a digest of its listing, and [now has one of its bytes](bug-checkpoint-damage-keeps-sizes.md).
 for kept models, and [showed a divergence](bug-model-copy-shows-divergence.md). A hash in the background would shorten the interval without that leak. It was not built.
 
 **Cost.** A record that is edited by hand counts as damaged. The site's studies lack it until its administrator reacts.

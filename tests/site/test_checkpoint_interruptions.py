@@ -178,7 +178,6 @@ async def test_a_damaged_checkpoint_is_trained_again(open_site, tmp_path, damage
     assert driver.charged_failures == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the listing has a digest")
 async def test_a_checkpoint_with_a_flipped_bit_is_trained_again(open_site, tmp_path):
     driver = await open_site(tmp_path)
     await driver.train_trial(rung=1)
@@ -186,6 +185,7 @@ async def test_a_checkpoint_with_a_flipped_bit_is_trained_again(open_site, tmp_p
     content = path.read_bytes()
     path.write_bytes(bytes([content[0] ^ 1]) + content[1:])
     assert await driver.train_trial(rung=2) == 0.9
+    assert driver.charged_failures == []
 
 
 async def test_a_checkpoint_without_a_manifest_is_trained_again(open_site, tmp_path):

@@ -5,12 +5,15 @@ import itertools
 import math
 import shutil
 import textwrap
+from types import SimpleNamespace
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from blindtune.metrics.catalog import count_effective_records, parse_metric
+from blindtune.site.training import checkpoints, study_store, training_slot
 from tests.site.backend_driver import BackendDriver
 from tests.site.builders import create_policy
 from tests.support.waiting import wait_until
@@ -280,3 +283,31 @@ async def test_first_check_neither_resumes_nor_times_a_diverged_training(open_ba
     assert driver.health.is_offered
     assert {item.seconds for item in driver.health._list_successes()} == {0}
     assert math.isnan(await driver.train_trial({"x": 0.5}, rung=2))
+
+
+@pytest.mark.parametrize("is_confirmation", [False, True])
+@pytest.mark.parametrize("nan_count", [0, 60, 100])
+async def test_the_delay_of_a_divergence_accounts_for_every_hash(
+    open_with_metric, monkeypatch, nan_count, is_confirmation
+):
+    """Each hash takes 1 s on the slot's clock. Any outside `seconds` would show a divergence."""
+    result = f"predict({nan_count} * bool(study_name))"
+    driver = await open_with_metric(SOURCE.format(epoch=-1, divergence="pass", result=result))
+    compute_digest = Mock(wraps=checkpoints.compute_content_digest)
+    for module in (checkpoints, study_store):
+        monkeypatch.setattr(module, "compute_content_digest", compute_digest)
+    clock = SimpleNamespace(monotonic=lambda: float(compute_digest.call_count))
+    monkeypatch.setattr(training_slot, "time", clock)
+
+    for rung in [2] if is_confirmation else range(3):
+        start_time = clock.monotonic()
+        await driver.train_trial(rung=rung, is_confirmation=is_confirmation)
+        observations = driver.delayed if nan_count else driver.health._record.successes
+        assert observations[-1].seconds == clock.monotonic() - start_time > 0
+
+
+async def test_a_divergence_with_an_unreadable_checkpoint_is_no_failure(open_with_metric):
+    divergence = "checkpoint_directory.rmdir(); checkpoint_directory.touch(); return predict(100)"
+    source = SOURCE.format(epoch=0, divergence=divergence, result="predict(0)")
+    driver = await open_with_metric(source)
+    assert (await driver.train_trial(), driver.charged_failures) == (0, [])

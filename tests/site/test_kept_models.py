@@ -698,23 +698,6 @@ async def test_an_end_that_arrives_before_the_studies_are_mounted_applies_to_the
     assert export_model() == models[winner_number]
 
 
-async def test_hashing_a_model_delays_no_report(open_backend, monkeypatch):
-    """A diverged confirmation has no model, and must not be earlier than the others."""
-    has_reported, waits = threading.Event(), []
-
-    def compute_slowly(path):
-        waits.append(has_reported.wait(20))
-        return "digest"
-
-    monkeypatch.setattr(study_store, "compute_content_digest", compute_slowly)
-    driver = await open_backend(SOURCE)
-    for number in (1, 2):
-        await confirm_trial(driver, number)
-    has_reported.set()
-    await wait_until(lambda: len(waits) == 2)
-    assert waits == [True, True]
-
-
 async def test_a_damaged_model_is_hashed_only_once_per_change(open_backend, monkeypatch):
     driver = await open_backend(SOURCE)
     model = await confirm_trial(driver, 1)
@@ -890,6 +873,7 @@ async def test_a_model_that_is_overwritten_before_its_digest_is_damaged(open_bac
     with pytest.raises(InputError, match="is damaged"):
         export_model()
     driver = await open_backend(SOURCE)
+    await wait_until(lambda: driver.alarms)
     assert await wait_for_model() == list_calls()[1]
     assert "was deleted or changed" in driver.alarms[0]
     shutil.copy2("backup", path)
@@ -942,18 +926,7 @@ async def test_a_losing_model_that_is_copied_after_a_restart_is_deleted(
         assert export_model() == models[3]
 
 
-@pytest.mark.parametrize(
-    "delay_ns",
-    [
-        10**7,
-        pytest.param(
-            0,
-            marks=pytest.mark.xfail(
-                strict=True, raises=pytest.fail.Exception, reason="the model has no digest yet"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("delay_ns", [10**7, 0])
 async def test_damage_in_the_second_of_the_save_is_detected(open_backend, monkeypatch, delay_ns):
     monkeypatch.setattr(StudyStore, "add_content_digest", Mock())
     driver = await open_backend("""
@@ -1008,27 +981,18 @@ async def test_pending_models_stay_in_the_checkpoints_until_the_store_recovers(o
     assert {path.read_text() for path in Path("data/studies").glob("*/*/model")} == models
 
 
-async def test_a_model_that_is_overwritten_during_its_hash_is_damaged(open_backend, monkeypatch):
-    with monkeypatch.context() as patch:
-        patch.setattr(StudyStore, "add_content_digest", Mock())
-        driver = await open_backend(SOURCE)
-        model = await confirm_trial(driver, 1)
-        end_study(driver, 1)
-        await driver.backend.close()
-    store, compute_digest = StudyStore(Path("data")), study_store.compute_content_digest
-
-    def overwrite_and_hash(directory):
-        write_time = (directory / "model").stat().st_mtime + 2
-        (directory / "model").write_bytes(bytes(len(model)))
-        os.utime(directory / "model", (write_time, write_time))
-        return compute_digest(directory)
-
-    with monkeypatch.context() as patch:
-        patch.setattr(study_store, "compute_content_digest", overwrite_and_hash)
-        store.add_content_digest(store.list_records()[0].find_winning_model())
+async def test_a_model_that_is_overwritten_before_it_is_kept_is_damaged(open_backend):
+    driver = await open_backend(SOURCE)
+    Path("data/studies").touch()
+    model = await confirm_trial(driver, 1)
+    (path,) = Path("data/checkpoints").rglob("model")
+    path.write_bytes(bytes(len(model)))
+    Path("data/studies").unlink()
+    await wait_until(lambda: not list(Path("data/checkpoints").iterdir()))
+    end_study(driver, 1)
 
     with pytest.raises(InputError, match="is damaged"):
-        store.export_model("study", Path("output"))
+        StudyStore(Path("data")).export_model("study", Path("output"))
 
 
 @pytest.mark.parametrize("damage", ["truncated", "overwritten", "deleted before the upgrade"])
@@ -1055,6 +1019,15 @@ async def test_a_damaged_model_of_format_3_is_trained_again(open_backend, damage
     assert export_model("ended") in list_calls()
     shutil.copytree("backup", path, dirs_exist_ok=True)
     assert export_model("ended") == model
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="format 3 has no digest")
+def test_a_model_of_format_3_that_was_damaged_before_the_upgrade_is_not_exported():
+    store = StudyStore(Path(shutil.copytree(FORMAT_3_SAMPLE, "data")))
+    for path in Path("data/studies").glob("*/*/model"):
+        path.write_bytes(bytes(path.stat().st_size))
+    with pytest.raises(InputError, match="is damaged"):
+        store.export_model("ended", Path("output"))
 
 
 def iterate_bit_flips(path):

@@ -15,6 +15,7 @@ from blindtune.site.policy import SitePolicy
 from blindtune.site.training.checksums import ChecksumHeader, encode_with_checksum
 from blindtune.site.training.directories import (
     DETACHED_PREFIX,
+    compute_content_digest,
     compute_listing_digest,
     compute_path_key,
     copy_directory,
@@ -29,11 +30,16 @@ MANIFEST_FILE_NAME = "manifest.msgpack"
 
 
 class CheckpointContent(msgspec.Struct, frozen=True):
-    """A directory that holds `epochs` of training. It never changes, and its name is unique."""
+    """A directory that holds `epochs` of training. It never changes, and its name is unique.
+
+    Attributes:
+        content_digest: None for a checkpoint that 0.3.0 or earlier wrote.
+    """
 
     directory_name: str
     epochs: int
     listing_digest: str
+    content_digest: str | None = None
 
 
 class CheckpointManifest(msgspec.Struct, frozen=True):
@@ -62,7 +68,7 @@ def read_whole_manifest(trial_directory: Path) -> CheckpointManifest | None:
     """
     manifest = read_manifest(trial_directory)
     content = manifest.content if manifest else None
-    if content and not _has_content(trial_directory / content.directory_name, content):
+    if content and not _has_listing(trial_directory / content.directory_name, content):
         return None
     return manifest
 
@@ -132,15 +138,19 @@ class TrialCheckpoint:
     def discard_working_copy(self) -> None:
         delete_tree(detach_tree(self.working_path))
 
-    def commit_working_copy(self, scores: Scores) -> None:
-        """Flush before the manifest is written, so that a power loss truncates no checkpoint."""
+    def prepare_commit(self) -> str:
+        """Make the links in `working_path` relative, and return its `content_digest`."""
         self.working_path.mkdir(exist_ok=True)
         make_links_relative(self.working_path)
+        return compute_content_digest(self.working_path)
+
+    def commit_working_copy(self, scores: Scores, content_digest: str | None) -> None:
+        """Flush before the manifest is written, so that a power loss truncates no checkpoint."""
         sync_tree(self.working_path)
         path = self.working_path.rename(self._directory / uuid.uuid4().hex)
         sync_path(self._directory)
-        content = CheckpointContent(path.name, self._training.epochs, compute_listing_digest(path))
-        self.commit_scores(scores, content)
+        digests = compute_listing_digest(path), content_digest
+        self.commit_scores(scores, CheckpointContent(path.name, self._training.epochs, *digests))
 
     def adopt_directory(self, name: str) -> None:
         """Commit a whole checkpoint of an earlier release. Its scores are only in the ledger."""
@@ -168,6 +178,13 @@ class TrialCheckpoint:
 
 
 def _has_content(directory: Path, content: CheckpointContent) -> bool:
+    """Read every byte. Before a report, only call it in the interval that `Scores.seconds` has."""
+    if not _has_listing(directory, content):
+        return False
+    return not content.content_digest or content.content_digest == compute_content_digest(directory)
+
+
+def _has_listing(directory: Path, content: CheckpointContent) -> bool:
     try:
         return compute_listing_digest(directory) == content.listing_digest
     except FileNotFoundError:

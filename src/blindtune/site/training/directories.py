@@ -70,21 +70,6 @@ def compute_change_key(directory: Path) -> str:
     return compute_path_key([path.lstat().st_ctime_ns for path in paths])
 
 
-def compute_modification_key(directory: Path) -> str:
-    """Hash the files' mtimes in whole seconds, which hard links and tar keep. Raises OSError."""
-    return compute_path_key([mtime_ns // 10**9 for mtime_ns in _list_file_mtimes_ns(directory)])
-
-
-def read_newest_mtime_ns(directory: Path) -> int:
-    """Return the highest mtime of a file in `directory`, or 0 without files. Raises OSError."""
-    return max(_list_file_mtimes_ns(directory), default=0)
-
-
-def _list_file_mtimes_ns(directory: Path) -> list[int]:
-    statuses = map(Path.lstat, iterate_tree(directory.resolve()))
-    return [item.st_mtime_ns for item in statuses if stat.S_ISREG(item.st_mode)]
-
-
 def list_modification_times(directory: Path) -> dict[Path, int]:
     """Return the time of each entry below `directory`, in nanoseconds."""
     return {path: path.lstat().st_mtime_ns for path in iterate_tree(directory) if path != directory}

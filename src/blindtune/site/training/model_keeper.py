@@ -105,7 +105,7 @@ class ModelKeeper:
         return []
 
     async def add_content_digests(self) -> None:
-        """No report or slot waits for this, because its time would show that a model exists."""
+        """Hash the models of format 3. No report or slot waits for this."""
         while True:
             self._has_new_model.clear()
             records = await self._list_records_if_readable()

@@ -27,11 +27,9 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
         has_worst_score: Only from format 3, where non-finite predictions also gave that score.
         has_no_score: Only from format 3: the ledger cannot tell whether its training diverged.
         trainer_params: `training.params` in the types that the trainer got. Format 3 has none.
-        content_digest: It is added after the model is kept, or after the upgrade from format 3.
+        content_digest: That of its checkpoint. A model of format 3 gets it after the upgrade.
         damage_key: The `compute_change_key` at which the files were found damaged.
         has_diverged: Most predictions of its training were not finite.
-        modification_key: The `compute_modification_key` that applies without a `content_digest`.
-        newest_mtime_ns: Shows a later write within the second that `modification_key` has.
     """
 
     training: Training
@@ -43,8 +41,6 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
     content_digest: str | None = None
     damage_key: str | None = None
     has_diverged: bool = False
-    modification_key: str | None = None
-    newest_mtime_ns: int | None = None
     has_no_score: bool = False
 
     def is_confirmation_of(self, winner: Training) -> bool:

@@ -24,13 +24,11 @@ from blindtune.site.training.directories import (
     compute_change_key,
     compute_content_digest,
     compute_listing_digest,
-    compute_modification_key,
     compute_path_key,
     copy_directory,
     delete_tree,
     link_directory,
     make_external_links_absolute,
-    read_newest_mtime_ns,
     sync_tree,
 )
 from blindtune.site.training.study_record import (
@@ -44,8 +42,6 @@ from blindtune.site.training.training import StudyId, Training
 logger = logging.getLogger(__name__)
 
 RECORD_FILE_NAME = "study.json"
-# A backup that stores mtimes as floats or milliseconds can round them up.
-MTIME_TOLERANCE_NS = 10**6
 
 
 class StudySummary(msgspec.Struct, frozen=True):
@@ -164,9 +160,7 @@ class StudyStore:
     def _is_damaged(self, model: KeptModel, reads_content: bool) -> bool:
         if (path := self._get_model_path(model)) is None:
             return False
-        if not path.exists() or not _matches_digests(path, model, reads_content):
-            return True
-        return not model.content_digest and not _matches_mtimes(path, model)
+        return not path.exists() or not _matches_digests(path, model, reads_content)
 
     def summarize_studies(self) -> list[StudySummary]:
         summaries = []
@@ -217,8 +211,6 @@ class StudyStore:
                 link_directory(trial_directory / content.directory_name, path)
                 sync_tree(path)
                 sync_path(path.parent)
-                modification_key = compute_modification_key(path)
-                newest_mtime_ns = read_newest_mtime_ns(path)
             except OSError:
                 delete_tree(path)
                 raise
@@ -228,8 +220,7 @@ class StudyStore:
                 content.listing_digest,
                 trainer_params=manifest.trainer_params,
                 has_diverged=manifest.scores.has_diverged,
-                modification_key=modification_key,
-                newest_mtime_ns=newest_mtime_ns,
+                content_digest=content.content_digest,
             )
         with self.update_record(training.study_id) as record:
             if model.directory_name and model.directory_name in record.list_directory_names():
@@ -405,14 +396,6 @@ class StudyStore:
 
 def _write_record(path: Path, record: StudyRecord) -> None:
     write_file_atomically(path, encode_with_checksum(record, msgspec.json.encode))
-
-
-def _matches_mtimes(directory: Path, model: KeptModel) -> bool:
-    """A write advances an mtime, whereas a backup can only round it. Raises OSError."""
-    if model.modification_key not in (None, compute_modification_key(directory)):
-        return False
-    newest_ns = model.newest_mtime_ns
-    return newest_ns is None or read_newest_mtime_ns(directory) <= newest_ns + MTIME_TOLERANCE_NS
 
 
 def _matches_digests(directory: Path, model: KeptModel, reads_content: bool) -> bool:

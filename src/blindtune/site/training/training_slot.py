@@ -118,6 +118,13 @@ class TrainingSlot:
                 )
         if manifest:
             scores = limit_recovery(scores, manifest.scores, training.metrics)
+        # A diverged training is hashed too, so that `before_commit` has no more time to conceal.
+        try:
+            content_digest = await run_thread_to_completion(checkpoint.prepare_commit)
+        except OSError:
+            if not scores.has_lost_model:
+                raise
+            content_digest = None  # The files are discarded, and a failure would be visible.
         scores = scores._replace(seconds=time.monotonic() - start_time)
         if before_commit:
             await before_commit(scores)
@@ -127,7 +134,7 @@ class TrainingSlot:
             # `content` can refer to external state, which this call has advanced.
             await run_thread_to_completion(checkpoint.commit_scores, scores, None)
         else:
-            await run_thread_to_completion(checkpoint.commit_working_copy, scores)
+            await run_thread_to_completion(checkpoint.commit_working_copy, scores, content_digest)
         return scores._replace(seconds=time.monotonic() - start_time)
 
     def _detect_skipped_save(
