@@ -24,8 +24,8 @@ Confirming the rival before the candidate's first repeat saves a confirmation, b
 Requiring the order of each candidate needed up to 8 confirmations instead of 6.
 
 **Cost.** Up to 11% more epochs in studies with crashing settings. Those settings win, with a notice, if only one further confirmation is affordable: in 36 instead of 28 of 72
-extensions by 26 epochs, and 1 of 5 on real processes. No rule can be right there, since settings that fail at the last rung and a site that fails all last rungs give the same results:
-`test_with_one_repeat_crashing_settings_and_a_failing_site_have_the_same_results`. The site's absence from their lower rungs does not decide it, because a slow site is absent too.
+extensions by 26 epochs, and 1 of 5 on real processes. Settings that fail only at the last rung and a site that fails all last rungs give the same results:
+`test_with_one_repeat_crashing_settings_and_a_failing_site_have_the_same_results`. If the site is also absent from their lower rungs, the results do differ. Ignoring that is a trade-off: a slow site is absent too, and two earlier attempts to use it discarded much better settings.
 The better measured score therefore wins, and the case of 26 epochs in `test_crashing_settings_do_not_win_an_extension_with_a_small_max_epochs` is expected to fail again.
 A site that fails at random can still produce the order, which nothing distinguishes from crashing settings.
 
