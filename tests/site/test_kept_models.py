@@ -1017,8 +1017,9 @@ async def test_a_damaged_model_of_format_3_is_trained_again(open_backend, damage
     await wait_until(lambda: "was deleted or changed" in str(driver.alarms))
     await wait_until(lambda: store.list_records("ended")[0].find_winning_model())
     assert export_model("ended") in list_calls()
-    shutil.copytree("backup", path, dirs_exist_ok=True)
-    assert export_model("ended") == model
+    if damage != "deleted before the upgrade":  # See test_migrated_model_restores.py for that.
+        shutil.copytree("backup", path, dirs_exist_ok=True)
+        assert export_model("ended") == model
 
 
 @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="format 3 has no digest")

@@ -114,6 +114,12 @@ def export_model(
             "model's predictions were not finite",
             err=True,
         )
+    if not model.content_digest:
+        typer.echo(
+            f"warning: the model of study {study_name!r} cannot be verified, because 0.3.0 or "
+            "earlier stored no digest; if it was copied or restored, check that it is complete",
+            err=True,
+        )
     if model.has_worst_score or model.has_no_score:
         score_description = "has no score" if model.has_no_score else "had the worst possible score"
         typer.echo(

@@ -64,6 +64,12 @@ def compute_content_digest(directory: Path) -> str:
     return digest.hexdigest()
 
 
+def compute_tree_size(directory: Path) -> int:
+    """Return the bytes of all files and links below `directory`. Raises OSError."""
+    statuses = map(Path.lstat, iterate_tree(directory.resolve()))
+    return sum(status.st_size for status in statuses if not stat.S_ISDIR(status.st_mode))
+
+
 def compute_change_key(directory: Path) -> str:
     """Hash the ctimes, which every write or restore changes. Raises OSError."""
     paths = iterate_tree(directory.resolve()) if directory.exists() else ()

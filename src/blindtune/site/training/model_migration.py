@@ -38,7 +38,7 @@ def _complete_record(
     winner_ids: dict[str, int],
     suspect_scores: dict[int, float | None],
 ) -> None:
-    if record.winner and record.name in winner_ids:
+    if record.winner and record.name in winner_ids and not record.end_count:
         record.winner = replace(record.winner, trial_id=winner_ids[record.name])
     record.models = [_check_model(store, model, suspect_scores) for model in record.models]
     record.needs_ledger_check = False
@@ -48,7 +48,7 @@ def _check_model(
     store: StudyStore, model: KeptModel, suspect_scores: dict[int, float | None]
 ) -> KeptModel:
     """Withhold a diverged model. The worst score is no proof: finite predictions can have it."""
-    if model.migrated_number is None:
+    if model.migrated_number is None or model.directory_name is None:
         return model
     trial_id = model.training.trial_id and convert_trial_ids(model.training.trial_id, 1)
     if trial_id not in suspect_scores:  # A winner that was trained after its study has no score.

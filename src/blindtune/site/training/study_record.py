@@ -30,6 +30,7 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
         content_digest: That of its checkpoint. A model of format 3 gets it after the upgrade.
         damage_key: The `compute_change_key` at which the files were found damaged.
         has_diverged: Most predictions of its training were not finite.
+        hashed_size: Only from format 3: the `compute_tree_size` that its digests cover.
     """
 
     training: Training
@@ -42,6 +43,12 @@ class KeptModel(msgspec.Struct, frozen=True, eq=False):
     damage_key: str | None = None
     has_diverged: bool = False
     has_no_score: bool = False
+    hashed_size: int | None = None
+
+    def get_stored_name(self) -> str | None:
+        """Return `directory_name`, or what it was before the upgrade withheld the model."""
+        is_migrated = self.migrated_number is not None
+        return self.training.configuration_key if is_migrated else self.directory_name
 
     def is_confirmation_of(self, winner: Training) -> bool:
         """Return whether a confirmation of the same settings and epochs has left this model."""
@@ -132,14 +139,13 @@ class StudyRecord(msgspec.Struct):
 
     def merge_earlier_record(self, earlier: "StudyRecord") -> None:
         """Add what only `earlier` has, as when this record began without access to it."""
-        names = {
-            *self.list_directory_names(),
-            *(item.directory_name for item in self.damaged_models),
-        }
-        self.models += [item for item in earlier.models if item.directory_name not in names]
+        names = {item.get_stored_name() for item in self.models + self.damaged_models}
+        names.update(self.discarded_names)
+        self.models += [item for item in earlier.models if item.get_stored_name() not in names]
         self.damaged_models += [
             item for item in earlier.damaged_models if item.directory_name not in names
         ]
+        self.needs_ledger_check |= earlier.needs_ledger_check
         self.training_count = max(self.training_count, earlier.training_count)
         self.training_seconds = max(self.training_seconds, earlier.training_seconds)
 

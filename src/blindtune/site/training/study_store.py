@@ -25,6 +25,7 @@ from blindtune.site.training.directories import (
     compute_content_digest,
     compute_listing_digest,
     compute_path_key,
+    compute_tree_size,
     copy_directory,
     delete_tree,
     link_directory,
@@ -138,18 +139,35 @@ class StudyStore:
     def _load_record(self, path: Path) -> StudyRecord | None:
         """Move restored `damaged_models` to `models`. Each precedes its retrained replacement."""
         record = self._read_intact_record(path)
-        if record and (restored := list(filter(self._is_restored, record.damaged_models))):
+        if record is None:
+            return None
+        record.models = list(map(self._restore_directory_name, record.models))
+        winner = record.find_winning_model() if record.damaged_models else None
+        needs_digest = bool(winner and winner.directory_name and not winner.has_diverged)
+        restored = [item for item in record.damaged_models if self._is_restored(item, needs_digest)]
+        if restored:
             record.damaged_models = [item for item in record.damaged_models if item not in restored]
             confirmations = [item for item in record.models if item.training.is_confirmation]
             replacements = [item for item in record.models if item not in confirmations]
             record.models = confirmations + restored + replacements
         return record
 
-    def _is_restored(self, model: KeptModel) -> bool:
+    def _restore_directory_name(self, model: KeptModel) -> KeptModel:
+        """A model that the upgrade has withheld as empty can get its files from a later copy."""
+        if model.directory_name is None and (model.has_no_score or model.has_worst_score):
+            restored = replace(model, directory_name=model.get_stored_name())
+            with contextlib.suppress(OSError):  # A missing or unreadable one stays withheld.
+                if (path := self._get_model_path(restored)) and any(path.iterdir()):
+                    return restored
+        return model
+
+    def _is_restored(self, model: KeptModel, needs_digest: bool) -> bool:
         """Every read of the record asks this, so the files are hashed only after a change."""
         path = self._get_model_path(model)
         try:
             if path is None or (key := compute_change_key(path)) == model.damage_key:
+                return False
+            if needs_digest and not _drop_partial_digests(path, model).content_digest:
                 return False
             if (path, key) not in self._restore_results:
                 self._restore_results[path, key] = not self._is_damaged(model, reads_content=True)
@@ -242,13 +260,15 @@ class StudyStore:
             return
         if self._is_damaged(model, reads_content=False):
             return
-        listing_digest = model.listing_digest or compute_listing_digest(path)  # Format 3 has none.
+        listing_digest, size = compute_listing_digest(path), compute_tree_size(path)
         digest, name = compute_content_digest(path), model.directory_name
         if self._is_damaged(replace(model, listing_digest=listing_digest), reads_content=False):
             return  # A file has changed during the hash.
         with self.update_record(model.training.study_id) as record:
             record.models = [
-                replace(item, listing_digest=listing_digest, content_digest=digest)
+                replace(
+                    item, listing_digest=listing_digest, content_digest=digest, hashed_size=size
+                )
                 if item.directory_name == name
                 else item
                 for item in record.models
@@ -346,6 +366,7 @@ class StudyStore:
                     "changed since its training; restore them, or restart the agent, which trains "
                     "the winner again"
                 )
+            model = _drop_partial_digests(partial_path, model)
             for root_name in ("checkpoints", "scratch"):  # Where confirmations and winners train.
                 working_path = self._root.with_name(root_name) / "trial" / "checkpoint"
                 make_external_links_absolute(partial_path, working_path)
@@ -398,8 +419,16 @@ def _write_record(path: Path, record: StudyRecord) -> None:
     write_file_atomically(path, encode_with_checksum(record, msgspec.json.encode))
 
 
+def _drop_partial_digests(directory: Path, model: KeptModel) -> KeptModel:
+    """A model of format 3 that has grown may have been hashed during its copy. Raises OSError."""
+    if model.hashed_size is None or compute_tree_size(directory) <= model.hashed_size:
+        return model
+    return replace(model, listing_digest=None, content_digest=None)
+
+
 def _matches_digests(directory: Path, model: KeptModel, reads_content: bool) -> bool:
     """A partial copy can have the names and sizes of the original. Raises OSError."""
+    model = _drop_partial_digests(directory, model)
     if model.listing_digest not in (None, compute_listing_digest(directory)):
         return False
     digest = model.content_digest
