@@ -11,6 +11,8 @@ That excess was reserved, so it could get this command or other studies refused.
 
 A lost charge can have the price of the backup or of the report, so it gives two bounds. They are equal at a site that changed nothing, and one such site decides. If every
 reporting site has changed its counts between the backup and its report, the share covers the higher bound. The lower one alone would end the extension early if they changed first.
+The reports are the same for many releases at the new price and few at the old one, so that excess remains: a tester of the kept models (a model) measured 0.023 instead of 0.0048.
+`test_record_counts_that_all_reporting_sites_raised_do_not_inflate_a_share` is expected to fail.
 
 **Cost.** Two numbers per site and study with lost releases, in the state and its snapshot.
 

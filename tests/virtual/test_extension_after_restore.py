@@ -140,6 +140,11 @@ def test_a_share_covers_lost_releases_that_all_sites_paid_at_raised_record_count
     assert compute_share_without_a_report((1, 2, 3), "lost_releases") == expected_share
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a report has no record counts")
+def test_record_counts_that_all_reporting_sites_raised_do_not_inflate_a_share(expected_share):
+    assert compute_share_without_a_report((1, 2, 3), "restore") == expected_share
+
+
 def test_a_second_restore_keeps_the_share_for_an_absent_site(expected_share):
     assert compute_share_without_a_report(restore_count=2) == expected_share
 
