@@ -950,6 +950,26 @@ async def test_damage_in_the_second_of_the_save_is_detected(open_backend, monkey
         store.export_model("study", Path("output"))
 
 
+async def test_an_earlier_record_loses_no_winner_that_was_kept_after_the_end(
+    open_backend, monkeypatch
+):
+    driver = await open_backend(SOURCE)
+    await confirm_trial(driver, 1)
+    (path,) = Path("data/studies").glob("*/study.json")
+    backup = path.read_bytes()
+    with monkeypatch.context() as patch:
+        patch.setattr(study_store, "link_directory", Mock(side_effect=OSError(errno.ENOSPC, "")))
+        model = await confirm_trial(driver, 2)
+        end_study(driver, 2)
+    assert await wait_for_model() == model
+    await driver.backend.close()
+
+    path.write_bytes(backup)
+
+    await open_backend(SOURCE)
+    assert await wait_for_model() == model
+
+
 async def test_a_restored_end_deletes_no_later_confirmation(open_backend):
     driver, _ = await restart_without_studies(open_backend)
     Path("data/study-ends").rename("backup")

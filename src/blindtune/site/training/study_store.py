@@ -251,6 +251,8 @@ class StudyStore:
             has_lost = precedes_end and model is not record.find_winning_model()
             if has_lost or not (training.is_confirmation or is_missing):
                 record.discard_models([model])
+        if training.is_confirmation and model is record.find_winning_model():
+            self._write_end_copy(record)
         self.delete_discarded_models(training.study_id)
 
     def add_content_digest(self, model: KeptModel) -> None:
@@ -297,10 +299,13 @@ class StudyStore:
             if winner:
                 model = record.find_winning_model()
                 record.discard_models([item for item in record.models if item is not model])
-        directory = self._get_end_directory(self._get_directory(study_id))
+        self._write_end_copy(record)
+        return record.find_missing_winner()
+
+    def _write_end_copy(self, record: StudyRecord) -> None:
+        directory = self._get_end_directory(self._get_directory(record.study_id))
         create_private_directory(directory)
         _write_record(directory / f"{record.end_count}.json", record)
-        return record.find_missing_winner()
 
     def release_damaged_winner(self, study_id: StudyId, reads_content: bool) -> Path | None:
         """Move the winner's model to `damaged_models` if its files have changed. Return its path.
