@@ -10,12 +10,15 @@ import sys
 import tempfile
 from pathlib import Path
 
+import numpy as np
 from msgspec.structs import replace
 
 from blindtune.deployment import changes
 from blindtune.deployment.addresses import parse_replica_address
 from blindtune.deployment.kit_install import compute_roster_fingerprint
 from blindtune.deployment.provisioning import provision_consortium
+from blindtune.protocol.messages import StudyEnd
+from blindtune.site.training.deferred_ends import DeferredEnds
 from tests.site.backend_driver import BackendDriver
 from tests.site.builders import create_policy
 
@@ -46,6 +49,9 @@ async def write_training_files(directory):
     await driver.train_trial("succeed", 1, 2, is_confirmation=True, trial_numbers=1)
     driver.end_study(trial_id=1, trial_number=1, confirmation_numbers=[1])
     await driver.backend.close()
+    shutil.rmtree(directory / "data/failed-trainings")  # Its tracebacks have local paths.
+    end = StudyEnd(0, 3, np.zeros(1), winner_trial_id=9, confirmation_numbers=np.array([3, 4]))
+    DeferredEnds(directory / "data").save_end(replace(driver.terms, name="forbidden"), end)
 
 
 def write_consortium(directory):

@@ -11,6 +11,9 @@ from blindtune.deployment import changes
 from blindtune.deployment.authority import load_authority
 from blindtune.deployment.kit_install import compute_roster_fingerprint, install_kit
 from blindtune.deployment.kits import load_replica_kit, load_site_kit, load_user_kit
+from blindtune.schema.errors import InputError
+from blindtune.site.training.deferred_ends import DeferredEnds
+from blindtune.site.training.study_record import read_record
 from blindtune.site.training.study_store import StudyStore
 from blindtune.site.training.trainer_health import TrainerHealth
 from blindtune.site.training.training import TrainerId
@@ -44,13 +47,34 @@ def test_a_kept_model_is_exported(samples):
     assert json.loads((samples / "exported/model.json").read_text())["trial_number"] == 1
 
 
+def test_a_kept_model_is_verified_by_its_stored_digest(samples):
+    (path,) = (samples / "data/studies").glob("*/*/model")
+    path.write_text("0-8;")
+    with pytest.raises(InputError, match="is damaged"):
+        StudyStore(samples / "data").export_model("ended", samples / "exported")
+
+
+def test_the_copy_of_an_end_keeps_its_fields(samples):
+    (path,) = (samples / "data/study-ends").glob("*/1.json")
+    stored = json.loads(path.read_text())
+    del stored["checksum"]
+    assert_fields_are_kept(stored, json.loads(msgspec.json.encode(read_record(path))))
+
+
+def test_a_deferred_end_is_read(samples):
+    (deferred,) = DeferredEnds(samples / "data").read_ends(pytest.fail)
+    end = deferred.end
+    assert (deferred.terms.name, end.winner_number, end.winner_trial_id) == ("forbidden", 3, 9)
+    assert (end.winner_codes.tolist(), end.confirmation_numbers.tolist()) == ([0], [3, 4])
+
+
 def test_a_trainer_keeps_its_checks_and_blocked_settings(samples):
     (path,) = (samples / "data/trainer-health").glob("*.json")
     stored, policy = json.loads(path.read_text()), create_policy(samples, function="trainer:train")
 
     health = TrainerHealth(TrainerId("default", "model"), policy, samples / "data", print)
 
-    assert health.is_offered and stored["regions"]
+    assert health.is_offered and stored["regions"] and stored.pop("checksum")
     assert_fields_are_kept(stored, json.loads(msgspec.json.encode(health._record)))
 
 
