@@ -92,6 +92,43 @@ Of the last 15,000, 59 failed, and all failed again in a replay on a later commi
 A model later read the log entries of 51 seeds with one leader fault or degraded links. In 84001696, the leader hands over 0.5 s after a commit, just before its shares arrive.
 Delaying a handover for a committed round was not tried: in many more of these seeds, the handover is already too late.
 
+## Assignment to the known issues
+
+30,000 new seeds (87000000 to 87029999) ran on 18 successive commits, and 131 failed. None broke P0 to P3.
+They and 282 earlier failures were replayed, and a script examined every violated evaluation, in both runs of a seed.
+
+It assigns an abandonment to the faults in its closing window only if no interval between them had room for a release. That takes 3 round trips and 0.6 s from the window's start,
+and 4 round trips and 0.8 s from a new term, or 1.3 s below 1 Mbit/s. After a cut, the connection's handshake and 1.5 s are added, and on degraded links the excess of 4 round trips.
+These are this implementation's times, not lower bounds. The checker itself identifies a lack of shares. A model traced what the script could not assign, which is marked with *.
+A seed with several causes counts under its commonest.
+
+| Known issue | Earlier | New | New seeds |
+|---|---|---|---|
+| Several leaders are partly cut, or one repeatedly | 104 | 53 | 87000905, 87001237, 87001620, 87001637, 87001725, 87002501, 87003967, 87004553, 87006174, 87006349, 87007108, 87007212, 87007409, 87007651, 87008223, 87008451, 87010216, 87010995, 87011246, 87011967, 87012215, 87014337, 87014489, 87015413, 87016902, 87016972, 87017145, 87017417, 87018205, 87018830, 87020174, 87020570, 87020781, 87021050, 87021980, 87022078, 87022486, 87023644, 87024673, 87025074, 87025146, 87025174, 87025246, 87025329, 87026383, 87026653, 87027012, 87027288, 87027412, 87027460, 87028331, 87028693, 87029531 |
+| Leader faults fill the closing window | 64 | 31 | 87001303, 87001631, 87002905, 87003787, 87004302, 87007743, 87008189, 87009200, 87010178, 87010194, 87010279, 87010522, 87011750, 87012587, 87013496, 87014689, 87014903, 87015892, 87016926, 87018436, 87020870, 87021722, 87022732, 87025599, 87026941, 87028172, 87028455, 87028592, 87028907, 87028990, 87029251 |
+| A short deadline meets a failover, after one cut | 16 | 15 | 87000666, 87001034, 87003906, 87005411, 87007404, 87008006, 87008413, 87011250, 87013493, 87016701, 87017828, 87022035, 87023257, 87026315, 87027991 |
+| A short deadline meets a failover, after a crash, pause or isolation | 17 | 6 | 87004363, 87016947, 87017020, 87022180, 87022323, 87027370 |
+| A short deadline meets a reconnection, after one cut | 21 | 8 | 87001741, 87002091, 87006825, 87010633, 87015501, 87020540, 87024478, 87028860 |
+| A short deadline meets degraded links | 8 | 2 | 87003061, 87015351 |
+| The same, with a leader fault | 4 | 3 | 87010411, 87018237, 87027970 |
+| A committed round is abandoned, because restarted sites lack its shares | 11 | 10 | 87005803, 87008032, 87010065, 87011905, 87019665, 87021288, 87022346, 87023240, 87026302, 87028178 |
+| The K-th site is busy with an overlong training | 1 | 1 | 87025561\* |
+| A new roster waits for the share holders of a committed round | 3 | 0 |  |
+| A confirmation waits for room at a slow site | 1 | 0 |  |
+| None: a replayed `Hello`, which TLS prevents, causes an alarm | 0 | 1 | 87026828\* |
+| None: the replay passes, after a fix or a shift of its schedule | 32 | 1 | 87013198 |
+
+Three seeds that had been classified by their count of faults had seconds to spare, and showed two further bugs. Both are fixed:
+[a continued round's timeout](bug-continued-round-timeout.md), and [preparations that await absent sites](bug-preparations-await-absent-sites.md).
+They are too rare to change a sweep: of seeds 87000000 to 87003999, 17 failed before. Afterwards the same 17 did, and 87000633, in which two failovers fill a deadline of 6 s.
+
+In 87026828, the harness replays a site's old `Hello`, which arrives after a later `Lead` on the same connection. The site refuses the `Sync` for its old position with an alarm,
+and is synchronized 1.5 s later. The verdict excuses an alarm only after a replay to the site. It was not relaxed, so the seed is an expected failure.
+
+Over half of the failures follow cuts of a leader, which keeps its term for about 4.5 s of a partial one. Two changes were tried on 27 such seeds, in virtual time only.
+Resigning after 0.1 s instead of 0.5 s made 10 pass, and so did noticing a partial cut after 1.75 s. That overstates the gain, since a shifted schedule also makes other seeds fail.
+Neither was adopted: the first widens [the needless handover](../README.md#known-issues), and the second [resigns after one lost ping](#failed-attempt-notice-a-partial-cut-sooner).
+
 ## What cannot be met
 
 A silent cut from all sites takes 1.75 s to notice and 0.5 s to hand over, and a new round 4 round trips: 4.65 s at 0.6 s. A deadline of 6 s has that

@@ -92,7 +92,30 @@ Test: seed 84020608 of `test_a_schedule_keeps_p4_without_a_stall`.
 - **The duration is chance.** Most trials have ended by 110 s. The rest is a few confirmations of 40 to 45 s each, and a run is longer if a study needs a further one.
 - **A failover is 0.3 s slower**, in the two runs with comparable waits. The replicas use 11% more CPU time, and their workers 18%. In the model's profile of a new term, the leader's work is 10% higher,
   spread over its functions, and the restarted searches take twice as long. In the third pair, `Sync` reached the sites 0.2 s later, and they took 0.1 s longer to report. No single fix accounts for it, and none was undone.
-- **The run with 3,419** lost 5 to 7 of its cores to the host from 24 to 31 s. Its first rounds after the failover took 3.5 s until their commit. It then planned nothing from 30 to 34 s with idle cores, which was not traced.
+- **The run with 3,419** lost 5 to 7 of its cores to the host from 24 to 31 s. Its first rounds after the failover took 3.5 s until their commit. It then planned nothing from 30 to 34 s with idle cores. [The model has such gaps too](#slow-failovers).
+
+## Slow failovers
+
+One campaign at 240 sites took 7.7 s from a leader fault to a release, instead of about 3.5 s. Its logs were not examined, so these are candidates and no diagnosis:
+
+- **An unconfirmed term** added 4.2 s. That wait was new since 0.3.0, and [is fixed](bug-unconfirmed-term-delays-failover.md).
+- **No round was committed at the fault.** In two models of that campaign, that holds for 4 and 5% of the time. The first round that a new leader commits is released 4.9 to 5.5 s after the fault,
+  and an inherited one after 2.5 to 3.5 s.
+
+With 24 real sites on 6 cores, 16 failovers took 2.4 to 3.7 s, and broke no promise. Eight of them had that fix.
+When this version and 0.3.0 shared 3 cores, they took up to 23 and 18 s, and broke P4 for 217 and 276 evaluations.
+
+For the 4 s without a plan, the model ran `short_deadline_cuts` with six or ten times the leader's costs from 25 to 31 s. 0.3.0 and 8b5c106 behave alike:
+
+| Measure | 0.3.0 | 8b5c106 |
+|---|---|---|
+| First plan after the leader's cut, at s | 24.74 | 24.74 |
+| Gaps between plans at six times the costs, s | 30.4 to 36.3, 36.3 to 39.8 | The same |
+| Abandonments at six and ten times | 3,969, 6,918 | 3,933, 6,941 |
+
+In the first gap, a barrier lacks its quorum. In the second, the leader is idle from 38 s: it computed the interval between plans during the congestion, and keeps it.
+That fits the real run's idle cores. It cost no abandonment once the congestion had passed, and planning sooner [had shown no gain](#failed-attempts-for-cause-d), so it stays.
+The equal first plans also show no new wait in the scheduler. The model has fixed costs, so the slower real failover is still attributed to CPU time.
 
 ## Failed attempts for cause D
 

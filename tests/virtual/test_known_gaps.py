@@ -34,6 +34,7 @@ def expect_failure(reason):
         pytest.param(81001100, marks=expect_failure("a confirmation awaits two full queues")),
         pytest.param(84020608, marks=expect_failure("a reconnection leaves no time for a round")),
         pytest.param(82013302, marks=expect_failure("a new roster awaits a committed round")),
+        pytest.param(87026828, marks=expect_failure("only TLS rejects a replayed Hello")),
         7036577,
         5005573,
         5081,
