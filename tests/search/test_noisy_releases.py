@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from blindtune.schema.study import Outcome, Recommendation
+from blindtune.schema.study import EndReason, Outcome, Recommendation
 from blindtune.search.former_result import compute_baseline_leads, estimate_former_lead
 from blindtune.search.history import History
 from blindtune.search.search import Search
@@ -107,3 +107,12 @@ def test_noise_does_not_change_the_leads_at_the_former_sites():
     assert compute_baseline_leads(study.spec, history)[1] == pytest.approx([0.2])
     former, winner = Recommendation(2, 0.8, 0.79, 0.81), Recommendation(5, 0.6, 0.59, 0.61)
     assert estimate_former_lead(study.spec, history, former, winner) == pytest.approx(0.195)
+
+
+@pytest.mark.parametrize(("release", "is_plateau"), [(0.5, True), (LOW_NOISE, False)])
+def test_trials_of_pure_noise_are_no_plateau(release, is_plateau):
+    rows = [(0.6, 0.8), (0.1, release), (0.2, release), (0.3, release)]
+    study = FinishedStudy(rows, sampler="random", concurrent_trials=1, plateau_trials=3)
+    limits = replace(study.build_limits(), trial_count=10)
+    advice = study.search.compute_advice(study.get_results(), limits)
+    assert (advice.end_reason == EndReason.PLATEAU) == is_plateau

@@ -172,18 +172,20 @@ class Search:
 
         The best results are the incumbent and each rung's best release. The initial design and the
         trials that started concurrently with one of those could not learn from it, so none counts.
+        Pure noise counts as no release.
         """
         spec = self._spec
         if spec.plateau_trials is None:
             return False
         best_trials = np.where(history.is_precise, history.scores, -np.inf).argmax(axis=0)
         design_count = 0 if spec.sampler == "random" else MIN_MODELED_TRIAL_COUNT
-        trials = np.r_[ranking.trials[0], best_trials, : min(design_count, len(history.codes))]
+        is_informative = history.release_counts > history.is_pure_noise.sum(axis=1)
+        design_trials = np.flatnonzero(is_informative)[:design_count]
+        trials = np.r_[ranking.trials[0], best_trials, design_trials]
         next_trials = trials + spec.concurrent_trials
         if history.results.next_trials is not None:
             next_trials = history.results.next_trials[trials].clip(trials + 1, next_trials)
-        later_counts = history.release_counts[next_trials.max() :]
-        return bool(np.count_nonzero(later_counts) >= spec.plateau_trials)
+        return bool(np.count_nonzero(is_informative[next_trials.max() :]) >= spec.plateau_trials)
 
     def _reset_models(self) -> None:
         surrogate, encoder = None, FeatureEncoder(self._space, self._predictors)
