@@ -1,7 +1,5 @@
 """Only trials that could learn from earlier releases count towards `plateau_trials`."""
 
-import numpy as np
-
 from blindtune.schema.study import EndReason
 from blindtune.search.proposals import MIN_MODELED_TRIAL_COUNT
 from tests.studies.support import ScriptedCampaign
