@@ -24,12 +24,11 @@ stopped a study that `extend` had restarted. The client now marks retries, and t
 refusal was rejected, because a plain mistake would change the study's revision. A command that restarts a study also counts as a change of its state.
 `create` and `enqueue` have no revision and undo nothing. After a failed attempt, their refusal says that it may still take effect, as a timeout does.
 
-That tester once read a command's effect with the previous revision, between its two records. That command was not yet acknowledged, so a conflicting
-change is concurrent with it, and gets the documented 412. This is unchanged: with the revision first, a lost second record would make a retry succeed without effect.
+That tester also read [a command's effect with the previous revision](bug-revision-with-two-values.md).
 
 ## Cost
 
-One more round trip and one more record per change.
+One more round trip per change.
 
 ## Tests
 

@@ -6,6 +6,7 @@ import contextlib
 import pytest
 
 from blindtune.client import AsyncClient
+from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol.records import StudyStateChanged
 from blindtune.schema.api import RevisionConflictError, StudyConflictError, UnavailableError
 from blindtune.schema.study import EndReason, StudyState
@@ -168,3 +169,14 @@ async def test_a_refused_connection_is_no_earlier_attempt(cluster, client):
     with pytest.raises(StudyConflictError) as error:
         await client.enqueue_trials("chest", [{}])
     assert "may still take effect" not in str(error.value)
+
+
+async def test_every_log_prefix_has_one_value_per_revision(cluster, client):
+    for name in ("pause", "600", "resume", "resume", "900"):
+        await REQUESTS[name](client)
+    state, values = CampaignState(), set()
+    for entry in cluster.entries:
+        state.apply_payload(entry.payload)
+        if study := state.studies_by_name.get("chest"):
+            values.add((study.progress.revision, study.progress.state, study.spec.trial_count))
+    assert sorted(revision for revision, *_ in values) == list(range(6))

@@ -187,7 +187,8 @@ def test_extension_runs_a_finished_study_again_and_can_be_repeated(cluster, camp
 
     assert (study.state, study.spec.trial_count, study.ended_time) == ("running", 300, None)
     events = [decode_record(entry.payload).event for entry in cluster.entries[entry_count:]]
-    assert [type(event).__name__ for event in events] == ["StudyExtended", *2 * ["CommandAccepted"]]
+    assert [type(event).__name__ for event in events] == ["StudyExtended", "CommandAccepted"]
+    assert study.revision == 2
     with pytest.raises(InputError, match="at least one of"):
         client.extend_study("chest")
 

@@ -65,11 +65,12 @@ class SitesJoined(Event, frozen=True):
     """New sessions replace these sites' earlier ones in the session table.
 
     Attributes:
+        sessions: None for a site that only declares its profile, because its `Sync` is deferred.
         salts: One per site, with which `crypto.redaction` can omit its profile. From format 4 on.
     """
 
     site_indices: list[int]
-    sessions: list[Session]
+    sessions: list[Session | None]
     profiles: list[SiteProfile]
     salts: list[bytes] = []
 
@@ -149,6 +150,7 @@ class StudyStateChanged(Event, frozen=True):
     detail: str = msgspec.field(default="", name="reason")
     end_reason: EndReason | None = None
     is_result_pending: bool = False
+    command_digest: bytes = b""
 
 
 class ResultUpdated(Event, frozen=True):
@@ -178,10 +180,14 @@ class StudyExtended(Event, frozen=True):
     max_epochs: int | None
     plateau_trials: int | None
     repeat_request: RepeatRequest | None = None
+    command_digest: bytes = b""
 
 
 class CommandAccepted(Event, frozen=True):
-    """A study gets its next revision. This follows the records of the command, if it has any."""
+    """A study gets its next revision from a command that changes nothing else.
+
+    Another command's own record has the `command_digest`, so no log prefix has only its effect.
+    """
 
     study_index: int
     command_digest: bytes

@@ -122,4 +122,7 @@ def _convert_ordered_command(
         return events
     if events and progress.state.is_terminal:  # The study runs again.
         digest = bytes([digest[0] | _STATE]) + digest[1:]
-    return [*events, records.CommandAccepted(study.index, digest)]
+    if not events:
+        return [records.CommandAccepted(study.index, digest)]
+    (event,) = events
+    return [msgspec.structs.replace(event, command_digest=digest)]

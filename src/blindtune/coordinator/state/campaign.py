@@ -254,6 +254,7 @@ class CampaignState:
                 self.study_change_index = self.log_index
             case records.StudyStateChanged():
                 self._change_study_state(event)
+                self._raise_revision(event.study_index, event.command_digest)
             case records.StudyExtended():
                 study = self._restore_study(event.study_index)
                 study.extend_limits(event)
@@ -261,6 +262,7 @@ class CampaignState:
                 if study.progress.state.is_terminal:
                     restart = records.StudyStateChanged(study.index, StudyState.RUNNING)
                     self._change_study_state(restart)
+                self._raise_revision(event.study_index, event.command_digest)
             case records.ResultUpdated():
                 self.studies[event.study_index].progress.is_result_pending = False
                 self._record_study_end(event.study_index)
@@ -276,9 +278,7 @@ class CampaignState:
             case records.ClockCorrected():
                 self._correct_clock(event)
             case records.CommandAccepted():
-                progress = self.studies[event.study_index].progress
-                progress.revision += 1
-                progress.command_revisions[event.command_digest] = progress.revision
+                self._raise_revision(event.study_index, event.command_digest)
             case records.TrialsDecided():
                 self._create_fold().decide_trials(event)
             case records.EvaluationsAssigned():
@@ -315,6 +315,12 @@ class CampaignState:
                 self._restore_study(event.study_index).set_recommendation(
                     self.time, event.recommendation
                 )
+
+    def _raise_revision(self, study_index: int, command_digest: bytes) -> None:
+        if command_digest:
+            progress = self.studies[study_index].progress
+            progress.revision += 1
+            progress.command_revisions[command_digest] = progress.revision
 
     def add_study(self, study: Study) -> None:
         """Register the study with the next index."""
