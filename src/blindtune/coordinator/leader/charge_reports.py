@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.protocol.messages import NO_IDS, Decline, DeclineReason
+from blindtune.protocol.messages import NO_IDS, Decline, DeclineReason, Hello
 from blindtune.protocol.records import ChargesReported
 
 
@@ -19,6 +19,17 @@ class ChargeReports:
     def add_report(self, site_index: int, report: Decline) -> None:
         if report.rho_accounts or report.paid_rho or len(report.charged_ids):
             self._reports.setdefault(site_index, []).append(report)
+
+    def add_hello(self, site_index: int, hello: Hello) -> None:
+        """Report the charges of a site whose `Sync`, and so its own report, is deferred."""
+        if accounts := self._state.rho.find_missing_accounts(site_index, hello.rho_accounts):
+            study_rho = {
+                index: hello.study_rho[digest]
+                for index, digest in enumerate(self._state.catalog.digests)
+                if digest in hello.study_rho
+            }
+            report = Decline(NO_IDS, DeclineReason.TRAINER_FAILURE, accounts, study_rho=study_rho)
+            self.add_report(site_index, report)
 
     def record_answer(self, site_index: int) -> None:
         """A site's reports precede its barrier answer, so it has nothing more to report."""

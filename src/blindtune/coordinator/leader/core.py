@@ -188,6 +188,8 @@ class LeaderCore:
         if self.state.awaits_new_roster:
             self._announce_changes(now)
             return self._outbox.collect_effects()
+        if has_restored_trials:
+            self._collect_witness_charges(now)
         for event in self._charge_reports.collect_events():
             self._outbox.log_event(replace(event, salts=[self._random_bytes(SALT_SIZE)]), now)
         self.scheduler.close_evaluations(now)
@@ -212,6 +214,29 @@ class LeaderCore:
         for hello in list(self.sites.pending_hellos.values()):
             if shows_unrecorded_restore(state, hello):
                 self._log_restore(create_restore_record(state, hello), now)
+
+    def _collect_witness_charges(self, now: float) -> None:
+        """Their ledgers have the only copy of lost charges. A profile has the exposure charges."""
+        state, profiles = self.state, {}
+        for index, hello in self.sites.pending_hellos.items():
+            if hello.ledger_roster_version < state.roster.version and shows_lost_entry(
+                state, hello
+            ):
+                self._charge_reports.add_hello(index, hello)
+                if hello.profile != state.profiles[index]:
+                    profiles[index] = hello.profile
+        self._log_profiles(profiles, [state.sessions[index] for index in profiles], now)
+
+    def _log_profiles(
+        self,
+        profiles: dict[int, messages.SiteProfile],
+        sessions: list[messages.Session | None],
+        now: float,
+    ) -> None:
+        if profiles:
+            salts = [self._random_bytes(SALT_SIZE) for _ in profiles]
+            event = records.SitesJoined(list(profiles), sessions, list(profiles.values()), salts)
+            self._outbox.log_event(event, now)
 
     def _log_restore(self, event: records.LogRestored, now: float) -> None:
         self._outbox.log_event(event, now)
@@ -309,18 +334,11 @@ class LeaderCore:
         for index, hello in hellos.items():
             joined[index], restarted[index] = True, hello.session != state.sessions[index]
         changed = {
-            index: hello
+            index: hello.profile
             for index, hello in hellos.items()
             if restarted[index] or hello.profile != state.profiles[index]
         }
-        if changed:
-            event = records.SitesJoined(
-                list(changed),
-                [hello.session for hello in changed.values()],
-                [hello.profile for hello in changed.values()],
-                [self._random_bytes(SALT_SIZE) for _ in changed],
-            )
-            self._outbox.log_event(event, now)
+        self._log_profiles(changed, [hellos[index].session for index in changed], now)
         times = sites.hello_times.tolist()
         self._outbox.send_messages(
             (index, replace(builder.build_sync(index, hello), hello_time=times[index]))

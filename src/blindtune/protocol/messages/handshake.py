@@ -2,19 +2,28 @@
 
 import zlib
 from collections.abc import Mapping
-from typing import TypeVar
+from typing import Annotated, TypeVar
 
 import msgspec
 
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.privacy.planner import SiteBudget
-from blindtune.protocol.messages.base import NO_IDS, Digest, Exposure, Index, Message, Signature
+from blindtune.protocol.messages.base import (
+    NO_IDS,
+    Digest,
+    Exposure,
+    Index,
+    Message,
+    Rho,
+    RhoAccounts,
+    Signature,
+)
 from blindtune.protocol.messages.updates import StudyTerms
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.schema.arrays import IntArray
-from blindtune.schema.study import Name
+from blindtune.schema.study import MAX_STUDY_COUNT, Name
 
 Amount = TypeVar("Amount", int, float)
 
@@ -117,6 +126,9 @@ class Hello(Message, frozen=True):
         study_name_checksums: Of `LedgerState.lost_study_names`, and of the ledger's studies if it
             has an earlier roster version.
         lost_roster_version: See `LedgerState`.
+        rho_accounts: All accounts of a ledger with an earlier roster version, because a restored
+            log can lack their charges and defer `Sync`.
+        study_rho: That ledger's permanent charges, by the digest of the study's terms.
     """
 
     term: Index
@@ -132,6 +144,10 @@ class Hello(Message, frozen=True):
     has_trial_numbers: bool = False
     study_name_checksums: IntArray = NO_IDS
     lost_roster_version: Index = 0
+    rho_accounts: RhoAccounts = msgspec.field(default_factory=dict)
+    study_rho: Annotated[dict[Digest, Rho], msgspec.Meta(max_length=MAX_STUDY_COUNT)] = (
+        msgspec.field(default_factory=dict)
+    )
 
 
 def compute_name_checksum(study_name: str) -> int:

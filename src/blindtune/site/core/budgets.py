@@ -295,7 +295,7 @@ class SiteBudgets:
         self._unreported_study_indices.add(study_index)
         return True
 
-    def _get_accounts(self) -> dict[str, dict[int, float]]:
+    def get_accounts(self) -> dict[str, dict[int, float]]:
         return {
             name: {key: convert_units_to_amount(units) for key, units in accounts.items()}
             for name, accounts in self._ledger.accounts.items()
@@ -343,14 +343,14 @@ class SiteBudgets:
         """
         trials = self._ledger.trials
         paid_ids = np.fromiter(sync.paid_rho, np.int64)
-        missing = find_higher_accounts(sync.rho_accounts, self._get_accounts())
+        missing = find_higher_accounts(sync.rho_accounts, self.get_accounts())
         logged_costs = np.zeros(len(trials))
         logged_costs[trials.find_rows(paid_ids)] = list(sync.paid_rho.values())
         charged_rows = trials.find_rows(sync.charged_ids)
         np.maximum.at(logged_costs, charged_rows, self._compute_row_costs(charged_rows))
         ids = np.union1d(sync.charged_ids, paid_ids)
         self._persist(entries.AccountsRestored(missing, ids, logged_costs[trials.find_rows(ids)]))
-        self._unreported_accounts = find_higher_accounts(self._get_accounts(), sync.rho_accounts)
+        self._unreported_accounts = find_higher_accounts(self.get_accounts(), sync.rho_accounts)
         study_indices = self._ledger.study_rho if self._unreported_accounts else ()
         self._unreported_study_indices = set(study_indices)
         self._queue_paid_evaluations(logged_costs)

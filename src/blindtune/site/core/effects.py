@@ -73,6 +73,7 @@ class SiteEffects:
     Attributes:
         is_durable: The transaction must be synced to disk.
         messages: Pairs of a replica index and a message, in the order of sending.
+        share_deadlines: By round id, the site's time after which its shares must not be sent.
         ended_trial_ids: Trials whose checkpoints can be deleted.
         alarms: Evidence of a faulty or lying coordinator, for the site's administrator.
         notices: Reasons why the site declined a study, and faults of a peer.
@@ -81,6 +82,7 @@ class SiteEffects:
     entries: list[LedgerEntry] = field(default_factory=list)
     is_durable: bool = False
     messages: list[tuple[int, SiteMessage]] = field(default_factory=list)
+    share_deadlines: dict[int, float] = field(default_factory=dict)
     trainings: list[TrainingBatch] = field(default_factory=list)
     ended_trial_ids: IntArray = field(default_factory=lambda: NO_IDS)
     study_ends: list[StudyEnd] = field(default_factory=list)

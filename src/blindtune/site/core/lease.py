@@ -45,6 +45,11 @@ class Lease:
         if (request_time := self._request_times.get(barrier_index)) is not None:
             self._clock_offsets.append(leader_time - request_time)
 
-    def may_have_passed(self, leader_time: float) -> bool:
-        """Return whether a message that is as fast as the recent requests would arrive later."""
-        return self._get_time() + min(self._clock_offsets, default=math.inf) > leader_time
+    def convert_deadline(self, leader_time: float) -> float:
+        """Return the site's time after which a message as fast as the recent requests is late."""
+        if math.isinf(leader_time):
+            return leader_time
+        return leader_time - min(self._clock_offsets, default=math.inf)
+
+    def has_passed(self, site_time: float) -> bool:
+        return self._get_time() > site_time

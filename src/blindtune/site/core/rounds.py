@@ -74,6 +74,8 @@ class SiteRounds:
         self._random_bytes = random_bytes
         self._noise_source = noise_source
         self.session = session
+        # See `SiteEffects`. They also apply to a repetition before the next bound on the clock.
+        self.share_deadlines: dict[int, float] = {}
         self._table: SessionTable | None = None
         self._history = RoundHistory(ledger.highest_plan_round_id)
         self._rounds: dict[int, ShareHolder] = {
@@ -134,6 +136,7 @@ class SiteRounds:
         """Erase the secrets and shares of rounds that have ended."""
         for round_id in round_ids:
             self._rounds.pop(round_id, None)
+            self.share_deadlines.pop(round_id, None)
 
     def retain_rounds(self, round_ids: Iterable[int]) -> None:
         """End all rounds but `round_ids`."""

@@ -1,5 +1,6 @@
 """The site's state machine. It does no I/O: see `SiteEffects` for what the caller must do."""
 
+import math
 import os
 from collections.abc import Callable, Mapping
 
@@ -204,6 +205,12 @@ class SiteCore:
         effects, self._effects, self._barrier = self._effects, SiteEffects(), None
         return effects
 
+    def is_overdue(self, message: messages.SiteMessage, effects: SiteEffects) -> bool:
+        """Return whether `message` has shares past their deadline. Ask after the write (P4)."""
+        if not isinstance(message, messages.SealedShares | messages.Reveal | messages.Seeds):
+            return False
+        return self._lease.has_passed(effects.share_deadlines.get(message.round_id, math.inf))
+
     def _answer_barrier(self, barrier: messages.Barrier) -> messages.BarrierAnswer:
         pending = encode_bitmap(self._assignments.select_pending(barrier.evaluation_ids))
         requests_lease = self._lease.request_renewal(barrier.barrier_index)
@@ -297,6 +304,10 @@ class SiteCore:
             study_name_checksums=np.array(checksums, np.int64),
             lost_roster_version=self.ledger.lost_roster_version,
         )
+        if not is_same_roster:
+            digests = self.ledger.catalog.digests
+            study_rho = {digests[index]: rho for index, rho in self.ledger.study_rho.items()}
+            hello = replace(hello, rho_accounts=self._budgets.get_accounts(), study_rho=study_rho)
         self._effects.messages.append((replica, hello))
 
     def _follow_former_roster(self, replica: int, lead: messages.Lead) -> None:
@@ -377,10 +388,10 @@ class SiteCore:
             return
         self._send_responses(replica, self._rounds, request)
 
-    def _is_after_deadline(
+    def _find_share_deadline(
         self, rounds: SiteRounds, request: messages.Open | messages.RoundRequest
-    ) -> bool:
-        """Return whether `request` asks for shares that the leader would have to discard (P4)."""
+    ) -> float | None:
+        """Return the site's time from which the leader would discard the requested shares (P4)."""
         commit = None
         if isinstance(request, messages.RevealRequest):
             if not self.is_synchronized:  # Later it would only evict more recent samples.
@@ -388,7 +399,7 @@ class SiteCore:
             commit = rounds.find_commit(request.round_id)
         elif isinstance(request, messages.Commit) and request.is_sealed:
             commit = request
-        return commit is not None and self._lease.may_have_passed(commit.deadline_time)
+        return None if commit is None else self._lease.convert_deadline(commit.deadline_time)
 
     def _retry_withheld_requests(self, replica: int) -> None:
         """A grant can show that a delayed request had overestimated the leader's clock."""
@@ -399,9 +410,10 @@ class SiteCore:
     def _send_responses(
         self, replica: int, rounds: SiteRounds, request: messages.Open | messages.RoundRequest
     ) -> None:
-        if self._is_after_deadline(rounds, request):
+        round_id, deadline_time = request.round_id, self._find_share_deadline(rounds, request)
+        if deadline_time is not None and self._lease.has_passed(deadline_time):
             if isinstance(request, messages.RevealRequest):
-                self._withheld_requests[request.round_id] = request
+                self._withheld_requests[round_id] = request
             return
         try:
             responses: list[messages.RoundResponse] = (
@@ -420,3 +432,7 @@ class SiteCore:
             reports.append(f"refused {type(request).__name__} of round {request.round_id}: {error}")
         else:
             self._effects.messages.extend((replica, response) for response in responses)
+            if responses and deadline_time is not None:
+                rounds.share_deadlines[round_id] = deadline_time
+            if round_id in rounds.share_deadlines:
+                self._effects.share_deadlines[round_id] = rounds.share_deadlines[round_id]

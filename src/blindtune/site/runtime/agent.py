@@ -235,7 +235,8 @@ class SiteAgent:
                     self._on_study_end(studies[end.study_index], end)
             await self.ledger.append_entries(effects.entries, effects.is_durable)
             for replica, message in effects.messages:
-                if (outbox := outboxes[replica]) is not None:
+                outbox = outboxes[replica]
+                if outbox is not None and not self.core.is_overdue(message, effects):
                     outbox.put_payload(encode_message(message))
                     self._has_traffic.set()
             self._update_backend(effects, self.ledger.state.position != position)
