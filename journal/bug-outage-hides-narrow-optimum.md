@@ -17,7 +17,10 @@ by up to 2% with a crashing group, and not at all without a fault. With an outag
 
 **Test:** `test_a_narrow_optimum_that_is_released_during_an_outage_is_confirmed`. The tester's case passed 3 of 3 runs on real processes.
 
-**Without epochs for a further confirmation,** that check cannot run. On real processes, one slow site sufficed for 0.70 to beat 0.90. The first planned confirmation then goes to a trial
-whose release exceeds all of the incumbent's by more than the noise and the cohorts explain. It must also lead at their highest common rung, in the same period. Without those two conditions,
-a rising curve or a change of the sites selected worse trials. Of 216 seeded studies with a narrow optimum and a small `max_epochs`, 3 improved and none got worse.
-Of 288 whose early rungs mislead, 4 improved and 3 got worse. Test: `test_a_narrow_optimum_with_partial_releases_wins_with_a_small_max_epochs`.
+**Open:** The check needs epochs for a further confirmation. Without them, one slow site sufficed for 0.70 to beat 0.90 on real processes.
+`test_a_narrow_optimum_with_partial_releases_wins_with_a_small_max_epochs` is expected to fail.
+
+**Failed attempt:** The first planned confirmation went to a trial whose release exceeded all of the incumbent's, and led at their highest common rung. That test then passed.
+But an independent tester of study endings (a model) showed a regression without any fault. Settings that peak at the first rung, which the model had correctly pruned,
+got the only candidate confirmation, and a baseline of 0.67 beat settings of 0.87 in 7 of 8 studies. The change was reverted.
+Test: `test_a_trial_that_peaks_at_the_first_rung_does_not_get_the_only_confirmation`.

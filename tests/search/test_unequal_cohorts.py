@@ -205,6 +205,7 @@ def test_a_narrow_optimum_that_is_released_during_an_outage_is_confirmed(has_out
         assert study.run_study().get_recommended_x() == OPTIMUM_X
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no further confirmation fits")
 def test_a_narrow_optimum_with_partial_releases_wins_with_a_small_max_epochs():
     objective = NarrowOptimum(0.12, 0.0, "maximize")
     for seed in range(6):

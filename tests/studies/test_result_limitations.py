@@ -327,3 +327,27 @@ def test_repeats_stay_within_max_epochs(repeat_count):
         campaign.execute_command(ConfirmStudy("study", repeat_count))
         campaign.run_to_end()
     assert study.progress.assigned_epochs <= study.spec.max_epochs
+
+
+def run_study_with_early_peaks(seed):
+    """Return the result's true score. Settings from x = 0.7 peak at the first rung."""
+
+    def compute_scores(x, rungs):
+        rising_scores = 0.78 - 0.5 * abs(x - 0.5) + 0.01 * 3**rungs
+        return np.where(x < 0.7, rising_scores, np.array([0.92, 0.66, 0.6])[rungs])
+
+    campaign = create_campaign(compute_scores)
+    fields = {"trial_count": 30, "rung_epochs": (1, 3, 9), "max_epochs": 66, "total_noise": 0.005}
+    study = campaign.create_study(search_space=LINE, baseline={"x": 0.1}, seed=seed, **fields)
+    campaign.run_to_end()
+    return compute_scores(get_recommended_x(study), 2)
+
+
+@pytest.mark.parametrize("seed", [1, 3, 5, 7])
+def test_a_trial_that_peaks_at_the_first_rung_does_not_get_the_only_confirmation(seed):
+    assert run_study_with_early_peaks(seed) > 0.75
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no further confirmation fits")
+def test_a_peak_at_the_first_rung_never_displaces_the_optimum_with_a_small_max_epochs():
+    assert all(run_study_with_early_peaks(seed) > 0.75 for seed in range(8))

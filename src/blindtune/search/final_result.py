@@ -98,7 +98,6 @@ def bound_scores_by_releases(
     a cohort lacks, and the best to those that have left the population. If a confirmation will
     check the trial against the confirmation `challenged_trial`, a complete evaluation counts as
     lacking none, and a partial one loses at most what the difference of their cohorts can explain.
-    If `challenged_trial` is no confirmation, a complete evaluation loses that too.
     """
     results, weights = history.results, history.results.population.weights
     is_unstable = select_unstable(SearchSpace(spec.search_space), history)
@@ -114,27 +113,9 @@ def bound_scores_by_releases(
     bounds[trials] = scores * _compute_measured_shares(history, trials)
     if challenged_trial is not None and len(trials):
         leads = history.bound_cohort_leads(trials, rungs, np.array([challenged_trial]))
-        is_exempt = results.is_complete[trials, rungs] & results.is_confirmation[challenged_trial]
-        leads = leads.clip(0) * ~is_exempt
+        leads = leads.clip(0) * ~results.is_complete[trials, rungs]
         bounds[trials] = np.maximum(bounds[trials], scores - leads)
     return bounds
-
-
-def find_underrated_trials(spec: StudySpec, history: History, best_trial: int) -> IntArray:
-    """Return unconfirmed trials whose release clearly exceeds all of `best_trial`, best first."""
-    scores = history.usable_scores
-    releases = scores[best_trial] + ndtri(QUANTILES[-1]) * history.noise_sds[best_trial]
-    bounds = bound_scores_by_releases(spec, history, best_trial)
-    trials = np.flatnonzero(bounds > np.fmax.reduce(releases, initial=0))
-    rungs = history.usable_rungs[trials].clip(max=history.usable_rungs[best_trial])
-    leads = scores[trials, rungs] - scores[best_trial, rungs]
-    # A lead must not come only from a higher rung, or from a change of the sites.
-    is_same_period = (
-        history.release_periods[trials, rungs] == history.release_periods[best_trial, rungs]
-    )
-    trials = trials[(leads > RELEASE_MARGIN) & is_same_period]
-    trials = trials[~match_codes(history.codes[trials], list_confirmed_codes(spec, history))]
-    return np.asarray(trials[np.argsort(-bounds[trials], kind="stable")])
 
 
 def _compute_measured_shares(history: History, trials: IntArray) -> FloatArray:

@@ -38,7 +38,6 @@ from blindtune.search.final_result import (
     compute_best_bound,
     compute_measured_bound,
     find_stable_trial,
-    find_underrated_trials,
     list_confirmed_codes,
     recommend_result,
 )
@@ -218,12 +217,7 @@ class Finalists:
             _find_period_leaders(self._history, ranking),
             np.argsort(-improvements, kind="stable"),
         ]
-        trials = ranking.trials[rows[ranking.forecast.risks[rows] < 1]]
-        budget = Budget(self._spec, self._history.results, self._limits, self.missing_count + 1)
-        if len(trials) and budget.confirmation_count <= self.missing_count:
-            # No challenger will be affordable, so a planned confirmation checks the likeliest one.
-            trials = np.r_[find_underrated_trials(self._spec, self._history, trials[0])[:1], trials]
-        codes = self._history.codes[trials]
+        codes = self._history.codes[ranking.trials[rows[ranking.forecast.risks[rows] < 1]]]
         # The model does not see confirmations, and so no collapse of one before an extension.
         results = self._history.results
         has_collapsed = self._history.has_collapsed & select_valid_confirmations(

@@ -189,10 +189,9 @@ class History:
     def bound_cohort_leads(
         self, trials: IntArray, rungs: IntArray, other_trials: IntArray
     ) -> FloatArray:
-        """Return the most that its cohort adds to each release's lead over another's latest one."""
+        """Return the most that its cohort adds to each release's lead over another's last rung."""
         differences = self.compute_cohort_shares(trials, rungs)
-        other_rungs = (self.release_counts[other_trials] - 1) % self.rung_count
-        differences -= self.compute_cohort_shares(other_trials, other_rungs)
+        differences -= self.compute_cohort_shares(other_trials, np.full_like(other_trials, -1))
         return bound_cohort_effects(differences, *self._collect_regression_data())
 
     def estimate_group_offsets(self) -> FloatArray:
