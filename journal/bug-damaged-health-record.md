@@ -9,11 +9,12 @@ that `site status` shows. Neither reader handled invalid UTF-8.
 
 **Fix.** Both have one. A damaged health record raises an alarm, and blocks its trainer until `site clear-alarms`: with the alarm alone, the blocked settings were served again. A damaged status file is ignored. Files of 0.3.0 open without a checksum.
 The alarm waits for `open`: a first version raised it in the constructor, before the agent exists.
+A tester of the failovers (a model) then stopped an agent in its first check, which kept the block and lost the alarm. Each start now raises one while all settings are blocked,
+as `test_each_start_raises_an_alarm_while_a_trainer_is_blocked` shows.
 
 **Other files.** The ledger and `round-secrets/` had checksums. Save markers and lock files store nothing that is read back.
 
 An open trial's checkpoint had only a digest of its listing, and [now has one of its bytes](bug-checkpoint-damage-keeps-sizes.md).
-for kept models, and [showed a divergence](bug-model-copy-shows-divergence.md). A hash in the background would shorten the interval without that leak. It was not built.
 
 **Cost.** A record that is edited by hand counts as damaged. The site's studies lack it until its administrator reacts.
 

@@ -6,8 +6,11 @@
 
 **Cause:** The agent dropped the study's end, which the coordinator sends only once.
 
-**Fix:** It keeps that end in `deferred-ends/`, and applies it at the first start whose policy allows the study. It never applies one over an existing record, so an outdated file deletes no model.
+**Fix:** It keeps that end in `deferred-ends/`, and applies it at the first start whose policy allows the study. It never applies one over a recorded end, so an outdated file deletes no model.
 Recording every end at once was rejected: the site would train the winners of studies that its policy declines, whenever their settings happen to be within its bounds.
+
+**Failed attempt:** At first any record in `studies/` counted as newer. A tester of the failovers (a model) had an end deferred while `studies/` was not mounted, and the site then exported the former winner.
+`study-ends/` now decides, and a study that has an end there is never deferred. `test_an_end_before_the_mount_applies_under_a_narrower_policy` shows it.
 
 **Cost:** One small file per declined study, read at each start. Ends that 0.3.0 has dropped are not recovered.
 

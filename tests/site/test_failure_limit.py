@@ -48,7 +48,11 @@ async def test_failures_that_no_retry_reproduces_block_the_trainer(tmp_path):
             await driver.backend.close()
         alarms += driver.alarms
     assert results == [0.5, 0.5, FAILURE, 0.5]
-    assert alarms == ["trainer model has failed in 2 trainings, so the site no longer serves it"]
+    assert alarms == [
+        "trainer model has failed in 2 trainings, so the site no longer serves it",
+        "all settings of trainer model are still blocked, after its failures or damage to its "
+        "health record, until `site clear-alarms`",
+    ]
 
 
 async def test_a_failure_counts_if_its_evaluation_is_cancelled_during_the_outage_detection(

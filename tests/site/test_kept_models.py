@@ -447,6 +447,26 @@ async def test_an_outdated_deferred_end_deletes_no_model(open_backend, deliver_e
     assert export_model() == model
 
 
+@pytest.mark.parametrize("has_former_winner", [False, True])
+async def test_an_end_before_the_mount_applies_under_a_narrower_policy(
+    open_backend, deliver_end, restart_agent, has_former_winner
+):
+    driver = await open_backend(SOURCE)
+    await confirm_trial(driver, 2)
+    if has_former_winner:
+        end_study(driver, 2)
+    model = await confirm_trial(driver, 1)
+    await driver.backend.close()
+    Path("data/studies").rename("volume")
+    await (await deliver_end(NARROWER_POLICIES["max_epochs"])).close()
+    shutil.rmtree("data/studies", ignore_errors=True)
+    Path("volume").rename("data/studies")
+
+    await restart_agent()
+
+    assert export_model() == model
+
+
 async def test_a_damaged_deferred_end_raises_an_alarm(open_backend, deliver_end, restart_agent):
     await (await open_backend(SOURCE)).backend.close()
     await (await deliver_end(NARROWER_POLICIES["max_epochs"])).close()

@@ -65,10 +65,11 @@ def create_agent_with_backend(
             dataset.name == terms.dataset and dataset.active_mask[kit.site_index]
             for dataset in kit.roster.datasets
         )
-        has_trained = backend.has_trained_for(study_id)
+        has_end = backend.has_recorded_end(study_id)  # Also while `studies/` is not mounted.
+        has_trained = has_end or backend.has_trained_for(study_id)
         try:
             if has_trained or (is_member and not policy.find_violation(terms)):
-                if not (has_trained and is_deferred):  # A record is newer than a deferred end.
+                if not (has_end and is_deferred):  # A recorded end is newer than a deferred one.
                     winner, numbers = _find_winner(terms, end), end.confirmation_numbers.tolist()
                     backend.end_study(study_id, winner, numbers, end.previous_winner_number)
                 deferred_ends.delete_end(terms)

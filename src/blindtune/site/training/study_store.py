@@ -112,6 +112,9 @@ class StudyStore:
     def has_record(self, study_id: StudyId) -> bool:
         return (self._get_directory(study_id) / RECORD_FILE_NAME).exists()
 
+    def has_end(self, study_id: StudyId) -> bool:
+        return any(self._get_end_directory(self._get_directory(study_id)).glob("*.json"))
+
     def find_record(self, study_id: StudyId) -> StudyRecord | None:
         """Return None if the record is missing or damaged."""
         return self._load_record(self._get_directory(study_id) / RECORD_FILE_NAME)

@@ -215,6 +215,9 @@ class SubprocessBackend:
         unkept_ids = [item.study_id for item in self._models.unkept_confirmations.values()]
         return study_id in unkept_ids or self._studies.has_record(study_id)
 
+    def has_recorded_end(self, study_id: StudyId) -> bool:
+        return self._studies.has_end(study_id)
+
     def is_suspended(self, terms: StudyTerms) -> bool:
         return self.health[TrainerId(terms.dataset, terms.trainer)].error is not None
 

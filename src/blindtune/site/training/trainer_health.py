@@ -257,6 +257,11 @@ class TrainerHealth:
                 f"{path} is damaged, so the failures and blocked regions of trainer "
                 f"{self.trainer_id} are lost; the site does not serve it until `site clear-alarms`"
             )
+        elif Region() in self.list_blocked_regions():  # A stop can have lost the first alarm.
+            self._raise_alarm(
+                f"all settings of trainer {self.trainer_id} are still blocked, after its failures "
+                "or damage to its health record, until `site clear-alarms`"
+            )
 
     def count_pending_failures(self) -> None:
         """Count what a killed agent has left in `defer_failure_count`. Call it at the start."""
