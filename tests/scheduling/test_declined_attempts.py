@@ -86,3 +86,13 @@ def test_a_requested_trial_outlasts_a_suspension_with_failovers(monkeypatch, fie
     study = run_with_suspension(monkeypatch, create_study(2, **fields), lambda study: True)
     codes = study.trials.codes[select_released(study) & ~study.trials.is_confirmation]
     assert match_codes(codes, study.space.encode_params([PARAMS])).any()
+
+
+def test_declined_confirmations_do_not_use_up_max_epochs(monkeypatch):
+    study = run_with_suspension(
+        monkeypatch,
+        create_study(2, baseline=PARAMS, rung_epochs=(2,), max_epochs=8),
+        lambda study: study.trials.is_confirmation.any(),
+    )
+    assert np.count_nonzero(select_released(study) & study.trials.is_confirmation) == 2
+    assert study.progress.assigned_epochs == 8
