@@ -33,3 +33,37 @@ def test_an_extension_that_could_not_confirm_its_trials_is_refused():
     campaign.execute_command(ExtendStudy("study", 12, max_epochs=max_epochs + 3))
     campaign.run_to_end()
     assert get_recommended_x(study) > 0.3 and study.recommendation.confirmation_count
+
+
+def run_study_without_a_confirmed_baseline():
+    return run_default_study(
+        lambda x, rungs: 0.2 + 0.2 * x + 0.15 * rungs,
+        trial_count=5,
+        rung_epochs=(1, 3, 9),
+        max_epochs=22,
+        baseline={"x": 0.001},
+        enqueued=tuple({"x": index / 50} for index in range(1, 5)),
+    )
+
+
+def test_an_extension_needs_the_epochs_to_confirm_the_baseline_and_a_candidate():
+    campaign, study = run_study_without_a_confirmed_baseline()
+    max_epochs = study.progress.assigned_epochs + 19
+    with pytest.raises(InputError, match=f"at least {max_epochs}"):
+        campaign.execute_command(ExtendStudy("study", 14, max_epochs=max_epochs - 1))
+    campaign.execute_command(ExtendStudy("study", 14, max_epochs=max_epochs + 3))
+    campaign.run_to_end()
+    assert get_recommended_x(study) > 0.2 and study.recommendation.gain
+
+
+def test_the_notice_names_trials_that_only_the_baselines_confirmation_followed():
+    campaign, study = run_study_without_a_confirmed_baseline()
+    campaign.execute_command(ExtendStudy("study", 14, max_epochs=50))
+    while not study.progress.state.is_terminal:
+        campaign.open_evaluations()
+        evaluations = campaign.state.evaluations
+        campaign.abandon_evaluations(
+            evaluations.is_confirmation & (evaluations.codes[:, 0] > 0.001)
+        )
+        campaign.release_evaluations()
+    assert "The latest trials have no confirmation" in campaign.get_notice(study)

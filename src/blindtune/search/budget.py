@@ -16,6 +16,7 @@ from blindtune.privacy.planner import compute_evaluation_counts, count_confirmat
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.study import EndReason, Outcome, StudySpec
 from blindtune.search.advice import SearchLimits
+from blindtune.search.confirmation import encode_baseline, match_codes
 from blindtune.search.results import StudyResults
 
 # This many trials start before the first promotion, but at most half of all.
@@ -38,6 +39,12 @@ def plan_confirmations(spec: StudySpec, extra_count: int = 0) -> int:
 def needs_baseline_trial(spec: StudySpec) -> bool:
     """Return whether the baseline runs as a trial, for lack of a planned confirmation."""
     return spec.baseline is not None and plan_confirmations(spec) < 2
+
+
+def count_extension_confirmations(spec: StudySpec, confirmed_codes: FloatArray) -> int:
+    """Return the confirmations that an extension needs: a candidate's, and a missing baseline's."""
+    is_baseline_missing = not match_codes(encode_baseline(spec), confirmed_codes).all()
+    return 1 + (is_baseline_missing and not needs_baseline_trial(spec))
 
 
 def count_overlapping_trials(spec: StudySpec, is_extended: bool) -> int:

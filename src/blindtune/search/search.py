@@ -9,10 +9,20 @@ import numpy as np
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import EndReason, Outcome, StudySpec
 from blindtune.search.advice import NEW_TRIAL, Advice, SearchLimits, Steps
-from blindtune.search.budget import Budget, needs_baseline_trial, plan_confirmations
+from blindtune.search.budget import (
+    Budget,
+    count_extension_confirmations,
+    needs_baseline_trial,
+    plan_confirmations,
+)
 from blindtune.search.completeness import select_complete
 from blindtune.search.confirmation import encode_baseline, match_codes
-from blindtune.search.finalists import ATTEMPTS_PER_CONFIRMATION, Finalists, plan_repeats
+from blindtune.search.finalists import (
+    ATTEMPTS_PER_CONFIRMATION,
+    Finalists,
+    plan_repeats,
+    select_valid_confirmations,
+)
 from blindtune.search.history import History
 from blindtune.search.model.extrapolation import Extrapolation
 from blindtune.search.model.features import FeatureEncoder
@@ -80,9 +90,12 @@ class Search:
             others = replace(limits, step_count=limits.step_count - reserved_count)
             step_budget = budget
             is_first_step = limits.is_extended and limits.first_attempt_trial == len(results.codes)
-            if is_first_step and not finalists.missing_count and results.is_confirmation.any():
+            if is_first_step and results.is_confirmation.any():
                 # The earlier confirmations stop being current only once a new trial has started.
-                step_budget = Budget(self._spec, results, limits, confirmation_count=1)
+                confirmed_codes = results.codes[select_valid_confirmations(self._spec, results)]
+                count = count_extension_confirmations(self._spec, confirmed_codes)
+                if count > finalists.missing_count:
+                    step_budget = Budget(self._spec, results, limits, count)
             steps, end_reason = self._plan_steps(history, ranking, others, step_budget, promotions)
         if candidates is None:
             return Advice(steps, waiting, None, end_reason)

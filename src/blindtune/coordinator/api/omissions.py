@@ -136,7 +136,10 @@ def _describe_later_trials(study: Study) -> Iterator[str]:
     trials, result = study.trials, study.recommendation
     if not study.progress.extension or not result or not result.confirmation_count:
         return
-    is_confirmation = trials.is_confirmation[~np.isnan(trials.means).all(axis=1)]
+    is_candidate = ~match_codes(trials.codes, encode_baseline(study.spec))
+    is_confirmation = trials.is_confirmation[is_candidate & ~np.isnan(trials.means).all(axis=1)]
+    if is_confirmation.all():
+        return
     if not len(find_current_confirmations(study.spec, is_confirmation, not study.repeat_request)):
         yield "The latest trials have no confirmation, and may be better than the result."
 

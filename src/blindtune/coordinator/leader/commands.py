@@ -29,6 +29,7 @@ from blindtune.schema.study import (
 from blindtune.search.budget import (
     LAST_STEP_TIME_FRACTION,
     compute_required_epochs,
+    count_extension_confirmations,
     plan_confirmations,
 )
 from blindtune.search.confirmation import match_codes
@@ -168,8 +169,12 @@ def _require_confirmation_epochs(study: Study, spec: StudySpec) -> None:
     has_new_trials &= spec.trial_count > progress.started_count
     is_released_or_open = ~np.isnan(trials.means[:, -1]) | (trials.outcomes[:, -1] == Outcome.OPEN)
     required = progress.assigned_epochs + spec.rung_epochs[-1]
-    if select_valid_confirmations(spec, study.get_results()).any():  # None is due without a trial.
+    confirmed_codes = trials.codes[select_valid_confirmations(spec, study.get_results())]
+    if len(confirmed_codes):  # None is due without a trial.
         required += spec.rung_epochs[0]
+        sufficient_spec = replace(spec, max_epochs=max(spec.max_epochs or 0, required))
+        baseline_count = count_extension_confirmations(sufficient_spec, confirmed_codes) - 1
+        required += baseline_count * spec.rung_epochs[-1]
     is_too_low = spec.max_epochs is not None and spec.max_epochs < required
     if has_new_trials and is_too_low and (trials.is_confirmation & is_released_or_open).any():
         raise InputError(
