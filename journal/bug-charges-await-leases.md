@@ -9,6 +9,7 @@ A site returned on an old disk meanwhile, and submitted 134% of its budget.
 exposure charges. Studies are named by digest, because the restored log can reuse a lost study's index. The session is still logged with `Sync`, so no round includes the site earlier.
 
 The wait is unchanged, and a failover still restarts it: grants are not logged, so the previous leader can have granted a lease just before its end.
+Logging which sites have had no grant since the restore could avoid that, and was not tried. `test_a_failover_does_not_restart_the_lease_wait_of_a_restore` is expected to fail.
 Charges are lost if the ledger is lost before the site's first `Hello` under the new roster is logged. No copy of them is then left.
 
 **Cost.** Two fields in that `Hello`, and one more `SitesJoined` per site and restore. Its session can be nil.

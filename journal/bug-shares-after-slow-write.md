@@ -10,4 +10,4 @@ Shares that are already queued on the connection are in flight, which remains a 
 
 **Cost.** One clock read per message with shares.
 
-**Test.** `tests/site/test_late_shares.py`.
+**Test.** `tests/site/test_late_shares.py`. The tester's load, with its seed and 20 hung disks in 150 s, had no late shares afterwards.

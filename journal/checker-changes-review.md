@@ -78,3 +78,21 @@ Three earlier changes had no second check yet:
 | `test_a_damaged_archive_stops_only_its_own_store_and_is_repaired` waits for the third voter | As strict | The first read must raise the error again. |
 | `test_a_replica_returns_from_a_wrong_key_prefix_while_another_is_down` | Stricter | It keeps its final assertion, and also demands that the adoption fails. |
 | The tester's script that damages each file accepts a `/readyz` that names damage just after a 200 | Looser there; excused | The background verification is meant to find that damage. Both waits share the original 120 s, and all three logs must now be intact at the end. |
+
+## Tests changed from be86dcb to c19bddb
+
+Another model, which wrote none of these changes, checked them: by reading, unless a row names a run. The first two precede that range.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| The script of [the dissolved group](bug-dissolved-last-group.md) adds 3 sites before it awaits the studies | Looser; no replacement, and a known issue | The original demands completion on the remaining 5 sites, which is still the expected failure `test_a_study_finishes_without_a_group`. The new one checks the remedy, both studies, the releases and the audits, and passed in a run. It has no control, and only prints the notices. |
+| `test_no_flipped_bit_changes_a_health_record_without_an_alarm` expects a blocked trainer | Stricter | It still compares whole records after every flip, and now rejects the former result. It passed in a run. |
+| `test_hashing_a_model_delays_no_report` became `test_the_delay_of_a_divergence_accounts_for_every_hash` | Looser; a trade for verified checkpoints | A hash now delays the report. The new test demands that the time from which a divergence's delay is drawn has every hash. So that time is concealed as the training's is, and no longer absent. |
+| `test_a_model_that_is_overwritten_during_its_hash_is_damaged` became one that overwrites it before it is kept | Looser; repaired | Models of 0.3.0 are still hashed later. In a run without the check after that hash, no test of the kept or migrated models failed, except the added `test_a_model_that_changes_during_its_hash_gets_no_digest`. |
+| `test_a_model_that_is_overwritten_before_its_digest_is_damaged` awaits the alarm | As strict | It keeps all assertions, including the refusal before the agent's start. |
+| A deleted model in `test_a_damaged_model_of_format_3_is_trained_again` need not return after a restore | Looser; a [trade](bug-upgrade-during-restore.md), and a known issue | The assertion is now an expected failure. A new test shows that a partial restore no longer replaces an intact model. |
+| `test_a_narrow_optimum_with_partial_releases_wins_with_a_small_max_epochs` became an expected failure | Looser; a known issue | Its [fix was reverted](bug-outage-hides-narrow-optimum.md) after a regression. Its body is unchanged. |
+| `test_failures_that_no_retry_reproduces_block_the_trainer` expects a second alarm | As strict | It compares the whole list, and only one of its four starts is blocked. |
+| The samples of the unreleased format 4 were regenerated, and the health sample's `checksum` is not compared | As strict | No released sample changed. The checksum must exist, and a mismatch would change the compared regions. |
+
+The other changes add cases or assertions, remove an `xfail`, or add a fixture's option with its former default.

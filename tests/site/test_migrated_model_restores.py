@@ -11,6 +11,7 @@ from blindtune.protocol.trial_table import convert_trial_ids
 from blindtune.schema.errors import InputError
 from blindtune.site.ledger.entries import ScoresStored
 from blindtune.site.ledger.store import create_ledger_owner, open_ledger
+from blindtune.site.training import study_store
 from blindtune.site.training.model_migration import complete_migrated_records
 from blindtune.site.training.study_store import StudyStore
 from tests.site.test_kept_models import FORMAT_3_SAMPLE, SOURCE, export_model, list_calls
@@ -134,3 +135,16 @@ async def test_a_restored_record_does_not_delete_a_model_that_was_empty(
     end_after_repeat(store, 6)
 
     assert export_model("ended") == model
+
+
+def test_a_model_that_changes_during_its_hash_gets_no_digest(store, model_path, monkeypatch):
+    compute_digest = study_store.compute_content_digest
+
+    def truncate_and_hash(directory):
+        model_path.write_text("0")
+        return compute_digest(directory)
+
+    monkeypatch.setattr(study_store, "compute_content_digest", truncate_and_hash)
+    store.add_content_digest(store.list_records("ended")[0].find_winning_model())
+    assert model_path.read_text() == "0"
+    assert not store.list_records("ended")[0].find_winning_model().content_digest

@@ -57,3 +57,14 @@ def test_a_deferred_hello_is_logged_once_and_charges_no_study_with_a_reused_inde
     assert not agent.core.is_synchronized and len(campaign.payloads) == entry_count
     assert campaign.state.rho.spent["default"][0] == pytest.approx(agent.spent_rho)
     assert list(campaign.state.rho.study_rho) == [0]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log has no grants of leases")
+def test_a_failover_does_not_restart_the_lease_wait_of_a_restore():
+    campaign = SteppedCampaign()
+    restore_waiting_trials(campaign)
+    start_time = campaign.now
+    campaign.run_until(lambda: campaign.now > start_time + 10)
+    campaign.elect_leader()
+    campaign.run_until(lambda: len(campaign.state.evaluations))
+    assert campaign.now - start_time < 20
