@@ -55,6 +55,17 @@ async def test_failures_that_no_retry_reproduces_block_the_trainer(tmp_path):
     ]
 
 
+async def test_a_fully_blocked_trainer_is_suspended_until_its_block_is_cleared(
+    run_outages, tmp_path
+):
+    """The leader keeps counting a site that reports failures, and would release without it."""
+    driver = await run_outages(3)
+    assert driver.health.error is None
+    assert driver.backend.is_suspended(driver.terms)
+    trainer_health.clear_blocked_regions(tmp_path / "data")
+    assert not driver.backend.is_suspended(driver.terms)
+
+
 async def test_a_failure_counts_if_its_evaluation_is_cancelled_during_the_outage_detection(
     open_backend, tmp_path
 ):

@@ -118,7 +118,7 @@ def _describe_stall(replica: ReplicaInterface, study: Study, abandoned_count: in
     if suspended := [roster.sites[index].name for index in study.suspended_sites]:
         return (
             f"Trainer {study.spec.trainer!r} is suspended at {join_names(suspended)} until it "
-            f"passes a health check. {_SITE_STATUS}"
+            f"passes a health check, or its block is cleared. {_SITE_STATUS}"
         )
     if study.awaits_refunds and replica.is_leader and not study.progress.open_count:
         return (

@@ -27,7 +27,7 @@ class SiteRules:
         check_study: Returns a reason to decline a study, or None.
         select_blocked: Returns which configurations of a study the site no longer trains.
         select_deferred: Returns which ones stay queued until the site has diagnosed a failure.
-        is_suspended: Returns whether a study's trainer waits for a health check to pass.
+        is_suspended: Returns whether a study's trainer awaits a health check, or is fully blocked.
     """
 
     budget: SiteBudget | None

@@ -219,7 +219,8 @@ class SubprocessBackend:
         return self._studies.has_end(study_id)
 
     def is_suspended(self, terms: StudyTerms) -> bool:
-        return self.health[TrainerId(terms.dataset, terms.trainer)].error is not None
+        health = self.health[TrainerId(terms.dataset, terms.trainer)]
+        return health.error is not None or health.blocks_all_settings()
 
     def select_blocked(self, terms: StudyTerms, codes: FloatArray) -> BoolArray:
         """Return whether each configuration is blocked at every rung of the study."""

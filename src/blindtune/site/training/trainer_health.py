@@ -149,6 +149,9 @@ class TrainerHealth:
             self._consume_cleared_marker()
         return self._record.regions
 
+    def blocks_all_settings(self) -> bool:
+        return Region() in self.list_blocked_regions()
+
     def _consume_cleared_marker(self) -> None:
         """Reset the regions and `failure_count`, once per call of `clear_blocked_regions`."""
         if (marker_path := self._path.with_suffix(".cleared")).exists():
@@ -257,7 +260,7 @@ class TrainerHealth:
                 f"{path} is damaged, so the failures and blocked regions of trainer "
                 f"{self.trainer_id} are lost; the site does not serve it until `site clear-alarms`"
             )
-        elif Region() in self.list_blocked_regions():  # A stop can have lost the first alarm.
+        elif self.blocks_all_settings():  # A stop can have lost the first alarm.
             self._raise_alarm(
                 f"all settings of trainer {self.trainer_id} are still blocked, after its failures "
                 "or damage to its health record, until `site clear-alarms`"
