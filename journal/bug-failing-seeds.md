@@ -94,8 +94,9 @@ Delaying a handover for a committed round was not tried: in many more of these s
 
 ## Assignment to the known issues
 
-30,000 new seeds (87000000 to 87029999) ran on 18 successive commits, and 131 failed. None broke P0 to P3.
+50,000 new seeds (87000000 to 87049999) ran on 27 successive commits, and 213 failed. None broke P0 to P3.
 They and 282 earlier failures were replayed, and a script examined every violated evaluation, in both runs of a seed.
+A new seed that had since begun to pass was replayed on its own commit.
 
 It assigns an abandonment to the faults in its closing window only if no interval between them had room for a release. That takes 3 round trips and 0.6 s from the window's start,
 and 4 round trips and 0.8 s from a new term, or 1.3 s below 1 Mbit/s. After a cut, the connection's handshake and 1.5 s are added, and on degraded links the excess of 4 round trips.
@@ -104,19 +105,24 @@ A seed with several causes counts under its commonest.
 
 | Known issue | Earlier | New | New seeds |
 |---|---|---|---|
-| Several leaders are partly cut, or one repeatedly | 104 | 53 | 87000905, 87001237, 87001620, 87001637, 87001725, 87002501, 87003967, 87004553, 87006174, 87006349, 87007108, 87007212, 87007409, 87007651, 87008223, 87008451, 87010216, 87010995, 87011246, 87011967, 87012215, 87014337, 87014489, 87015413, 87016902, 87016972, 87017145, 87017417, 87018205, 87018830, 87020174, 87020570, 87020781, 87021050, 87021980, 87022078, 87022486, 87023644, 87024673, 87025074, 87025146, 87025174, 87025246, 87025329, 87026383, 87026653, 87027012, 87027288, 87027412, 87027460, 87028331, 87028693, 87029531 |
-| Leader faults fill the closing window | 64 | 31 | 87001303, 87001631, 87002905, 87003787, 87004302, 87007743, 87008189, 87009200, 87010178, 87010194, 87010279, 87010522, 87011750, 87012587, 87013496, 87014689, 87014903, 87015892, 87016926, 87018436, 87020870, 87021722, 87022732, 87025599, 87026941, 87028172, 87028455, 87028592, 87028907, 87028990, 87029251 |
-| A short deadline meets a failover, after one cut | 16 | 15 | 87000666, 87001034, 87003906, 87005411, 87007404, 87008006, 87008413, 87011250, 87013493, 87016701, 87017828, 87022035, 87023257, 87026315, 87027991 |
-| A short deadline meets a failover, after a crash, pause or isolation | 17 | 6 | 87004363, 87016947, 87017020, 87022180, 87022323, 87027370 |
-| A short deadline meets a reconnection, after one cut | 21 | 8 | 87001741, 87002091, 87006825, 87010633, 87015501, 87020540, 87024478, 87028860 |
-| A short deadline meets degraded links | 8 | 2 | 87003061, 87015351 |
-| The same, with a leader fault | 4 | 3 | 87010411, 87018237, 87027970 |
-| A committed round is abandoned, because restarted sites lack its shares | 11 | 10 | 87005803, 87008032, 87010065, 87011905, 87019665, 87021288, 87022346, 87023240, 87026302, 87028178 |
+| Several leaders are partly cut, or one repeatedly | 104 | 84 | 87000905, 87001237, 87001620, 87001637, 87001725, 87002501, 87003967, 87004553, 87006174, 87006349, 87007108, 87007212, 87007409, 87007651, 87008223, 87008451, 87010216, 87010995, 87011246, 87011967, 87012215, 87014337, 87014489, 87015413, 87016902, 87016972, 87017145, 87017417, 87018205, 87018830, 87020174, 87020570, 87020781, 87021050, 87021980, 87022078, 87022486, 87023644, 87024673, 87025074, 87025146, 87025174, 87025246, 87025329, 87026383, 87026653, 87027012, 87027288, 87027412, 87027460, 87028331, 87028693, 87029531, 87031458, 87031477, 87031868, 87031898, 87031964, 87034850, 87035507, 87035966, 87037018, 87037780, 87037796, 87038046, 87039338, 87039884, 87039950, 87040198, 87041054, 87041642, 87041721, 87042347, 87042365, 87043224, 87044598, 87045814, 87046575, 87046635, 87047280, 87047359, 87047594, 87048792, 87049146 |
+| Leader faults fill the closing window | 64 | 51 | 87001303, 87001631, 87002905, 87003787, 87004302, 87007743, 87008189, 87009200, 87010178, 87010194, 87010279, 87010522, 87011750, 87012587, 87013496, 87014689, 87014903, 87015892, 87016926, 87018436, 87020870, 87021722, 87022732, 87025599, 87026941, 87028172, 87028455, 87028592, 87028907, 87028990, 87029251, 87030072, 87030090, 87030659, 87030880, 87031956, 87032374, 87032875, 87035573, 87037173, 87037663, 87037958, 87038842, 87040091, 87042955, 87043195, 87044482, 87045197, 87045310, 87045937, 87048048 |
+| A short deadline meets a failover, after one cut | 16 | 19 | 87000666, 87001034, 87003906, 87005411, 87007404, 87008006, 87008413, 87011250, 87013493, 87016701, 87017828, 87022035, 87023257, 87026315, 87027991, 87031212, 87043157, 87045134, 87048684 |
+| A short deadline meets a failover, after a crash, pause or isolation | 17 | 9 | 87004363, 87010411, 87016947, 87017020, 87022180, 87022323, 87027370, 87036196, 87044650\* |
+| A short deadline meets a reconnection, after one cut | 21 | 16 | 87001741, 87002091, 87006825, 87010633, 87015501, 87020540, 87024478, 87028860, 87031230, 87034664, 87036017, 87037020, 87042151, 87044920, 87047404, 87048040 |
+| A short deadline meets degraded links | 8 | 5 | 87003061, 87015351, 87030541, 87032050, 87032764 |
+| The same, with a leader fault | 4 | 4 | 87018237, 87027970, 87031424, 87044512 |
+| A committed round is abandoned, because restarted sites lack its shares | 11 | 14 | 87005803, 87008032, 87010065, 87011905, 87021288, 87022346, 87023240, 87026302, 87028178, 87030362, 87033238, 87034719, 87038112, 87046097 |
 | The K-th site is busy with an overlong training | 1 | 1 | 87025561\* |
-| A new roster waits for the share holders of a committed round | 3 | 0 |  |
+| A new roster waits for the share holders of a committed round | 3 | 2 | 87035237, 87047802 |
 | A confirmation waits for room at a slow site | 1 | 0 |  |
+| Fixed: a continued round's timeout | 0 | 1 | 87013198\* |
+| A short deadline meets a site's reconnection, without a leader fault | 0 | 2 | 87019665\*, 87043938\* |
+| A study's last prunes await a lease after a handover | 0 | 1 | 87035839\* |
+| None: the checker counts a wiped site as ready | 0 | 2 | 87047122\*, 87048545\* |
+| A needed site returns late, and reaches only followers | 0 | 1 | 87049087\* |
 | None: a replayed `Hello`, which TLS prevents, causes an alarm | 0 | 1 | 87026828\* |
-| None: the replay passes, after a fix or a shift of its schedule | 32 | 1 | 87013198 |
+| None: the replay passes, after a fix or a shift of its schedule | 32 | 0 |  |
 
 Three seeds that had been classified by their count of faults had seconds to spare, and showed two further bugs. Both are fixed:
 [a continued round's timeout](bug-continued-round-timeout.md), and [preparations that await absent sites](bug-preparations-await-absent-sites.md).
@@ -124,6 +130,14 @@ They are too rare to change a sweep: of seeds 87000000 to 87003999, 17 failed be
 
 In 87026828, the harness replays a site's old `Hello`, which arrives after a later `Lead` on the same connection. The site refuses the `Sync` for its old position with an alarm,
 and is synchronized 1.5 s later. The verdict excuses an alarm only after a replay to the site. It was not relaxed, so the seed is an expected failure.
+
+In 87047122 and 87048545, the checker reports a late start of a deadline. One of the K sites that it counts as ready had been wiped, and had then declined the evaluation,
+so the leader had only K - 1. Probably its last report has the same virtual time as its wipe. The checker was not changed, and the first seed is an expected failure.
+
+Two seeds fitted no row, and are now listed, without an attempt at a fix:
+
+- In 87035839, a leader hands over without a fault of its own. The next one assumes a lease at an absent site, so the study's last prunes and its end wait 15.9 s, as P3 requires.
+- In 87049087, a decline makes an evaluation need a site that reaches only followers, from about 4 s before its deadline. A leader waits 3.5 s for a site without a connection to return.
 
 Over half of the failures follow cuts of a leader, which keeps its term for about 4.5 s of a partial one. Two changes were tried on 27 such seeds, in virtual time only.
 Resigning after 0.1 s instead of 0.5 s made 10 pass, and so did noticing a partial cut after 1.75 s. That overstates the gain, since a shifted schedule also makes other seeds fail.

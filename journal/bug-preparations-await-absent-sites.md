@@ -12,4 +12,6 @@ The cost is a second set of preparations if those sites do answer.
 Seed 82002353 now passes. In 85001156, a round with the K sites is prepared at 5.2 s, where none had opened by the leader's failure at 6.4 s.
 That seed still fails: two evaluations miss that plan, and the failover precedes the next.
 
+The fix misses an invited site that has reconnected, and so lost its request. In seed 87043938, such rounds still fill the pool, and a deadline of 6 s is missed.
+
 Test: seed 82002353 in `test_a_schedule_keeps_p4_without_a_stall`. It was shown in virtual time only.
