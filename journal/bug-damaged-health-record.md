@@ -11,6 +11,7 @@ that `site status` shows. Neither reader handled invalid UTF-8.
 The alarm waits for `open`: a first version raised it in the constructor, before the agent exists.
 A tester of the failovers (a model) then stopped an agent in its first check, which kept the block and lost the alarm. Each start now raises one while all settings are blocked,
 as `test_each_start_raises_an_alarm_while_a_trainer_is_blocked` shows.
+The cause [also lost other alarms](bug-startup-alarms-lost.md).
 
 **Other files.** The ledger and `round-secrets/` had checksums. Save markers and lock files store nothing that is read back.
 

@@ -107,6 +107,7 @@ class SiteAgent:
         self._has_new_sync = False
         self._ids_cancelled_during_write = NO_IDS
         self._alarms: list[str] = []
+        self._has_alarms = asyncio.Event()
         self._errors_since_sync: dict[int, str | None] = {}
         self._first_connect_time = math.inf
         self._settings = settings = settings or ConnectionSettings()
@@ -123,26 +124,50 @@ class SiteAgent:
         kit = self.kit
         owner = create_ledger_owner(kit.roster, kit.site_index)
         async with open_ledger(self.data_directory, owner, reset_activity) as self.ledger:
-            self.has_opened_ledger.set()
-            batcher = ResultBatcher(self._has_effects.set, kit.roster.active_count)
-            await self.backend.open(batcher)
             try:
-                self.core = self._create_core(
-                    kit.roster, kit.site_index, kit.identity_key, self.rules, self.ledger.state
-                )
-                self.has_started.set()
-                self._has_effects.set()
-                await run_until_first_exit(
-                    self._process_effects(),
-                    self._ping_replicas(),
-                    batcher.deliver_reports(self.core),
-                    *(connection.maintain_connection() for connection in self.connections),
-                )
+                await run_until_first_exit(self._serve_replicas(), self._watch_alarms())
             finally:
-                await self.backend.close()
+                await self._record_alarms()
+
+    async def _serve_replicas(self) -> None:
+        kit = self.kit
+        batcher = ResultBatcher(self._has_effects.set, kit.roster.active_count)
+        # Its waiters read the state that `backend.open` creates before its first await.
+        self.has_opened_ledger.set()
+        await self.backend.open(batcher)
+        try:
+            self.core = self._create_core(
+                kit.roster, kit.site_index, kit.identity_key, self.rules, self.ledger.state
+            )
+            self.has_started.set()
+            self._has_effects.set()
+            await run_until_first_exit(
+                self._process_effects(),
+                self._ping_replicas(),
+                batcher.deliver_reports(self.core),
+                *(connection.maintain_connection() for connection in self.connections),
+            )
+        finally:
+            await self.backend.close()
+
+    async def _watch_alarms(self) -> None:
+        """Unlike `_process_effects`, this also runs during `backend.open`."""
+        while True:
+            await self._has_alarms.wait()
+            self._has_alarms.clear()
+            await self._record_alarms()
+
+    async def _record_alarms(self, core_alarms: Sequence[str] = ()) -> None:
+        alarms, self._alarms = [*core_alarms, *self._alarms], []
+        if alarms:
+            for alarm in alarms:
+                logger.error("alarm at site %r: %r", self.kit.name, alarm)
+            # A cancellation would drop a write that is queued for the ledger's thread.
+            await asyncio.shield(self.ledger.record_alarms(alarms))
 
     def raise_alarm(self, message: str) -> None:
         self._alarms.append(message)
+        self._has_alarms.set()
         self._has_effects.set()
 
     def request_effects(self) -> None:
@@ -243,11 +268,7 @@ class SiteAgent:
             self.notices.extend(effects.notices)
             for notice in effects.notices:
                 logger.warning("site %r: %r", self.kit.name, notice)
-            alarms, self._alarms = effects.alarms + self._alarms, []
-            if alarms:
-                for alarm in alarms:
-                    logger.error("alarm at site %r: %r", self.kit.name, alarm)
-                await self.ledger.record_alarms(alarms)
+            await self._record_alarms(effects.alarms)
             self.has_changed.set()
 
     def _drop_obsolete_trainings(self, batch: TrainingBatch) -> TrainingBatch:

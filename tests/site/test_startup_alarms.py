@@ -1,0 +1,42 @@
+"""An alarm reaches the ledger although the agent has not started, or is stopping."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from blindtune.site.runtime.agent import SiteAgent
+from blindtune.site.runtime.status import read_status
+from tests.support.waiting import wait_until
+
+
+@pytest.fixture
+def agent(site_kit, tmp_path):
+    return SiteAgent(site_kit, tmp_path / "data", mock.Mock(), mock.AsyncMock())
+
+
+def read_alarm_messages(agent):
+    return [alarm.message for alarm in read_status(agent.data_directory).alarms]
+
+
+@pytest.mark.parametrize("error_type", [asyncio.CancelledError, RuntimeError])
+async def test_an_alarm_is_stored_if_the_backend_does_not_open(agent, error_type):
+    async def open_backend(sink):
+        agent.raise_alarm("damaged")
+        raise error_type
+
+    agent.backend.open = open_backend
+    with pytest.raises(error_type):
+        await agent.run()
+    assert read_alarm_messages(agent) == ["damaged"]
+
+
+async def test_an_alarm_is_stored_while_the_backend_opens(agent, start_task):
+    async def open_backend(sink):
+        agent.raise_alarm("damaged")
+        await asyncio.Event().wait()
+
+    agent.backend.open = open_backend
+    start_task(agent.run())
+    await wait_until(agent.has_opened_ledger.is_set)
+    await wait_until(lambda: read_alarm_messages(agent) == ["damaged"])
