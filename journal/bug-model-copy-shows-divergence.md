@@ -23,6 +23,8 @@ took 2 ms for one file and 3.5 s for 3,000. With 3,000, intact confirmations wer
   The end now stores their unique directory names in an optional field. `test_a_losing_model_that_is_copied_after_a_restart_is_deleted` shows it, and the tester's script passes.
 - Another tester (a model) restored an older `study.json` after the winner had been kept later than the end, and the site trained it again. The end's copy of the record lacked that model,
   and is now written again. `test_an_earlier_record_loses_no_winner_that_was_kept_after_the_end` shows it. A retrained winner is not added, since it can be below a later mount.
+  A third tester (a model) suspected the same for a `study.json` from between the end and that copy, which had the same `end_count`. Keeping the winner now increments it, at the cost of one more file in `study-ends/`.
+  `test_a_record_from_between_the_end_and_the_copy_loses_no_model` failed before.
 
 **No bug:** Nothing limits the pending models, as that tester noted. They are only confirmations, take the space that they would take with `studies/` on the same file system, and a failed copy raises an alarm.
 A limit would have to delete a confirmed model, or delay trainings by a time that again shows a divergence. `test_pending_models_stay_in_the_checkpoints_until_the_store_recovers` shows that none is lost or left behind.

@@ -1129,3 +1129,21 @@ async def test_the_upgrade_does_not_trust_a_model_without_a_score(
         site_commands.export_model(study_name, Path("output"), Path("data"))
         assert Path("output/checkpoint/model").read_text() == model
         assert "has no score" in capsys.readouterr().err
+
+
+async def test_a_record_from_between_the_end_and_the_copy_loses_no_model(open_backend, monkeypatch):
+    driver = await open_backend(SOURCE)
+    with monkeypatch.context() as patch:
+        patch.setattr(StudyStore, "keep_model", Mock(side_effect=OSError))
+        model = await confirm_trial(driver, 1)
+        end_study(driver, 1)
+        await driver.backend.close()
+    (path,) = Path("data/studies").glob("*/study.json")
+    backup = path.read_bytes()
+    driver = await open_backend(SOURCE)
+    assert await wait_for_model() == model
+    await driver.backend.close()
+
+    path.write_bytes(backup)
+
+    assert export_model() == model

@@ -81,7 +81,8 @@ class StudyRecord(msgspec.Struct):
         discarded_names: The directories of former `models`. No others are ever deleted.
         unkept_names: The model directories that were still in `checkpoints/` at the latest end.
         confirmation_numbers: The released confirmations of the winner's settings.
-        end_count: The ends that have changed `winner` or `confirmation_numbers`.
+        end_count: The ends that have changed `winner` or `confirmation_numbers`, plus the winning
+            confirmations that were kept after an end.
         winner_problem: Why the site has not trained a missing winner.
         needs_ledger_check: It is from format 3, and `complete_migrated_records` has not run.
     """

@@ -254,7 +254,9 @@ class StudyStore:
             has_lost = precedes_end and model is not record.find_winning_model()
             if has_lost or not (training.is_confirmation or is_missing):
                 record.discard_models([model])
-        if training.is_confirmation and model is record.find_winning_model():
+            has_won = training.is_confirmation and model is record.find_winning_model()
+            record.end_count += has_won
+        if has_won:
             self._write_end_copy(record)
         self.delete_discarded_models(training.study_id)
 
