@@ -23,6 +23,10 @@ Median seconds until the report, with a 200 MB checkpoint on a loaded machine, f
 **Rejected, not built:** A background hash leaves an interval without a digest. Verifying in `find_manifest` would allow one call per rung after a mismatch,
 but is outside the measured time, and a diverged trial has nothing to verify.
 
+**Open:** A tester (a model) showed that the single call breaks the promise of one call per rung: with all 4 sites damaged, and a trainer that depends on its calls' boundaries, a release was 0.30 instead of 0.90.
+The rungs are chosen before the hash. Restarting them on a mismatch was not built: the discarded copy and hash would be outside every measured time too.
+`test_a_checkpoint_with_a_flipped_bit_gets_one_call_per_rung` is expected to fail.
+
 **Cost:** Two reads of the checkpoint per rung, and an optional field. Times that 0.3.0 recorded omit the hashes, so delays can be short by that much until new times replace them.
 
 **No fix:** 0.3.0 stored no digest, so nothing shows damage to its checkpoints, or to its models before their first hash.

@@ -16,4 +16,8 @@
 **No fix:** Nothing tells a complete restore of a model without digests from a partial one, so the site keeps exporting the retrained model after either.
 The tester's script still reports that, and `test_a_restored_model_of_format_3_replaces_a_retrained_one` is expected to fail. The restored files are not deleted.
 
+**Open:** A later tester (a model) damaged a model after its late copy had ended. The export accepted it, without a warning once the late file was deleted, because the partial digests matched again.
+Hashing the grown model was not built: the end of a copy and a temporary extra file look the same, so deleting such a file would make an intact confirmed model count as damaged.
+`test_a_model_that_was_completed_after_the_upgrade_is_verified` is expected to fail.
+
 **Test:** `tests/site/test_migrated_model_restores.py`.

@@ -96,3 +96,10 @@ Another model, which wrote none of these changes, checked them: by reading, unle
 | The samples of the unreleased format 4 were regenerated, and the health sample's `checksum` is not compared | As strict | No released sample changed. The checksum must exist, and a mismatch would change the compared regions. |
 
 The other changes add cases or assertions, remove an `xfail`, or add a fixture's option with its former default.
+
+A further model, which wrote neither, read these two:
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| 4183d00: `test_extension_runs_a_finished_study_again_and_can_be_repeated` expects one `CommandAccepted` instead of two | As strict | It still compares the whole list of records. The removed record's effect, a revision, is now in `StudyExtended`, and the added `revision == 2` checks it. |
+| 030bcdc | Nothing to check | It adds two test files, and changes no existing test or fixture. |

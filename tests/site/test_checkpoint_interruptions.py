@@ -197,3 +197,16 @@ async def test_a_checkpoint_without_a_manifest_is_trained_again(open_site, tmp_p
     (path / "part-0").write_text("1\n")
     assert await (await open_site(tmp_path)).train_trial(rung=1) == 0.3
     assert not path.exists()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rungs precede the hash")
+async def test_a_checkpoint_with_a_flipped_bit_gets_one_call_per_rung(open_backend, tmp_path):
+    driver = await open_backend("""
+        def train(checkpoint_directory, completed_epochs, **_):
+            (checkpoint_directory / "model").write_text("0")
+            return completed_epochs / 10
+    """)
+    await driver.train_trial(rung=1)
+    (path,) = (tmp_path / "data/checkpoints").rglob("model")
+    path.write_text("1")
+    assert await driver.train_trial(rung=2) == 0.3

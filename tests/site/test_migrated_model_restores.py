@@ -148,3 +148,19 @@ def test_a_model_that_changes_during_its_hash_gets_no_digest(store, model_path, 
     store.add_content_digest(store.list_records("ended")[0].find_winning_model())
     assert model_path.read_text() == "0"
     assert not store.list_records("ended")[0].find_winning_model().content_digest
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="its digests stay partial")
+async def test_a_model_that_was_completed_after_the_upgrade_is_verified(
+    store, model_path, upgrade_store
+):
+    model = model_path.read_text()
+    model_path.write_text(model[:10])
+    await upgrade_store()
+    model_path.write_text(model)
+    await upgrade_store()
+
+    model_path.write_text(model[:10])
+
+    with pytest.raises(InputError, match="is damaged"):
+        store.export_model("ended", Path("output"))
