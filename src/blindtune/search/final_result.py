@@ -14,7 +14,8 @@ from blindtune.search.confirmation import (
     list_candidates,
     match_codes,
 )
-from blindtune.search.coverage import compute_weight_factors
+from blindtune.search.coverage import compute_weight_factors, select_finished_sites
+from blindtune.search.failed_sites import select_failed_sites
 from blindtune.search.former_result import compute_baseline_leads, estimate_former_lead
 from blindtune.search.history import History, find_latest_rungs
 from blindtune.search.intervals import QUANTILES
@@ -169,6 +170,9 @@ def _find_winner(
     winner = _find_best_confirmed(spec, history, model)
     if winner is None or is_repeated is None:
         return winner
+    if _is_failed_replacement(history, winner.trial, is_repeated):
+        is_other = ~match_codes(history.codes, history.codes[[winner.trial]])
+        winner = recommend_finalist(spec, history, model, is_other) or winner
     for trials in list_candidates(spec, history.results):  # Requests from before an extension.
         is_same = match_codes(history.codes, history.codes[trials[:1]])
         if len(trials) > MIN_REPEAT_COUNT and not history.has_collapsed[is_same].any():
@@ -184,16 +188,33 @@ def _find_winner(
     return repeated
 
 
-def find_stable_trial(
-    spec: StudySpec, history: History, ranking: Ranking, winner: Recommendation
-) -> int | None:
-    """Return the unconfirmed trial that may replace `winner` if some of its repeats collapsed.
+def _is_failed_replacement(history: History, trial: int, is_repeated: BoolArray) -> bool:
+    """Return whether the confirmation `trial` follows the repeats, and its settings fail since.
 
-    It must be distant from all collapses. At their highest common rung, it may trail the trial of
-    `winner` by less than the collapses cost.
+    A site's failure counts only if that site finished a confirmation of the repeated settings.
     """
-    is_same = match_codes(history.codes, history.codes[[winner.trial]])
-    (confirmations,) = list_candidates(spec, history.results, is_same)
+    results = history.results
+    is_released = results.is_confirmation & ~np.isnan(results.means[:, -1])
+    repeats = np.flatnonzero((is_repeated & is_released)[:trial])
+    if is_repeated[trial] or len(repeats) <= MIN_REPEAT_COUNT:
+        return False
+    trials = trial + np.flatnonzero(match_codes(results.codes[trial:], results.codes[[trial]]))
+    has_failed = select_failed_sites(results, trials) & select_finished_sites(results, repeats)
+    return bool(has_failed.any() or results.has_failed[trials, -1].any())
+
+
+def find_stable_trial(
+    spec: StudySpec, history: History, ranking: Ranking, repeated_trial: int
+) -> int | None:
+    """Return the unconfirmed trial that may replace `repeated_trial` if some repeats collapsed.
+
+    It must be distant from all collapses. At their highest common rung, it may trail the original
+    of `repeated_trial` by less than the collapses cost.
+    """
+    is_same = match_codes(history.codes, history.codes[[repeated_trial]])
+    if not (candidates := list_candidates(spec, history.results, is_same)):
+        return None
+    (confirmations,) = candidates
     scores, has_collapsed = (
         history.all_scores[confirmations, -1],
         history.has_collapsed[confirmations],
@@ -208,7 +229,7 @@ def find_stable_trial(
     attempted_codes = history.codes[history.results.select_confirmation_attempts()]
     is_eligible &= (history.release_counts > 0) & ~match_codes(history.codes, attempted_codes)
     trials = np.flatnonzero(is_eligible)
-    (original_trial,) = history.find_original_trials(history.codes[[winner.trial]])
+    (original_trial,) = history.find_original_trials(history.codes[[repeated_trial]])
     original_scores = history.usable_scores[original_trial]
     if history.usable_rungs[original_trial] < 0:  # As for a baseline without a trial.
         original_scores = np.full(history.rung_count, stable_scores.mean())

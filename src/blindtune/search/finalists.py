@@ -449,6 +449,11 @@ def plan_repeats(
         attempt_count -= int(match_codes(attempts, row).sum())
         queued_count = match_codes(limits.queued.codes, row).sum()
         missing_counts[index] = min(missing_counts[index], attempt_count) - queued_count
+    if len(codes) > 1 and _has_failed_sites(results, codes[:1]):
+        # `select_failing_candidates` requires a failure that follows the baseline's success.
+        is_open = results.outcomes[:, -1] == Outcome.OPEN.value
+        pending_codes = np.vstack([limits.queued.codes, results.codes[is_open]])
+        missing_counts[0] -= missing_counts[1] > 0 or match_codes(pending_codes, codes[1:]).any()
     # The configuration with fewer confirmations goes first, so an early end leaves equal counts.
     rows = np.nonzero(np.arange(request.count + 1)[::-1, None] < missing_counts)[1]
     count = int(min(limits.step_count, limits.precision / limits.confirmation_precision))
@@ -460,6 +465,16 @@ def plan_repeats(
         codes = _select_replacement_codes(spec, history, ranking, limits, request, result)
         steps = _build_confirmations(history, codes[: limits.step_count])
     return Advice(steps, rows[:0], result, request.end_reason)
+
+
+def _has_failed_sites(results: StudyResults, codes: FloatArray) -> bool:
+    trials = np.flatnonzero(results.is_confirmation & match_codes(results.codes, codes))
+    return bool(select_failed_sites(results, trials).any())
+
+
+def count_replacement_confirmations(request: RepeatRequest) -> int:
+    """Return how many confirmations a replacement of the repeated settings gets."""
+    return min(1 + request.count, MAX_REPLACEMENT_COUNT)
 
 
 def _find_request_attempts(results: StudyResults, limits: SearchLimits) -> IntArray:
@@ -485,14 +500,17 @@ def _select_replacement_codes(
     requested_codes, _ = count_missing_repeats(spec, results, request)
     attempts = _find_request_attempts(results, limits)
     attempts = attempts[~match_codes(results.codes[attempts], requested_codes)]
-    trial = int(attempts[0]) if len(attempts) else find_stable_trial(spec, history, ranking, result)
+    trial = int(attempts[0]) if len(attempts) else None
+    for repeated_trial in (result.trial, request.trial):
+        if trial is None:
+            trial = find_stable_trial(spec, history, ranking, repeated_trial)
     if trial is None:
         trial = _find_failed_candidate(spec, history, ranking, limits)
     has_failed = (results.has_failed[:, -1] | history.is_refuted)[attempts].any()
     if trial is None or limits.time_fraction >= 1 or has_failed:
         return results.codes[:0]
     is_valid = select_valid_confirmations(spec, results)[attempts]
-    count = max(min(_count_remaining(min(1 + request.count, MAX_REPLACEMENT_COUNT), is_valid)), 0)
+    count = max(min(_count_remaining(count_replacement_confirmations(request), is_valid)), 0)
     if Budget(spec, results, limits, count).confirmation_count < count:
         return results.codes[:0]
     return np.repeat(results.codes[[trial]], count if len(attempts) else 1, axis=0)

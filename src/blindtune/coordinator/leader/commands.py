@@ -36,6 +36,7 @@ from blindtune.search.confirmation import match_codes
 from blindtune.search.finalists import (
     ATTEMPTS_PER_CONFIRMATION,
     count_missing_repeats,
+    count_replacement_confirmations,
     select_valid_confirmations,
 )
 
@@ -239,9 +240,11 @@ def _confirm_study(
     if is_repeated and not missing_count:
         return None
     # One outage can abandon all repeats at once. An ended study returns what it has not used.
-    with contextlib.suppress(StudyConflictError):
-        attempt_count = ATTEMPTS_PER_CONFIRMATION * missing_count
-        return plan_extension(state, study, study.spec, request, attempt_count)
+    attempt_count = ATTEMPTS_PER_CONFIRMATION * missing_count
+    preferred_count = max(attempt_count, missing_count + count_replacement_confirmations(request))
+    for count in (preferred_count, attempt_count):
+        with contextlib.suppress(StudyConflictError):
+            return plan_extension(state, study, study.spec, request, count)
     try:
         return plan_extension(state, study, study.spec, request, missing_count + _MIN_SPARE_COUNT)
     except StudyConflictError as error:
