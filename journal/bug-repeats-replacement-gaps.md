@@ -12,10 +12,11 @@
 
 **Cost:** One abandoned confirmation with a transient failure also excludes a replacement. Repeats with a failed site take one more training's time.
 
-**Tests:** `tests/studies/test_repeat_replacements.py`. These three are open, without an attempt, and expected to fail:
+**Tests:** `tests/studies/test_repeat_replacements.py`. These are open, without a further attempt, and expected to fail:
 
 | Open | Cause | Test |
 |---|---|---|
 | After a failed replacement, the unstable settings stay | A request has one replacement | `test_stable_settings_win_after_a_replacement_has_failed` |
+| A result of 0.62 from before an extension still wins over an unconfirmed 0.83, despite the third fix | `select_unstable` counts the stable trials as near the collapses | `test_a_replacement_runs_although_a_former_result_overtakes_the_unstable_settings` |
 | A study that stopped at a plateau stays `insufficient_sites` after successful repeats | Only a study that started all its trials completes | `test_repeats_complete_a_study_whose_confirmations_failed_after_a_plateau` |
 | `extend` accepts a `max_epochs` that runs nothing | The check accepts one confirmation's epochs, although none is due | `test_an_accepted_extension_after_many_enqueued_trials_runs_an_evaluation` |

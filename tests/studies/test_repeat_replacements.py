@@ -6,7 +6,7 @@ from itertools import count
 import numpy as np
 import pytest
 
-from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy
+from blindtune.coordinator.leader.commands import ConfirmStudy, EnqueueTrials, ExtendStudy
 from blindtune.protocol import records
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import StudyState
@@ -125,3 +125,13 @@ def test_an_accepted_extension_after_many_enqueued_trials_runs_an_evaluation():
         campaign.execute_command(ExtendStudy("study", 30, max_epochs=46))
         campaign.run_to_end()
         assert study.progress.assigned_epochs > used_epochs
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no trial is distant enough")
+def test_a_replacement_runs_although_a_former_result_overtakes_the_unstable_settings():
+    campaign, study = create_study([1, 3, 5], trial_count=1, enqueued=({"x": BASELINE_X},))
+    campaign.run_to_end()
+    campaign.execute_command(ExtendStudy("study", 8))
+    campaign.execute_command(EnqueueTrials("study", [{"x": BEST_X}, {"x": STABLE_X}]))
+    run_repeats(campaign, 6)
+    assert get_recommended_x(study) not in (BEST_X, BASELINE_X)
