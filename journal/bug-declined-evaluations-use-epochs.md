@@ -6,8 +6,12 @@
 
 **Cause:** `Study.end_trials` refunded a cancelled evaluation's privacy charge, but not its epochs.
 
-**Fix:** It refunds both while the study has not ended. An abandoned evaluation still counts, since sites may have trained it until its deadline.
+**Fix:** It also refunds a cancelled confirmation's epochs while the study has not ended. An abandoned one still counts, since sites may have trained it until its deadline.
 
-**Cost:** A site that accepted an evaluation which the others declined can train it until the cancellation, and `max_epochs` omits that.
+**Failed attempt:** The first fix refunded every cancelled evaluation. Another independent tester (a model) suspended two of four sites, and a healthy one trained 54 of 45 epochs.
+With six failovers in the outage, in virtual time, it started 68 of 12. Cancelled trials therefore count again.
 
-**Test:** `test_declined_confirmations_do_not_use_up_max_epochs`. The tester's script passes.
+**Open:** A site that accepted a confirmation which the others declined can train it until the cancellation, and `max_epochs` omits that. Each new leader offers it again:
+with those six failovers, a site starts 40 of 12 epochs. The log does not say which sites trained it, and counting it brings back the wrong result, which is worse.
+
+**Tests:** `test_declined_confirmations_do_not_use_up_max_epochs`, and `test_a_healthy_site_stays_within_max_epochs_while_others_decline`, whose case of confirmations is an expected failure.

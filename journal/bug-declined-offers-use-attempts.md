@@ -9,6 +9,6 @@ which counted as one of the three attempts of a confirmation. So it did for repe
 **Fix.** A cancelled trial is no attempt. That cannot become a busy loop: sites that have declined get no further offer until they report the suspension's end, get a refund, or synchronize again.
 In the tester's script, the study now waits for the outage's end, and the baseline wins.
 
-**What remains.** A cancelled evaluation still counts towards `max_epochs`, because the sites that accepted it may have trained it.
+**What remains.** A cancelled trial still counts towards `max_epochs`, because the sites that accepted it may have trained it. [A cancelled confirmation does not](bug-declined-evaluations-use-epochs.md).
 
 Tests: `tests/scheduling/test_declined_attempts.py`. The checks with one attempt have no test of their own for this.

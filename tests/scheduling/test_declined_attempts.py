@@ -10,6 +10,7 @@ from blindtune.coordinator.leader.commands import ConfirmStudy
 from blindtune.schema.study import Outcome
 from blindtune.search.confirmation import encode_baseline, match_codes
 from blindtune.simulation.scenario_faults import KillLeader
+from tests.deterministic import site
 from tests.deterministic.scenario import VirtualScenario
 from tests.virtual.support import build_cluster, create_study
 
@@ -17,9 +18,10 @@ PARAMS = {"rate": 0.5, "depth": 2}
 FAILOVER_COUNT, FAILOVER_INTERVAL_SECONDS = 6, 4.0
 
 
-def run_with_suspension(monkeypatch, study_fields, should_suspend, command=None):
-    """Suspend all trainers once `should_suspend(study)` holds, throughout several failovers.
+def run_with_suspension(monkeypatch, study_fields, should_suspend, command=None, healthy_count=0):
+    """Suspend the trainers once `should_suspend(study)` holds, throughout several failovers.
 
+    The first `healthy_count` sites are never suspended.
     `command` follows the study's first end. Return the study after its last end.
     """
     build_rules, end_time = VirtualScenario.build_rules, math.inf
@@ -37,11 +39,13 @@ def run_with_suspension(monkeypatch, study_fields, should_suspend, command=None)
                 cluster.start_fault(KillLeader(at_seconds=seconds, duration_seconds=1.0))
         return cluster.loop.now < end_time < math.inf
 
-    monkeypatch.setattr(
-        VirtualScenario,
-        "build_rules",
-        lambda *arguments: dataclasses.replace(build_rules(*arguments), is_suspended=is_suspended),
-    )
+    def build_site_rules(scenario, site_index):
+        rules = build_rules(scenario, site_index)
+        if site_index < healthy_count:
+            return rules
+        return dataclasses.replace(rules, is_suspended=is_suspended)
+
+    monkeypatch.setattr(VirtualScenario, "build_rules", build_site_rules)
     cluster = build_cluster(study_fields)
     assert cluster.run_campaign()
     if command:
@@ -96,3 +100,30 @@ def test_declined_confirmations_do_not_use_up_max_epochs(monkeypatch):
     )
     assert np.count_nonzero(select_released(study) & study.trials.is_confirmation) == 2
     assert study.progress.assigned_epochs == 8
+
+
+@pytest.mark.parametrize(
+    "should_suspend",
+    [
+        pytest.param(lambda study: True, id="trials"),
+        pytest.param(
+            lambda study: study.trials.is_confirmation.any(),
+            id="confirmations",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="declined confirmations are refunded"
+            ),
+        ),
+    ],
+)
+def test_a_healthy_site_stays_within_max_epochs_while_others_decline(monkeypatch, should_suspend):
+    compute_scores, trained_ids = site.compute_scores, set()
+
+    def record_trainings(site_index, batch):
+        if site_index == 0:
+            trained_ids.update(batch.evaluation_ids.tolist())
+        return compute_scores(site_index, batch)
+
+    monkeypatch.setattr(site, "compute_scores", record_trainings)
+    study_fields = create_study(4, baseline=PARAMS, rung_epochs=(2,), max_epochs=12)
+    run_with_suspension(monkeypatch, study_fields, should_suspend, healthy_count=2)
+    assert 0 < 2 * len(trained_ids) <= 12

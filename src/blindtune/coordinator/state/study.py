@@ -392,8 +392,9 @@ class Study:
         self.progress.started_count -= int((~self.trials.is_confirmation[numbers]).sum())
         self.add_charges(numbers[is_refunded], rungs[is_refunded], -1)
         if outcome == Outcome.CANCELLED and not self.progress.state.is_terminal:  # Sites declined.
-            epochs = self.count_epochs(rungs, self.trials.is_confirmation[numbers])
-            self.progress.assigned_epochs -= int(epochs[is_refunded].sum())
+            # Other sites may have trained them, so only the result's confirmations are refunded.
+            count = int(self.trials.is_confirmation[numbers[is_refunded]].sum())
+            self.progress.assigned_epochs -= count * self.spec.rung_epochs[-1]
 
     def record_failures(self, numbers: IntArray, rungs: IntArray) -> None:
         """Record that the sites' trainers failed at these evaluations."""
