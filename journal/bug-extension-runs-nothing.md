@@ -11,5 +11,5 @@ one that a fault has ended, still accepts them, because it can have other work l
 
 **Cost:** Such a request now exits with 2.
 
-**Tests:** `test_more_seconds_that_would_run_nothing_are_refused_with_a_sufficient_limit`, and `test_more_epochs_are_refused_exactly_if_they_would_run_nothing`, which also
+**Tests:** `test_more_seconds_that_would_run_nothing_are_refused_with_a_sufficient_limit`, and `test_more_epochs_are_refused_exactly_if_they_cannot_change_the_result`, which also
 logs each refused extension to show that it runs nothing.

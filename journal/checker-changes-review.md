@@ -65,7 +65,7 @@ Another model, which wrote none of these changes, checked them: by reading, unle
 | 26 epochs in `test_crashing_settings_do_not_win_an_extension_with_a_small_max_epochs` became an expected failure | Looser; a [trade](bug-failing-site-keeps-worse-settings.md), and a known issue | It loses 0.01 of score, where the case that now passes lost 0.12. The proof of identical results covers settings that fail only at the last rung. In this case they lack the group at every rung, and a run shows that its results differ from those of a failing site. |
 | `BackendDriver.train_trial` waits until a model is kept | Looser; excused by privacy | Keeping it before the report showed divergence. `test_keeping_a_model_delays_no_report` still has an end that precedes the copy. |
 | `test_a_winner_that_a_mount_hides_is_trained_again` waits for the poll | Stricter | It loses an `xfail`, and compares the exact model. |
-| `test_more_epochs_are_refused_exactly_if_they_would_run_nothing` also demands a refusal if nothing new would be confirmed | Another rule, as exact | It still checks both directions. The changelog lists the refusal as breaking. |
+| `test_more_epochs_are_refused_exactly_if_they_cannot_change_the_result` also demands a refusal if nothing new would be confirmed | Another rule, as exact | It still checks both directions. The changelog lists the refusal as breaking. |
 | `test_a_roster_change_keeps_a_baseline_that_is_not_confirmed_again` expects 3 confirmations after a new key | As strict | In a run, the third is the rival's, and the baseline still wins with its one. |
 | `test_stable_settings_replace_a_result_whose_repeats_partly_diverge` | Stricter | Its first case has the original scores, without the `xfail`. |
 | The health record of an earlier release also loses its `checksum` | As strict | 0.3.0 writes none. |
@@ -103,3 +103,13 @@ A further model, which wrote neither, read these two:
 |---|---|---|
 | 4183d00: `test_extension_runs_a_finished_study_again_and_can_be_repeated` expects one `CommandAccepted` instead of two | As strict | It still compares the whole list of records. The removed record's effect, a revision, is now in `StudyExtended`, and the added `revision == 2` checks it. |
 | 030bcdc | Nothing to check | It adds two test files, and changes no existing test or fixture. |
+
+## Tests changed by f8a5c2a, and from c19bddb to 51be253
+
+An independent tester (a model) checked them, and proposed both additions.
+
+| Change | Verdict | Evidence |
+|---|---|---|
+| `run_with_suspension` gains `healthy_count` | As strict | Its default suspends every site, as before. |
+| `test_more_epochs_are_refused_exactly_if_they_cannot_change_the_result` also expects a refusal if no confirmation would follow | Looser for refusals, as that fix intends | 12 of 45 refused cases would train 1 to 4 epochs, and most ranges had no accepted limit. Each range is now wider, and must end in one. |
+| `test_a_roster_change_keeps_a_baseline_that_is_not_confirmed_again` expects 3 confirmations after a new key | As strict | In a run, the third is the candidate's. The test now also counts the baseline's. |

@@ -127,3 +127,10 @@ def test_a_healthy_site_stays_within_max_epochs_while_others_decline(monkeypatch
     study_fields = create_study(4, baseline=PARAMS, rung_epochs=(2,), max_epochs=12)
     run_with_suspension(monkeypatch, study_fields, should_suspend, healthy_count=2)
     assert 0 < 2 * len(trained_ids) <= 12
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each leader offers further trials")
+def test_trials_that_all_sites_decline_do_not_use_up_max_epochs(monkeypatch):
+    study_fields = create_study(4, rung_epochs=(2,), max_epochs=12)
+    study = run_with_suspension(monkeypatch, study_fields, lambda study: True)
+    assert np.count_nonzero(select_released(study) & ~study.trials.is_confirmation) == 4

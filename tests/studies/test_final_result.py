@@ -328,6 +328,8 @@ def test_a_roster_change_keeps_a_baseline_that_is_not_confirmed_again(changes):
     campaign.execute_command(ExtendStudy("study", None, max_epochs=72))
     campaign.run_to_end()
     assert study.trials.is_confirmation.sum() == 3
+    baseline_count = (study.trials.codes[study.trials.is_confirmation, 0] == 0).sum()
+    assert baseline_count == (1 if changes is KEY_REPLACEMENT else 2)
     assert study.recommendation.is_baseline
 
 

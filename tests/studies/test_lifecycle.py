@@ -151,8 +151,8 @@ def test_a_configuration_enqueued_at_any_step_runs_or_is_refused(limit, expected
 
 @pytest.mark.parametrize("rung_epochs", [(1, 3, 9), (2, 4), (5,)])
 @pytest.mark.parametrize("max_epochs", [5, 20, 90])
-def test_more_epochs_are_refused_exactly_if_they_would_run_nothing(rung_epochs, max_epochs):
-    for limit in range(max_epochs + 1, max_epochs + 6):
+def test_more_epochs_are_refused_exactly_if_they_cannot_change_the_result(rung_epochs, max_epochs):
+    for limit in range(max_epochs + 1, max_epochs + 12):
         campaign = ScriptedCampaign()
         study = campaign.create_study(
             trial_count=90, max_epochs=max_epochs, rung_epochs=rung_epochs, sampler="random"
@@ -170,6 +170,7 @@ def test_more_epochs_are_refused_exactly_if_they_would_run_nothing(rung_epochs, 
         assert (
             study.progress.assigned_epochs > used_epochs and not lacks_confirmation
         ) == is_accepted
+    assert is_accepted
 
 
 def test_more_seconds_that_would_run_nothing_are_refused_with_a_sufficient_limit():

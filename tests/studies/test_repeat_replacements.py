@@ -17,14 +17,14 @@ BEST_X, STABLE_X, BASELINE_X = 0.875, 0.375, 0.125
 SCORES = {BEST_X: 0.85, STABLE_X: 0.83, BASELINE_X: 0.62}
 
 
-def create_study(diverged_indices=(), crashing_x=None, **fields):
+def create_study(diverged_indices=(), crashing_x=(), **fields):
     """The confirmations of `BEST_X` at `diverged_indices` score 0. One site fails `crashing_x`."""
     indices = count()
 
     def compute_scores(x, rungs):
         evaluations = campaign.state.evaluations
         for ids in evaluations.evaluation_ids[
-            evaluations.is_confirmation & (x == crashing_x), None
+            evaluations.is_confirmation & np.isin(x, crashing_x), None
         ]:
             sites = [SITE_COUNT - 1]
             campaign.log_event(records.ConfirmationsPlanned(ids, [sites], {0: sites}))
@@ -135,3 +135,24 @@ def test_a_replacement_runs_although_a_former_result_overtakes_the_unstable_sett
     campaign.execute_command(EnqueueTrials("study", [{"x": BEST_X}, {"x": STABLE_X}]))
     run_repeats(campaign, 6)
     assert get_recommended_x(study) not in (BEST_X, BASELINE_X)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only one replacement is excluded")
+def test_a_second_request_restores_no_failed_replacement(monkeypatch):
+    monkeypatch.setitem(SCORES, 0.25, 0.81)
+    crashing_x = (STABLE_X, 0.25)
+    enqueued = tuple({"x": x} for x in (BEST_X, *crashing_x))
+    campaign, study = create_study([2], crashing_x, enqueued=enqueued, trial_count=7)
+    for repeat_count in (6, 7):
+        run_repeats(campaign, repeat_count)
+    assert get_recommended_x(study) not in crashing_x
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only repeats exclude a replacement")
+def test_an_extension_restores_no_failed_replacement():
+    campaign, study = create_study([2])
+    select_failing = fail_after_first_release(study, STABLE_X)
+    run_repeats(campaign, 6, select_failing)
+    campaign.execute_command(ExtendStudy("study", 7))
+    campaign.run_to_end(select_failing)
+    assert get_recommended_x(study) != STABLE_X
