@@ -29,7 +29,7 @@ cores, where it released 2,600 to 2,670 a second. No fix was measured by itself,
 
 ## With the later fixes
 
-The same comparison ran on ed990a7, with the seeds 9801, 9802 and 9803. It lacks only the repeated confirmations of e096ba3 and a check of `authority.json`.
+The same comparison ran on ed990a7, with the seeds 9801, 9802 and 9803.
 
 | Measure, per seed | 0.3.0 | ed990a7 |
 |---|---|---|
@@ -49,3 +49,27 @@ The same comparison ran on ed990a7, with the seeds 9801, 9802 and 9803. It lacks
 
 By the medians, the fixes cost 7% more CPU time, 7% of the releases per second and 16% more time to the target. A failover took 0.2 to 0.6 s longer.
 In each pair, the run that waited longer for the host had the lower rate. The least contended runs of the two versions also differ by 7%.
+
+On af509d3, with the same seeds, the median rate was again 7% lower (2,164 against 2,316), and the CPU time 7% higher. One failover took 7.7 s.
+
+## With the last fixes
+
+The comparison ran once more on 70c62c2, with the same seeds. It lacks only 51be253, which counts cancelled trials towards `max_epochs`. Every run exited with 0.
+
+| Measure, per seed | 0.3.0 | 70c62c2 |
+|---|---|---|
+| Violations and abandoned evaluations | 0 | 0 |
+| Intervals that cover, of 40 | 36, 39, 37 | 40, 37, 36 |
+| Studies that stay within the target | 39, 37, 39 | 38, 36, 39 |
+| Median seconds to the target | 37.2, 32.9, 28.0 | 30.9, 30.1, 29.8 |
+| Median seconds to a study's end | 187, 173, 189 | 199, 165, 192 |
+| Releases per second before the faults | 2,006, 2,405, 2,010 | 2,357, 2,417, 2,006 |
+| Releases per second in the 20 s after the first fault | 1,740, 1,965, 1,613 | 1,596, 2,011, 1,696 |
+| Release latency at p99 before the faults, in seconds | 6.2, 5.3, 5.1 | 5.0, 4.5, 5.1 |
+| The same overall | 7.9, 7.6, 8.1 | 7.9, 7.0, 8.4 |
+| Seconds from a leader fault to a release | 3.3, 3.6, 3.4 | 3.7, 3.4, 3.8 |
+| CPU seconds | 3,763, 3,511, 3,671 | 4,107, 3,702, 3,997 |
+| Seconds that the cores waited for the host | 811, 390, 491 | 314, 235, 463 |
+
+The fixes cost 5 to 9% more CPU time, and 0.3 s of the median failover. 0.3.0 waited longer for the host in every pair, so these rates do not show that the 7% are gone.
+The campaign's trainers are synthetic, so it omits the hashing of checkpoints, which takes about 0.3 s per rung at 200 MB.
