@@ -225,15 +225,82 @@ class Estimate(msgspec.Struct, frozen=True):
     upper_bound: float
 
 
+class ResultStatus(enum.StrEnum):
+    """Whether the evidence for a result is complete."""
+
+    CONFIRMED = "confirmed"
+    PROVISIONAL = "provisional"
+
+
+class ProvisionalReason(enum.StrEnum):
+    """What the evidence for a result lacks. The values are stored in logs.
+
+    Attributes:
+        TOO_FEW_RELEASES: It has no confirmation release, or fewer than `study confirm` requested.
+        BASELINE_NOT_RELEASED: The same for the baseline, or for the baseline's best rival.
+        FAILED_SITES: `MissingSites.failed` is not empty.
+        LATE_SITES: `MissingSites.late` is not empty.
+        OFFLINE_SITES: `MissingSites.offline` has too much of the weight.
+        UNRESOLVED_RIVAL: `Recommendation.rival_trial` may be better.
+        LOW_SCORE: The confirmations lost much of the score of the lower rungs.
+    """
+
+    TOO_FEW_RELEASES = "too_few_releases"
+    BASELINE_NOT_RELEASED = "baseline_not_released"
+    FAILED_SITES = "failed_sites"
+    LATE_SITES = "late_sites"
+    OFFLINE_SITES = "offline_sites"
+    UNRESOLVED_RIVAL = "unresolved_rival"
+    LOW_SCORE = "low_score"
+
+
+class GainVerdict(enum.StrEnum):
+    """How the best configuration other than the baseline compares with the baseline."""
+
+    BETTER = "better"
+    INCONCLUSIVE = "inconclusive"
+    WORSE = "worse"
+
+
+class MissingSites(msgspec.Struct, frozen=True):
+    """The roster positions of the sites that a result's confirmations lack. The sets are disjoint.
+
+    Attributes:
+        failed: The site finished none of them, and its trainer failed at one.
+        late: Otherwise, it finished none, and was still training one when its cohort was chosen.
+        offline: Otherwise, it finished none: it was disconnected or suspended, or had declined.
+        down_weighted: It finished one, but has little or no weight in the releases, because it
+            dropped out of the round or its group was incomplete.
+    """
+
+    failed: tuple[int, ...] = ()
+    late: tuple[int, ...] = ()
+    offline: tuple[int, ...] = ()
+    down_weighted: tuple[int, ...] = ()
+
+
 class Recommendation(msgspec.Struct, frozen=True):
     """A study's best configuration, with a 90% interval of its true score in the study's units.
 
+    The true score is the mean over the dataset's sites and over training seeds.
+
     Attributes:
-        trial: The number, within the study, of the trial that ran the configuration.
-        confirmation_count: The confirmation releases behind the estimate. With 0 it is provisional.
+        trial: The number, within the study, of the trial that ran the configuration. It is a
+            released confirmation if the configuration has one.
+        confirmation_count: The confirmation releases behind the estimate.
         missing_site_indices: The dataset's sites that have little or no weight in those releases.
         is_baseline: The configuration is the study's baseline.
-        gain: The improvement over the baseline. It is positive when better, in either direction.
+        gain: The improvement of `gain_trial` over the baseline. It is positive when better, in
+            either direction.
+        reasons: Empty if the result is confirmed. None in formats 1 to 4, which have none of the
+            later attributes either.
+        missing_sites: `missing_site_indices` by cause.
+        gain_trial: `trial` or, if that is the baseline, the best other configuration's trial.
+        rival_trial: The trial of `ProvisionalReason.UNRESOLVED_RIVAL`.
+        model_score: The score of the models that the sites trained in `trial`, and export.
+        blocking_limit: The limit that prevents a confirmation which could remove a reason:
+            `MAX_EPOCHS`, `MAX_SECONDS`, `STUDY_BUDGET`, or `TRIAL_COUNT` for the number of
+            confirmations, which `study confirm` raises.
     """
 
     trial: int
@@ -244,6 +311,27 @@ class Recommendation(msgspec.Struct, frozen=True):
     missing_site_indices: tuple[int, ...] = ()
     is_baseline: bool = False
     gain: Estimate | None = None
+    reasons: tuple[ProvisionalReason, ...] | None = None
+    missing_sites: MissingSites = MissingSites()
+    gain_trial: int | None = None
+    rival_trial: int | None = None
+    model_score: Estimate | None = None
+    blocking_limit: EndReason | None = None
+
+    @property
+    def status(self) -> ResultStatus:
+        """In formats 1 to 4, one confirmation release confirmed a result."""
+        is_confirmed = self.confirmation_count > 0 and not self.reasons
+        return ResultStatus.CONFIRMED if is_confirmed else ResultStatus.PROVISIONAL
+
+    @property
+    def gain_verdict(self) -> GainVerdict | None:
+        """None without a `gain`. The gain of 0 that formats 1 to 4 give a baseline has none."""
+        if self.gain is None or (self.is_baseline and self.gain_trial is None):
+            return None
+        if self.gain.lower_bound > 0:
+            return GainVerdict.BETTER
+        return GainVerdict.WORSE if self.gain.upper_bound < 0 else GainVerdict.INCONCLUSIVE
 
 
 class RepeatRequest(msgspec.Struct, frozen=True):
