@@ -7,7 +7,15 @@ from typing import Literal, TypeAlias
 import msgspec
 
 from blindtune.protocol.codec import StructDecoder, encode_struct
-from blindtune.protocol.messages import NO_BYTES, NO_IDS, Plan, Session, SiteProfile, StudyTerms
+from blindtune.protocol.messages import (
+    NO_BYTES,
+    NO_FLOATS,
+    NO_IDS,
+    Plan,
+    Session,
+    SiteProfile,
+    StudyTerms,
+)
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array, UInt64Array
@@ -166,10 +174,27 @@ class StudyQueued(Event, frozen=True):
     is_queued: bool
 
 
+class FinalStageStarted(Event, frozen=True):
+    """A study in the phase `SEARCHING` turns to the confirmations that choose its result."""
+
+    study_index: int
+
+
+class ResultAccepted(Event, frozen=True):
+    """`user` adopts an ended study's provisional result, until the study runs again."""
+
+    study_index: int
+    user: str
+    command_digest: bytes = b""
+
+
 class StudyExtended(Event, frozen=True):
     """A study gets these limits and this budget, at the same noise. An ended one runs again.
 
-    With `repeat_request`, it runs only those confirmations.
+    Attributes:
+        repeat_request: It runs only those confirmations.
+        enqueued_codes: As in `TrialsEnqueued`.
+        is_enqueued_only: It starts no trial but for enqueued configurations.
     """
 
     study_index: int
@@ -181,6 +206,8 @@ class StudyExtended(Event, frozen=True):
     plateau_trials: int | None
     repeat_request: RepeatRequest | None = None
     command_digest: bytes = b""
+    enqueued_codes: FloatArray = NO_FLOATS
+    is_enqueued_only: bool = False
 
 
 class CommandAccepted(Event, frozen=True):
@@ -354,6 +381,8 @@ LogEvent: TypeAlias = (
     | StudyStateChanged
     | ResultUpdated
     | StudyQueued
+    | FinalStageStarted
+    | ResultAccepted
     | TrialsEnqueued
     | StudyExtended
     | CommandAccepted

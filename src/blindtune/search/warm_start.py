@@ -4,6 +4,7 @@ A prediction is only one more feature of the new study's surrogate, which fits i
 sign, so the study's own releases overrule a misleading source.
 """
 
+import hashlib
 from collections.abc import Sequence
 from dataclasses import replace
 
@@ -20,6 +21,16 @@ from blindtune.search.mutation import SAMPLE_SIZE
 from blindtune.search.results import StudyResults
 
 Source = tuple[StudySpec, StudyResults]
+
+
+def derive_search_seed(spec: StudySpec) -> int:
+    """Return the seed of the proposals, which differs from each source's at the same `seed`.
+
+    With a source's seed, a study would pay again for that source's first configurations.
+    """
+    if not spec.warm_start_names:
+        return spec.seed
+    return spec.seed ^ int.from_bytes(hashlib.sha256(repr(spec.warm_start_names).encode()).digest())
 
 
 def fit_predictors(sources: Sequence[Source], space: SearchSpace) -> list[Predictor]:

@@ -18,11 +18,11 @@ from blindtune.coordinator.leader.command_order import OrderedCommand, StudyChan
 from blindtune.coordinator.leader.commands import (
     ConfirmStudy,
     CreateStudy,
-    EnqueueTrials,
     ExtendStudy,
     SetStudyState,
     find_study,
 )
+from blindtune.coordinator.leader.enqueueing import EnqueueTrials
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study as StoredStudy
 from blindtune.schema.api import (

@@ -119,7 +119,7 @@ def build_update(
                 trial_limit = min(trial_limit, event.first_trial_id)
             case records.StudyStateChanged() if event.state.is_terminal:
                 pass
-            case records.ResultUpdated():
+            case records.ResultUpdated() | records.ResultAccepted():
                 pass
             case _:
                 continue

@@ -12,6 +12,7 @@ from typing import TypeAlias
 import msgspec
 
 from blindtune.coordinator.leader.commands import (
+    AcceptResult,
     Command,
     ConfirmStudy,
     ExtendStudy,
@@ -19,6 +20,7 @@ from blindtune.coordinator.leader.commands import (
     convert_command,
     find_study,
 )
+from blindtune.coordinator.leader.enqueueing import EnqueueTrials
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import StudyProgress
 from blindtune.protocol import records
@@ -32,7 +34,7 @@ _LIMITS = _TRIAL_COUNT | _MAX_SECONDS | _MAX_EPOCHS
 # The first byte for a refused command, which conflicts with no other.
 _REFUSED = 16
 
-StudyChange: TypeAlias = SetStudyState | ExtendStudy | ConfirmStudy
+StudyChange: TypeAlias = SetStudyState | ExtendStudy | ConfirmStudy | AcceptResult
 
 
 @dataclass(frozen=True)
@@ -56,12 +58,14 @@ def convert_to_events(
         return _convert_ordered_command(state, command, now)
     if (event := convert_command(state, command, now)) is None:
         return []
+    if isinstance(command, EnqueueTrials) and isinstance(event, records.StudyExtended):
+        event = msgspec.structs.replace(event, command_digest=_compute_digest(command))
     records.decode_record(records.encode_record(now, event))
     return [event]
 
 
-def _compute_digest(command: StudyChange) -> bytes:
-    parts = _LIMITS
+def _compute_digest(command: StudyChange | EnqueueTrials) -> bytes:
+    parts = _LIMITS | _STATE * isinstance(command, EnqueueTrials)
     if isinstance(command, SetStudyState):
         parts = _STATE | _LIMITS * (command.state == StudyState.CANCELLED)
     elif isinstance(command, ExtendStudy):
@@ -120,7 +124,9 @@ def _convert_ordered_command(
         )
     if progress.state == StudyState.CANCELLED:  # Nothing can undo that.
         return events
-    if events and progress.state.is_terminal:  # The study runs again.
+    if isinstance(command, AcceptResult):  # It changes nothing that another command concerns.
+        digest = bytes([0]) + digest[1:]
+    elif events and progress.state.is_terminal:  # The study runs again.
         digest = bytes([digest[0] | _STATE]) + digest[1:]
     if not events:
         return [records.CommandAccepted(study.index, digest)]

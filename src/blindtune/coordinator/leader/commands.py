@@ -2,27 +2,26 @@
 
 import contextlib
 from dataclasses import dataclass
-from typing import Any, TypeAlias
+from typing import TypeAlias
 
 import numpy as np
 from msgspec.structs import replace
 
+from blindtune.coordinator.leader.enqueueing import EnqueueTrials, enqueue_trials
 from blindtune.coordinator.leader.study_creation import create_study, plan_extension
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
-from blindtune.coordinator.studies.enqueued import (
-    find_missing_indices,
-    find_pending_indices,
-    select_proposed_codes,
-)
+from blindtune.coordinator.studies.enqueued import find_missing_indices, find_pending_indices
 from blindtune.protocol import records
 from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
+from blindtune.schema.life_cycle import TRANSITIONS, StudyPhase, Trigger, get_state_trigger
 from blindtune.schema.study import (
     EndReason,
     Outcome,
     Recommendation,
     RepeatRequest,
+    ResultStatus,
     StudySpec,
     StudyState,
 )
@@ -67,14 +66,6 @@ class SetStudyState:
 
 
 @dataclass(frozen=True)
-class EnqueueTrials:
-    """Runs configurations before further proposals. Each is released once."""
-
-    name: str
-    params: list[dict[str, Any]]
-
-
-@dataclass(frozen=True)
 class ExtendStudy:
     """Replaces a study's limits, and runs it again if it has ended. None keeps a limit."""
 
@@ -92,7 +83,17 @@ class ConfirmStudy:
     repeat_count: int
 
 
-Command: TypeAlias = ConfirmStudy | ExtendStudy | CreateStudy | SetStudyState | EnqueueTrials
+@dataclass(frozen=True)
+class AcceptResult:
+    """Records that `user` adopts an ended study's provisional result."""
+
+    name: str
+    user: str
+
+
+Command: TypeAlias = (
+    AcceptResult | ConfirmStudy | ExtendStudy | CreateStudy | SetStudyState | EnqueueTrials
+)
 
 
 def find_study(state: CampaignState, name: str) -> Study:
@@ -111,19 +112,48 @@ def convert_command(state: CampaignState, command: Command, now: float) -> recor
         return _extend_study(state, study, command, now)
     if isinstance(command, ConfirmStudy):
         return _confirm_study(state, study, command.repeat_count)
-    if isinstance(command, SetStudyState) and command.state == study.progress.state:
-        return None
-    if study.progress.state.is_terminal:
-        raise StudyConflictError(
-            f"study {command.name!r} has ended with state {study.progress.state.value!r}"
-        )
+    if isinstance(command, AcceptResult):
+        return _accept_result(study, command.user)
     if isinstance(command, SetStudyState):
-        reason = EndReason.CANCELLED if command.state == StudyState.CANCELLED else None
-        is_pending = command.state != StudyState.RUNNING and len(study.trials) > 0
-        return records.StudyStateChanged(
-            study.index, command.state, end_reason=reason, is_result_pending=is_pending
-        )
-    return _enqueue_trials(study, command.params, now)
+        return _change_state(study, command.state)
+    _require_transition(study, Trigger.ENQUEUE)
+    return enqueue_trials(state, study, command, now)
+
+
+def _require_transition(study: Study, trigger: Trigger) -> None:
+    """Raise `StudyConflictError` unless the study's phase permits `trigger`."""
+    phase, state = study.progress.phase, study.progress.state
+    if trigger in TRANSITIONS[phase]:
+        return
+    if not state.is_terminal:
+        cause = f"is {state}; {trigger} it once it has ended"
+    elif phase == StudyPhase.CANCELLING and trigger in TRANSITIONS[StudyPhase.CANCELLED]:
+        cause = "is updating its result with the last releases; repeat the request afterwards"
+    elif state == StudyState.CANCELLED:
+        cause = "was cancelled, and has ended permanently; use it as a warm_start"
+    else:
+        cause = f"has ended with state {state.value!r}"
+    raise StudyConflictError(f"study {study.spec.name!r} {cause}")
+
+
+def _change_state(study: Study, new_state: StudyState) -> records.StudyStateChanged | None:
+    if new_state == study.progress.state:
+        return None
+    _require_transition(study, get_state_trigger(new_state))
+    reason = EndReason.CANCELLED if new_state == StudyState.CANCELLED else None
+    is_pending = new_state != StudyState.RUNNING and len(study.trials) > 0
+    return records.StudyStateChanged(
+        study.index, new_state, end_reason=reason, is_result_pending=is_pending
+    )
+
+
+def _accept_result(study: Study, user: str) -> records.ResultAccepted | None:
+    _require_transition(study, Trigger.ACCEPT)
+    if (result := study.recommendation) is None:
+        raise StudyConflictError(f"study {study.spec.name!r} has no recommendation to accept")
+    if result.status == ResultStatus.CONFIRMED or study.progress.acceptance:
+        return None
+    return records.ResultAccepted(study.index, user)
 
 
 def _extend_study(
@@ -139,8 +169,7 @@ def _extend_study(
     )
     if spec == old and not _was_cut_short(study):
         return None
-    if progress.state == StudyState.CANCELLED:
-        raise StudyConflictError(f"study {old.name!r} was cancelled; use it as a warm_start")
+    _require_transition(study, Trigger.EXTEND)
     if study.repeat_request and not progress.state.is_terminal:
         raise StudyConflictError(
             f"study {old.name!r} is repeating its confirmations; extend it once it has ended"
@@ -222,12 +251,7 @@ def _confirm_study(
             f"repeats = {repeat_count} is a total, and must be above the {previous.count} that "
             f"study {name!r} has"
         )
-    if progress.state == StudyState.CANCELLED:
-        raise StudyConflictError(f"study {name!r} was cancelled; enqueue its result in a new study")
-    if not progress.state.is_terminal:
-        raise StudyConflictError(
-            f"study {name!r} is {progress.state}; confirm it once it has ended"
-        )
+    _require_transition(study, Trigger.CONFIRM)
     if (result := study.recommendation) is None:
         raise StudyConflictError(f"study {name!r} has no recommendation to confirm")
     trial = _find_best_candidate(study, result)
@@ -267,60 +291,3 @@ def _find_best_candidate(study: Study, result: Recommendation) -> int:
 
 def _count_used_trials(study: Study) -> int:
     return study.progress.started_count + len(find_pending_indices(study))
-
-
-def _enqueue_trials(
-    study: Study, params: list[dict[str, Any]], now: float
-) -> records.TrialsEnqueued | None:
-    spec = study.spec
-    lost_indices = find_missing_indices(study, len(spec.rung_epochs))
-    lost_indices = np.setdiff1d(lost_indices, find_pending_indices(study))
-    known_codes = np.delete(study.enqueued_codes, lost_indices, axis=0)
-    known = {row.tobytes() for row in known_codes}
-    rows = {row.tobytes(): row for row in study.space.complete_params(params, study.spec.seed)}
-    added = [row for key, row in rows.items() if key not in known]
-    if not added:
-        return None
-    if study.repeat_request:
-        raise StudyConflictError(
-            f"study {spec.name!r} only repeats its confirmations; "
-            "once it has ended, run more trials with `blindtune study extend`"
-        )
-    if untried_count := int((~select_proposed_codes(study, np.array(added))).sum()):
-        _require_capacity(study, untried_count, now)
-    return records.TrialsEnqueued(study.index, np.concatenate(added))
-
-
-def _require_capacity(study: Study, added_count: int, now: float) -> None:
-    """A new trial needs its first rung, and the study confirms its result again afterwards."""
-    spec, progress = study.spec, study.progress
-    start_count = added_count + len(find_pending_indices(study))
-    confirmation_count = plan_confirmations(spec)
-    epochs = start_count * spec.rung_epochs[0] + confirmation_count * spec.rung_epochs[-1]
-    precision = start_count * study.rung_precisions[0]
-    precision += confirmation_count * study.confirmation_precision
-    if progress.get_running_seconds(now) >= LAST_STEP_TIME_FRACTION * (spec.max_seconds or np.inf):
-        cause = f"has used {LAST_STEP_TIME_FRACTION:.0%} of max_seconds = {spec.max_seconds:g}"
-        limit_name = "max_seconds"
-    elif added_count > (free_count := spec.trial_count - _count_used_trials(study)):
-        cause = (
-            f"has {free_count} trials left, fewer than the {added_count} enqueued configurations"
-        )
-        limit_name = "trial_count"
-    elif progress.assigned_epochs + epochs > (spec.max_epochs or np.inf):
-        cause = (
-            f"has used {progress.assigned_epochs} of max_epochs = {spec.max_epochs}, and needs "
-            f"{epochs} more for the enqueued configurations and its confirmations"
-        )
-        limit_name = "max_epochs"
-    elif study.spent_precision + precision > study.precision_budget:
-        cause = (
-            f"has too little of budget_fraction = {spec.budget_fraction:g} left for the enqueued "
-            "configurations and its confirmations"
-        )
-        limit_name = "trial_count"
-    else:
-        return
-    raise StudyConflictError(
-        f"study {spec.name!r} {cause}; raise {limit_name} with `blindtune study extend`"
-    )

@@ -24,7 +24,8 @@ from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.schema.api import StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
-from blindtune.schema.study import MAX_STUDY_COUNT, RepeatRequest, StudySpec, StudyState
+from blindtune.schema.life_cycle import StudyPhase
+from blindtune.schema.study import MAX_STUDY_COUNT, RepeatRequest, StudySpec
 
 
 def create_study(
@@ -200,6 +201,6 @@ def plan_extension(
         study.index, spec.trial_count, fraction, precision, *limits, repeat_request
     )
     if spec.total_noise is not None:
-        progress = replace(study.progress, state=StudyState.RUNNING, extension=event)
+        progress = replace(study.progress, phase=StudyPhase.SEARCHING, extension=event)
         require_unreserved_cost(state, Study(study.index, study.definition, progress, state.roster))
     return event

@@ -42,6 +42,7 @@ from blindtune.protocol.trial_table import (
     group_indices_by_value,
 )
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array, UInt64Array
+from blindtune.schema.life_cycle import Acceptance, Trigger, get_state_trigger
 from blindtune.schema.study import Outcome, StudyState
 
 _get_last_plan_index = attrgetter("last_plan_index")
@@ -259,20 +260,26 @@ class CampaignState:
                 study = self._restore_study(event.study_index)
                 study.extend_limits(event)
                 study.reset_attempts()
-                if study.progress.state.is_terminal:
-                    restart = records.StudyStateChanged(study.index, StudyState.RUNNING)
-                    self._change_study_state(restart)
+                study.enqueue_codes(event.enqueued_codes)
+                trigger = Trigger.CONFIRM if event.repeat_request else Trigger.EXTEND
+                self._apply_trigger(study.index, trigger)
                 self._raise_revision(event.study_index, event.command_digest)
             case records.ResultUpdated():
-                self.studies[event.study_index].progress.is_result_pending = False
-                self._record_study_end(event.study_index)
+                self._apply_trigger(event.study_index, Trigger.UPDATE_RESULT)
+            case records.FinalStageStarted():
+                self._apply_trigger(event.study_index, Trigger.START_FINAL_STAGE)
+            case records.ResultAccepted():
+                progress = self._restore_study(event.study_index).progress
+                progress.acceptance = Acceptance(event.user, self.time)
+                self._apply_trigger(event.study_index, Trigger.ACCEPT)
+                self._raise_revision(event.study_index, event.command_digest)
             case records.TrainingsOverdue():
                 progress = self.studies[event.study_index].progress
                 progress.overdue_streak += event.count
                 progress.overdue_period_count += event.starts_period
             case records.StudyQueued():
-                progress = self.studies[event.study_index].progress
-                (progress.stop_clock if event.is_queued else progress.start_clock)(self.time)
+                trigger = Trigger.QUEUE if event.is_queued else Trigger.DEQUEUE
+                self._apply_trigger(event.study_index, trigger)
             case records.ConfirmationsPlanned():
                 self._create_fold().store_unfinished_sites(event)
             case records.ClockCorrected():
@@ -291,9 +298,8 @@ class CampaignState:
                     self.evaluations.deadline_time[rows], deadline_times
                 )
             case records.TrialsEnqueued():
-                study = self.studies[event.study_index]
-                codes = event.codes.reshape(-1, len(study.space.names))
-                study.enqueued_codes = np.concatenate([study.enqueued_codes, codes])
+                self.studies[event.study_index].enqueue_codes(event.codes)
+                self._apply_trigger(event.study_index, Trigger.ENQUEUE)
             case records.TrialsStarted():
                 self._create_fold().start_trials(event, self.number_offset)
             case records.RoundOpened():
@@ -362,18 +368,26 @@ class CampaignState:
             table.widen_bitmaps(bitmap_size)
 
     def _change_study_state(self, event: records.StudyStateChanged) -> None:
-        study = self.studies[event.study_index]
-        if study.progress.is_final:
-            study.progress.previous_winner_number = study.create_end().winner_number
-        study.progress.change_state(event, self.time)
-        self._update_running_studies(study)
-        self.study_change_index = self.log_index
+        progress = self.studies[event.study_index].progress
         if event.state.is_terminal:
-            self._site_costs.remove_study(event.study_index)
-            self._record_study_end(event.study_index)
+            progress.end_state, progress.end_reason = event.state, event.end_reason
+            progress.end_detail = event.detail
+        self._apply_trigger(event.study_index, get_state_trigger(event.state))
+        if event.state == StudyState.CANCELLED and not event.is_result_pending:
+            self._apply_trigger(event.study_index, Trigger.UPDATE_RESULT)
 
-    def _record_study_end(self, study_index: int) -> None:
-        if self.studies[study_index].progress.is_final:
+    def _apply_trigger(self, study_index: int, trigger: Trigger) -> None:
+        study = self.studies[study_index]
+        progress, previous_state = study.progress, study.progress.state
+        if progress.is_final and trigger != Trigger.ACCEPT:
+            progress.previous_winner_number = study.create_end().winner_number
+        progress.apply_trigger(trigger, self.time)
+        if progress.state != previous_state:
+            self._update_running_studies(study)
+            self.study_change_index = self.log_index
+        if progress.state.is_terminal:
+            self._site_costs.remove_study(study_index)
+        if progress.is_final:
             self.study_ends.append((self.log_index, study_index))
 
     def _charge_failures(self, event: records.FailuresCharged) -> None:

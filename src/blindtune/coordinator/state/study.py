@@ -17,14 +17,15 @@ from blindtune.protocol.messages import StudyEnd
 from blindtune.protocol.plan_values import compute_usual_weights
 from blindtune.protocol.records import (
     EvaluationKind,
+    LogFormatError,
     StudyCreated,
     StudyExtended,
-    StudyStateChanged,
 )
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trial_table import convert_trial_ids
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
+from blindtune.schema.life_cycle import TRANSITIONS, Acceptance, StudyPhase, Trigger
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import (
     MAX_RUNG_COUNT,
@@ -36,6 +37,14 @@ from blindtune.schema.study import (
     StudyState,
 )
 from blindtune.search.results import Population, StudyResults
+
+_ACTIVE_PHASES = (StudyPhase.SEARCHING, StudyPhase.FINAL_STAGE)
+# The state of `StudyPhase.ENDED` is `StudyProgress.end_state`.
+_STATES_BY_PHASE = {
+    **dict.fromkeys((StudyPhase.QUEUED, *_ACTIVE_PHASES), StudyState.RUNNING),
+    **dict.fromkeys((StudyPhase.PAUSING, StudyPhase.PAUSED), StudyState.PAUSED),
+    **dict.fromkeys((StudyPhase.CANCELLING, StudyPhase.CANCELLED), StudyState.CANCELLED),
+}
 
 
 class StudyProgress(msgspec.Struct):
@@ -56,7 +65,6 @@ class StudyProgress(msgspec.Struct):
         first_rows: By `EvaluationTable.number_offset`, the row of the first trial that has it.
         paused_time: The start of a pause, or of a wait for other studies, that has not ended.
         stopped_seconds: How long the study was paused, queued or ended before it last ran.
-        is_result_pending: The study is paused or cancelled, and its result may lack releases.
         first_attempt_trial: The number of the first trial after the latest extension.
         population_index: `Population.log_index`.
         final_population: That with which the study ended, once a later roster is in force.
@@ -67,7 +75,8 @@ class StudyProgress(msgspec.Struct):
 
     created_time: float
     ended_time: float | None = None
-    state: StudyState = StudyState.RUNNING
+    phase: StudyPhase = StudyPhase.SEARCHING
+    end_state: StudyState = StudyState.COMPLETED
     end_reason: EndReason | None = msgspec.field(default=None, name="end_reason_code")
     end_detail: str = msgspec.field(default="", name="end_reason")
     open_count: int = 0
@@ -87,7 +96,7 @@ class StudyProgress(msgspec.Struct):
     first_rows: dict[int, int] = {}
     paused_time: float | None = None
     stopped_seconds: float = 0.0
-    is_result_pending: bool = False
+    acceptance: Acceptance | None = None
     first_attempt_trial: int = 0
     population_index: int = 0
     unfinished_sites: dict[int, list[int]] = {}
@@ -103,36 +112,44 @@ class StudyProgress(msgspec.Struct):
     previous_winner_number: int | None = None
 
     @property
+    def state(self) -> StudyState:
+        return _STATES_BY_PHASE.get(self.phase, self.end_state)
+
+    @property
     def is_queued(self) -> bool:
-        """Whether the study waits for one of its dataset's active studies to end."""
-        return self.state == StudyState.RUNNING and self.paused_time is not None
+        return self.phase == StudyPhase.QUEUED
+
+    @property
+    def is_result_pending(self) -> bool:
+        """Whether the study is paused or cancelled, and its result may lack releases."""
+        return Trigger.UPDATE_RESULT in TRANSITIONS[self.phase]
 
     @property
     def is_final(self) -> bool:
         """Whether the study has ended, and its result has used all releases."""
-        return self.state.is_terminal and not self.is_result_pending
-
-    def stop_clock(self, time: float) -> None:
-        self.paused_time, self.unconfirmed_seconds = self.paused_time or time, None
-
-    def start_clock(self, time: float) -> None:
-        self.stopped_seconds += time - (self.paused_time or self.ended_time or time)
-        self.paused_time = None
+        return self.phase in (StudyPhase.ENDED, StudyPhase.CANCELLED)
 
     def get_running_seconds(self, now: float) -> float:
         """Return the total time in the state `RUNNING`, which `max_seconds` limits."""
         end_time = self.paused_time or self.ended_time or now
         return end_time - self.created_time - self.stopped_seconds
 
-    def change_state(self, event: StudyStateChanged, time: float) -> None:
-        self.unconfirmed_seconds = self.final_population = None
-        if event.state == StudyState.RUNNING:
-            self.start_clock(time)
-        elif event.state == StudyState.PAUSED:
-            self.stop_clock(time)
-        self.is_result_pending = event.is_result_pending or event.state == StudyState.PAUSED
-        self.ended_time = time if event.state.is_terminal else None
-        self.state, self.end_reason, self.end_detail = event.state, event.end_reason, event.detail
+    def apply_trigger(self, trigger: Trigger, time: float) -> None:
+        """Follow `TRANSITIONS`. The running time advances only in `_ACTIVE_PHASES`."""
+        if (phase := TRANSITIONS[self.phase].get(trigger)) is None:
+            raise LogFormatError(f"phase {self.phase.value!r} has no trigger {trigger.value!r}")
+        was_active, self.phase = self.phase in _ACTIVE_PHASES, phase
+        if phase not in _ACTIVE_PHASES:
+            self.unconfirmed_seconds = None
+            if self.state.is_terminal:
+                self.ended_time = self.ended_time or time
+            else:
+                self.paused_time = self.paused_time or time
+        elif not was_active:
+            self.stopped_seconds += time - (self.paused_time or self.ended_time or time)
+            self.paused_time = self.ended_time = None
+            self.end_reason, self.end_detail = None, ""
+            self.final_population = self.acceptance = None
 
 
 class _ArchivedTrials:
@@ -276,6 +293,15 @@ class Study:
         return history[-1][1] if history else None
 
     @property
+    def is_enqueued_only(self) -> bool:
+        return bool(self.progress.extension and self.progress.extension.is_enqueued_only)
+
+    def enqueue_codes(self, codes: FloatArray) -> None:
+        """Append the configurations of the concatenated `codes`."""
+        rows = codes.reshape(-1, len(self.space.names))
+        self.enqueued_codes = np.concatenate([self.enqueued_codes, rows])
+
+    @property
     def repeat_request(self) -> RepeatRequest | None:
         return self.progress.extension.repeat_request if self.progress.extension else None
 
@@ -312,9 +338,18 @@ class Study:
         if winner := self.recommendation:
             codes = self.archived.winner_codes if self.archived else self.trials.codes[winner.trial]
             rows = np.array([winner.trial, *self.progress.winner_confirmation_rows])
-            numbers, is_confirmed = self.get_public_numbers(rows), winner.confirmation_count > 0
-            trial_id = self.progress.winner_trial_id
-            return StudyEnd(self.index, int(numbers[0]), codes, trial_id, is_confirmed, numbers[1:])
+            numbers = self.get_public_numbers(rows)
+            return StudyEnd(
+                self.index,
+                int(numbers[0]),
+                codes,
+                self.progress.winner_trial_id,
+                is_winner_confirmed=winner.confirmation_count > 0,
+                confirmation_numbers=numbers[1:],
+                result_status=winner.status,
+                result_reasons=winner.reasons or (),
+                is_result_accepted=self.progress.acceptance is not None,
+            )
         return StudyEnd(self.index)
 
     def count_epochs(self, rungs: IntArray, is_confirmation: BoolArray) -> IntArray:

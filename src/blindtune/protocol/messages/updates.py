@@ -27,7 +27,15 @@ from blindtune.protocol.messages.base import (
 )
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array
-from blindtune.schema.study import MAX_RUNG_COUNT, MAX_STUDY_COUNT, Name, PositiveInt, ScoreBound
+from blindtune.schema.study import (
+    MAX_RUNG_COUNT,
+    MAX_STUDY_COUNT,
+    Name,
+    PositiveInt,
+    ProvisionalReason,
+    ResultStatus,
+    ScoreBound,
+)
 
 
 class DeclineReason(enum.IntEnum):
@@ -117,6 +125,8 @@ class StudyEnd(msgspec.Struct, frozen=True, eq=False):
             winner's confirmed model keeps one of theirs.
         previous_winner_number: For an unfinished study after a log restore, the winner of its last
             logged end. A site withdraws any other winner.
+        result_status: None without a winner. `result_reasons` say why it is provisional.
+        is_result_accepted: A researcher has adopted the provisional result.
     """
 
     study_index: Index
@@ -126,6 +136,9 @@ class StudyEnd(msgspec.Struct, frozen=True, eq=False):
     is_winner_confirmed: bool = True
     confirmation_numbers: IntArray = NO_IDS
     previous_winner_number: Index | None = None
+    result_status: ResultStatus | None = None
+    result_reasons: tuple[ProvisionalReason, ...] = ()
+    is_result_accepted: bool = False
 
 
 class ExposureStatement(msgspec.Struct, frozen=True, eq=False):
