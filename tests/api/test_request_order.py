@@ -7,7 +7,7 @@ import pytest
 
 from blindtune.client import AsyncClient
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.protocol.records import StudyStateChanged
+from blindtune.protocol.records import StudyExtended, StudyStateChanged
 from blindtune.schema.api import RevisionConflictError, StudyConflictError, UnavailableError
 from blindtune.schema.study import EndReason, StudyState
 from tests.api.campaign import build_spec
@@ -144,7 +144,7 @@ async def test_the_refusal_of_a_retry_also_refuses_its_first_attempt(cluster, cl
     send_first_attempt = delay_first_attempt(client, monkeypatch)
     with pytest.raises(StudyConflictError, match="has ended"):
         await client.pause_study("chest")
-    cluster.append_event(StudyStateChanged(0, StudyState.RUNNING))
+    cluster.append_event(StudyExtended(0, 400, 0.2, 1500.0, None, None, None))
 
     with pytest.raises(RevisionConflictError):
         await send_first_attempt()
@@ -154,14 +154,14 @@ async def test_the_refusal_of_a_retry_also_refuses_its_first_attempt(cluster, cl
 
 
 async def test_a_refused_retry_of_enqueue_reports_an_unknown_result(cluster, client, monkeypatch):
-    end_study(cluster)
+    await client.cancel_study("chest")
     delay_first_attempt(client, monkeypatch)
     with pytest.raises(StudyConflictError, match="may still take effect"):
         await client.enqueue_trials("chest", [{}])
 
 
 async def test_a_refused_connection_is_no_earlier_attempt(cluster, client):
-    end_study(cluster)
+    await client.cancel_study("chest")
     follower = next(replica for replica in cluster.replicas if not replica.is_leader)
     await client._transport.close()  # A request on a pooled connection counts as sent.
     cluster.stop_replica(follower.name)

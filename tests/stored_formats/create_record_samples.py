@@ -30,6 +30,8 @@ OTHER_EVENTS = [
     records.LogRestored(has_new_roster=True),
     records.StudyExtended(0, 400, 0.2, 1500.0, 3600.0, 5000, 50),
     records.ResultUpdated(0),
+    records.ResultAccepted(0, "alice"),
+    records.FinalStageStarted(0),
     records.TrainingsOverdue(0, 16, True),
     records.StudyQueued(0, True),
     records.TrialsEnqueued(0, np.array([0.25, 0.5])),

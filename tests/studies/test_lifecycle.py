@@ -125,8 +125,8 @@ def test_enqueueing_after_max_seconds_is_refused():
     ("limit", "expected_causes"),
     [
         ({"plateau_trials": 3}, set()),
-        ({"max_epochs": 60}, {"max_epochs"}),
-        ({"max_seconds": 10}, {"max_seconds"}),
+        ({"max_epochs": 60}, {"max-epochs"}),
+        ({"max_seconds": 10}, {"max-seconds"}),
     ],
 )
 def test_a_configuration_enqueued_at_any_step_runs_or_is_refused(limit, expected_causes):
@@ -140,7 +140,7 @@ def test_a_configuration_enqueued_at_any_step_runs_or_is_refused(limit, expected
         try:
             campaign.execute_command(ENQUEUE)
         except StudyConflictError as error:
-            causes.update(re.findall(r"raise (\w+)", str(error)))
+            causes.update(re.findall(r"--([\w-]+)", str(error)))
         else:
             campaign.now -= 0.99  # The next step follows the command at once.
             campaign.run_to_end()

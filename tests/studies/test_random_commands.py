@@ -84,8 +84,13 @@ class RandomRun(ScriptedCampaign):
 
     def enqueue_trials(self):
         values = (self.rng.integers(1, 16, self.rng.integers(1, 4)) / 16).tolist()
+        extension = self.study.progress.extension
         if self.try_command(EnqueueTrials("study", [{"x": value} for value in values])):
             self.enqueued_values.update(values)
+            if self.study.progress.extension is not extension:  # An ended study runs only these.
+                room = self.study.spec.trial_count - self.study.progress.started_count
+                assert room <= len(self.enqueued_values)
+                self.limits["trial_count"], self.repeat_count = self.study.spec.trial_count, 0
 
     def extend_study(self):
         name = str(self.rng.choice([*self.limits, "trial_count"]))
