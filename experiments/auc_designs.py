@@ -1,7 +1,7 @@
 """Compares ways to release an AUC or a sensitivity: `python experiments/auc_designs.py`.
 
 Twelve sites have 100 to 5,000 records, 10 to 30% of them positive, in three random groups. Each
-release costs 1 / 25 of epsilon 3. journal/clinical-metrics.md has the results.
+release costs 1 / 25 of epsilon 3. journal/decisions/clinical-metrics.md has the results.
 """
 
 from collections import defaultdict

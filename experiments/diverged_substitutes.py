@@ -1,6 +1,7 @@
 """Measures whether a substitute for a diverged score hides the score of a group's last member.
 
-Run `python -m experiments.diverged_substitutes`. See journal/bug-mates-bound-by-name.md.
+Run `python -m experiments.diverged_substitutes`.
+See journal/bugs/deployment/mates-bound-by-name.md.
 """
 
 from collections.abc import Callable

@@ -1,6 +1,6 @@
 """Prints what plans cost whose noise halves exactly with a quarter of the trials.
 
-Run `python -m experiments.proportional_plans`. See journal/bug-quarter-trials-noise.md.
+Run `python -m experiments.proportional_plans`. See journal/bugs/budgets/quarter-trials-noise.md.
 """
 
 from blindtune.privacy.planner import count_confirmations, count_planned_values, divide_capacity

@@ -3,7 +3,8 @@
     uv run python experiments/training_ahead.py SCENARIO.toml {never,release,decision} SEED
 
 The second argument says until when a site trains ahead. An offer takes the slot at once, and the
-interrupted training keeps its progress, which favors the idea. See journal/training-ahead.md.
+interrupted training keeps its progress, which favors the idea.
+See journal/decisions/training-ahead.md.
 """
 
 import functools

@@ -1,7 +1,7 @@
 """A second promise checker. Of the product, it uses only the decoders of the stored formats.
 
 Usage: python experiments/promise_check/check_run.py SCENARIO.toml OUTPUT_DIRECTORY
-See journal/independent-promise-check.md.
+See journal/decisions/independent-promise-check.md.
 """
 
 import csv

@@ -1,4 +1,7 @@
-"""Proposal rules for small studies that lost. journal/search-promotion-index.md has the figures."""
+"""Proposal rules for small studies that lost.
+
+journal/decisions/search-promotion-index.md has the figures.
+"""
 
 import numpy as np
 

@@ -1,4 +1,7 @@
-"""TCP options of both ends of a site's connection. journal/real-tcp.md has the gain of each."""
+"""TCP options of both ends of a site's connection.
+
+journal/decisions/real-tcp.md has the gain of each.
+"""
 
 import asyncio
 import contextlib

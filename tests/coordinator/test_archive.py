@@ -133,7 +133,7 @@ async def test_a_reload_rebuilds_a_damaged_archive(log, load_state, tmp_path, is
     np.testing.assert_equal(describe_state(await load_state(50)), describe_state(log[1]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-resident-memory.md")
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/log/resident-memory.md")
 def test_an_ended_study_keeps_about_17_kilobytes(tmp_path):
     campaign, state, study_count = ScriptedCampaign(), CampaignState(), 10
     space = {f"x{index}": {"type": "float", "low": 0.0, "high": 1.0} for index in range(12)}

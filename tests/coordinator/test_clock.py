@@ -24,7 +24,7 @@ from tests.support.waiting import wait_until
 
 DAY = 86_400.0
 SMALL_CLOCK_ERROR_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-shared-wrong-clock.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/log/shared-wrong-clock.md"
 )
 
 
@@ -322,7 +322,7 @@ async def test_progress_follows_the_log_time_instead_of_the_wall_clock(tmp_path,
             marks=pytest.mark.xfail(
                 strict=True,
                 raises=AssertionError,
-                reason="both cases have equal local clocks: journal/bug-suspended-leader-clock.md",
+                reason="equal local clocks: journal/bugs/log/suspended-leader-clock.md",
             ),
         ),
     ],

@@ -81,7 +81,9 @@ def test_a_site_is_pinged_throughout_a_long_upload(monkeypatch, is_uploading):
     assert connection.enqueue_frame.called == is_uploading
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-needless-handover.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/rounds/needless-handover.md"
+)
 def test_no_follower_outranks_the_leader_by_a_site_that_is_cut_from_both(monkeypatch):
     """The site's last ping is unsolicited only at the leader, which hands over after 2 ticks."""
     monkeypatch.setattr(connection_module, "get_unacknowledged_offset", lambda _: None)

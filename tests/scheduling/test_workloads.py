@@ -45,7 +45,7 @@ IDLE_TAIL = pytest.mark.xfail(
 )
 @IDLE_TAIL
 def test_most_slot_time_of_a_whole_campaign_goes_into_released_scores(name, seed_count, min_share):
-    """Only the target of 0.6 is expected to fail. See journal/bug-slot-share-target.md."""
+    """Only the target of 0.6 is expected to fail. See journal/bugs/rounds/slot-share-target.md."""
     shares = []
     for seed in range(1, 1 + seed_count):
         scenario = load_scenario(Path(__file__).parents[2] / "scenarios" / f"{name}.toml", seed)

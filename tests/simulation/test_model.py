@@ -174,7 +174,7 @@ def test_no_evaluation_expires_behind_the_epochs_of_another_study():
     ("name", "is_whole"), [("scarce_slots", True), ("scarce_slots_slow_tail", False)]
 )
 def test_most_slot_time_goes_into_released_scores(name, is_whole):
-    """With the slow tail, only the search meets the goal: see journal/scheduler.md."""
+    """With the slow tail, only the search meets the goal: see journal/decisions/scheduler.md."""
     scenario = load_scenario(SCENARIO_DIRECTORY / f"{name}.toml")
     fields = {"sampler": "random", "trial_count": 150 if is_whole else 500}
     studies = tuple(replace(table, **fields) for table in scenario.studies)

@@ -250,7 +250,7 @@ async def test_a_repair_keeps_the_file_until_another_replica_has_the_entry(clust
             marks=pytest.mark.xfail(
                 strict=True,
                 raises=AssertionError,
-                reason="r0 and r1 have equal disks in both cases: journal/bug-unknown-rollback.md",
+                reason="r0 and r1 have equal disks: journal/bugs/log/unknown-rollback.md",
             ),
         ),
     ],

@@ -12,7 +12,7 @@ from tests.virtual.test_spending import PLANNED
 TRIAL_COUNT = 30
 SMALL_RECORD_COUNT = 40
 SMALL_SITES_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-small-sites-end-study.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/budgets/small-sites-end-study.md"
 )
 
 

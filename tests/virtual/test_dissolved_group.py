@@ -55,7 +55,9 @@ def test_max_seconds_ends_a_study_without_a_group():
     assert campaign.state.studies[0].progress.end_reason == EndReason.MAX_SECONDS
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bug-dissolved-last-group.md")
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/deployment/dissolved-last-group.md"
+)
 def test_a_study_finishes_without_a_group():
     campaign = revoke_site_during_study()
     campaign.run_steps(400)

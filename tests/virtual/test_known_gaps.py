@@ -1,4 +1,4 @@
-"""Cases in which a promise is known to be broken. README.md lists them under "Known issues"."""
+"""Cases in which a promise is known to be broken. docs/known-issues.md lists them."""
 
 import numpy as np
 import pytest

@@ -41,7 +41,7 @@ def test_a_lost_prune_stands_although_all_sites_but_its_witness_confirm_the_log(
 
 
 FALSE_REPORT_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bug-false-lost-entry.md"
+    strict=True, raises=AssertionError, reason="journal/bugs/log/false-lost-entry.md"
 )
 
 

@@ -78,7 +78,9 @@ def test_a_study_with_a_subnormal_time_limit_ends_at_once():
         pytest.param(
             200,
             marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="journal/bug-outage-uses-max-seconds.md"
+                strict=True,
+                raises=AssertionError,
+                reason="journal/bugs/rounds/outage-uses-max-seconds.md",
             ),
         ),
     ],

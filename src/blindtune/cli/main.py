@@ -35,7 +35,8 @@ _COORDINATOR_EXTRA_MODULES = (
 )
 _POSIX_MODULES = ("fcntl", "resource", "uvloop")
 _LONG_RUNNING_COMMANDS = ("coordinator", "rehearse", "simulate", "simulation", "site")
-# Imports are most of another command's time, and collections would add 40% (journal/api.md).
+# Imports are most of another command's time, and collections would add 40%.
+# See journal/decisions/api.md.
 _SHORT_COMMAND_GC_THRESHOLD = 200_000
 # A log of format 3 can hold a profile that is nested almost as deep as the default limit of 1,000.
 _RECURSION_LIMIT = 1200

@@ -1,7 +1,7 @@
 """Replaces the per-site values of a log record by salted digests, which the hash chain covers.
 
 It handles the encoded values, so a hash does not depend on the definitions in `protocol.records`.
-The encoding is frozen. See journal/bug-exported-log-has-profiles.md.
+The encoding is frozen. See journal/bugs/log/exported-log-has-profiles.md.
 """
 
 from collections.abc import Collection

@@ -3,7 +3,8 @@
 A class's true size is private, and a changed label changes it. So the site declares a lower bound
 for each class, and a class with fewer records is padded to that size with records of chance
 performance. The sensitivities then hold for any labels: a wrong declaration biases the score
-towards 0.5, and never overspends the budget. journal/clinical-metrics.md has the derivations.
+towards 0.5, and never overspends the budget.
+journal/decisions/clinical-metrics.md has the derivations.
 """
 
 from fractions import Fraction

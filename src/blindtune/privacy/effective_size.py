@@ -1,7 +1,7 @@
 """The effective cohort size `sum(weights)**2 / sum(weights**2)`, which sites require to be K / 3.
 
 Weights have the shape (cohorts, sites), with 0 outside a cohort. `floors` has each cohort's lowest
-number of survivors. journal/effective-cohort-size.md has the design.
+number of survivors. journal/decisions/effective-cohort-size.md has the design.
 """
 
 import numpy as np

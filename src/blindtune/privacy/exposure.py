@@ -4,7 +4,7 @@ A release *splits* a group unless it has all of its members, with equal weights,
 member of a split group pays `(weight / total_noise)**2` from a lifelong budget B. Moving d of score
 between two members of a group changes no other release, so it changes all releases together by at
 most `B * d**2` in zCDP. No unbiased estimate of either score has a standard error below
-`1 / sqrt(2 * B)`. journal/exposure-budget.md has the measurements.
+`1 / sqrt(2 * B)`. journal/decisions/exposure-budget.md has the measurements.
 """
 
 import math

@@ -4,7 +4,7 @@ An evaluation with total noise T costs every site an amount proportional to 1 / 
 *precision*. A site's *capacity* is the sum of the precisions that its share of the budget pays for.
 The planner divides the smallest capacity among the rungs, so that small sites last to the end of
 the study. It disregards outliers, which would multiply every other site's noise: they take part
-until their budgets run out. journal/budget-planner.md has the measurements.
+until their budgets run out. journal/decisions/budget-planner.md has the measurements.
 """
 
 import itertools

@@ -1,8 +1,8 @@
 """Compresses a plan's bitmaps in messages and log records. Digests cover the uncompressed bytes.
 
 The bits are deflated column by column, because a site or group is in most of a plan's cohorts or in
-few. A site in a whole group is no split member, so that bit is omitted. journal/plan-compression.md
-has the measurements.
+few. A site in a whole group is no split member, so that bit is omitted.
+journal/decisions/plan-compression.md has the measurements.
 """
 
 import zlib

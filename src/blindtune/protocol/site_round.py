@@ -4,7 +4,7 @@ The protocol is that of Bonawitz et al., "Practical Secure Aggregation for Priva
 Machine Learning" (2017), on the complete graph. Pair seeds come from long-lived pair keys, so the
 secret that replaces the paper's Diffie-Hellman key is an escrow key that encrypts those seeds.
 The K - 1 sites that follow a dealer in cyclic roster order derive their shares from the pair keys,
-so a session must deal only once per round id and table. See journal/derived-shares.md.
+so a session must deal only once per round id and table. See journal/decisions/derived-shares.md.
 The rules that span rounds are in `blindtune.site.core.rounds`.
 """
 

@@ -2,7 +2,7 @@
 
 The search's model supplies the differences between the candidates, and between the groups. The
 level of the scores comes from the confirmations alone, which are independent of the releases that
-selected the candidates. journal/confirmation-interval.md compares other intervals.
+selected the candidates. journal/decisions/confirmation-interval.md compares other intervals.
 """
 
 from collections.abc import Callable

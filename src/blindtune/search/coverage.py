@@ -2,7 +2,7 @@
 
 A *dropout* finished a training, and was then absent from the release for a reason that its score
 cannot influence. Any other missing site can have any score: it may be slow, or fail, because of the
-settings. See journal/bug-missing-sites-in-interval.md.
+settings. See journal/bugs/results/missing-sites-in-interval.md.
 """
 
 from typing import NamedTuple

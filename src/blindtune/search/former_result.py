@@ -1,7 +1,7 @@
 """Compares a result from before a change of the sites with later releases.
 
 A change shifts every score, so levels of different periods are never compared without an estimate
-of that shift. See journal/bug-confirmations-of-former-sites.md.
+of that shift. See journal/bugs/results/confirmations-of-former-sites.md.
 """
 
 import numpy as np

@@ -1,7 +1,7 @@
 """Keeps a study's result away from the configurations that diverged at the last rung.
 
 The failure model needs several labels on both sides of a cliff, and a small study reaches its last
-rung only a few times. This rule needs one. See journal/bug-diverged-recommendation.md.
+rung only a few times. This rule needs one. See journal/bugs/results/diverged-recommendation.md.
 """
 
 import numpy as np

@@ -27,7 +27,7 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         preload: Import the module of `function` once per slot, as its numeric libraries always
             are. That saves its module-level work in each training. It is off because threads, CUDA
             state and random generators do not survive a fork; turn it on for a module that only
-            loads data. See journal/trainer-processes.md.
+            loads data. See journal/decisions/trainer-processes.md.
         metrics: What studies may compute from the trainer's per-record predictions. Empty for a
             trainer that returns its own score.
         settings: Every setting that a study may tune, with its widest bounds.

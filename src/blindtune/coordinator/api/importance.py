@@ -14,7 +14,7 @@ MIN_DEGREES_OF_FREEDOM = 8
 MAX_BIN_COUNT = 12
 ITERATION_COUNT = 8
 # A search narrows all settings together, so the product of all marginal densities overstates the
-# joint density. It is tempered to the product of this many (journal/api.md).
+# joint density. It is tempered to the product of this many (journal/decisions/api.md).
 EFFECTIVE_SETTING_COUNT = 3
 # If the weights leave too small an effective sample, they are flattened by these powers in turn.
 WEIGHT_EXPONENTS = (1.0, 0.5, 0.0)

@@ -1,4 +1,7 @@
-"""Which trials continue under a new roster version. See journal/trials-across-rosters.md."""
+"""Which trials continue under a new roster version.
+
+See journal/decisions/trials-across-rosters.md.
+"""
 
 import math
 

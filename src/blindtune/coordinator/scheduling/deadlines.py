@@ -58,7 +58,7 @@ def select_overdue(
     """Return which expiring `rows` lack a release because available sites trained for too long.
 
     A study outlasts an outage, but ends if its deadlines are too short. See
-    journal/short-deadlines.md.
+    journal/decisions/short-deadlines.md.
     """
     sites, size = context.sites, context.state.roster.minimum_cohort_size
     statuses, barriers = progress.get_statuses(rows), sites.barriers

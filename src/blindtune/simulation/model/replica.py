@@ -23,7 +23,7 @@ from blindtune.simulation.virtual_loop import VirtualLoop
 # For this long before a deadline, the leader steps as often as it asks to.
 _EXACT_TIMER_SECONDS = 15.0
 # Costs on the leader's one core. An open evaluation costs its time in every step. See
-# journal/virtual-time-model.md.
+# journal/decisions/virtual-time-model.md.
 _RECEIVED_MESSAGE_SECONDS = 1e-4
 _SENT_MESSAGE_SECONDS = 3e-5
 _SYNC_SECONDS = 2e-3

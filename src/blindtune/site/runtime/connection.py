@@ -113,7 +113,7 @@ class ConnectionSettings:
     def _create_socket(self, address_info: aiohttp.AddrInfoType) -> socket.socket:
         tcp_socket = socket.socket(*address_info[:3])
         # TCP doubles its retransmission interval, so a connection can stay stalled after an outage
-        # for as long as the outage lasted. See journal/stalled-connections.md.
+        # for as long as the outage lasted. See journal/decisions/stalled-connections.md.
         if sys.platform == "linux":
             timeout_ms = round(1000 * self.stall_timeout_seconds)
             tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_USER_TIMEOUT, timeout_ms)

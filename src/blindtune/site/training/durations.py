@@ -1,4 +1,7 @@
-"""Samples how long a diverged training would have taken. See journal/trainer-failures.md."""
+"""Samples how long a diverged training would have taken.
+
+See journal/decisions/trainer-failures.md.
+"""
 
 from collections.abc import Sequence
 

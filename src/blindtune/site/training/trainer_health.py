@@ -1,4 +1,4 @@
-"""Decides what one trainer still serves. See journal/trainer-failures.md.
+"""Decides what one trainer still serves. See journal/decisions/trainer-failures.md.
 
 The coordinator sees whether a training failed, without noise. A trainer whose failure depends on a
 setting and a record therefore answers exact queries about that record, so a site blocks the

@@ -2,7 +2,7 @@
 
 The trainer's own modules are imported after the fork, in every training. Their threads, open files,
 random generators and CUDA state are therefore those of a new process. See
-journal/trainer-processes.md.
+journal/decisions/trainer-processes.md.
 """
 
 from __future__ import annotations
