@@ -406,14 +406,14 @@ LogEvent: TypeAlias = (
 class LogRecord(msgspec.Struct, frozen=True, eq=False):
     """An event and its Unix time. Times decrease only at a `ClockCorrected`."""
 
-    format_version: Literal[1, 2, 3, 4]
+    format_version: Literal[1, 2, 3, 4, 5]
     time: float
     event: LogEvent
 
 
 def encode_record(time: float, event: LogEvent) -> bytes:
     """Return the log payload of `event`."""
-    return encode_struct(LogRecord(4, time, event))
+    return encode_struct(LogRecord(5, time, event))
 
 
 decode_record = StructDecoder[LogRecord](LogRecord, LogFormatError, "log record").decode
