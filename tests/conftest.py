@@ -1,3 +1,4 @@
+import gc
 import os
 import sys
 
@@ -13,6 +14,22 @@ hypothesis.settings.register_profile(
     "untimed", deadline=None, suppress_health_check=[hypothesis.HealthCheck.too_slow]
 )
 hypothesis.settings.load_profile("untimed")
+
+
+@pytest.hookimpl(wrapper=True)
+def pytest_runtest_makereport():
+    """Suspend garbage collection while pytest parses a failed test's source.
+
+    `ast.parse` is not reentrant in Python 3.11.7 (python/cpython#106905), and the finalizer of an
+    asyncio future with an unretrieved exception calls it to format a traceback.
+    """
+    was_enabled = gc.isenabled()
+    gc.disable()
+    try:
+        return (yield)
+    finally:
+        if was_enabled:
+            gc.enable()
 
 
 @pytest.fixture
