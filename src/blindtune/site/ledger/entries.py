@@ -7,7 +7,14 @@ import msgspec
 
 from blindtune.protocol.array_format import encode_array
 from blindtune.protocol.codec import StructDecoder
-from blindtune.protocol.messages import NO_FLOATS, NO_IDS, ExposureStatement, Update
+from blindtune.protocol.messages import (
+    NO_FLOATS,
+    NO_IDS,
+    ExposureStatement,
+    LogPosition,
+    StudyEnd,
+    Update,
+)
 from blindtune.protocol.rho_accounts import FORMER_FAILURE_ACCOUNT
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array
@@ -168,13 +175,22 @@ class PlannedRound(msgspec.Struct, frozen=True, eq=False):
     is_superseded: bool = False
 
 
+class ReceivedEnd(msgspec.Struct, frozen=True, eq=False):
+    """`position` is that of the update with `end`, at which the study had no open trial."""
+
+    creation_id: bytes
+    end: StudyEnd
+    position: LogPosition
+
+
 class Checkpoint(Entry, frozen=True):
     """The whole state. `update` opens every open evaluation, and the arrays are in its order.
 
     Attributes:
         spent_units: The sum of `rho_units`.
         failure_units: Only in format 3.
-        accounts: None up to format 3. Such a checkpoint is not loaded.
+        accounts: None up to format 3.
+        study_ends: None up to format 4. Such a checkpoint is not loaded.
         paid_limits: The finite values of `LedgerTrials.paid_limit`, by row.
     """
 
@@ -198,6 +214,7 @@ class Checkpoint(Entry, frozen=True):
     lost_roster_version: int = 0
     lost_study_names: list[str] = []
     paid_limits: dict[int, float] = {}
+    study_ends: dict[str, ReceivedEnd] | None = None
 
 
 LedgerEntry: TypeAlias = (

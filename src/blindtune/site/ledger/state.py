@@ -63,6 +63,7 @@ class LedgerState:
         has_format_4_sync: False for as long as the entries are those of formats 1 to 3.
         lost_roster_version: Until then, the latest version whose entries a restore has lost, or 0.
         lost_study_names: The studies that the site had seen before such a restore.
+        study_ends: By study name, the latest end.
     """
 
     def __init__(self) -> None:
@@ -75,6 +76,7 @@ class LedgerState:
         self.has_format_4_sync = False
         self.lost_roster_version = 0
         self.lost_study_names: set[str] = set()
+        self.study_ends: dict[str, entries.ReceivedEnd] = {}
         self.reported_scores: dict[int, list[float]] = {}
         self.highest_plan_round_id = 0
         self.rounds = OpenRounds()
@@ -188,6 +190,7 @@ class LedgerState:
         self.has_format_4_sync = entry.has_format_4_sync
         self.lost_roster_version = entry.lost_roster_version
         self.lost_study_names = set(entry.lost_study_names)
+        self.study_ends = dict(entry.study_ends or {})
         self.study_rho, self.number_limits = dict(entry.study_rho), dict(entry.number_limits)
         self.highest_plan_round_id = entry.highest_plan_round_id
         self.reported_scores = dict(entry.reported_scores)
@@ -320,6 +323,16 @@ class LedgerState:
             if not self.has_format_4_sync:  # A restored log of formats 1 to 3 used numbers again.
                 self.number_limits = {}
 
+    def _add_study_ends(self, update: Update) -> None:
+        for end in update.study_ends:
+            if end.study_index >= len(self.catalog.terms):
+                continue
+            terms = self.catalog.terms[end.study_index]
+            known, number = self.study_ends.get(terms.name), end.previous_winner_number
+            if known is None or number is None or known.end.winner_number != number:
+                received = entries.ReceivedEnd(terms.creation_id, end, update.position)
+                self.study_ends[terms.name] = received
+
     def _raise_number_limits(self, added_count: int) -> None:
         rows = slice(len(self.trials) - added_count, None)
         limits = np.zeros(len(self.catalog.terms), np.int64)
@@ -341,6 +354,7 @@ class LedgerState:
                 del self.reported_scores[evaluation_id]
         self._detect_former_restore(update)
         self._add_studies(update)
+        self._add_study_ends(update)
         promoted_count = len(update.opened_ids) - len(update.study_indices)
         trials.close_evaluations(update.closed_ids, update.opened_ids[:promoted_count])
         trials.add_trials(
@@ -401,6 +415,7 @@ class LedgerState:
             number_limits=dict(self.number_limits),
             lost_roster_version=self.lost_roster_version,
             lost_study_names=sorted(self.lost_study_names),
+            study_ends=dict(self.study_ends),
             paid_limits={row: float(trials.paid_limit[row]) for row in repriced_rows},
         )
 
