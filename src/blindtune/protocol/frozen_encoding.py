@@ -37,6 +37,7 @@ def encode_terms(terms: StudyTerms) -> bytes:
         "site_weights": list(map(float, terms.site_weights)),
         "creation_id": terms.creation_id,
         "weight_cap": terms.weight_cap,
+        "trainer_version": terms.trainer_version,
     }
     return encode(fields | {name: value for name, value in optional_fields.items() if value})
 

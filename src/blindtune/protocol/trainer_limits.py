@@ -17,19 +17,25 @@ from blindtune.schema.settings import (
     parse_setting,
 )
 from blindtune.schema.space import SearchSpace
-from blindtune.schema.study import PositiveInt, ScoreBound, StudySpec
+from blindtune.schema.study import PositiveInt, ScoreBound, StudySpec, TrainerVersion
 
 if TYPE_CHECKING:
     from blindtune.protocol.messages import StudyTerms
 
 
 class TrainerLimits(msgspec.Struct, frozen=True):
-    """The public fields of a site's `TrainerPolicy`."""
+    """The public fields of a site's `TrainerPolicy`.
+
+    Attributes:
+        version: The digest of its code. None if the site cannot read that, and up to format 4.
+    """
 
     settings: dict[str, dict[str, Any]]
     metrics: tuple[MetricKind, ...]
     score_range: tuple[ScoreBound, ScoreBound]
     max_epochs: PositiveInt
+    previous_version_of: str | None = None
+    version: TrainerVersion | None = None
 
     def check_terms(self, terms: "StudyTerms | StudySpec") -> None:
         """Raise InputError unless the trainer may serve the study."""

@@ -2,6 +2,7 @@
 
 import enum
 import math
+import re
 from typing import Annotated, Any, Literal
 
 import msgspec
@@ -18,6 +19,7 @@ MAX_RUNG_COUNT = 8
 MAX_STUDY_COUNT = 10_000
 MAX_TOTAL_NOISE = 10_000.0
 MAX_WARM_START_COUNT = 16
+ANY_TRAINER_VERSION = "any"
 # Fewer repeats of a confirmation cannot estimate the variance between training seeds.
 MIN_REPEAT_COUNT, MAX_REPEAT_COUNT = 2, 100
 
@@ -25,6 +27,7 @@ Name = Annotated[str, Meta(min_length=1, max_length=100)]
 PositiveFloat = Annotated[float, Meta(gt=0, le=1e9)]
 NonNegativeFloat = Annotated[float, Meta(ge=0, le=1e9)]
 PositiveInt = Annotated[int, Meta(ge=1, le=10**12)]
+TrainerVersion = Annotated[str, Meta(pattern=r"^[0-9a-f]{16}$", max_length=16)]
 ScoreBound = Annotated[float, Meta(ge=-1e12, le=1e12)]
 
 
@@ -98,6 +101,8 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
 
     Attributes:
         trainer: The name of a trainer in each site's policy.
+        trainer_version: The digest of the code that every site must run. By default, the one that
+            most sites run. With `ANY_TRAINER_VERSION`, each site runs its own code.
         search_space: Setting definitions in the format of `SearchSpace`.
         concurrent_trials: An upper limit on the number of open trials.
         budget_fraction: The fraction of the sites' privacy budgets that the planner spends.
@@ -146,6 +151,7 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
     allow_high_noise: bool = False
     metric: Name | None = None
     reported_metrics: Annotated[tuple[Name, ...], Meta(max_length=6)] = ()
+    trainer_version: str | None = None
 
     def __post_init__(self) -> None:
         force_setattr(self, "search_space", normalize_definitions(self.search_space))
@@ -157,6 +163,7 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
         if isinstance(self.total_noise, float) and not math.isfinite(self.total_noise):
             raise InputError(f"total_noise = {self.total_noise} must be finite")
         self._apply_metric()
+        self._normalize_trainer_version()
         epochs = list(self.rung_epochs)
         if not 1 <= len(epochs) <= MAX_RUNG_COUNT or epochs != sorted(set(epochs)):
             raise InputError(
@@ -199,6 +206,17 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
             if isinstance(setting, CategoricalSetting):
                 encoded.append(setting.list_choice_keys())
         return encoded
+
+    def _normalize_trainer_version(self) -> None:
+        if self.trainer_version is None:
+            return
+        version = str(self.trainer_version).strip().lower()
+        if version != ANY_TRAINER_VERSION and not re.fullmatch("[0-9a-f]{16}", version):
+            raise InputError(
+                f"trainer_version = {self.trainer_version!r} must be {ANY_TRAINER_VERSION!r}, or "
+                "the 16 hexadecimal digits of a version that `blindtune status` lists"
+            )
+        force_setattr(self, "trainer_version", version)
 
     def _apply_metric(self) -> None:
         if self.metric is None:

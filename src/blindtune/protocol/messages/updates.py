@@ -35,6 +35,7 @@ from blindtune.schema.study import (
     ProvisionalReason,
     ResultStatus,
     ScoreBound,
+    TrainerVersion,
 )
 
 
@@ -43,6 +44,7 @@ class DeclineReason(enum.IntEnum):
 
     `BUDGET` is permanent. With `BUDGET_RESERVED`, refunds of open evaluations could still pay it.
     `TRAINER_SUSPENDED` lasts until the site repeats that reason without any evaluation.
+    `TRAINER_VERSION` lasts until its next `Hello`, which follows every change of a trainer's code.
     """
 
     POLICY = 2
@@ -50,6 +52,7 @@ class DeclineReason(enum.IntEnum):
     TRAINER_FAILURE = 4
     BUDGET_RESERVED = 5
     TRAINER_SUSPENDED = 6
+    TRAINER_VERSION = 7
 
 
 class LogPosition(msgspec.Struct, frozen=True, array_like=True):
@@ -74,6 +77,7 @@ class StudyTerms(msgspec.Struct, frozen=True):
         creation_id: Distinguishes the study from one of the same name that a restore has lost.
             Empty for a study of log formats 1 to 3.
         weight_cap: The `record_cap` from which `site_weights` follow, from format 4 on.
+        trainer_version: The digest of the only code that may train the study. None allows any.
     """
 
     index: Index
@@ -92,6 +96,7 @@ class StudyTerms(msgspec.Struct, frozen=True):
     site_weights: tuple[Weight, ...] = ()
     creation_id: Annotated[bytes, Meta(max_length=HASH_PREFIX_SIZE)] = b""
     weight_cap: PositiveInt | None = None
+    trainer_version: TrainerVersion | None = None
 
     def __post_init__(self) -> None:
         if len(self.reported_noise) != len(self.reported_metrics):
