@@ -30,6 +30,7 @@ OTHER_EVENTS = [
     records.LogRestored(has_new_roster=True),
     records.StudyExtended(0, 400, 0.2, 1500.0, 3600.0, 5000, 50),
     records.ResultUpdated(0),
+    records.SiteFailuresReported(np.array([8]), [[3]]),
     records.ResultAccepted(0, "alice"),
     records.FinalStageStarted(0),
     records.TrainingsOverdue(0, 16, True),

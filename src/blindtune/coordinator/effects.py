@@ -7,6 +7,7 @@ import numpy as np
 
 from blindtune.coordinator.state.archive import LocalStateError
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.tables import SiteReports
 from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.messages import CoordinatorMessage, Lead, Lease, Sync
 from blindtune.protocol.records import LogEvent, encode_record
@@ -37,7 +38,6 @@ class ProposalRequest:
         setup: Present if the worker starts afresh, in which case `base_log_index` is 0.
         changed_rows: By column, the rows `changed_numbers` of the study's trials at `log_index`.
             No other row has changed since `base_log_index`.
-        unfinished_sites: As in `StudyResults`, like `failed_sites`.
     """
 
     study_index: int
@@ -48,8 +48,7 @@ class ProposalRequest:
     changed_rows: dict[str, AnyArray]
     limits: SearchLimits
     active_study_indices: frozenset[int]
-    unfinished_sites: dict[int, list[int]] = field(default_factory=dict)
-    failed_sites: dict[int, list[int]] = field(default_factory=dict)
+    site_reports: SiteReports = field(default_factory=lambda: SiteReports({}, {}, {}))
 
 
 @dataclass(frozen=True)

@@ -278,15 +278,24 @@ class RoundPlanned(Event, frozen=True):
 
 
 class ConfirmationsPlanned(Event, frozen=True):
-    """Per confirmation of a plan, the sites that were still training it, had failed or declined.
+    """Per confirmation of a plan, the sites that had neither finished it nor dropped out.
 
     Attributes:
         failed_sites: By index in `evaluation_ids`, those whose trainer had failed, if any.
+        late_sites: Likewise, those that were connected and still training it. From format 5 on.
     """
 
     evaluation_ids: IntArray
     unfinished_sites: list[list[int]]
     failed_sites: dict[int, list[int]] = {}
+    late_sites: dict[int, list[int]] = {}
+
+
+class SiteFailuresReported(Event, frozen=True):
+    """Per planned evaluation of the search at which any trainer had failed, those sites."""
+
+    evaluation_ids: IntArray
+    failed_sites: list[list[int]]
 
 
 class RoundCommitted(Event, frozen=True, omit_defaults=True):
@@ -330,11 +339,14 @@ class EvaluationsClosed(Event, frozen=True):
 
     Attributes:
         has_failed: The cause is that the sites' trainers failed.
+        is_untrained: Every assigned site has declined them, so they do not count for `max_epochs`.
+            None before format 5, which assumed that of each cancelled confirmation.
     """
 
     evaluation_ids: IntArray
     outcome: Outcome
     has_failed: bool = False
+    is_untrained: bool | None = None
 
 
 class TrainingsOverdue(Event, frozen=True):
@@ -393,6 +405,7 @@ LogEvent: TypeAlias = (
     | RoundOpened
     | RoundPlanned
     | ConfirmationsPlanned
+    | SiteFailuresReported
     | RoundCommitted
     | RoundReleased
     | RoundsAborted

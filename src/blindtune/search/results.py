@@ -63,6 +63,9 @@ class StudyResults:
         unfinished_sites: By confirmation, the sites that were still training it, had failed or
             had declined when its cohort was chosen. Without an entry, any site may have.
         failed_sites: By confirmation, those of `unfinished_sites` whose trainer had failed.
+        late_sites: Likewise, those that were connected and still training it.
+        failure_bitmaps: Shape (trials, any bytes): the sites whose trainer failed at a released
+            evaluation of the search; see `unpack_failures`.
         outdated_trials: The confirmations that closed before `population.log_index`.
         population_indices: Shape (trials, rungs): `population.log_index` at each release. Without
             it, the sites have never changed.
@@ -81,6 +84,8 @@ class StudyResults:
     next_trials: IntArray | None = None
     unfinished_sites: dict[int, list[int]] = field(default_factory=dict)
     failed_sites: dict[int, list[int]] = field(default_factory=dict)
+    late_sites: dict[int, list[int]] = field(default_factory=dict)
+    failure_bitmaps: UInt8Array | None = None
     outdated_trials: frozenset[int] = frozenset()
     population_indices: IntArray | None = None
 
@@ -90,7 +95,15 @@ class StudyResults:
 
     def unpack_cohorts(self, trials: IntArray, rungs: IntArray | int) -> BoolArray:
         """Return the sites in each of these releases, with shape (releases, sites)."""
+        return self._unpack_sites(self.cohorts[trials, rungs])
+
+    def unpack_failures(self, trials: IntArray) -> BoolArray:
+        """Return `failure_bitmaps` with shape (`trials`, sites)."""
+        if self.failure_bitmaps is None or not self.failure_bitmaps.size:
+            return np.zeros((len(trials), len(self.population.weights)), np.bool_)
+        return self._unpack_sites(self.failure_bitmaps[trials])
+
+    def _unpack_sites(self, bitmaps: UInt8Array) -> BoolArray:
         site_count = len(self.population.weights)
-        bitmaps = self.cohorts[trials, rungs]
         sites = np.unpackbits(bitmaps, axis=-1, count=site_count, bitorder="little")
         return self.population.move_replaced_sites(sites.view(np.bool_))

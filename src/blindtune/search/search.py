@@ -33,7 +33,7 @@ from blindtune.search.ranking import Promotions, Ranker, Ranking, queue_promotio
 from blindtune.search.recommendation import rank_candidates
 from blindtune.search.results import StudyResults, select_attempts
 from blindtune.search.tournaments import MIN_TRIAL_COUNT
-from blindtune.search.warm_start import Source, fit_predictors
+from blindtune.search.warm_start import Source, derive_search_seed, fit_predictors
 
 
 class Search:
@@ -149,7 +149,8 @@ class Search:
         initial_budget = copy.deepcopy(budget)
         rungs, ordinals = budget.charge_steps(promotions.gains, *[limits.step_count] * 2)
         start_count = int(np.count_nonzero(rungs == 0))
-        rng = np.random.default_rng([self._spec.seed, len(history.codes), len(limits.queued)])
+        seed = derive_search_seed(self._spec)
+        rng = np.random.default_rng([seed, len(history.codes), len(limits.queued)])
         if budget.counts[0] > 1 or budget.can_start_trial():  # The only trial is a candidate's.
             limits = self._enqueue_baseline(history, limits)
         new_codes = self._proposer.propose_codes(history, ranking, limits, start_count, rng)

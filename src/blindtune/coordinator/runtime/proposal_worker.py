@@ -22,14 +22,13 @@ class _StudySearch:
 
     def answer_request(self, request: ProposalRequest) -> Advice:
         trials, numbers = self._trials, request.changed_numbers
-        trials.widen_column("cohorts", request.changed_rows["cohorts"].shape[-1])
+        for name in ("cohorts", "failure_bitmaps"):
+            trials.widen_column(name, request.changed_rows[name].shape[-1])
         trials.append_rows(int((numbers >= len(trials)).sum()))
         for name, rows in request.changed_rows.items():
             trials[name][numbers] = rows
         self.log_index = request.log_index
-        results = trials.get_results(
-            self._population, request.unfinished_sites, request.failed_sites
-        )
+        results = trials.get_results(self._population, request.site_reports)
         return self.search.compute_advice(results, request.limits)
 
 

@@ -282,6 +282,8 @@ class CampaignState:
                 self._apply_trigger(event.study_index, trigger)
             case records.ConfirmationsPlanned():
                 self._create_fold().store_unfinished_sites(event)
+            case records.SiteFailuresReported():
+                self._create_fold().store_failed_sites(event)
             case records.ClockCorrected():
                 self._correct_clock(event)
             case records.CommandAccepted():

@@ -109,12 +109,23 @@ class EvaluationFold:
                 study.progress.unfinished_sites[number] = event.unfinished_sites[position]
                 if position in event.failed_sites:
                     study.progress.failed_sites[number] = event.failed_sites[position]
+                study.progress.late_sites[number] = event.late_sites.get(position, [])
+
+    def store_failed_sites(self, event: records.SiteFailuresReported) -> None:
+        rows = self.evaluations.find_rows(event.evaluation_ids)
+        for study, positions, numbers, _ in self._update_studies(self.evaluations, rows):
+            sites = np.zeros((len(numbers), len(study.population.weights)), np.bool_)
+            for row, position in zip(sites, positions.tolist(), strict=True):
+                row[event.failed_sites[position]] = True
+            bitmaps = pack_rows(sites)
+            study.trials.widen_column("failure_bitmaps", bitmaps.shape[1])
+            study.trials.failure_bitmaps[numbers] |= bitmaps
 
     def close_without_release(self, event: records.EvaluationsClosed) -> None:
         rows = self.evaluations.find_rows(event.evaluation_ids)
         is_refunded = (self.evaluations.plan_count[rows] == 0) & (not event.has_failed)
         for study, positions, numbers, rungs in self._update_studies(self.evaluations, rows):
-            study.end_trials(numbers, rungs, event.outcome, is_refunded[positions])
+            study.end_trials(numbers, rungs, event, is_refunded[positions])
             if event.has_failed:
                 study.record_failures(numbers, rungs)
         self._append_history(self.history, rows)

@@ -10,13 +10,14 @@ from msgspec.structs import replace
 
 from blindtune.coordinator.state.archive import Archive, ArchivedStudy
 from blindtune.coordinator.state.release import Release
-from blindtune.coordinator.state.tables import StudyTrials
+from blindtune.coordinator.state.tables import SiteReports, StudyTrials
 from blindtune.privacy.planner import compute_evaluation_counts
 from blindtune.protocol.bitmaps import count_bitmap_bytes, pack_rows
 from blindtune.protocol.messages import StudyEnd
 from blindtune.protocol.plan_values import compute_usual_weights
 from blindtune.protocol.records import (
     EvaluationKind,
+    EvaluationsClosed,
     LogFormatError,
     StudyCreated,
     StudyExtended,
@@ -68,7 +69,7 @@ class StudyProgress(msgspec.Struct):
         first_attempt_trial: The number of the first trial after the latest extension.
         population_index: `Population.log_index`.
         final_population: That with which the study ended, once a later roster is in force.
-        unfinished_sites: As in `StudyResults`, like `failed_sites`.
+        unfinished_sites: As in `StudyResults`, like `failed_sites` and `late_sites`.
         repeat_requests: The acknowledged ones, until a later one has at least the same `count`.
         previous_winner_number: `StudyEnd.winner_number` of the last end that the study has left.
     """
@@ -109,6 +110,7 @@ class StudyProgress(msgspec.Struct):
     created_roster_version: int = 0
     repeat_requests: tuple[RepeatRequest, ...] = ()
     failed_sites: dict[int, list[int]] = {}
+    late_sites: dict[int, list[int]] = {}
     previous_winner_number: int | None = None
 
     @property
@@ -128,6 +130,9 @@ class StudyProgress(msgspec.Struct):
     def is_final(self) -> bool:
         """Whether the study has ended, and its result has used all releases."""
         return self.phase in (StudyPhase.ENDED, StudyPhase.CANCELLED)
+
+    def copy_site_reports(self) -> SiteReports:
+        return SiteReports({**self.unfinished_sites}, {**self.failed_sites}, {**self.late_sites})
 
     def get_running_seconds(self, now: float) -> float:
         """Return the total time in the state `RUNNING`, which `max_seconds` limits."""
@@ -307,16 +312,12 @@ class Study:
 
     def get_results(self) -> StudyResults:
         """Return views that change with the state."""
-        return self.trials.get_results(
-            self.population, self.progress.unfinished_sites, self.progress.failed_sites
-        )
+        return self.trials.get_results(self.population, self.progress.copy_site_reports())
 
     def get_reported_results(self) -> StudyResults:
         """Return the same for the sites that the result describes, whatever roster followed it."""
         population = self.progress.final_population or self.population
-        return self.trials.get_results(
-            population, self.progress.unfinished_sites, self.progress.failed_sites
-        )
+        return self.trials.get_results(population, self.progress.copy_site_reports())
 
     def copy_results(self) -> StudyResults:
         """Return results that do not change with the state."""
@@ -419,17 +420,19 @@ class Study:
         self.progress.finished_count += int(is_finished.sum())
 
     def end_trials(
-        self, numbers: IntArray, rungs: IntArray, outcome: Outcome, is_refunded: BoolArray
+        self, numbers: IntArray, rungs: IntArray, event: EvaluationsClosed, is_refunded: BoolArray
     ) -> None:
         """Record evaluations that closed without a release."""
-        self.trials.outcomes[numbers, rungs] = outcome.value
+        self.trials.outcomes[numbers, rungs] = event.outcome.value
         self.progress.open_count -= len(numbers)
         self.progress.started_count -= int((~self.trials.is_confirmation[numbers]).sum())
         self.add_charges(numbers[is_refunded], rungs[is_refunded], -1)
-        if outcome == Outcome.CANCELLED and not self.progress.state.is_terminal:  # Sites declined.
-            # Other sites may have trained them, so only the result's confirmations are refunded.
-            count = int(self.trials.is_confirmation[numbers[is_refunded]].sum())
-            self.progress.assigned_epochs -= count * self.spec.rung_epochs[-1]
+        is_confirmation = self.trials.is_confirmation[numbers]
+        is_untrained = is_refunded & bool(event.is_untrained)
+        if event.is_untrained is None and not self.progress.state.is_terminal:
+            is_untrained = is_refunded & is_confirmation & (event.outcome == Outcome.CANCELLED)
+        epochs = self.count_epochs(rungs, is_confirmation)
+        self.progress.assigned_epochs -= int(epochs[is_untrained].sum())
 
     def record_failures(self, numbers: IntArray, rungs: IntArray) -> None:
         """Record that the sites' trainers failed at these evaluations."""

@@ -1,6 +1,6 @@
 """The tables of the replicated state. Sets of sites are bitmaps over roster positions."""
 
-from typing import Any
+from typing import Any, NamedTuple
 
 import numpy as np
 
@@ -107,6 +107,14 @@ class History(GrowingTable):
             self.widen_column(name, bitmap_size)
 
 
+class SiteReports(NamedTuple):
+    """The attributes of `StudyResults` that are by confirmation."""
+
+    unfinished_sites: dict[int, list[int]]
+    failed_sites: dict[int, list[int]]
+    late_sites: dict[int, list[int]]
+
+
 class StudyTrials(GrowingTable):
     """One row per trial number, with the columns of `StudyResults`.
 
@@ -128,21 +136,17 @@ class StudyTrials(GrowingTable):
     is_complete = Column(np.bool_)
     has_failed = Column(np.bool_)
     cohorts = Column(np.uint8)
+    failure_bitmaps = Column(np.uint8)
     population_indices = Column(np.int64)
 
     def __init__(self, spec: StudySpec) -> None:
         rung_count = len(spec.rung_epochs)
         names = ("outcomes", "means", "noise_sds", "split_weights", "is_complete", "has_failed")
         shapes: dict[str, tuple[int, ...]] = dict.fromkeys(names, (rung_count,))
-        shapes["population_indices"] = (rung_count,)
+        shapes |= {"population_indices": (rung_count,), "failure_bitmaps": (0,)}
         super().__init__(shapes | {"codes": (len(spec.search_space),), "cohorts": (rung_count, 0)})
 
-    def get_results(
-        self,
-        population: Population,
-        unfinished_sites: dict[int, list[int]],
-        failed_sites: dict[int, list[int]],
-    ) -> StudyResults:
+    def get_results(self, population: Population, reports: SiteReports) -> StudyResults:
         """Return views that change with the table."""
         is_outdated = self.is_confirmation & (self.changed_index < population.log_index)
         return StudyResults(
@@ -158,7 +162,9 @@ class StudyTrials(GrowingTable):
             population=population,
             population_indices=self.population_indices,
             next_trials=self.next_trials,
-            unfinished_sites=unfinished_sites,
-            failed_sites=failed_sites,
+            unfinished_sites=reports.unfinished_sites,
+            failed_sites=reports.failed_sites,
+            late_sites=reports.late_sites,
+            failure_bitmaps=self.failure_bitmaps,
             outdated_trials=frozenset(np.flatnonzero(is_outdated).tolist()),
         )

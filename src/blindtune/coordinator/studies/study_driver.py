@@ -246,6 +246,8 @@ class StudyDriver:
             is_blocked = now >= self._request_time + seconds
             return Ending(EndReason.MAX_SECONDS) if is_late and is_blocked else None
         missing_count = study.spec.trial_count - study.progress.started_count
+        if study.is_enqueued_only:
+            missing_count = min(missing_count, len(find_pending_indices(study)))
         if (request := study.repeat_request) and request.end_reason:
             # Released repeats complete a study that lacked only its confirmations.
             may_be_complete = (
@@ -311,11 +313,12 @@ class StudyDriver:
             affordable_precision = compute_affordable_precision(self._state, study)
             precision = min(precision, affordable_precision - queued_precision)
         queued_epochs = int(study.count_epochs(queue.rungs, queue.is_confirmation).sum())
+        trial_count = max(study.spec.trial_count - started_count, 0)
         return SearchLimits(
             step_count=step_count,
             queued=queue,
             enqueued=study.enqueued_codes[enqueued],
-            trial_count=max(study.spec.trial_count - started_count, 0),
+            trial_count=min(trial_count, len(enqueued)) if study.is_enqueued_only else trial_count,
             precision=max(precision, 0),
             rung_precisions=study.rung_precisions,
             confirmation_precision=study.confirmation_precision,
@@ -348,8 +351,7 @@ class StudyDriver:
             changed_rows={name: rows[numbers] for name, rows in study.trials.get_columns().items()},
             limits=limits,
             active_study_indices=self.active_study_indices,
-            unfinished_sites=dict(study.progress.unfinished_sites),
-            failed_sites=dict(study.progress.failed_sites),
+            site_reports=study.progress.copy_site_reports(),
         )
         self._outbox.effects.proposal_requests.append(self._request)
         self._request_time, self._requested_version = now, self._get_version(now)
