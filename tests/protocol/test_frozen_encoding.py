@@ -55,5 +55,6 @@ def test_plan_digest_covers_each_added_field(name):
 
 
 def test_terms_encoding_has_every_field():
-    encoded = encode_terms(replace(TERMS, **ADDED_TERMS, creation_id=bytes(8), weight_cap=9))
+    later_fields = {"creation_id": bytes(8), "weight_cap": 9, "trainer_version": "0" * 16}
+    encoded = encode_terms(replace(TERMS, **ADDED_TERMS, **later_fields))
     assert all(name.encode() in encoded for name in StudyTerms.__struct_fields__)
