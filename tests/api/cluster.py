@@ -35,6 +35,7 @@ class MockReplica:
         self.fails_after_commit = False
         self.is_deposed = False
         self.problem = None
+        self.is_disk_verified = True
 
     @property
     def is_leader(self):
@@ -45,6 +46,9 @@ class MockReplica:
 
     def describe_problem(self):
         return self.problem
+
+    def has_caught_up(self):
+        return self.is_disk_verified
 
     async def confirm_leadership(self):
         if self.is_deposed:

@@ -16,6 +16,7 @@ from cryptography.hazmat.primitives.asymmetric import ec
 
 from blindtune.simulation.cluster.ports import reserve_port
 from blindtune.store.factory import StoreConfig, StoreReplica, create_log_store
+from blindtune.store.restart_marker import get_marker_path
 from tests.support import waiting
 
 HOST = "127.0.0.1"
@@ -126,6 +127,11 @@ class Cluster:
 
     def wipe_disk(self, index):
         shutil.rmtree(self.configs[index].data_directory)
+
+    def reboot_hosts(self, *indices):
+        """A stopped replica's marker is invalid after a reboot."""
+        for index in indices:
+            get_marker_path(self.configs[index].data_directory).unlink()
 
     def get_supervisor(self, index):
         return self.stores[index].store.supervisor

@@ -241,35 +241,6 @@ async def test_a_repair_keeps_the_file_until_another_replica_has_the_entry(clust
     assert [entry.payload for entry in iterate_log_entries(cluster.configs[0].log_path)] == PAYLOADS
 
 
-@pytest.mark.parametrize(
-    "is_rolled_back",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="r0 and r1 have equal disks: journal/bugs/log/unknown-rollback.md",
-            ),
-        ),
-    ],
-)
-async def test_a_majority_resumes_with_every_committed_entry(cluster, tmp_path, is_rolled_back):
-    await wait_until(lambda: not any(store.describe_problem() for store in cluster.stores.values()))
-    await cluster.acquire_leadership(0)
-    await cluster.stop(0, 1, 2)
-    if is_rolled_back:
-        shutil.copytree(cluster.configs[0].data_directory, tmp_path / "copy")
-        await cluster.start(0, 2)
-        await append_payloads(cluster, 0)
-        await cluster.stop(0, 2)
-        cluster.wipe_disk(0)
-        shutil.move(tmp_path / "copy", cluster.configs[0].data_directory)
-    await cluster.start(0, 1)
-    assert (await cluster.acquire_leadership(0)).last_index == len(PAYLOADS) * is_rolled_back
-
-
 async def test_a_replica_catches_up_although_a_full_page_times_out(cluster, monkeypatch):
     await archive_and_trim_payloads(cluster)
     await cluster.stop(2)
@@ -405,7 +376,7 @@ async def test_a_repair_waits_for_a_learner_that_the_quorum_needs(cluster, monke
     await cluster.stop(2)
     cluster.wipe_disk(2)
     with monkeypatch.context() as patch:
-        patch.setattr(membership.Membership, "promote_if_caught_up", mock.AsyncMock())
+        patch.setattr(membership.Membership, "promote_learner", mock.AsyncMock())
         await cluster.start(2)
         store = cluster.stores[0].store
         endpoint = store.client.endpoints[2]

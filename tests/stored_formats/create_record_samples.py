@@ -28,6 +28,8 @@ OTHER_EVENTS = [
     records.CommandAccepted(0, bytes(range(16))),
     records.FailuresCharged({0: {"default": 0.25}}),
     records.LogRestored(has_new_roster=True),
+    records.RollbackSuspected(),
+    records.RollbackExcluded(),
     records.StudyExtended(0, 400, 0.2, 1500.0, 3600.0, 5000, 50),
     records.ResultUpdated(0),
     records.SiteFailuresReported(np.array([8]), [[3]]),

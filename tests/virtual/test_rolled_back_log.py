@@ -4,13 +4,17 @@ import pytest
 from msgspec.structs import replace
 
 from blindtune.protocol import messages, records
+from blindtune.protocol.roster_changes import change_roster
 from blindtune.schema.study import Outcome
 from tests.support.stepped_campaign import SteppedCampaign
 from tests.virtual.test_restored_log import STUDY, list_releases, list_repeats, run_to_backup
 
 
-def roll_back_log(witness_count, has_grown=False):
-    """Sites 0 to 3 of 8 miss a study, and return with some of the others after the rollback."""
+def roll_back_log(witness_count, has_grown=False, is_suspected=False):
+    """Sites 0 to 3 of 8 miss a study, and return with some of the others after the rollback.
+
+    The replicas suspect it, unless a snapshot has restored their memory too.
+    """
     campaign = SteppedCampaign(8, 2)
     backup = run_to_backup(campaign, 0)
     for index in range(4):
@@ -19,9 +23,15 @@ def roll_back_log(witness_count, has_grown=False):
     lost = list_releases(campaign)
     padding = [records.encode_record(campaign.now, records.RoundsAborted([]))]
     campaign.payloads = backup + padding * has_grown * len(campaign.payloads)
-    campaign.agents = dict(enumerate(campaign.sites[: 4 + witness_count]))
-    campaign.elect_leader()
+    restart_replicas(campaign, range(4 + witness_count), is_suspected)
     return campaign, lost
+
+
+def restart_replicas(campaign, site_indices, is_suspected=True):
+    if is_suspected:
+        campaign.payloads.append(records.encode_record(campaign.now, records.RollbackSuspected()))
+    campaign.agents = {index: campaign.sites[index] for index in site_indices}
+    campaign.elect_leader()
 
 
 @pytest.mark.parametrize("has_grown", [False, True])
@@ -96,10 +106,92 @@ def test_a_report_counts_although_its_site_has_since_lost_its_ledger():
     assert campaign.state.awaits_new_roster
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="nothing shows the rollback")
-def test_a_rollback_that_no_connected_site_can_detect_repeats_no_release():
-    campaign, lost = roll_back_log(witness_count=0)
-    campaign.run_steps(150)
+@pytest.mark.parametrize("has_new_roster", [False, True])
+def test_a_rollback_that_no_connected_site_can_detect_repeats_no_release(has_new_roster):
+    campaign, lost = roll_back_log(witness_count=0, is_suspected=True)
+    campaign.run_steps(50)
+    campaign.change_roster() if has_new_roster else campaign.elect_leader()
+    campaign.run_steps(100)
+    assert list_releases(campaign) == {}
+
+    campaign.restart_agent(campaign.sites[7])
+    campaign.run_steps(3)
+    assert campaign.state.awaits_new_roster != has_new_roster
+    campaign.agents = dict(enumerate(campaign.sites))
+    campaign.change_roster()
+    campaign.run_to_end()
+    assert list_releases(campaign)
+    assert list_repeats(lost, list_releases(campaign)) == []
+
+
+@pytest.mark.parametrize(("cohort_size", "required_count"), [(2, 7), (4, 5), (6, 3)])
+def test_an_intact_log_continues_once_fewer_than_k_sites_are_absent(
+    cohort_size, required_count, tmp_path
+):
+    campaign = SteppedCampaign(8, cohort_size)
+    run_to_backup(campaign, 0)
+    restart_replicas(campaign, range(required_count - 1))
+    campaign.run_steps(30)
+    assert not campaign.leader.get_synchronized_mask().any()
+
+    campaign.disconnect_site(0)  # Its answer still counts.
+    campaign.connect_agent(campaign.sites[7])
+    campaign.run_steps(3)
+    assert campaign.leader.get_synchronized_mask().sum() == required_count - 1
+    for agent in campaign.sites:
+        campaign.connect_agent(agent)
+    campaign.run_to_end()
+    assert Outcome.ABANDONED not in campaign.state.studies[0].trials.outcomes
+    assert campaign.run_audit(campaign.sites[0], tmp_path).findings == []
+
+
+@pytest.mark.parametrize("is_commit_lost", [False, True])
+def test_a_lock_shows_a_lost_commit_that_no_update_followed(is_commit_lost):
+    campaign = SteppedCampaign(8, 2)
+    backup = run_to_backup(campaign, 0)
+    while not campaign.state.select_committed().any():
+        backup = list(campaign.payloads)
+        campaign.run_steps(1)
+    if is_commit_lost:
+        campaign.payloads = backup
+    assert all(site.core.ledger.position.index <= len(backup) for site in campaign.sites)
+    restart_replicas(campaign, range(8))
+    campaign.run_steps(3)
+    assert campaign.state.awaits_new_roster == is_commit_lost
+    assert not campaign.state.suspected_rosters
+
+
+def test_a_site_that_has_lost_its_ledger_confirms_nothing():
+    campaign = SteppedCampaign(8, 2)
+    campaign.create_study(**STUDY)
+    campaign.run_until(lambda: campaign.state.site_release_counts[0])
+    campaign.restart_agent(campaign.sites[0], payloads=[])
+    restart_replicas(campaign, range(7))
+    campaign.run_steps(10)
+    assert campaign.state.suspected_rosters
+    campaign.connect_agent(campaign.sites[7])
+    campaign.run_to_end()
+
+
+def test_a_higher_k_does_not_shorten_the_check_of_the_former_roster():
+    campaign, _ = roll_back_log(witness_count=0, is_suspected=True)
+    campaign.roster = change_roster(campaign.roster, minimum_cohort_size=6)
+    for agent in campaign.sites[:4]:
+        agent.restart_process()
+    campaign.elect_leader()
+    campaign.run_steps(10)
+    assert campaign.state.roster.version == 2
+    assert not campaign.leader.get_synchronized_mask().any()
+
+
+def test_deadlines_expire_and_a_restore_ends_the_wait_for_absent_sites():
+    campaign, lost = roll_back_log(witness_count=0, is_suspected=True)
+    campaign.now += 3600
+    campaign.run_steps(3)
+    assert Outcome.ABANDONED in campaign.state.studies[0].trials.outcomes
+    campaign.restore_log(campaign.payloads)
+    campaign.run_to_end()
+    assert list_releases(campaign)
     assert list_repeats(lost, list_releases(campaign)) == []
 
 

@@ -1,4 +1,4 @@
-"""`blindtune log`: back up and restore a replica's log."""
+"""`blindtune log`: back up, restore and confirm a replica's log."""
 
 from datetime import UTC, datetime
 from pathlib import Path
@@ -8,7 +8,7 @@ import typer
 
 from blindtune.schema.errors import InputError
 
-app = typer.Typer(no_args_is_help=True, help="Back up and restore a replica's log.")
+app = typer.Typer(no_args_is_help=True, help="Back up, restore and confirm a replica's log.")
 
 DataDirectory = Annotated[Path, typer.Argument(help="The replica's data directory.")]
 BackupFile = Annotated[Path, typer.Argument(help="The backup, an SQLite file.")]
@@ -59,3 +59,26 @@ def restore_log(
         "run `blindtune consortium reissue-roster` and install the new kits. With an external "
         "etcd, also give all replicas a new --etcd-key-prefix."
     )
+
+
+@app.command("confirm")
+def confirm_disk(data_directory: DataDirectory) -> None:
+    """Let a replica start once without the absent ones: state that its disk is no old copy.
+
+    If the disk was restored from a copy or a snapshot, this can lose acknowledged log entries.
+    Empty the data directory instead. The replica may be running.
+    """
+    from blindtune.store.config import ETCD_DIRECTORY_NAME
+    from blindtune.store.etcd.member_state import STATE_FILE_NAME, MemberStateFile
+
+    directory = data_directory / ETCD_DIRECTORY_NAME
+    if not (directory / STATE_FILE_NAME).is_file():
+        raise InputError(f"{data_directory} has no etcd member, so there is nothing to confirm")
+    state_file = MemberStateFile(directory)
+    if not ((member := state_file.get_member_with_data()) and member.may_resume):
+        raise InputError(
+            f"The etcd data in {data_directory} is missing or outdated, so this replica needs a "
+            "quorum of the others. Without one, see `blindtune log restore`."
+        )
+    state_file.write_confirmation()
+    print("Confirmed. The cluster starts once a majority of the replicas are confirmed or running.")

@@ -69,6 +69,14 @@ class LogRestored(Event, frozen=True):
     spared_study_indices: list[int] = []
 
 
+class RollbackSuspected(Event, frozen=True):
+    """Too few replicas could verify their disks, so the sites must confirm the log."""
+
+
+class RollbackExcluded(Event, frozen=True):
+    """So many sites have confirmed the log since `RollbackSuspected` that it lacks no release."""
+
+
 class SitesJoined(Event, frozen=True):
     """New sessions replace these sites' earlier ones in the session table.
 
@@ -386,6 +394,8 @@ class ClockCorrected(Event, frozen=True):
 LogEvent: TypeAlias = (
     RosterAdopted
     | LogRestored
+    | RollbackSuspected
+    | RollbackExcluded
     | SitesJoined
     | FailuresCharged
     | ChargesReported

@@ -56,6 +56,13 @@ class LogStore(Protocol):
         Ends the term that this replica leads at the time of the call, if any.
         """
 
+    async def may_be_rolled_back(self, term: int) -> bool:
+        """Return whether too few disks are verified to rule out that the whole log is an old copy.
+
+        If so, the first append of `term` must record that, because the disks then count as
+        verified again.
+        """
+
     async def resign_leadership(self) -> None:
         """End this replica's term, so that another replica can lead without a timeout."""
 
@@ -74,6 +81,9 @@ class LogStore(Protocol):
 
     def get_head(self) -> tuple[int, bytes]:
         """Return the index and the hash of the last committed entry that this replica has."""
+
+    def get_verified_index(self) -> int | None:
+        """Return an index that every read must include, or None while the disk may be old."""
 
     def get_leader_name(self) -> str | None:
         """Return the name of the replica believed to lead. A hint, never a guarantee."""

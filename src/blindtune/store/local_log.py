@@ -13,6 +13,7 @@ from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.locking import acquire_directory_lock
 from blindtune.store.interface import DamagedLogError, LogEntry, StorageError
 from blindtune.store.log_file import PAGE_ENTRY_LIMIT, LogFile
+from blindtune.store.restart_marker import RestartMarker
 from blindtune.store.synced_head import SyncedIndexFile, require_last_entries
 
 T = TypeVar("T")
@@ -36,6 +37,7 @@ class LocalLog:
 
     Attributes:
         last_index, last_hash: The last entry that is synced to disk.
+        marker: Follows `last_index` once `open_marker` has returned.
     """
 
     def __init__(self, path: Path, *, is_only_copy: bool = False) -> None:
@@ -44,6 +46,7 @@ class LocalLog:
         self._is_only_copy = is_only_copy
         self.last_index = 0
         self.last_hash = GENESIS_HASH
+        self.marker = RestartMarker(path.with_suffix(".lock"))
         self._executor = ThreadPoolExecutor(1, thread_name_prefix="log-file")
         self._resources = ExitStack()
         self._is_closed = False
@@ -67,6 +70,11 @@ class LocalLog:
             return head
 
         self.last_index, self.last_hash = await self._run_in_thread(open_file)
+
+    async def open_marker(self, generation: int = 0) -> None:
+        """Verify the data directory, whose etcd member has `generation`, with `marker`."""
+        self._resources.callback(self.marker.close)
+        await self._run_in_thread(lambda: self.marker.open(self.last_index, generation))
 
     async def close(self) -> None:
         if not self._is_closed:
@@ -105,6 +113,7 @@ class LocalLog:
                 raise DamagedLogError(f"{self.path} or its write-ahead log was deleted or replaced")
             self._file.insert_entries(entries)
             self._index_file.write_index(entries[-1].index)
+            self.marker.record_index(entries[-1].index)
 
         await self._run_in_thread(write_entries)
         self.last_index, self.last_hash = entries[-1].index, entries[-1].entry_hash

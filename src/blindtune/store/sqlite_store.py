@@ -28,6 +28,7 @@ class SqliteLogStore:
 
     async def open(self) -> None:
         await self._log.open()
+        await self._log.open_marker()
         # An external etcd that this replica has used will lack the entries that follow.
         await self._log.write_counter(TAIL_COUNTER, NO_TAIL)
 
@@ -50,6 +51,9 @@ class SqliteLogStore:
             self._set_leading_term(term)
             return Leadership(term, self._log.last_index)
 
+    async def may_be_rolled_back(self, term: int) -> bool:
+        return self.get_verified_index() is None and self._log.last_index > 0
+
     async def resign_leadership(self) -> None:
         async with self._write_lock:
             self._set_leading_term(None)
@@ -69,6 +73,9 @@ class SqliteLogStore:
 
     def get_head(self) -> tuple[int, bytes]:
         return self._log.last_index, self._log.last_hash
+
+    def get_verified_index(self) -> int | None:
+        return self._log.marker.verified_index
 
     def get_leader_name(self) -> str | None:
         return None if self._leading_term is None else self._replica_name
@@ -114,6 +121,8 @@ class SqliteLogStore:
             )
             try:
                 await self._log.insert_entries(entries)
+                if self.get_verified_index() is None:
+                    self._log.marker.mark_verified(self._log.last_index)
             except StorageError as error:
                 self._leading_term = None
                 self._signal.set_error(error)

@@ -39,6 +39,9 @@ class ReplicaInterface(Protocol):
     def describe_problem(self) -> str | None:
         """Return why this replica does not count as healthy, if it does not."""
 
+    def has_caught_up(self) -> bool:
+        """Return whether the state has every entry that this replica has ever served."""
+
     async def confirm_leadership(self) -> None:
         """Raise `NotLeaderError` unless this replica still leads."""
 

@@ -102,6 +102,8 @@ class Dispatcher:
         self, route: Route, request: web.Request, token: str, user: User
     ) -> web.Response:
         allows_stale = request.headers.get(ALLOW_STALE_HEADER, "").lower() == "true"
+        # A replica that has not caught up would answer from an empty or old disk.
+        allows_stale &= route.describes_replica or self._replica.has_caught_up()
         is_local = route.server is Server.LOCAL or (allows_stale and route.access is Access.READ)
         answers_as_leader = not is_local and self._replica.is_leader
         if not (is_local or answers_as_leader):
@@ -149,9 +151,10 @@ class Dispatcher:
         leader_name = self._replica.get_leader_name()
         peer_names = {address.name for address in self._replica.kit.replicas} - {self._replica.name}
         if FORWARDED_HEADER in request.headers or leader_name not in peer_names:
+            cause = self._replica.describe_problem()
             raise UnavailableError(
                 f"{self._replica.name} has no leader to serve the request: "
-                "an election is in progress, or a majority of replicas is down"
+                + (cause or "an election is in progress, or a majority of replicas is down")
             )
         return leader_name
 

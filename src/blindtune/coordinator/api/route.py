@@ -18,7 +18,7 @@ class Access(enum.Enum):
 
 
 class Server(enum.Enum):
-    """Which replica answers. A request that allows stale reads is always answered locally."""
+    """Which replica answers. A request that allows stale reads is never forwarded."""
 
     LOCAL = enum.auto()
     SYNCHRONIZED = enum.auto()  # The local replica, once it has applied the leader's last entry.
@@ -35,6 +35,7 @@ class Route:
             response type, unless it returns encoded bytes of `media_type`.
         is_expensive: Whether the handler's work grows with the campaign. Such handlers run one at
             a time, which bounds the memory and the CPU time that they take from the round engine.
+        describes_replica: Whether a replica answers a stale read even before it has caught up.
     """
 
     method: str
@@ -44,6 +45,7 @@ class Route:
     server: Server = Server.SYNCHRONIZED
     media_type: str = JSON_MEDIA_TYPE
     is_expensive: bool = False
+    describes_replica: bool = False
 
     @cached_property
     def types(self) -> dict[str, Any]:

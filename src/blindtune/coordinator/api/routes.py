@@ -42,7 +42,9 @@ ROUTES = (
         media_type="application/octet-stream",
         is_expensive=True,
     ),
-    _declare_read(f"{API_PREFIX}/status", cluster.get_status, server=Server.LEADER),
+    _declare_read(
+        f"{API_PREFIX}/status", cluster.get_status, server=Server.LEADER, describes_replica=True
+    ),
     _declare_read(f"{API_PREFIX}/sites", cluster.list_sites, server=Server.LEADER),
     _declare_read(f"{API_PREFIX}/offers", cluster.list_offers),
     _declare_read(f"{API_PREFIX}/replicas", cluster.check_replicas, server=Server.LOCAL),

@@ -12,14 +12,14 @@ from blindtune.coordinator.leader.charge_reports import ChargeReports
 from blindtune.coordinator.leader.command_order import convert_to_events
 from blindtune.coordinator.leader.commands import Command
 from blindtune.coordinator.leader.restoration import (
-    RollbackDetector,
     abandon_restored_evaluations,
     create_restore_record,
     prune_restored_trials,
     shows_lost_entry,
     shows_unrecorded_restore,
 )
-from blindtune.coordinator.leader.roster_adoption import RosterAdoption
+from blindtune.coordinator.leader.rollback import RollbackDetector
+from blindtune.coordinator.leader.roster_adoption import RosterAdoption, abandon_evaluations
 from blindtune.coordinator.rounds.context import SECURE_COLLECTORS, RoundCollectors
 from blindtune.coordinator.rounds.engine import RoundEngine
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
@@ -183,6 +183,8 @@ class LeaderCore:
             return self._outbox.collect_effects()
         self._start_handshakes(now)
         self._record_restores(now)
+        if self.state.suspected_rosters and not self._try_excluding_rollback(now):
+            return self._outbox.collect_effects()
         has_restored_trials = not prune_restored_trials(self._pruner, now)
         # Under the old roster, sites that have seen no lost entry would accept the log.
         if self.state.awaits_new_roster:
@@ -214,6 +216,17 @@ class LeaderCore:
         for hello in list(self.sites.pending_hellos.values()):
             if shows_unrecorded_restore(state, hello):
                 self._log_restore(create_restore_record(state, hello), now)
+
+    def _try_excluding_rollback(self, now: float) -> bool:
+        """Until this succeeds, no site is synchronized, and nothing is released or decided."""
+        state = self.state
+        if self._rollback_detector.has_checked_enough():
+            self._outbox.log_event(records.RollbackExcluded(), now)
+            return True
+        abandon_evaluations(state, self._outbox, state.evaluations.deadline_time <= now, now)
+        self._engine.abort_closed_rounds(now)
+        self._announce_changes(now)
+        return False
 
     def _collect_witness_charges(self, now: float) -> None:
         """Their ledgers have the only copy of lost charges. A profile has the exposure charges."""
@@ -259,6 +272,7 @@ class LeaderCore:
         if self.sites.needs_lead.any():
             sites, roster = self.sites.start_handshakes(now), self.state.roster
             lead = messages.Lead(self.term, self.state.log_index, roster.version, roster.digest)
+            lead = replace(lead, requests_locks=bool(self.state.suspected_rosters))
             if self._adoption:
                 lead = replace(lead, former_roster=self._adoption.former_roster)
             pages, self._study_pages = self._study_pages, {}

@@ -10,7 +10,6 @@ import numpy as np
 
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.leader.roster_adoption import abandon_evaluations
-from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.state.tables import EvaluationTable
@@ -61,32 +60,12 @@ def _list_spared_studies(studies: list[Study], lost_version: int, hello: Hello) 
 def shows_lost_entry(state: CampaignState, hello: Hello) -> bool:
     """Return whether the site has seen an entry that the log lacks."""
     locked_ids = convert_evaluation_ids(hello.locked_ids, state.roster.version)
+    locked_rows = state.evaluations.find_open_rows(locked_ids)
+    if len(locked_rows) and hello.ledger_roster_version == state.roster.version:
+        locked_rows = locked_rows[~state.select_committed()[locked_rows]]
     # Before format 3, every roster version gave the same id offsets to other trials.
-    lacks_commit = hello.has_trial_numbers and len(state.evaluations.find_open_rows(locked_ids)) > 0
+    lacks_commit = hello.has_trial_numbers and len(locked_rows) > 0
     return lacks_commit or hello.entry_hash != state.get_entry_hash(hello.log_index)
-
-
-class RollbackDetector:
-    """Counts the sites that have seen entries of the roster in force that the log lacks."""
-
-    def __init__(self, state: CampaignState, sites: SiteDirectory) -> None:
-        self._state, self._sites = state, sites
-        self._reported_log_indices: dict[int, int] = {}
-
-    def detect_rollback(self) -> bool:
-        """Read the pending handshakes. Neither one faulty site nor the colluders are enough."""
-        state, sites, reports = self._state, self._sites, self._reported_log_indices
-        for index, hello in list(sites.pending_hellos.items()):
-            if hello.ledger_roster_version != state.roster.version:
-                continue
-            if hello.entry_hash != state.get_entry_hash(hello.log_index):
-                reports[index] = hello.log_index
-                if hello.log_index > state.log_index:  # The site has already refused `Lead`.
-                    sites.set_connected(index, False)
-            # Another position retracts nothing: a witness can have lost its ledger since.
-            elif reports.get(index) == hello.log_index:
-                del reports[index]
-        return len(reports) > max(state.roster.colluder_count, 1)
 
 
 def _select_restored(state: CampaignState, table: EvaluationTable) -> BoolArray:

@@ -103,8 +103,8 @@ class Replica:
         return self._clock.get_time() if self._core else self._clock.estimate_time()
 
     def get_connected_mask(self) -> BoolArray:
-        """Return the sites that the leader can use, or on a follower those connected to it."""
-        if self._core is not None:
+        """Return the sites that the leader can use, or else those connected to this replica."""
+        if self._core is not None and not self._core.state.suspected_rosters:
             return self._core.get_synchronized_mask()
         return self.gateway.get_connected_mask()
 
@@ -123,7 +123,16 @@ class Replica:
 
     def describe_problem(self) -> str | None:
         """Return why this replica is not ready to stand in for another one, or None."""
-        return self.store.describe_problem() or self.gateway.describe_problem()
+        if problem := self.store.describe_problem() or self.gateway.describe_problem():
+            return problem
+        if self.store.get_verified_index() is None:
+            return "its disk may be new or an old copy, and it has not caught up with a leader yet"
+        return None
+
+    def has_caught_up(self) -> bool:
+        """Return whether the state has every entry that this replica has ever served."""
+        index = self.store.get_verified_index()
+        return index is not None and self._loader.state.log_index >= index
 
     async def confirm_leadership(self) -> None:
         """Raise `NotLeaderError` unless no other replica has started a term before this call."""
@@ -296,9 +305,12 @@ class Replica:
                     future.set_exception(NotLeaderError(f"replica {self.name!r} stopped leading"))
 
     async def _run_steps(self, term: int, writer: LogWriter) -> None:
+        may_be_rolled_back = await self.store.may_be_rolled_back(term)
         await self._clock.detect_pause(self._measure_clock_steps)
         async with self._state_lock:
             self._writer, self._message_error = writer, None
+            if may_be_rolled_back:
+                self._log_event(writer, records.RollbackSuspected(), self._loader.state.time)
             self._start_clock(writer)
             core = LeaderCore(self._loader.state, self.kit.roster, term, self._clock.get_time())
             self._core = core
@@ -355,12 +367,15 @@ class Replica:
         return steps
 
     def _start_clock(self, writer: LogWriter) -> None:
-        state = self._loader.state
-        now, correction = self._clock.start_term(state)
+        now, correction = self._clock.start_term(self._loader.state)
         if correction:
-            payload = records.encode_record(now, correction)
-            state.apply_payload(payload)
-            writer.add_payloads([payload])
+            self._log_event(writer, correction, now)
+
+    def _log_event(self, writer: LogWriter, event: records.LogEvent, now: float) -> None:
+        """Log an event before the term has a core."""
+        payload = records.encode_record(now, event)
+        self._loader.state.apply_payload(payload)
+        writer.add_payloads([payload])
 
     def _find_resignation_reason(self, core: LeaderCore) -> str | None:
         if self._clock.is_ahead:

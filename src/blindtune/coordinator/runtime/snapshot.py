@@ -18,6 +18,7 @@ from blindtune.coordinator.state.campaign import CampaignState, LoggedRound
 from blindtune.coordinator.state.exposure import ExposureMirror
 from blindtune.coordinator.state.lost_precision import LostPrecision
 from blindtune.coordinator.state.rho import RhoMirror
+from blindtune.coordinator.state.rollback import SuspectedRoster
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.coordinator.state.tables import EvaluationTable
 from blindtune.protocol.codec import StructDecoder, encode_struct
@@ -52,6 +53,7 @@ class _Header(msgspec.Struct, kw_only=True):
     lost_precision: LostPrecision = msgspec.field(default_factory=LostPrecision)
     spared_study_indices: list[int] = []
     awaits_new_roster: bool
+    suspected_rosters: list[SuspectedRoster] = []
     site_release_counts: IntArray
     release_count: int
     fallback_release_count: int

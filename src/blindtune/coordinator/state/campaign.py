@@ -12,6 +12,7 @@ from blindtune.coordinator.state.exposure import ExposureMirror
 from blindtune.coordinator.state.lost_precision import LostPrecision
 from blindtune.coordinator.state.release import Release, decode_release
 from blindtune.coordinator.state.rho import RhoMirror
+from blindtune.coordinator.state.rollback import SuspectedRoster
 from blindtune.coordinator.state.site_costs import (
     SiteCosts,
     derive_outlier_indices,
@@ -72,6 +73,7 @@ class CampaignState:
         restored_version: The first roster version after the latest restore, or 1.
         spared_study_indices: Those of the latest `LogRestored`.
         awaits_new_roster: The log has been restored, and has no later roster yet.
+        suspected_rosters: Empty unless the sites have yet to confirm the log.
         unreported_site_names: The sites of `restored_version` without a `ChargesReported` since.
         history: The closed evaluations of the studies that are not archived.
         former_charges: The planned evaluations that a roster change renumbered, by their old ids.
@@ -94,6 +96,7 @@ class CampaignState:
         self.restored_version = 1
         self.spared_study_indices: list[int] = []
         self.awaits_new_roster = False
+        self.suspected_rosters: list[SuspectedRoster] = []
         self.unreported_site_names: list[str] = []
         self.lost_precision = LostPrecision()
         self.sessions: list[Session | None] = []
@@ -236,6 +239,15 @@ class CampaignState:
                 self.restored_version = self.roster.version
                 self.unreported_site_names = sorted({site.name for site in self.roster.sites})
                 self.spared_study_indices = event.spared_study_indices
+                if self.awaits_new_roster:
+                    self.suspected_rosters = []
+            # Under its next roster, a restored log repeats nothing.
+            case records.RollbackSuspected() if not self.awaits_new_roster:
+                self.suspected_rosters = self.suspected_rosters or [
+                    SuspectedRoster.from_roster(self.roster)
+                ]
+            case records.RollbackExcluded():
+                self.suspected_rosters = []
             case records.SitesJoined():
                 self._record_restarts(event)
                 for position, site_index in enumerate(event.site_indices):
@@ -349,6 +361,8 @@ class CampaignState:
         if self.awaits_new_roster:
             self.awaits_new_roster, self.restored_version = False, roster.version
             self.unreported_site_names = sorted({site.name for site in roster.sites})
+        if self.suspected_rosters:
+            self.suspected_rosters.append(SuspectedRoster.from_roster(roster))
         self.roster_indices.append((roster.version, self.log_index))
         self.sessions = [None] * roster.site_count
         self.profiles += [None] * added_count

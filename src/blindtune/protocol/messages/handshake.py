@@ -98,6 +98,7 @@ class Lead(Message, frozen=True):
             one `Sync`.
         former_roster: `encode_signed_fields` of the roster in force, while the leader finishes its
             committed rounds before it adopts a newer one.
+        requests_locks: The log may have been rolled back, so `Hello` must have `locked_ids`.
     """
 
     term: Index
@@ -106,6 +107,7 @@ class Lead(Message, frozen=True):
     roster_digest: Digest
     studies: list[StudyTerms] = msgspec.field(default_factory=list)
     former_roster: bytes = b""
+    requests_locks: bool = False
 
 
 class HeldRounds(Message, frozen=True):
@@ -121,7 +123,8 @@ class Hello(Message, frozen=True):
     Attributes:
         held_round_ids: The rounds whose shares the site holds, also from its earlier sessions.
         entry_hash: The hash of the entry at `log_index`, as the site has seen it.
-        locked_ids: The ledger's locked evaluations, if it has an earlier roster version.
+        locked_ids: The ledger's locked evaluations, if it has an earlier roster version or the
+            leader has requested them.
         has_trial_numbers: False for a ledger with trials from format 1 or 2.
         study_name_checksums: Of `LedgerState.lost_study_names`, and of the ledger's studies if it
             has an earlier roster version.

@@ -263,7 +263,7 @@ class SiteCore:
         is_same_roster = position.roster_version == self._roster.version
         if is_same_roster and lead.log_index < position.index:
             # Unless the leader learns of its loss, K other sites can repeat a lost release (P1).
-            self._send_hello(replica, lead.term, len(self.ledger.catalog.terms))
+            self._send_hello(replica, lead, len(self.ledger.catalog.terms))
             index_at_connect = self._indices_at_connect.get(replica, position.index)
             if lead.term < self._term and lead.log_index >= index_at_connect:
                 return  # It can have been in flight while its successor extended the log.
@@ -278,11 +278,11 @@ class SiteCore:
         if lead.studies and lead.studies[0].index == study_count < MAX_STUDY_COUNT:
             self._paged_studies += lead.studies
             study_count += len(lead.studies)
-        self._send_hello(replica, lead.term, study_count)
+        self._send_hello(replica, lead, study_count)
         self._lease.start_connection()
         self._has_sent_hello, self._former_rounds, self._withheld_requests = True, None, {}
 
-    def _send_hello(self, replica: int, term: int, study_count: int) -> None:
+    def _send_hello(self, replica: int, lead: messages.Lead, study_count: int) -> None:
         position, trials = self.ledger.position, self.ledger.trials
         is_same_roster = position.roster_version == self._roster.version
         locked_ids = trials.evaluation_ids[trials.flags & LOCKED > 0]
@@ -290,7 +290,7 @@ class SiteCore:
         names = self.ledger.lost_study_names.union(terms.name for terms in studies)
         checksums = sorted(map(compute_name_checksum, names))
         hello = messages.Hello(
-            term=term,
+            term=lead.term,
             session=self._rounds.session.session,
             profile=self._budgets.create_profile(),
             log_index=position.index,
@@ -299,7 +299,7 @@ class SiteCore:
             study_count=study_count,
             held_round_ids=self._rounds.list_held_round_ids(),
             entry_hash=position.entry_hash,
-            locked_ids=messages.NO_IDS if is_same_roster else locked_ids,
+            locked_ids=locked_ids if lead.requests_locks or not is_same_roster else messages.NO_IDS,
             has_trial_numbers=self.ledger.has_trial_numbers,
             study_name_checksums=np.array(checksums, np.int64),
             lost_roster_version=self.ledger.lost_roster_version,

@@ -5,12 +5,13 @@ a restart from replaying them. All calls block.
 """
 
 import fcntl
+import logging
 import os
 import sqlite3
 import time
 import zlib
 from collections.abc import Iterator, Sequence
-from contextlib import contextmanager
+from contextlib import closing, contextmanager
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple, Self
@@ -20,9 +21,11 @@ import msgspec
 from blindtune.schema.errors import BlindtuneError
 from blindtune.schema.sqlite_files import connect_database, connect_read_only
 
+logger = logging.getLogger(__name__)
+
 LEDGER_FILE_NAME = "ledger.sqlite"
 APPLICATION_ID = int.from_bytes(b"BTSL")
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 MAX_ALARM_COUNT = 1000
 MAX_ALARM_LENGTH = 1000
 
@@ -63,6 +66,7 @@ class LedgerFile:
         with self._translate_errors():
             if owner is not None:
                 path.touch(mode=0o600)  # SQLite gives its WAL the same mode.
+                _set_aside_foreign_wal(path)
             self._connection = (
                 connect_read_only(path) if owner is None else connect_database(path, "mode=rw")
             )
@@ -225,6 +229,36 @@ class LedgerFile:
             yield
         except (sqlite3.Error, OSError) as error:
             raise LedgerError(f"cannot use the ledger {self.path}: {error}") from error
+
+
+def _set_aside_foreign_wal(path: Path) -> None:
+    """SQLite would merge a killed agent's WAL into a backup that has since replaced its file.
+
+    No field ties a WAL to its file, so this tests whether the file is intact only without it.
+    """
+    wal_path = Path(f"{path}-wal")
+    if not (wal_path.exists() and wal_path.stat().st_size):
+        return
+    if not _has_intact_entries(path, "mode=ro") and _has_intact_entries(path, "immutable=1"):
+        new_path = wal_path.replace(f"{wal_path}.foreign")
+        Path(f"{path}-shm").unlink(missing_ok=True)
+        logger.warning(
+            "%s belongs to another copy of the ledger, and is now %s", wal_path, new_path
+        )
+
+
+def _has_intact_entries(path: Path, query: str) -> bool:
+    try:
+        with closing(connect_database(path, query)) as connection:
+            if connection.execute("PRAGMA quick_check(1)").fetchone()[0] != "ok":
+                return False
+            rows = enumerate(connection.execute("SELECT * FROM entries ORDER BY entry_index"), 1)
+            return all(row[0] == index and _is_intact(*row[1:]) for index, row in rows)
+    except sqlite3.DatabaseError as error:
+        # An I/O error or a lock says nothing about the content.
+        if error.sqlite_errorcode & 0xFF not in (sqlite3.SQLITE_CORRUPT, sqlite3.SQLITE_ERROR):
+            raise
+        return False
 
 
 def _compute_index_checksum(entry_index: object) -> int:

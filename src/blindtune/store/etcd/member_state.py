@@ -18,10 +18,11 @@ from blindtune.store.interface import StorageError
 
 FORMAT_VERSION = 1
 STATE_FILE_NAME = "state.json"
+_CONFIRMATION_FILE_NAME = "confirmed-generation"
 
 
 class MemberState(msgspec.Struct, frozen=True):
-    """`may_resume` is False when the data is known to be stale, or is of unknown origin.
+    """`may_resume` is False when the data is stale, of unknown origin, or a new learner's.
 
     `etcd_version` is the major and minor version of the program that last ran on the data, and
     `etcd_full_version` includes its patch number. Release 0.2 stored only the former.
@@ -48,6 +49,7 @@ class MemberStateFile:
     def __init__(self, directory: Path) -> None:
         self.etcd_data_directory = directory / "data"
         self._path = directory / STATE_FILE_NAME
+        self._confirmation_path = directory / _CONFIRMATION_FILE_NAME
         try:
             directory.mkdir(mode=0o700, exist_ok=True)
             document = msgspec.json.decode(self._path.read_bytes(), type=_StateDocument)
@@ -68,19 +70,31 @@ class MemberStateFile:
         has_data = (self.etcd_data_directory / "member" / "wal").is_dir()
         return self.member if has_data and not self.member.is_abandoned else None
 
+    def write_confirmation(self) -> None:
+        """Record the operator's word that the disk is no old copy. The next start outdates it."""
+        write_file_atomically(self._confirmation_path, b"%d" % self.member.generation, 0o644)
+
+    def is_confirmed(self) -> bool:
+        try:
+            return self._confirmation_path.read_bytes() == b"%d" % self.member.generation
+        except FileNotFoundError:
+            return False
+        except OSError as error:
+            raise StorageError(f"Cannot read {self._confirmation_path}: {error}") from error
+
     def record_generations(self, generations: Mapping[str, int]) -> None:
         for name, generation in generations.items():
             self.known_generations[name] = max(generation, self.known_generations.get(name, 0))
 
     async def advance_generation(
-        self, peer_url: str, etcd_version: EtcdVersion, known_generation: int
+        self, peer_url: str, etcd_version: EtcdVersion, known_generation: int, may_resume: bool
     ) -> None:
         """Mark the data as current, with a generation above `known_generation`."""
         # The clock keeps generations increasing across a wiped disk that no reachable peer knew.
         clock = time.time_ns() // 1_000_000
         generation = max(self.member.generation + 1, known_generation + 1, clock)
         await self._save_member(
-            MemberState(generation, True, peer_url, etcd_version[:2], etcd_version)
+            MemberState(generation, may_resume, peer_url, etcd_version[:2], etcd_version)
         )
 
     async def mark_stale(self) -> None:

@@ -1,17 +1,21 @@
 """Changes to etcd's member list: remove, add as learner, promote."""
 
 import time
+from collections.abc import Sequence
+from contextlib import suppress
 
-from blindtune.store.etcd.client import REQUEST_TIMEOUT_SECONDS, EtcdClient, EtcdRequestError
+from blindtune.store.etcd.client import Endpoint, EtcdClient, EtcdRequestError
 from blindtune.store.etcd.messages import (
     MEMBER_ADD,
     MEMBER_LIST,
     MEMBER_PROMOTE,
     MEMBER_REMOVE,
     STATUS,
+    Message,
 )
 
 _STALLED_LEARNER_TIMEOUT_SECONDS = 30.0
+_LIST_TIMEOUT_SECONDS = 1.0
 
 
 async def count_voters(client: EtcdClient) -> int:
@@ -19,18 +23,31 @@ async def count_voters(client: EtcdClient) -> int:
     return sum(not member.is_learner for member in members)
 
 
+async def fetch_local_members(endpoint: Endpoint) -> Sequence[Message]:
+    """Return the member list as far as the member at `endpoint` has applied its changes."""
+    request = MEMBER_LIST.request_class()
+    response = await endpoint.send_request(MEMBER_LIST, request, _LIST_TIMEOUT_SECONDS)
+    return list(response.members)
+
+
 async def is_voter_everywhere(client: EtcdClient, member_id: int) -> bool:
-    """Return whether each member that responds has applied the promotion of `member_id`.
+    """Return whether each member that has a Raft leader has applied the promotion of `member_id`.
 
     One that has not would ask only the earlier voters for their votes.
     """
     for endpoint in client.endpoints:
-        if endpoint.status is not None:
-            request = MEMBER_LIST.request_class()
-            response = await endpoint.send_request(MEMBER_LIST, request, REQUEST_TIMEOUT_SECONDS)
-            if member_id not in [member.id for member in response.members if not member.is_learner]:
+        if endpoint.status is not None and endpoint.status.leader:
+            members = await fetch_local_members(endpoint)
+            if member_id not in [member.id for member in members if not member.is_learner]:
                 return False
     return True
+
+
+async def lacks_member(endpoint: Endpoint, member_id: int) -> bool:
+    """Return whether the member at `endpoint` responds, and does not know `member_id`."""
+    with suppress(EtcdRequestError):
+        return member_id not in [member.id for member in await fetch_local_members(endpoint)]
+    return False
 
 
 class Membership:
@@ -44,8 +61,8 @@ class Membership:
         self._learner_timeout_seconds = _STALLED_LEARNER_TIMEOUT_SECONDS
         self._catch_up_indices: dict[int, int] = {}
 
-    async def add_learner(self) -> str:
-        """Replace this replica's member with a new learner, and return `--initial-cluster`.
+    async def add_learner(self) -> tuple[int, str]:
+        """Replace this replica's member with a new learner. Return its ID and `--initial-cluster`.
 
         The new member has a new ID, so Raft expects no earlier vote or entry of it.
         """
@@ -63,20 +80,22 @@ class Membership:
         self._learner_first_seen_times.clear()
         names = {member.id: member.name or f"{member.id:x}" for member in response.members}
         names[response.member.id] = self._member_name
-        return ",".join(
+        return response.member.id, ",".join(
             f"{names[member.id]}={url}" for member in response.members for url in member.peer_urls
         )
 
-    async def promote_if_caught_up(self, member_id: int, applied_index: int) -> None:
-        """Promote the learner once it has applied all that was committed when it first ran.
+    async def has_caught_up(self, member_id: int, applied_index: int) -> bool:
+        """Return whether the learner has applied all that was committed when it first ran.
 
         etcd's own check is weaker: it accepts a learner that has 90% of the leader's index.
         """
         if member_id not in self._catch_up_indices:
             status = await self._client.send_request(STATUS)
             self._catch_up_indices = {member_id: status.raft_index}
-        if applied_index >= self._catch_up_indices[member_id]:
-            await self._client.send_request(MEMBER_PROMOTE, id=member_id)
+        return applied_index >= self._catch_up_indices[member_id]
+
+    async def promote_learner(self, member_id: int) -> None:
+        await self._client.send_request(MEMBER_PROMOTE, id=member_id)
 
     async def _remove_learner_if_stalled(self, member_id: int, peer_urls: tuple[str, ...]) -> None:
         """etcd allows one learner, so one whose replica died would block all others.

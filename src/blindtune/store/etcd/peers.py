@@ -47,6 +47,10 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
         tail_id: The etcd cluster and the key prefix that it uses, while that cluster is available.
         peer_priorities: The priorities, unless stale, of the replicas that it reaches.
         tail_digest: Its `TailAdoption.stored_digest`.
+        is_disk_verified: See `RestartMarker.verified_index`.
+        has_checked: It leads `DiskVerification.checked_term`.
+        is_member_admitted: See `MemberSupervisor.is_admitted`.
+        outdated_names: The replicas whose members must stop until its own has joined.
     """
 
     archive_head: Head
@@ -62,6 +66,10 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     tail_id: str | None = None
     peer_priorities: dict[str, int] = {}
     tail_digest: int = 0
+    is_disk_verified: bool = False
+    has_checked: bool = False
+    is_member_admitted: bool = False
+    outdated_names: list[str] = []
 
 
 async def start_peer_server(

@@ -20,16 +20,19 @@ from blindtune.store.interface import StorageError
 logger = logging.getLogger(__name__)
 
 _MINIMUM_VERSION = (3, 4)
-# Earlier releases of 3.5 leave promoted members on disk as learners, with which 3.6 does not start.
-# This one repairs that: https://etcd.io/docs/v3.6/upgrades/upgrade_3_6/
-_MINIMUM_VERSION_BEFORE_3_6 = (3, 5, 26)
+# The release that every member needs before an upgrade to each minor version, by etcd's guides:
+# https://etcd.io/docs/latest/upgrades/
+_UPGRADE_PREREQUISITES: dict[tuple[int, ...], tuple[int, ...]] = {
+    (3, 6): (3, 5, 32),
+    (3, 7): (3, 6, 11),
+}
 _TERMINATION_TIMEOUT_SECONDS = 0.4
 _INSTALLATION_ADVICE = (
     "Install it with `sudo apt-get install etcd-server` (Debian, Ubuntu), or put the `etcd` "
     "program from https://github.com/etcd-io/etcd/releases on PATH. A single replica needs no etcd."
 )
 # etcd keeps its last 5,000 Raft entries in memory. Go's default would double that heap.
-_ENVIRONMENT = {"GOGC": "30"}
+_GO_SETTINGS = {"GOGC": "30"}
 
 
 # Major, minor and, if it is known, patch.
@@ -60,9 +63,11 @@ def check_version_skew(program: EtcdProgram, versions: Mapping[str, EtcdVersion]
         advice = "Change etcd by one minor version at a time, on every replica before the next step"
     elif oldest >= (major, minor + 1):
         advice = "An upgraded cluster cannot be downgraded: put the newer etcd on PATH"
-    elif program.version >= (3, 6) and oldest < _MINIMUM_VERSION_BEFORE_3_6:
-        version_text = _format_version(_MINIMUM_VERSION_BEFORE_3_6)
-        advice = f"First run every replica with {version_text} or a later release of 3.5"
+    elif oldest < (prerequisite := _UPGRADE_PREREQUISITES.get((major, minor), ())):
+        advice = (
+            f"First run every replica with {_format_version(prerequisite)} or a later release of "
+            f"{_format_version(prerequisite[:2])}"
+        )
     else:
         return
     members = ", ".join(
@@ -75,6 +80,15 @@ def check_version_skew(program: EtcdProgram, versions: Mapping[str, EtcdVersion]
     )
 
 
+def _create_environment() -> dict[str, str]:
+    """Python and etcd may need the loader's variables. etcd would obey its own, and any proxy."""
+    return _GO_SETTINGS | {
+        name: value
+        for name, value in os.environ.items()
+        if not name.startswith(("ETCD_", "GO")) and not name.lower().endswith("_proxy")
+    }
+
+
 def find_etcd_program() -> EtcdProgram:
     """Return the etcd on PATH. Raises StorageError, with installation advice, if there is none."""
     path = shutil.which("etcd")
@@ -82,7 +96,9 @@ def find_etcd_program() -> EtcdProgram:
         raise StorageError(
             f"Several replicas need etcd, which is not on PATH. {_INSTALLATION_ADVICE}"
         )
-    output = subprocess.run([path, "--version"], capture_output=True, text=True, env={}).stdout
+    output = subprocess.run(
+        [path, "--version"], capture_output=True, text=True, env=_create_environment()
+    ).stdout
     version = parse_etcd_version(output.partition("etcd Version:")[2])
     if version < _MINIMUM_VERSION:
         raise StorageError(
@@ -150,7 +166,7 @@ class EtcdProcess:
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
-            env=_ENVIRONMENT,
+            env=_create_environment(),
             text=True,
             errors="replace",
         )

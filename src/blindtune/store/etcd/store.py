@@ -32,6 +32,7 @@ from blindtune.store.etcd.space import SpaceReclaimer
 from blindtune.store.etcd.supervisor import MemberSupervisor
 from blindtune.store.etcd.tail import EtcdTail, Head, LeaderRecord, split_into_batches
 from blindtune.store.etcd.tail_adoption import TailAdoption
+from blindtune.store.etcd.verification import DiskVerification
 from blindtune.store.interface import LeadershipLostError, StorageError
 from blindtune.store.local_log import LocalLog
 from blindtune.store.log_file import TERM_COUNTER, chain_payloads
@@ -94,8 +95,14 @@ class EtcdStore:
                 self._describe_conflict,
                 self._confirm_claim,
             )
+            self.verification = DiskVerification(config, self.log, self.peers, self._get_status)
             if not config.etcd_endpoints:
-                self.supervisor = MemberSupervisor(config, self.client, self.peers)
+                self.supervisor = MemberSupervisor(
+                    config, self.client, self.tail, self.peers, archive.marker, self._get_status
+                )
+            await archive.open_marker(
+                self.supervisor.state_file.member.generation if self.supervisor else 0
+            )
             server = await start_peer_server(
                 config, identity, self.log, self._get_status, self._answer_request
             )
@@ -135,6 +142,7 @@ class EtcdStore:
                 self.election.record_write()
                 self.log.add_entries(batch)
                 head = Head(batch[-1].index, batch[-1].entry_hash)
+                self.verification.checked_term = term
         await self._wait_for_any_archive(record, head.index)
 
     async def _wait_for_any_archive(self, record: LeaderRecord, index: int) -> None:
@@ -256,6 +264,10 @@ class EtcdStore:
             tail_id=self._adoption.get_tail_id(),
             tail_digest=self._adoption.stored_digest,
             peer_priorities=self.election.get_peer_priorities(),
+            is_disk_verified=self.log.archive.marker.verified_index is not None,
+            has_checked=self.election.leading_term == self.verification.checked_term,
+            is_member_admitted=bool(self.supervisor and self.supervisor.is_admitted),
+            outdated_names=self.supervisor.outdated_names if self.supervisor else [],
         )
 
     async def _answer_request(self, request: bytes) -> bytes:
@@ -312,9 +324,12 @@ class EtcdStore:
             follower.follow_log(),
             self._trim_tail(),
             self._report_problems(),
+            self.verification.verify_disk(
+                lambda: not (self.supervisor and self.supervisor.describe_problem())
+            ),
         ]
         if self.supervisor is not None:
-            coroutines += [self.supervisor.supervise_member(), self.supervisor.promote_learner()]
+            coroutines.append(self.supervisor.supervise_member())
         else:
             coroutines.append(self._mark_member_abandoned())
         self._tasks = [asyncio.create_task(coroutine) for coroutine in coroutines]

@@ -247,6 +247,13 @@ class EtcdTail:
             response = await endpoint.send_request(RANGE, request, REQUEST_TIMEOUT_SECONDS)
         return [pair.value for pair in response.kvs]
 
+    async def commit_barrier(self) -> None:
+        """Commit a write without an effect. Its majority then has every earlier committed one.
+
+        It is a deletion, which etcd also accepts while it is over its quota.
+        """
+        await self._client.send_request(DELETE_RANGE, key=self._prefix + b"barrier")
+
     async def trim_entries(self, last_index: int) -> int:
         """Delete the entries up to `last_index`, and return etcd's revision.
 

@@ -64,6 +64,9 @@ class ThreadedEtcdStore:
             get_store_loop().call_soon_threadsafe(election.end_term, "the request was cancelled")
             raise
 
+    async def may_be_rolled_back(self, term: int) -> bool:
+        return await run_in_store_loop(self.store.verification.may_be_rolled_back(term))
+
     async def resign_leadership(self) -> None:
         await run_in_store_loop(self.store.election.resign_term(_RESIGNATION_TIMEOUT_SECONDS))
 
@@ -86,6 +89,9 @@ class ThreadedEtcdStore:
     def get_head(self) -> tuple[int, bytes]:
         head = self.store.log.head
         return head.index, head.entry_hash
+
+    def get_verified_index(self) -> int | None:
+        return self.store.log.archive.marker.verified_index
 
     def get_leader_name(self) -> str | None:
         return None if self._liveness_task is None else self.store.election.get_leader_name()

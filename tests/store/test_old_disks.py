@@ -1,0 +1,100 @@
+"""A disk that may be an old copy does not vote while an absent replica may know better."""
+
+import asyncio
+import shutil
+
+import pytest
+
+from blindtune.cli.log import confirm_disk
+from blindtune.schema.errors import InputError
+from tests.store.cluster import Cluster, read_payloads, wait_until
+from tests.store.test_etcd_recovery import PAYLOADS, append_payloads, wait_until_blocked
+
+OLD_DISK_REASON = "may be an old copy, so it needs all replicas or a quorum of the others"
+
+
+@pytest.fixture
+async def cluster(tmp_path):
+    """Three stopped replicas whose disks are verified, and have `PAYLOADS`."""
+    async with Cluster(tmp_path, 3) as cluster:
+        await cluster.start()
+        await append_payloads(cluster, 0)
+        await wait_until_verified(cluster)
+        for store in cluster.stores.values():
+            await read_payloads(store, len(PAYLOADS))
+        await cluster.stop(0, 1, 2)
+        yield cluster
+
+
+async def wait_until_verified(cluster):
+    stores = cluster.stores.values()
+    await wait_until(lambda: all(store.get_verified_index() is not None for store in stores))
+
+
+async def check_log(cluster, index):
+    """Lead a term. Return its last index, and whether the whole log may be rolled back."""
+    term, last_index = await cluster.acquire_leadership(index)
+    return last_index, await cluster.stores[index].may_be_rolled_back(term)
+
+
+async def test_a_majority_whose_processes_restart_resumes_without_the_third(cluster):
+    await cluster.start(0, 1)
+    assert await check_log(cluster, 0) == (len(PAYLOADS), False)
+
+
+@pytest.mark.parametrize("is_rebooted", [False, True])
+async def test_an_old_disk_waits_for_the_only_replica_that_has_later_entries(
+    cluster, tmp_path, is_rebooted
+):
+    shutil.copytree(cluster.configs[0].data_directory, tmp_path / "copy")
+    await cluster.start(0, 2)
+    await append_payloads(cluster, 0)
+    await cluster.stop(0, 2)
+    cluster.wipe_disk(0)
+    shutil.move(tmp_path / "copy", cluster.configs[0].data_directory)
+    if is_rebooted:
+        cluster.reboot_hosts(0, 1, 2)
+
+    await cluster.start(0, 1)
+    await wait_until_blocked(cluster, 0, f"{OLD_DISK_REASON} (waiting for r2)")
+    assert cluster.stores[0].get_verified_index() is None
+    await cluster.start(2)
+    assert await check_log(cluster, 0) == (2 * len(PAYLOADS), is_rebooted)
+    assert await read_payloads(cluster.stores[1], 2 * len(PAYLOADS)) == 2 * PAYLOADS
+
+
+async def test_a_rebooted_replica_joins_a_running_quorum_with_its_member(cluster):
+    await cluster.start()
+    member_id = await cluster.wait_for_voter(0)
+    await cluster.stop(0)
+    cluster.reboot_hosts(0)
+    await check_log(cluster, 1)
+    await cluster.start(0)
+    assert await cluster.wait_for_voter(0) == member_id
+    await wait_until_verified(cluster)
+
+
+async def test_a_rebooted_majority_starts_once_the_operator_confirms_its_disks(cluster):
+    cluster.reboot_hosts(0, 1)
+    await cluster.start(0, 1)
+    for index in (0, 1):
+        await wait_until_blocked(cluster, index, "blindtune log confirm")
+        confirm_disk(cluster.configs[index].data_directory)
+    assert await check_log(cluster, 0) == (len(PAYLOADS), True)
+
+    # A confirmation is for one start, and a verified disk needs none.
+    await append_payloads(cluster, 0)
+    await wait_until_verified(cluster)
+    await cluster.stop(0, 1)
+    cluster.reboot_hosts(0)
+    await cluster.start(0, 1)
+    await wait_until_blocked(cluster, 0, OLD_DISK_REASON)
+    await wait_until(lambda: cluster.get_supervisor(1).process)
+
+
+async def test_an_empty_disk_cannot_be_confirmed(cluster):
+    shutil.rmtree(cluster.configs[0].data_directory / "etcd" / "data")
+    cluster.wipe_disk(1)
+    for index, expected in [(0, "missing or outdated"), (1, "nothing to confirm")]:
+        with pytest.raises(InputError, match=expected):
+            await asyncio.to_thread(confirm_disk, cluster.configs[index].data_directory)
