@@ -53,7 +53,9 @@ def run_with_suspension(monkeypatch, study_fields, should_suspend, command=None,
         cluster.loop.run_until(cluster.loop.now + 60)
     study = get_study()
     assert study.progress.state.is_terminal
-    assert np.count_nonzero(study.trials.outcomes == Outcome.CANCELLED) >= 3
+    assert np.count_nonzero(study.trials.outcomes == Outcome.CANCELLED) >= (
+        2 if healthy_count else 3
+    )
     return study
 
 
@@ -106,13 +108,7 @@ def test_declined_confirmations_do_not_use_up_max_epochs(monkeypatch):
     "should_suspend",
     [
         pytest.param(lambda study: True, id="trials"),
-        pytest.param(
-            lambda study: study.trials.is_confirmation.any(),
-            id="confirmations",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="declined confirmations are refunded"
-            ),
-        ),
+        pytest.param(lambda study: study.trials.is_confirmation.any(), id="confirmations"),
     ],
 )
 def test_a_healthy_site_stays_within_max_epochs_while_others_decline(monkeypatch, should_suspend):
@@ -129,7 +125,6 @@ def test_a_healthy_site_stays_within_max_epochs_while_others_decline(monkeypatch
     assert 0 < 2 * len(trained_ids) <= 12
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each leader offers further trials")
 def test_trials_that_all_sites_decline_do_not_use_up_max_epochs(monkeypatch):
     study_fields = create_study(4, rung_epochs=(2,), max_epochs=12)
     study = run_with_suspension(monkeypatch, study_fields, lambda study: True)

@@ -20,6 +20,7 @@ from blindtune.coordinator.scheduling.progress import (
     LOST,
     MISSED,
     READY,
+    STARTED,
     Progress,
 )
 from blindtune.coordinator.scheduling.slots import SiteSlots
@@ -27,11 +28,23 @@ from blindtune.coordinator.studies.drivers import StudyDrivers
 from blindtune.coordinator.studies.study_end import find_site_shortage
 from blindtune.protocol import messages, records
 from blindtune.protocol.deadlines import HEARTBEAT_SECONDS
-from blindtune.schema.arrays import BoolArray, IntArray
+from blindtune.schema.arrays import BoolArray, IntArray, UInt8Array
 from blindtune.schema.study import Outcome, StudyState
 
 # Without changes, the leader steps after this fraction of the shortest open deadline.
 _IDLE_STEP_FRACTION, _MAX_STEP_SECONDS = 0.002, 1.0
+_DECLINE_ROUND_TRIP_COUNT = 3
+
+
+def _select_failed(statuses: UInt8Array) -> BoolArray:
+    """An `Abstain` sets both bits."""
+    return np.asarray(statuses & (FAILED | MISSED) == FAILED)
+
+
+def _list_sites(sites: BoolArray) -> dict[int, list[int]]:
+    """Return the indices of `sites` by row, for the rows that have any."""
+    rows = np.flatnonzero(sites.any(axis=1)).tolist()
+    return {row: np.flatnonzero(sites[row]).tolist() for row in rows}
 
 
 class Scheduler:
@@ -147,10 +160,15 @@ class Scheduler:
                 self._log_closing(ids, Outcome.CANCELLED, now)
 
     def _log_closing(
-        self, evaluation_ids: IntArray, outcome: Outcome, now: float, has_failed: bool = False
+        self,
+        evaluation_ids: IntArray,
+        outcome: Outcome,
+        now: float,
+        has_failed: bool = False,
+        is_untrained: bool = False,
     ) -> None:
         if len(evaluation_ids):
-            event = records.EvaluationsClosed(evaluation_ids, outcome, has_failed)
+            event = records.EvaluationsClosed(evaluation_ids, outcome, has_failed, is_untrained)
             self._context.outbox.log_event(event, now)
             self._context.engine.abort_closed_rounds(now)
 
@@ -191,18 +209,20 @@ class Scheduler:
             self.progress,
             self._context.state.evaluations,
         )
-        self._has_declines = False
-        for index in np.unique(evaluations.study_indices[progress.declined_count > 0]).tolist():
-            self._cancel_unservable(index, now)
+        indices = np.unique(evaluations.study_indices[progress.declined_count > 0]).tolist()
+        deferred_ids = [item for index in indices for item in self._cancel_unservable(index, now)]
+        self._has_declines = bool(deferred_ids)
         rows, has_failed = find_declined(context, progress)
-        ids = evaluations.evaluation_ids[rows]
+        is_due = ~np.isin(evaluations.evaluation_ids[rows], deferred_ids)
+        ids, has_failed = evaluations.evaluation_ids[rows[is_due]], has_failed[is_due]
         self._log_closing(ids[has_failed], Outcome.ABANDONED, now, has_failed=True)
         self._log_closing(ids[~has_failed], Outcome.ABANDONED, now)
 
-    def _cancel_unservable(self, study_index: int, now: float) -> None:
+    def _cancel_unservable(self, study_index: int, now: float) -> list[int]:
         """Rule 1: cancel what the sites that accepted it cannot release usefully.
 
         An evaluation's declines are final, also after the suspension that caused them has ended.
+        Only one that no site trains is refunded, so return the ids that await further declines.
         """
         state, evaluations = self._context.state, self._context.state.evaluations
         study, can_serve = state.studies[study_index], self._context.serving.can_serve
@@ -215,11 +235,19 @@ class Scheduler:
         rows = rows[self.progress.declined_count[rows] * groups.largest_size > spare_count]
         accepted = self.progress.get_statuses(rows) & DECLINED == 0
         if can_serve(study, accepted.all(axis=0)):
-            return
+            return []
         site_sets, indices = np.unique(accepted, axis=0, return_inverse=True)
         is_servable = np.array([can_serve(study, sites) for sites in site_sets], np.bool_)
-        ids = evaluations.evaluation_ids[rows[~is_servable[indices.ravel()]]]
-        self._log_closing(ids, Outcome.CANCELLED, now)
+        rows, sites = rows[~is_servable[indices.ravel()]], self._context.sites
+        may_train = self._context.unpack_sites(evaluations.assigned[rows])
+        may_train &= self.progress.get_statuses(rows) & DECLINED == 0
+        ids, is_untrained = evaluations.evaluation_ids[rows], ~may_train.any(axis=1)
+        timeout = _DECLINE_ROUND_TRIP_COUNT * sites.barriers.base_round_trip + SCAN_SECONDS
+        is_due = now >= evaluations.opened_time[rows] + timeout
+        is_due |= self.progress.ready_count[rows] > 0
+        self._log_closing(ids[is_untrained], Outcome.CANCELLED, now, is_untrained=True)
+        self._log_closing(ids[is_due & ~is_untrained], Outcome.CANCELLED, now)
+        return list(ids[~is_due & ~is_untrained].tolist())
 
     def plan_rounds(self, now: float) -> None:
         """Start the rounds that are due, open the next ones, and end the step with a barrier."""
@@ -242,23 +270,32 @@ class Scheduler:
             self._has_traffic = self._needs_barrier = False
 
     def _log_unfinished_sites(self, log_index: int, now: float) -> None:
-        """For the confirmations planned after `log_index`, tell late sites from dropouts."""
-        evaluations = self._context.state.evaluations
-        rows = np.flatnonzero(evaluations.is_confirmation & (evaluations.plan_index > log_index))
-        for groups, own_rows in self._context.split_by_dataset(rows):
-            statuses = self.progress.get_statuses(own_rows)
-            is_unfinished = statuses & (READY | LOST) == 0
-            is_unfinished &= groups.dataset.active_mask
-            sites = [np.flatnonzero(row).tolist() for row in is_unfinished]
-            has_failed = statuses & (FAILED | MISSED) == FAILED  # An `Abstain` sets both bits.
-            failed_sites = {
-                index: np.flatnonzero(row).tolist()
-                for index, row in enumerate(has_failed)
-                if row.any()
-            }
-            ids = evaluations.evaluation_ids[own_rows]
-            event = records.ConfirmationsPlanned(ids, sites, failed_sites)
-            self._context.outbox.log_event(event, now)
+        """For the evaluations planned after `log_index`, log what the result rule needs."""
+        context, progress, evaluations = (
+            self._context,
+            self.progress,
+            self._context.state.evaluations,
+        )
+        is_planned = evaluations.plan_index > log_index
+        rows = np.flatnonzero(is_planned & evaluations.is_confirmation)
+        for groups, own_rows in context.split_by_dataset(rows):
+            statuses = progress.get_statuses(own_rows)
+            is_unfinished = (statuses & (READY | LOST) == 0) & groups.dataset.active_mask
+            is_late = progress.select_pending(own_rows, statuses) & context.sites.is_responding
+            is_late &= ~self.slots.has_limit | (statuses & STARTED > 0)
+            event = records.ConfirmationsPlanned(
+                evaluations.evaluation_ids[own_rows],
+                [np.flatnonzero(row).tolist() for row in is_unfinished],
+                _list_sites(_select_failed(statuses)),
+                _list_sites(is_late & is_unfinished),
+            )
+            context.outbox.log_event(event, now)
+        rows = np.flatnonzero(
+            is_planned & ~evaluations.is_confirmation & (progress.declined_count > 0)
+        )
+        if sites := _list_sites(_select_failed(progress.get_statuses(rows))):
+            ids = evaluations.evaluation_ids[rows[list(sites)]]
+            context.outbox.log_event(records.SiteFailuresReported(ids, list(sites.values())), now)
 
     def get_step_interval(self) -> float:
         """Return the longest time until the next step, in seconds."""
