@@ -330,7 +330,10 @@ def test_the_schedule_gives_the_times_without_a_majority():
     record = SimpleNamespace(start_time=1000.0, leader_fault_times=[1010.0, 1052.0, 1300.0])
     outages = list_majority_outages(scenario, record, update_times=[1300.5, 1306.0])
     assert set(outages) == {(1052, 1077), (1300, 1306)}
-    assert list_site_outages(scenario, record) == {0: [(1600, math.inf)], 1: [(1400, math.inf)]}
+    assert list_site_outages(scenario, record.start_time) == {
+        0: [(1600, math.inf)],
+        1: [(1400, math.inf)],
+    }
 
 
 @pytest.mark.parametrize(("delay_seconds", "is_reported"), [(0.0, False), (2.0, True)])

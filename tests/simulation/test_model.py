@@ -1,14 +1,22 @@
 """The production leader and search in virtual time, with epochs of minutes."""
 
+import msgspec
 import numpy as np
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import astuple, replace
 
+from blindtune.coordinator.scheduling.planner import RoundPlanner
+from blindtune.coordinator.scheduling.window import Window
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import unpack_rows
+from blindtune.simulation.checker.liveness import UNEXCUSED
 from blindtune.simulation.model import ModelCampaign
+from blindtune.simulation.model.promise_check import check_model
 from blindtune.simulation.model.queues import TrainingQueues
+from blindtune.simulation.model.report import build_model_report, measure_studies
 from blindtune.simulation.objectives import compute_site_scores
+from blindtune.simulation.report.promise_check import read_results
+from blindtune.simulation.report.schema import Report
 from blindtune.simulation.scenario import load_scenario
 from tests.simulation.simulation_support import (
     SCENARIO_DIRECTORY,
@@ -187,3 +195,72 @@ def test_most_slot_time_goes_into_released_scores(name, is_whole):
         assert result.useful_slot_share <= busy_share
         shares.append(result.useful_slot_share)
     assert np.mean(shares) >= 0.6
+
+
+def run_on_single_slots(tmp_path, **fields):
+    study = create_study_table(trial_count=12, seconds_per_epoch=10.0, sampler="random")
+    tables = {
+        "time_limit_seconds": 10_000,
+        "sites": {"count": 8, "group_size": 2, "training_slots": 1, "dropout_probability": 0.0},
+        "aggregation": {"minimum_cohort_size": 4, "rung_epochs": [1, 3]},
+        "studies": [study],
+    }
+    return ModelCampaign(load_scenario(write_scenario(tmp_path, **tables | fields))).run_campaign()
+
+
+def build_report(result):
+    return build_model_report(result, measure_studies(result))
+
+
+def test_every_slot_second_has_one_cause_and_no_campaign_beats_its_rooflines(tmp_path):
+    outage = {"kind": "disconnect_sites", "at_seconds": 0, "duration_seconds": 40, "sites": [0, 2]}
+    result = run_on_single_slots(tmp_path, faults=[outage, outage | {"at_seconds": 10}])
+    report = build_report(result)
+    shares, rooflines = report.slot_time.shares, report.slot_time.roofline_seconds
+    total_seconds = 8 * report.duration_seconds
+    assert report.is_success and min(astuple(shares)) >= 0
+    assert sum(astuple(shares)[:4]) == pytest.approx(
+        result.busy_seconds.sum() / total_seconds, 0.02
+    )
+    assert shares.needed + shares.beyond_k == pytest.approx(report.useful_slot_share, rel=0.1)
+    assert shares.offline == pytest.approx(2 * 50 / total_seconds, rel=0.01)
+    assert 0 < rooflines.pooled <= rooflines.distinct_sites < rooflines.whole_groups
+    assert rooflines.whole_groups == rooflines.whole_groups_with_dropouts < report.duration_seconds
+
+
+@pytest.mark.parametrize(
+    ("column", "change_values", "text"),
+    [
+        ("evaluation_id", lambda ids: ids[0], "P1: a total was released twice"),
+        ("cohort", lambda cohorts: 7, "P1: a cohort has fewer than K = 4"),
+        ("opened_time", lambda times: times.min(), "P3: a rung opened without a promotion"),
+        ("deadline", lambda times: times - 1000, "P4: a total was released after"),
+    ],
+)
+def test_the_check_finds_a_broken_promise(tmp_path, column, change_values, text):
+    result = run_on_single_slots(tmp_path)
+    result.state.history[column][:] = change_values(result.state.history[column])
+    assert any(violation.startswith(text) for violation in check_model(result).violations)
+
+
+def test_an_abandonment_is_excused_only_without_k_responding_sites(tmp_path, monkeypatch):
+    outage = {"kind": "disconnect_sites", "at_seconds": 3, "duration_seconds": 300, "sites": [0, 6]}
+    report = build_report(run_on_single_slots(tmp_path, faults=[outage]))
+    assert report.excused_abandonments["too_few_sites"] == report.abandoned_count > 0
+    monkeypatch.setattr(RoundPlanner, "plan_rounds", lambda planner, now: False)
+    report = build_report(run_on_single_slots(tmp_path, time_limit_seconds=200))
+    assert UNEXCUSED in report.promise_violations[0]
+
+
+def test_a_leader_that_offers_nothing_is_a_stall(tmp_path, monkeypatch):
+    monkeypatch.setattr(Window, "count_free_offers", lambda window, now: 0)
+    report = build_report(run_on_single_slots(tmp_path, time_limit_seconds=60))
+    assert "'main' opened nothing" in report.stalls[0]
+
+
+def test_the_command_writes_the_files_of_simulate(tmp_path, run_cli):
+    directory = tmp_path / "results"
+    run_cli("simulation", "model", write_scenario(tmp_path), "--output-directory", directory)
+    report = msgspec.json.decode((directory / "report.json").read_bytes(), type=Report)
+    results = read_results(directory / "evaluations.csv", len(report.sites), 0.0)
+    assert report.is_success and report.decision_count == np.isfinite(results.means).sum() > 0

@@ -1,5 +1,6 @@
 """`blindtune simulate`, and its steps for several machines under `blindtune simulation`."""
 
+import contextlib
 from collections.abc import Sequence
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -76,15 +77,35 @@ def simulate_scenario(
 
 
 @app.command("model")
-def model_scenario(scenario_path: ScenarioPath, seed: Seed = None) -> None:
+def model_scenario(
+    scenario_path: ScenarioPath,
+    output_directory: Annotated[
+        Path | None, typer.Option(help="Gets report.json and evaluations.csv.")
+    ] = None,
+    seed: Seed = None,
+    ticks_per_epoch: Annotated[
+        int, typer.Option(min=1, help="How often sites report. More is slower and more exact.")
+    ] = 4,
+) -> None:
     """Estimate a campaign's duration and slot use: run its leader and search in virtual time."""
+    from blindtune.schema.files import format_json
+    from blindtune.simulation.layout import RunLayout
     from blindtune.simulation.model import ModelCampaign
-    from blindtune.simulation.model.summary import print_model_summary
+    from blindtune.simulation.model.report import build_model_report, measure_studies
+    from blindtune.simulation.report.evaluations_csv import write_evaluations
+    from blindtune.simulation.report.summary import print_summary
     from blindtune.simulation.scenario import load_scenario
 
-    result = ModelCampaign(load_scenario(scenario_path, seed)).run_campaign()
-    print_model_summary(result, _create_console())
-    if not result.is_finished:
+    campaign = ModelCampaign(load_scenario(scenario_path, seed), ticks_per_epoch=ticks_per_epoch)
+    layout = RunLayout(output_directory.absolute()) if output_directory else None
+    with layout.claim_directory() if layout else contextlib.nullcontext():
+        result = campaign.run_campaign()
+        report = build_model_report(result, measured_studies := measure_studies(result))
+        if layout:
+            write_evaluations(layout.evaluations_path, measured_studies, result.start_time)
+            layout.report_path.write_bytes(format_json(report))
+    print_summary(report, layout, _create_console())
+    if not report.is_success:
         raise typer.Exit(1)
 
 

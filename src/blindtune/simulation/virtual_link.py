@@ -52,6 +52,7 @@ class VirtualLink:
         self._loop = loop
         self._site_index = site_index
         self._idle_times = [0.0, 0.0]
+        self.byte_counts = [0, 0]
         self.update_conditions(scenario)
 
     def update_conditions(self, scenario: ConsortiumScenario) -> None:
@@ -68,6 +69,7 @@ class VirtualLink:
     def enqueue_message(self, direction: int, byte_count: int) -> float:
         """Return the arrival time of a message that is sent now."""
         idle_time, now = self._idle_times[direction], self._loop.now
-        seconds = (byte_count + _FRAME_BYTES) / self.conditions.bytes_per_second
+        self.byte_counts[direction] += (byte_count := byte_count + _FRAME_BYTES)
+        seconds = byte_count / self.conditions.bytes_per_second
         self._idle_times[direction] = idle_time = (idle_time if idle_time > now else now) + seconds
         return idle_time + self.conditions.delay_seconds

@@ -3,7 +3,7 @@
 import numpy as np
 
 from blindtune.coordinator.scheduling.context import SchedulerContext
-from blindtune.protocol.bitmaps import decode_bitmap
+from blindtune.protocol.bitmaps import decode_bitmap, pack_rows, unpack_rows
 from blindtune.protocol.messages import BarrierAnswer, DeclineReason
 from blindtune.protocol.trial_table import group_indices_by_value
 from blindtune.schema.arrays import AnyArray, BoolArray, IntArray, UInt8Array
@@ -54,7 +54,7 @@ class Progress:
         self._trials.add_declared_columns(Progress)
         self._statuses = np.zeros((context.state.roster.site_count, 1), np.uint8)
         self._row_cache = np.zeros(_ROW_CACHE_SIZE, np.int64)
-        self._queries: dict[int, tuple[IntArray, BoolArray]] = {}
+        self._queries: dict[int, tuple[IntArray, UInt8Array]] = {}
         self._study_declines: dict[int, IntArray] = {}
         # By study, the time of the first `BUDGET_RESERVED`, and how many evaluations were open.
         self._reservations: dict[int, tuple[float, int]] = {}
@@ -157,16 +157,18 @@ class Progress:
         size = min(_MAX_QUERY_SIZE, _MAX_QUERY_CELL_COUNT // len(self._statuses))
         rows = np.sort(rows[np.argsort(-fractions[rows])[:size]])
         is_unreported = self._statuses.take(self.status_index[rows], axis=1) & ENDED == 0
-        self._queries[barrier_index] = evaluations.evaluation_ids[rows], is_unreported
+        self._queries[barrier_index] = evaluations.evaluation_ids[rows], pack_rows(is_unreported)
         self._queries.pop(barrier_index - _KEPT_QUERY_COUNT, None)
         return self._queries[barrier_index][0]
 
     def add_answer(self, site_index: int, answer: BarrierAnswer) -> None:
         """An evaluation that the site has neither pending nor reported is lost."""
         if query := self._queries.get(answer.barrier_index):
-            ids, is_unreported = query
-            is_lost = is_unreported[site_index] > decode_bitmap(answer.pending, len(ids))
-            if is_lost.any():
+            ids, unreported = query[0], query[1][site_index]
+            if int.from_bytes(unreported.data) & ~int.from_bytes(answer.pending):
+                is_lost = unpack_rows(unreported, len(ids)) > decode_bitmap(
+                    answer.pending, len(ids)
+                )
                 self.add_report(site_index, ids[is_lost], LOST)
 
     def get_study_declines(self, study_index: int) -> IntArray:

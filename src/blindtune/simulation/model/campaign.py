@@ -13,6 +13,7 @@ from blindtune.coordinator.leader.commands import Command, CreateStudy, SetStudy
 from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.coordinator.runtime.proposal_worker import ProposalWorker
 from blindtune.crypto.keys import IdentityKey
+from blindtune.protocol.deadlines import LEASE_EXPIRY_SECONDS
 from blindtune.protocol.roster import Roster, build_roster
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import StudyState
@@ -25,14 +26,18 @@ from blindtune.simulation.model.replica import ModelReplica, ReplicaContext
 from blindtune.simulation.model.result import ModelResult
 from blindtune.simulation.model.rounds import PlainAggregation
 from blindtune.simulation.model.sites import ModelSites
+from blindtune.simulation.model.stalls import StallMonitor
 from blindtune.simulation.provisioning import rank_sites
 from blindtune.simulation.scenario import Scenario
 from blindtune.simulation.virtual_election import VirtualElection
 from blindtune.simulation.virtual_link import TO_SITE
 from blindtune.simulation.virtual_loop import VirtualLoop
 from blindtune.site.runtime.result_batcher import compute_report_interval
+from blindtune.store.etcd.election import HEARTBEAT_INTERVAL_SECONDS
 
-_TICKS_PER_EPOCH = 20
+_STALL_TICKS = 3
+# Within this time after a fault starts or ends, elections and resignations have settled.
+_SETTLING_SECONDS = 120.0
 # Before the scenario's time 0, the sites are synchronized and the first rounds are prepared.
 _STARTUP_ROUND_TRIPS, _STARTUP_SECONDS = 4, 2.0
 
@@ -51,6 +56,7 @@ class ModelCampaign(FaultInjector):
         studies: Replace the scenario's studies.
         tick_seconds: The resolution of the sites' reports and of the leader's timers. The default
             is a twentieth of the shortest epoch, or the sites' real interval if that is longer.
+        ticks_per_epoch: Replaces the twentieth. Fewer are faster, and delay each report by more.
         answer_request: Replaces the search.
     """
 
@@ -60,6 +66,7 @@ class ModelCampaign(FaultInjector):
         studies: Sequence[SimulatedStudy] | None = None,
         *,
         tick_seconds: float | None = None,
+        ticks_per_epoch: float = 20,
         answer_request: Callable[[ProposalRequest], ProposalResult] | None = None,
     ) -> None:
         for index, fault in enumerate(scenario.faults):
@@ -69,7 +76,7 @@ class ModelCampaign(FaultInjector):
         self._studies = studies = list(build_studies(scenario) if studies is None else studies)
         tick_seconds = tick_seconds or max(
             compute_report_interval(scenario.sites.count),
-            min(study.spec.seconds_per_epoch for study in studies) / _TICKS_PER_EPOCH,
+            min(study.spec.seconds_per_epoch for study in studies) / ticks_per_epoch,
         )
         self.loop = loop = VirtualLoop()
         round_trip = scenario.links.round_trip_ms / 1000
@@ -89,10 +96,15 @@ class ModelCampaign(FaultInjector):
             PlainAggregation(self.sites.queues, by_name, round_rng),
             answer_request or functools.partial(_answer_and_refit, ProposalWorker()),
             tick_seconds,
+            self.sites.get_ready_times,
         )
         self._replicas = [ModelReplica(index, context) for index in range(scenario.replica_count)]
         election_rng = random.Random(f"election {scenario.seed}")
         self._election = VirtualElection(loop, context, self._replicas, election_rng)
+        self._election_time = self._fault_time = loop.now
+        # A study's last prunes can await a lease, and sites report only once per tick.
+        stall_seconds = _STALL_TICKS * tick_seconds + LEASE_EXPIRY_SECONDS + 6 * round_trip + 2
+        self._stalls = StallMonitor(by_name, stall_seconds)
 
     @property
     def leader(self) -> LeaderCore | None:
@@ -116,7 +128,7 @@ class ModelCampaign(FaultInjector):
     def run_campaign(self) -> ModelResult:
         """Run until every study has ended, or until the scenario's time limit."""
         loop, context, start_time = self.loop, self._context, self.loop.start_time
-        self._election.update_leadership(repeats=bool(self._scenario.faults))
+        self._run_election(self._election_time)
         for fault in self._scenario.faults:
             loop.run_task(self.inject_fault(fault))
         for study in self._studies:
@@ -125,9 +137,8 @@ class ModelCampaign(FaultInjector):
         end_time = start_time + self._scenario.time_limit_seconds
         while loop.now < end_time and not self._is_finished():
             loop.run_until(min(loop.now + context.tick_seconds, end_time))
-        history, trained_times = context.state.history, context.aggregation.trained_times
-        is_released = history.cohort.any(axis=1)
-        released_ids = history.evaluation_id[is_released].tolist()
+            has_free_slot = self.sites.queues.select_idle() & bool(self.leader)
+            self._stalls.observe_campaign(context.state, has_free_slot, loop.now)
         return ModelResult(
             scenario=self._scenario,
             studies=self._studies,
@@ -137,10 +148,30 @@ class ModelCampaign(FaultInjector):
             start_time=start_time,
             duration_seconds=loop.now - start_time,
             busy_seconds=self.sites.queues.busy_seconds,
-            release_times=history.closed_time[is_released],
-            trained_times=np.array([trained_times[key] for key in released_ids]),
+            trainings=self.sites.queues.log,
+            trained_times_by_id=context.aggregation.trained_times,
+            decided_times_by_id=self.sites.decided_times_by_id,
+            ready_times=context.ready_times,
             leader_fault_times=self.leader_fault_times,
+            term_times=context.term_times,
+            majority_outages=self._election.majority_outages,
+            byte_counts=self._network.list_byte_counts(),
+            stalls=self._stalls.list_stalls(start_time),
         )
+
+    def _run_election(self, time: float) -> None:
+        """Long after the last change of a fault, a leader needs only one heartbeat per tick."""
+        if time == self._election_time:
+            self._election.update_leadership(repeats=False)
+            is_stable = self.leader and self.loop.now > self._fault_time + _SETTLING_SECONDS
+            seconds = max(
+                HEARTBEAT_INTERVAL_SECONDS, self._context.tick_seconds if is_stable else 0
+            )
+            self._schedule_election(self.loop.now + seconds)
+
+    def _schedule_election(self, time: float) -> None:
+        self._election_time = time
+        self.loop.call_at(time, self._run_election, time)
 
     def _is_finished(self) -> bool:
         studies = self._context.state.studies
@@ -189,7 +220,9 @@ class ModelCampaign(FaultInjector):
 
     def _count_fault(self, fault: faults.Fault, replicas: Sequence[int], change: int) -> None:
         """Start a fault with a `change` of 1, or end it with -1."""
-        network = self._network
+        network, self._fault_time = self._network, self.loop.now
+        if (time := self.loop.now + HEARTBEAT_INTERVAL_SECONDS) < self._election_time:
+            self._schedule_election(time)
         for replica in (self._replicas[index] for index in replicas):
             if isinstance(fault, faults.DisconnectLeader):
                 network.cut_replica_counts[replica.index] += change

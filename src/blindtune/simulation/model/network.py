@@ -72,6 +72,10 @@ class ModelNetwork:
     def _round_time(self, time: float) -> float:
         return math.ceil(time / self._resolution) * self._resolution
 
+    def list_byte_counts(self) -> list[list[int]]:
+        """Return each site's received and sent bytes."""
+        return [link.byte_counts for link in self._links]
+
     def list_connected_sites(self, replica_index: int) -> list[int]:
         connections = self._connections[replica_index]
         return [index for index, connection in connections.items() if connection.is_open]

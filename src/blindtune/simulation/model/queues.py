@@ -15,6 +15,7 @@ from blindtune.protocol.messages import MAX_OPEN_EVALUATIONS, NO_IDS
 from blindtune.protocol.trial_table import get_rungs, get_trial_ids
 from blindtune.schema.arrays import AnyArray, BoolArray, FloatArray, IntArray
 from blindtune.schema.study import MAX_RUNG_COUNT
+from blindtune.simulation.model.training_log import TrainingLog
 
 _NO_RUNG = -1
 
@@ -49,6 +50,7 @@ class TrainingQueues:
         self.cost_factors: FloatArray = np.ones(site_count)
         self.has_changed = np.zeros(site_count, np.bool_)
         self.busy_seconds: FloatArray = np.zeros(site_count)
+        self.log = TrainingLog()
         self._is_limited = slot_counts > 0
         self._free_counts = np.where(self._is_limited, slot_counts, 2 * MAX_OPEN_EVALUATIONS)
         self._log_sigma = log_sigma
@@ -64,6 +66,7 @@ class TrainingQueues:
             ("may_be_queued", np.bool_, ()),
             ("epoch_seconds", np.float64, (site_count,)),
             ("finish_times", np.float64, (site_count,)),
+            ("log_rows", np.int32, (site_count,)),
             ("is_assigned", np.bool_, (site_count,)),
             ("checkpoint_rungs", np.int8, (site_count,)),
             ("running_rungs", np.int8, (site_count,)),
@@ -152,6 +155,21 @@ class TrainingQueues:
         finish_times: FloatArray = self._trials["finish_times"][self._find_rows(evaluation_ids)]
         return finish_times
 
+    def get_ready_times(self, evaluation_id: int) -> FloatArray:
+        """Return when each assigned site finished the evaluation, or infinity."""
+        row = self._rows_by_trial.get(evaluation_id // MAX_RUNG_COUNT)
+        if row is None:
+            return np.full(len(self._free_counts), math.inf)
+        trial = self._trials[row]
+        is_ready = trial["is_assigned"] & (
+            trial["checkpoint_rungs"] == evaluation_id % MAX_RUNG_COUNT
+        )
+        return np.where(is_ready, trial["finish_times"], math.inf)
+
+    def select_idle(self) -> BoolArray:
+        """Return the sites that follow a leader, and have a free slot."""
+        return np.asarray(self.has_leader & (self._free_counts > 0))
+
     def list_finished(self, sites: BoolArray) -> Trainings:
         """Return the assigned evaluations that `sites` have finished."""
         trials = self._trials
@@ -234,6 +252,17 @@ class TrainingQueues:
         trials["running_rungs"][rows, sites] = rungs
         trials["finish_times"][rows, sites] = start_times[is_used] + durations
         self._record_changes(rows, sites, -1, durations)
+        if len(cells := np.flatnonzero(self._is_limited[sites])):
+            rows, sites, start_times = rows[cells], sites[cells], start_times[is_used][cells]
+            trials["log_rows"][rows, sites] = len(self.log) + np.arange(len(cells))
+            self.log.append_rows(
+                len(cells),
+                evaluation_id=trials["evaluation_id"][rows],
+                site_index=sites,
+                epochs=epochs[cells],
+                start_time=start_times,
+                end_time=start_times + durations[cells],
+            )
 
     def _stop_trainings(self, rows: IntArray, is_stopped: BoolArray, now: float) -> None:
         indices, sites = _find_cells(is_stopped)
@@ -241,6 +270,9 @@ class TrainingQueues:
             self._trials["running_rungs"][rows, sites] = _NO_RUNG
             unused_seconds = np.maximum(self._trials["finish_times"][rows, sites] - now, 0)
             self._record_changes(rows, sites, 1, -unused_seconds)
+            is_logged = (unused_seconds > 0) & self._is_limited[sites]
+            log_rows = self._trials["log_rows"][rows[is_logged], sites[is_logged]]
+            self.log.end_time[log_rows], self.log.is_stopped[log_rows] = now, True
 
     def _record_changes(
         self, rows: IntArray, sites: IntArray, free_change: int, busy_changes: FloatArray

@@ -15,6 +15,7 @@ from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.messages import Sync
 from blindtune.protocol.roster import Roster
 from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableError
+from blindtune.schema.arrays import FloatArray
 from blindtune.simulation.model.network import AddressedMessages, ModelNetwork
 from blindtune.simulation.model.rounds import PlainAggregation
 from blindtune.simulation.virtual_link import TO_SITE
@@ -43,6 +44,8 @@ class ReplicaContext:
     Attributes:
         commands: The researchers' queue.
         payloads: The log. A step's records enter it at once, and `state` is its fold.
+        term_times: When each term started.
+        ready_times: By evaluation that closed without a release, `get_ready_times` at that time.
     """
 
     loop: VirtualLoop
@@ -51,10 +54,13 @@ class ReplicaContext:
     aggregation: PlainAggregation
     answer_request: Callable[[ProposalRequest], ProposalResult]
     tick_seconds: float
+    get_ready_times: Callable[[int], FloatArray]
     commands: list[Command] = field(default_factory=list)
     payloads: list[bytes] = field(default_factory=list)
     state: CampaignState = field(default_factory=CampaignState)
     term: int = 0
+    term_times: list[float] = field(default_factory=list)
+    ready_times: dict[int, FloatArray] = field(default_factory=dict)
 
 
 class ModelReplica:
@@ -99,6 +105,7 @@ class ModelReplica:
         # Salts of zeros keep the model's log reproducible.
         self.core = LeaderCore(context.state, context.roster, context.term, now, collectors, bytes)
         self._resignation.start_term(now)
+        context.term_times.append(now)
         for site_index in context.network.list_connected_sites(self.index):
             self.core.handle_connect(site_index)
         self._unread, self._step_time, self._idle_time = [], now, now
@@ -150,7 +157,11 @@ class ModelReplica:
             return
         context, state = self._context, core.state
         self._execute_commands(core)
-        release_count, effects = state.release_count, core.run_step(time)
+        release_count, closed_count = state.release_count, len(state.history)
+        effects = core.run_step(time)
+        is_unreleased = ~state.history.cohort[closed_count:].any(axis=1)
+        for key in state.history.evaluation_id[closed_count:][is_unreleased].tolist():
+            context.ready_times[key] = context.get_ready_times(key)
         context.payloads += effects.payloads
         seconds = _RELEASE_SECONDS * (state.release_count - release_count)
         for site_indices, message in effects.messages:

@@ -80,6 +80,9 @@ class ModelSites:
         self._terms = [0] * site_count
         self._finished: list[Trainings] = []
         self._declines: AddressedMessages = []
+        self.decided_times_by_id: dict[int, float] = {}
+        # Each plan's evaluations, and the sites that got it and did not submit.
+        self._plans: list[tuple[IntArray, list[int]]] = []
         self._last_report_time, self._next_report_time = -math.inf, math.inf
         self.update_conditions()
 
@@ -127,7 +130,10 @@ class ModelSites:
                 joined[indices] |= isinstance(message, messages.Sync)
                 has_update = True
             elif not isinstance(message, messages.Lease | messages.StudyShares):
-                responses += self._rounds.answer_request(sites, message)
+                responses += (answers := self._rounds.answer_request(sites, message))
+                if isinstance(message, messages.Plan):
+                    silent_sites = sites.difference(*(senders for senders, _ in answers))
+                    self._plans.append((message.evaluation_ids, sorted(silent_sites)))
         for name in {type(response).__name__ for _, response in responses}:
             self._loop.record_message(name.removeprefix("Verified"))
         self._network.send_messages(TO_REPLICA, replica_index, responses)
@@ -142,6 +148,20 @@ class ModelSites:
         for indices, barrier in barriers:
             answers = self._answer_barrier(indices, barrier)
             self._network.send_messages(TO_REPLICA, replica_index, answers)
+
+    def get_ready_times(self, evaluation_id: int) -> FloatArray:
+        """Return since when each site could submit, or infinity if it has been a dropout."""
+        self._finish_trainings()
+        times, sites = self.queues.get_ready_times(evaluation_id), np.arange(self._site_count)
+        times[self._select_silent(np.full(len(sites), evaluation_id), sites)] = math.inf
+        for ids, silent_sites in self._plans:
+            if evaluation_id in ids:
+                times[silent_sites] = math.inf
+        return times
+
+    def _select_silent(self, evaluation_ids: IntArray, site_indices: IntArray) -> BoolArray:
+        draws = hash_to_uniform(self._silence_key, evaluation_ids * self._site_count + site_indices)
+        return np.asarray(draws < self._silence_probabilities[site_indices])
 
     def _answer_barrier(self, indices: list[int], barrier: messages.Barrier) -> AddressedMessages:
         is_pending = self.queues.select_pending(barrier.evaluation_ids, self._last_report_time)
@@ -212,6 +232,7 @@ class ModelSites:
     def _apply_update(self, update: messages.Update, closed_trial_ids: IntArray) -> None:
         self._log_index, queues, now = update.position.index, self.queues, self._loop.now
         self._rounds.end_rounds(update.ended_round_ids)
+        self.decided_times_by_id |= dict.fromkeys(update.closed_ids.tolist(), now)
         self._add_studies(update.studies)
         ended_ids = closed_trial_ids[closed_trial_ids < self._trial_limit]
         queues.end_trials(np.setdiff1d(ended_ids, get_trial_ids(update.opened_ids)), now)
@@ -267,8 +288,7 @@ class ModelSites:
         queues, now = self.queues, self._loop.now
         ids, sites = np.hstack([*self._finished, queues.finish_trainings(now)])
         queues.fill_slots(now)
-        draws = hash_to_uniform(self._silence_key, ids * self._site_count + sites)
-        is_reported = draws >= self._silence_probabilities[sites]
+        is_reported = ~self._select_silent(ids, sites)
         queues.has_changed[sites] = True
         senders = queues.has_changed & queues.has_leader
         queues.has_changed[:] = False

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+from msgspec.structs import replace
 
 from blindtune.privacy.accounting import convert_budget_to_units
 from blindtune.protocol.bitmaps import count_bitmap_bytes
@@ -14,7 +15,7 @@ from blindtune.schema.evaluations import EvaluationColumns
 from blindtune.schema.files import format_json
 from blindtune.simulation.campaign import SimulatedStudy, build_site_budgets
 from blindtune.simulation.campaign_record import CampaignRecord, load_campaign
-from blindtune.simulation.checker.evidence import concatenate_arrays
+from blindtune.simulation.checker.evidence import Interval, concatenate_arrays
 from blindtune.simulation.checker.promises import CheckResult
 from blindtune.simulation.layout import RunLayout
 from blindtune.simulation.report import metrics
@@ -52,7 +53,21 @@ def write_results(
         pending = executor.submit(write_csv)
         check = check_simulation(scenario, studies, layout, record, pending.result)
     measured_studies, measurements = pending.result()
-    report = _build_report(scenario, studies, record, measured_studies, measurements, check)
+    start_time, fault_times = record.start_time, record.leader_fault_times
+    sites = _build_site_reports(scenario, record, measurements.sites)
+    interval = start_time, record.end_time
+    report = replace(
+        build_report(scenario, studies, measured_studies, interval, fault_times, check, sites),
+        process_failures=record.process_failures,
+        resources=record.resources,
+        failover_seconds=[
+            metrics.compute_failover_seconds(
+                time - start_time,
+                measurements.decided_seconds[measurements.select_later_decisions(time)],
+            )
+            for time in fault_times
+        ],
+    )
     layout.report_path.write_bytes(format_json(report))
     return report
 
@@ -88,25 +103,36 @@ def _measure_studies(
     ):
         rows = find_sorted(closed_ids, columns.evaluation_ids)
         measured_studies.append(
-            MeasuredStudy(study, history, columns, *(values[rows] for values in seconds))
+            MeasuredStudy(
+                study.spec,
+                study.state,
+                study.created_time,
+                study.ended_time,
+                study.finished_trial_count,
+                history,
+                columns,
+                *(values[rows] for values in seconds),
+            )
         )
     return measured_studies, measurements
 
 
-def _build_report(
+def build_report(
     scenario: Scenario,
     studies: Sequence[SimulatedStudy],
-    record: CampaignRecord,
     measured_studies: Sequence[MeasuredStudy],
-    measurements: TraceMeasurements,
+    interval: Interval,
+    leader_fault_times: Sequence[float],
     check: CheckResult,
+    sites: list[SiteReport],
 ) -> Report:
-    start_time = record.start_time
-    ended_times = [study.ended_time for study in record.studies if study.ended_time is not None]
+    """Return the figures that real and modelled runs share. The run lasted for `interval`."""
+    start_time, end_time = interval
+    ended_times = [study.ended_time for study in measured_studies if study.ended_time is not None]
     is_finished = len(ended_times) == len(studies) and (
         max(ended_times) <= start_time + scenario.time_limit_seconds
     )
-    duration_seconds = (max(ended_times) if is_finished else record.end_time) - start_time
+    duration_seconds = (max(ended_times) if is_finished else end_time) - start_time
     is_released = np.isfinite(concatenate_arrays(study.columns.means for study in measured_studies))
     opened_times = concatenate_arrays(study.columns.opened_times for study in measured_studies)
     closed_times = concatenate_arrays(study.columns.closed_times for study in measured_studies)
@@ -115,9 +141,9 @@ def _build_report(
     trained_seconds, decided_seconds = trained_seconds[is_released], decided_seconds[is_released]
     released_seconds = closed_times[is_released] - start_time
     study_reports = build_study_reports(
-        scenario, studies, {study.study.name: study for study in measured_studies}, start_time
+        scenario, studies, {study.spec.name: study for study in measured_studies}, start_time
     )
-    columns_by_name = {study.study.name: study.columns for study in measured_studies}
+    columns_by_name = {study.spec.name: study.columns for study in measured_studies}
     return Report(
         scenario=scenario.name,
         seed=scenario.seed,
@@ -126,7 +152,6 @@ def _build_report(
         promise_violations=check.violations,
         excused_abandonments=check.excused_abandonments,
         stalls=check.stalls,
-        process_failures=record.process_failures,
         decision_count=len(released_seconds),
         abandoned_count=sum(study.abandoned_count for study in study_reports),
         fallback_release_count=sum(
@@ -149,23 +174,15 @@ def _build_report(
             scenario, studies, columns_by_name, duration_seconds
         ),
         peak_open_aggregations=metrics.count_peak_open(opened_times, closed_times),
-        failover_seconds=[
-            metrics.compute_failover_seconds(
-                time - start_time,
-                measurements.decided_seconds[measurements.select_later_decisions(time)],
-            )
-            for time in record.leader_fault_times
-        ],
         failover_release_seconds=[
             metrics.compute_failover_seconds(
                 time - start_time, decided_seconds[released_seconds > time - start_time]
             )
-            for time in record.leader_fault_times
+            for time in leader_fault_times
         ],
         target_regret=scenario.target_regret,
-        resources=record.resources,
         studies=study_reports,
-        sites=_build_site_reports(scenario, record, measurements.sites),
+        sites=sites,
     )
 
 

@@ -10,10 +10,11 @@ import msgspec
 import numpy as np
 
 from blindtune.client.export import escape_formula
-from blindtune.schema.api import RecommendedTrial, Study
+from blindtune.schema.api import RecommendedTrial
 from blindtune.schema.arrays import BoolArray, FloatArray
 from blindtune.schema.evaluations import OUTCOME_NAMES, EvaluationColumns, replace_nan
 from blindtune.schema.space import SearchSpace
+from blindtune.schema.study import StudySpec, StudyState
 
 COLUMN_NAMES = (
     "study",
@@ -40,7 +41,11 @@ COLUMN_NAMES = (
 class MeasuredStudy:
     """A study's results, with the times measured at the sites for each row of `columns`."""
 
-    study: Study
+    spec: StudySpec
+    state: StudyState
+    created_time: float
+    ended_time: float | None
+    finished_trial_count: int
     recommendations: list[RecommendedTrial]
     columns: EvaluationColumns
     trained_seconds: FloatArray
@@ -63,7 +68,7 @@ def write_evaluations(path: Path, studies: Sequence[MeasuredStudy], start_time: 
         writer = csv.writer(file)
         writer.writerow(COLUMN_NAMES)
         for measured in studies:
-            spec, columns = measured.study.spec, measured.columns
+            spec, columns = measured.spec, measured.columns
             params = [
                 msgspec.json.encode(configuration).decode()
                 for configuration in SearchSpace(spec.search_space).decode_params(columns.codes)

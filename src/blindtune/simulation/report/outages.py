@@ -41,7 +41,7 @@ def _list_replica_absences(scenario: Scenario, record: CampaignRecord) -> list[I
     absences: list[Interval] = []
     effective_times, delay = iter(sorted(record.leader_fault_times)), 0.0
     for fault in sorted(scenario.faults, key=lambda fault: fault.at_seconds):
-        start, end = _get_interval(fault, record)
+        start, end = _get_interval(fault, record.start_time)
         if isinstance(fault, faults.LeaderFault):
             delay = max(next(effective_times, start) - start, 0.0)
         elif not isinstance(fault, faults.RestartReplica):
@@ -61,7 +61,7 @@ def compute_round_trip(scenario: ConsortiumScenario) -> float:
     )
 
 
-def list_site_outages(scenario: Scenario, record: CampaignRecord) -> dict[int, list[Interval]]:
+def list_site_outages(scenario: Scenario, start_time: float) -> dict[int, list[Interval]]:
     """Return when each site is stopped or cut off, which its trace may not show.
 
     A degraded link counts only if not even an empty round fits in the closing window.
@@ -78,25 +78,25 @@ def list_site_outages(scenario: Scenario, record: CampaignRecord) -> dict[int, l
         transfer_seconds = _BYTES_PER_SITE * site_count / link.bytes_per_second
         return transfer_seconds + _ROUND_TRIP_COUNT * 2 * link.delay_seconds > closing_seconds
 
-    return _list_site_intervals(scenario, record, is_outage)
+    return _list_site_intervals(scenario, start_time, is_outage)
 
 
 def list_disk_losses(scenario: Scenario, record: CampaignRecord) -> dict[int, list[float]]:
     """Return when each site's disk is wiped or rolled back."""
     intervals = _list_site_intervals(
         scenario,
-        record,
+        record.start_time,
         lambda fault, _: isinstance(fault, faults.WipeSites | faults.RollbackSites),
     )
     return {index: [start for start, _ in losses] for index, losses in intervals.items()}
 
 
 def _list_site_intervals(
-    scenario: Scenario, record: CampaignRecord, is_selected: Callable[[faults.SiteFault, int], bool]
+    scenario: Scenario, start_time: float, is_selected: Callable[[faults.SiteFault, int], bool]
 ) -> dict[int, list[Interval]]:
     return {
         site_index: [
-            _get_interval(fault, record)
+            _get_interval(fault, start_time)
             for fault in scenario.faults
             if isinstance(fault, faults.SiteFault)
             and fault.includes_site(site_index)
@@ -106,5 +106,5 @@ def _list_site_intervals(
     }
 
 
-def _get_interval(fault: faults.Fault, record: CampaignRecord) -> Interval:
-    return record.start_time + fault.at_seconds, record.start_time + fault.end_seconds
+def _get_interval(fault: faults.Fault, start_time: float) -> Interval:
+    return start_time + fault.at_seconds, start_time + fault.end_seconds

@@ -76,7 +76,7 @@ def check_simulation(
         majority_outages=list_majority_outages(scenario, record, update_times),
         leader_fault_times=record.leader_fault_times,
         disk_loss_times=list_disk_losses(scenario, record),
-        site_outages=list_site_outages(scenario, record),
+        site_outages=list_site_outages(scenario, start_time),
         clock_tolerance=CLOCK_TOLERANCE_SECONDS,
         max_silence=MAX_SILENCE_SECONDS if record.has_unscheduled_faults else math.inf,
     )

@@ -46,6 +46,32 @@ class SiteReport(msgspec.Struct, frozen=True, kw_only=True):
     alarms: list[str]
 
 
+class SlotShares(msgspec.Struct, frozen=True, kw_only=True):
+    """Fractions of the online sites' slot time, which add up to 1."""
+
+    needed: float
+    beyond_k: float
+    repeated: float
+    unused: float
+    offline: float
+    idle_in_search: float
+    idle_after_search: float
+
+
+class Rooflines(msgspec.Struct, frozen=True, kw_only=True):
+    """The least seconds for the campaign's releases; None if the sites cannot reach K."""
+
+    pooled: float
+    distinct_sites: float | None
+    whole_groups: float | None
+    whole_groups_with_dropouts: float | None
+
+
+class SlotTime(msgspec.Struct, frozen=True):
+    shares: SlotShares
+    roofline_seconds: Rooflines
+
+
 class Report(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     scenario: str
@@ -55,7 +81,7 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     promise_violations: list[str]
     excused_abandonments: dict[str, int]
     stalls: list[str]
-    process_failures: list[str]
+    process_failures: list[str] = []
     decision_count: int
     abandoned_count: int
     fallback_release_count: int
@@ -67,11 +93,12 @@ class Report(msgspec.Struct, frozen=True, kw_only=True):
     slow_site_release_share: float | None
     evaluations_per_hour: float
     useful_slot_share: float | None
+    slot_time: SlotTime | None = None
     peak_open_aggregations: int
-    failover_seconds: list[float | None]
+    failover_seconds: list[float | None] = []
     failover_release_seconds: list[float | None]
     target_regret: float
-    resources: dict[str, RoleUsage]
+    resources: dict[str, RoleUsage] = {}
     studies: list[StudyReport]
     sites: list[SiteReport]
 

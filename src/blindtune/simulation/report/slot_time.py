@@ -4,9 +4,11 @@ from collections.abc import Mapping, Sequence
 
 import numpy as np
 
-from blindtune.protocol.bitmaps import select_rows_with_member, unpack_rows
+from blindtune.protocol.bitmaps import unpack_rows
+from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.evaluations import EvaluationColumns
 from blindtune.simulation.campaign import SimulatedStudy, measure_site_speeds
+from blindtune.simulation.objectives import compute_site_costs
 from blindtune.simulation.scenario import Scenario
 
 
@@ -51,17 +53,27 @@ def compute_slow_site_share(
     return round(sum(shares) / len(shares), 4) if shares else None
 
 
+def count_added_epochs(study: SimulatedStudy, columns: EvaluationColumns) -> IntArray:
+    """Return the epochs that each evaluation adds to its trial."""
+    rung_epochs = np.array(study.spec.rung_epochs)
+    added_epochs = np.diff(rung_epochs, prepend=0)[columns.rungs]
+    return np.where(columns.is_confirmation, rung_epochs[-1], added_epochs)
+
+
+def compute_release_seconds(
+    study: SimulatedStudy, columns: EvaluationColumns, site_count: int
+) -> FloatArray:
+    """Return what each site needs for each release, without jitter, as (releases, sites)."""
+    columns = columns.select_rows(np.flatnonzero(np.isfinite(columns.means)))
+    if not len(columns.trials):
+        return np.zeros((0, site_count))
+    params = study.space.decode_columns(columns.codes[columns.trials])
+    seconds = study.spec.seconds_per_epoch * count_added_epochs(study, columns)
+    return seconds[:, None] * compute_site_costs(study.objective, site_count, params)
+
+
 def _compute_useful_seconds(
     study: SimulatedStudy, columns: EvaluationColumns, site_count: int
 ) -> float:
-    if not len(columns.trials):
-        return 0.0
-    epochs = np.zeros((len(columns.codes), len(study.spec.rung_epochs)))
-    epochs[columns.trials, columns.rungs] = np.array(study.spec.rung_epochs)[columns.rungs]
-    added_epochs = np.diff(epochs, prepend=0)[columns.trials, columns.rungs]
-    params, total_cost = study.space.decode_columns(columns.codes), 0.0
-    for site_index in range(site_count):
-        costs = study.objective.compute_epoch_costs(site_index, params)[columns.trials]
-        is_member = select_rows_with_member(columns.cohorts, site_index)
-        total_cost += float((costs * added_epochs)[is_member].sum())
-    return float(study.spec.seconds_per_epoch * total_cost)
+    cohorts = unpack_rows(columns.cohorts[np.isfinite(columns.means)], site_count)
+    return float(compute_release_seconds(study, columns, site_count).sum(where=cohorts))

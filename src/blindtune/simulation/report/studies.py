@@ -9,6 +9,7 @@ from typing import Any
 import msgspec
 
 from blindtune.schema.api import RecommendedTrial
+from blindtune.schema.study import Outcome
 from blindtune.simulation.campaign import SimulatedStudy
 from blindtune.simulation.objectives import compute_true_scores, estimate_best_score
 from blindtune.simulation.report.evaluations_csv import MeasuredStudy
@@ -60,15 +61,15 @@ def _build_study_report(
     best_score: float,
     start_time: float,
 ) -> StudyReport:
-    study, changes = measured.study, _list_changes(measured.recommendations)
+    changes = _list_changes(measured.recommendations)
     latencies = (measured.decided_seconds - measured.trained_seconds)[measured.is_released]
     report = StudyReport(
-        name=study.name,
-        state=study.state.value,
-        created_seconds=round(study.created_time - start_time, 3),
-        ended_seconds=study.ended_time and round(study.ended_time - start_time, 3),
-        finished_trial_count=study.finished_trial_count,
-        abandoned_count=sum(rung.abandoned_count for rung in study.rungs),
+        name=measured.spec.name,
+        state=measured.state.value,
+        created_seconds=round(measured.created_time - start_time, 3),
+        ended_seconds=measured.ended_time and round(measured.ended_time - start_time, 3),
+        finished_trial_count=measured.finished_trial_count,
+        abandoned_count=int((measured.columns.outcomes == Outcome.ABANDONED.value).sum()),
         decision_latency_seconds=summarize_latency(latencies),
         release_latency_seconds=summarize_latency(measured.compute_release_latencies(start_time)),
     )
@@ -79,10 +80,10 @@ def _build_study_report(
         simulated.objective,
         scenario.sites.count,
         simulated.space.decode_columns(codes),
-        study.spec.rung_epochs[-1],
+        measured.spec.rung_epochs[-1],
     )
     regrets = abs(best_score - true_scores).tolist()
-    change_seconds = [round(change.time - study.created_time, 3) for change in changes]
+    change_seconds = [round(change.time - measured.created_time, 3) for change in changes]
     best = measured.recommendations[-1]
     return msgspec.structs.replace(
         report,

@@ -3,28 +3,33 @@
 import math
 import statistics
 
+import msgspec
 from rich.console import Console
 from rich.table import Column, Table
 from rich.text import Text
 
 from blindtune.simulation.layout import RunLayout
-from blindtune.simulation.report.schema import Latency, Report
+from blindtune.simulation.report.schema import Latency, Report, SlotTime, StudyReport
 
 MAX_LISTED_PROBLEMS = 10
+_MIN_SECONDS_IN_HOURS = 7200
 
 
-def print_summary(report: Report, layout: RunLayout, console: Console) -> None:
+def print_summary(report: Report, layout: RunLayout | None, console: Console) -> None:
+    """Print `report`, and the paths of its files if it has a `layout`."""
     console.print(_build_study_table(report))
-    print_figures(_build_figures(report), console)
+    _print_figures(_build_figures(report), console)
     for problems in (report.process_failures, report.stalls, report.promise_violations):
         for problem in problems[:MAX_LISTED_PROBLEMS]:
             console.print(Text(problem, "red"))
     if not report.is_finished:
         console.print("Not every study ended within time_limit_seconds.", style="red")
-    console.print(Text(f"Results: {layout.report_path}, {layout.evaluations_path}"), soft_wrap=True)
+    if layout:
+        paths = f"{layout.report_path}, {layout.evaluations_path}"
+        console.print(Text(f"Results: {paths}"), soft_wrap=True)
 
 
-def print_figures(figures: dict[str, str], console: Console) -> None:
+def _print_figures(figures: dict[str, str], console: Console) -> None:
     """Print each figure that has a value, by its label."""
     table = Table(box=None, show_header=False)
     for label, value in figures.items():
@@ -33,28 +38,53 @@ def print_figures(figures: dict[str, str], console: Console) -> None:
     console.print("", table, "")
 
 
-def format_latency(latency: Latency) -> str:
-    p50, p99 = (format_number(value, ".2f", " s") for value in (latency.p50, latency.p99))
+def _format_latency(latency: Latency) -> str:
+    p50, p99 = (_format_number(value, ".2f", " s") for value in (latency.p50, latency.p99))
     return f"p50 {p50}, p99 {p99}"
 
 
-def format_number(value: float | None, specification: str, unit: str = "") -> str:
+def _format_number(value: float | None, specification: str, unit: str = "") -> str:
     return "-" if value is None or math.isinf(value) else f"{value:{specification}}{unit}"
+
+
+def _format_duration(seconds: float | None) -> str:
+    if seconds and seconds >= _MIN_SECONDS_IN_HOURS:
+        return _format_number(seconds / 3600, ".1f", " h")
+    return _format_number(seconds, ".1f", " s")
+
+
+def _get_duration(study: StudyReport) -> float:
+    return (study.ended_seconds or math.inf) - (study.created_seconds or 0)
+
+
+def _describe_slot_time(slot_time: SlotTime) -> dict[str, str]:
+    shares, rooflines = map(msgspec.structs.asdict, (slot_time.shares, slot_time.roofline_seconds))
+    return {
+        "slot time by cause": ", ".join(
+            f"{name.replace('_', ' ').replace(' k', ' K')} {share:.0%}"
+            for name, share in shares.items()
+        ),
+        "rooflines": ", ".join(
+            f"{name.replace('_', ' ')} {_format_duration(seconds)}"
+            for name, seconds in rooflines.items()
+        ),
+    }
 
 
 def _build_study_table(report: Report) -> Table:
     table = Table("study", Column("state", no_wrap=True), box=None)
-    for heading in ("trials", "estimate", "true score", "regret", "time to target"):
+    for heading in ("trials", "estimate", "true score", "regret", "time to target", "duration"):
         table.add_column(heading, justify="right")
     for study in report.studies:
         table.add_row(
             Text(study.name),
             study.state,
             f"{study.finished_trial_count:,}",
-            format_number(study.best_score_estimate, ".4f"),
-            format_number(study.true_score, ".4f"),
-            format_number(study.true_regret, ".4f"),
-            format_number(study.time_to_target_seconds, ".1f", " s"),
+            _format_number(study.best_score_estimate, ".4f"),
+            _format_number(study.true_score, ".4f"),
+            _format_number(study.true_regret, ".4f"),
+            _format_duration(study.time_to_target_seconds),
+            _format_duration(_get_duration(study)),
         )
     return table
 
@@ -64,9 +94,10 @@ def _build_figures(report: Report) -> dict[str, str]:
     site_bytes = statistics.mean(site.bytes_sent + site.bytes_received for site in report.sites)
     exposure_fraction = max(site.exposure_fraction_spent for site in report.sites)
     figures = {
-        "duration": f"{report.duration_seconds:.1f} s",
+        "duration": _format_duration(report.duration_seconds),
+        "median study": _format_duration(statistics.median(map(_get_duration, report.studies))),
         "time to target": (
-            f"median {format_number(statistics.median(target_seconds), '.1f', ' s')}; "
+            f"median {_format_duration(statistics.median(target_seconds))}; "
             f"{sum(map(math.isfinite, target_seconds))} of {len(target_seconds)} studies stayed "
             f"within regret {report.target_regret:g}"
         ),
@@ -76,10 +107,10 @@ def _build_figures(report: Report) -> dict[str, str]:
             f"{report.fallback_release_count:,} split a group"
         ),
         "abandoned": f"{report.abandoned_count:,}",
-        "release latency": format_latency(report.release_latency_seconds),
-        "offer to release": format_latency(report.offer_to_release_seconds),
+        "release latency": _format_latency(report.release_latency_seconds),
+        "offer to release": _format_latency(report.offer_to_release_seconds),
         "slowest tenth of sites": (
-            f"in {format_number(report.slow_site_release_share, '.1%')} of the releases"
+            f"in {_format_number(report.slow_site_release_share, '.1%')} of the releases"
         ),
         "slot time": (
             f"{report.useful_slot_share:.0%} useful; "
@@ -87,9 +118,10 @@ def _build_figures(report: Report) -> dict[str, str]:
             if report.useful_slot_share is not None
             else ""
         ),
+        **(_describe_slot_time(report.slot_time) if report.slot_time else {}),
         "peak open": f"{report.peak_open_aggregations:,} aggregations",
         "failover": ", ".join(
-            format_number(value, ".2f", " s") for value in report.failover_seconds
+            _format_number(value, ".2f", " s") for value in report.failover_seconds
         ),
         "budget spent": f"at most {max(site.budget_fraction_spent for site in report.sites):.1%}",
         "exposure spent": f"at most {exposure_fraction:.1%}",
