@@ -1,8 +1,7 @@
-"""Replicas that must not lead: with another log, another member state, a hung disk or a backlog."""
+"""Replicas that must not lead: with another log, a hung disk or a backlog."""
 
 import asyncio
 import threading
-import time
 from dataclasses import replace
 from unittest import mock
 
@@ -10,7 +9,7 @@ import pytest
 
 from blindtune.crypto.hash_chain import GENESIS_HASH
 from blindtune.store import local_log
-from blindtune.store.etcd.client import REQUEST_TIMEOUT_SECONDS, Endpoint, EtcdRequestError
+from blindtune.store.etcd.client import Endpoint, EtcdRequestError
 from blindtune.store.etcd.member_state import MemberStateFile
 from blindtune.store.etcd.messages import TXN
 from blindtune.store.etcd.replay import MAX_LAG_SECONDS, ReplayProgress
@@ -73,86 +72,12 @@ async def test_neither_of_two_contradicting_replicas_leads(cluster, monkeypatch)
     await asyncio.wait_for(cluster.stores[0].wait_leadership_lost(term), TIMEOUT_SECONDS)
 
 
-async def test_a_claim_that_only_the_local_member_accepts_replaces_that_member(
-    cluster, monkeypatch
-):
-    store, member_id = cluster.stores[2].store, await cluster.wait_for_voter(2)
-    read_values, process = store.tail._read_values, store.supervisor.process
-
-    async def read_diverged_values(key, endpoint):
-        is_diverged = endpoint in store.client.endpoints[1:] and process.is_running
-        return [b"other"] if is_diverged else await read_values(key, endpoint)
-
-    monkeypatch.setattr(store.tail, "_read_values", read_diverged_values)
-    await cluster.acquire_leadership(2)
-    assert not process.is_running
-    await wait_until(lambda: store.supervisor._voter_id != member_id)
-
-
-async def test_a_replica_that_reads_through_a_diverged_remote_member_continues(
-    cluster, monkeypatch
-):
-    term, _ = await cluster.acquire_leadership(0)
-    await cluster.stores[0].append(term, 1, [b"a"])
-    await read_payloads(cluster.stores[1], 1)
-    store, (_, entry_hash) = cluster.stores[1].store, cluster.stores[1].get_head()
-    *healthy_endpoints, diverged = store.client.endpoints
-    send_request, methods = diverged.send_request, set()
-
-    async def send_to_diverged_member(method, request, timeout):
-        data = (await send_request(method, request, timeout)).SerializeToString()
-        if entry_hash in data:
-            methods.add(method.path)
-        return method.response_class.FromString(data.replace(entry_hash, entry_hash[::-1]))
-
-    monkeypatch.setattr(diverged, "send_request", send_to_diverged_member)
-    for endpoint in healthy_endpoints:
-        endpoint.penalty_end_time = time.monotonic() + 30
-    await wait_until(lambda: TXN.path in methods)
-    await wait_until(
-        lambda: store._is_stopped or diverged.penalty_end_time > endpoint.penalty_end_time
-    )
-    await cluster.stores[0].append(term, 2, [b"b"])
-    assert await read_payloads(cluster.stores[1], 2) == [b"a", b"b"]
-
-
-async def test_a_candidate_keeps_its_term_during_a_slow_confirmation(cluster, monkeypatch):
-    members, rival = cluster.stores[0].store._members, cluster.stores[1].store.election
-
-    async def confirm_late(record):
-        await wait_until(lambda: rival._confirmation_time > rival._heartbeat_time)
-        return True
-
-    monkeypatch.setattr(members, "confirm_term", confirm_late)
-    await cluster.acquire_leadership(0)
-    assert cluster.stores[1].get_leader_name() == "r0"
-
-
 async def test_a_candidate_that_reaches_only_one_other_member_leads(cluster, monkeypatch):
     for endpoint in cluster.stores[0].store.client.endpoints[:2]:
         monkeypatch.setattr(endpoint, "send_request", mock.AsyncMock(side_effect=EtcdRequestError))
     term, _ = await cluster.acquire_leadership(0)
     await cluster.stores[0].append(term, 1, [b"a"])
     assert await read_payloads(cluster.stores[1], 1) == [b"a"]
-
-
-async def test_a_failed_confirmation_is_retried_while_another_member_hangs(cluster, monkeypatch):
-    store = cluster.stores[0].store
-    _, hung_endpoint, failing_endpoint = store.client.endpoints
-    confirm_leader, failed_terms = store.tail.confirm_leader, []
-
-    async def confirm_with_faults(record, endpoint=None):
-        if endpoint is hung_endpoint:
-            await asyncio.sleep(REQUEST_TIMEOUT_SECONDS)
-            raise EtcdRequestError("Deadline Exceeded")
-        if endpoint is failing_endpoint and not failed_terms:
-            failed_terms.append(record.term)
-            raise EtcdRequestError("failed to connect to all addresses")
-        return await confirm_leader(record, endpoint)
-
-    monkeypatch.setattr(store.tail, "confirm_leader", confirm_with_faults)
-    term, _ = await cluster.acquire_leadership(0)
-    assert failed_terms == [term]
 
 
 async def test_a_leader_whose_disk_hangs_is_replaced(cluster, monkeypatch):

@@ -191,12 +191,6 @@ class EtcdClient:
             self._request_probes()
         return task.result()
 
-    def penalize_route(self) -> None:
-        """Prefer the other members to the one in use."""
-        if self._route:
-            self._route.endpoint.penalty_end_time = time.monotonic() + _PENALTY_SECONDS
-            self._select_route()
-
     def _request_probes(self) -> None:
         self._problem_time = time.monotonic()
         self._signal.notify_waiters()

@@ -8,7 +8,7 @@ import logging
 import math
 import secrets
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from contextlib import suppress
 
 from blindtune.store.change_signal import ChangeSignal
@@ -39,7 +39,6 @@ class Election:
 
     Attributes:
         own_record: The record of the term that this replica leads, if any.
-        claimed_term: The term whose claim awaits its confirmation, if any.
         caller_time: The `time.monotonic()` at which the caller's event loop last ran.
         priority, is_priority_stale: The values of `LogStore.set_priority`.
     """
@@ -52,7 +51,6 @@ class Election:
         peers: list[Peer],
         signal: ChangeSignal,
         describe_conflict: Callable[[], str | None],
-        confirm_claim: Callable[[LeaderRecord], Awaitable[bool]],
     ) -> None:
         self._name = name
         self._tail = tail
@@ -60,7 +58,6 @@ class Election:
         self._peers = {peer.name: peer for peer in peers}
         self._signal = signal
         self._describe_conflict = describe_conflict
-        self._confirm_claim = confirm_claim
         self.replay = ReplayProgress()
         self._session = secrets.token_bytes(16)
         self._state: TailState | None = None
@@ -69,7 +66,6 @@ class Election:
         self._confirmation_time = 0.0
         self._write_time = 0.0
         self.own_record: LeaderRecord | None = None
-        self.claimed_term: int | None = None
         self.caller_time = time.monotonic()
         self.priority = 0
         self.is_priority_stale = False
@@ -185,19 +181,12 @@ class Election:
                 continue
             record = LeaderRecord(state.leader.term + 1, self._name, self._session)
             with suppress(EtcdRequestError):
-                if await self._claim_term(state, record):
+                if await self._tail.claim_term(state, record):
                     logger.info("Replica %s leads term %d", self._name, record.term)
                     self.own_record = record
                     self.record_write()
                     self._log.record_term(record.term)
                     return Leadership(record.term, state.head.index)
-
-    async def _claim_term(self, state: TailState, record: LeaderRecord) -> bool:
-        self.claimed_term = record.term
-        try:
-            return await self._tail.claim_term(state, record) and await self._confirm_claim(record)
-        finally:
-            self.claimed_term = None
 
     def record_write(self) -> None:
         self._write_time = time.monotonic()

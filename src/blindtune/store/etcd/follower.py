@@ -1,7 +1,6 @@
 """Copies committed entries from etcd, or from another replica's archive, to this replica."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
 
 from blindtune.store.change_signal import ChangeSignal
 from blindtune.store.etcd.client import RETRY_INTERVAL_SECONDS, EtcdRequestError
@@ -28,7 +27,6 @@ class Follower:
         peers: list[Peer],
         signal: ChangeSignal,
         adoption: TailAdoption,
-        avoid_diverged_member: Callable[[], Awaitable[bool]],
     ) -> None:
         self._tail = tail
         self._log = log
@@ -36,7 +34,6 @@ class Follower:
         self._peers = peers
         self._signal = signal
         self._adoption = adoption
-        self._avoid_diverged_member = avoid_diverged_member
 
     async def follow_log(self) -> None:
         """Runs until it is cancelled. Raises StorageError if the archive contradicts etcd."""
@@ -51,9 +48,6 @@ class Follower:
                     )
             except EtcdRequestError:
                 await asyncio.sleep(RETRY_INTERVAL_SECONDS)
-            except StorageError:
-                if not await self._avoid_diverged_member():
-                    raise
 
     async def _copy_page(self) -> bool:
         """Copy the next entries. Return True if more can be copied at once."""

@@ -18,9 +18,9 @@ from blindtune.store.etcd.client import (
     create_endpoints,
 )
 from blindtune.store.etcd.committed_log import CommittedLog
-from blindtune.store.etcd.comparison import LogComparison, MemberComparison
+from blindtune.store.etcd.comparison import LogComparison
 from blindtune.store.etcd.damage import DamageHandler
-from blindtune.store.etcd.election import FAILURE_TIMEOUT_SECONDS, Election
+from blindtune.store.etcd.election import Election
 from blindtune.store.etcd.follower import Follower
 from blindtune.store.etcd.member_state import STATE_FILE_NAME, MemberStateFile
 from blindtune.store.etcd.peers import (
@@ -83,9 +83,6 @@ class EtcdStore:
             self.damage_handler = DamageHandler(
                 config, self.client, self.log, self.peers, self._logs, self.signal
             )
-            self._members = MemberComparison(
-                self.tail, [*self.client.endpoints], config.quorum_size
-            )
             self.election = Election(
                 config.replica_name,
                 self.tail,
@@ -93,7 +90,6 @@ class EtcdStore:
                 self.peers,
                 self.signal,
                 self._describe_conflict,
-                self._confirm_claim,
             )
             self.verification = DiskVerification(config, self.log, self.peers, self._get_status)
             if not config.etcd_endpoints:
@@ -208,33 +204,6 @@ class EtcdStore:
             return "it reaches neither a majority of the replicas nor K sites"
         return self._adoption.describe_problem() or self._logs.describe_problem()
 
-    async def _confirm_claim(self, record: LeaderRecord) -> bool:
-        """A member whose keys have diverged accepts a claim that the others reject."""
-        if self.supervisor is None or await self._members.confirm_term(record):
-            return True
-        logger.warning("The other etcd members do not confirm term %d", record.term)
-        await self._replace_diverged_member()
-        await asyncio.sleep(2 * FAILURE_TIMEOUT_SECONDS)  # Another replica may be able to lead.
-        return False
-
-    async def _replace_diverged_member(self) -> bool:
-        if self.supervisor is None or not await self._members.is_local_member_diverged():
-            return False
-        logger.warning("The keys of the local etcd member differ from those of a majority")
-        await self.supervisor.discard_member()
-        return True
-
-    async def _avoid_diverged_member(self) -> bool:
-        """Return whether a disagreement of the members can explain a contradiction of the log."""
-        if await self._replace_diverged_member():
-            return True
-        if self.supervisor is None or not await self._members.is_remote_member_contradicted():
-            return False
-        logger.warning("The keys of the etcd members differ, so another member is used")
-        self.client.penalize_route()
-        await asyncio.sleep(FAILURE_TIMEOUT_SECONDS)
-        return True
-
     async def _mark_member_abandoned(self) -> None:
         """After a return from an external etcd, the others would wait for this member's quorum."""
         await self.signal.wait_until(self.election.get_leader_name)
@@ -253,7 +222,7 @@ class EtcdStore:
         return ReplicaStatus(
             archive_head,
             self.log.term,
-            self.election.leading_term or self.election.claimed_term,
+            self.election.leading_term,
             member,
             known_generations,
             priority=self.election.priority if can_lead else 0,
@@ -311,7 +280,6 @@ class EtcdStore:
             self.peers,
             self.signal,
             self._adoption,
-            self._avoid_diverged_member,
         )
         coroutines: list[Coroutine[Any, Any, None]] = [
             *(self.client.probe_endpoint(endpoint) for endpoint in self.client.endpoints),

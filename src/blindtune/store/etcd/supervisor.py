@@ -100,7 +100,7 @@ class MemberSupervisor:
         self._peer_url = format_url(config.local_replica.host, config.local_replica.etcd_peer_port)
         self._membership = Membership(client, format_member_name(self._name), self._peer_url)
         self._failure_count = 0
-        self._is_data_corrupt = self._is_discarded = False
+        self._is_data_corrupt = False
         self._voter_id: int | None = None
         self._learner_id: int | None = None
         self._may_resume = False
@@ -130,10 +130,6 @@ class MemberSupervisor:
             finally:
                 self.outdated_names = []
                 exit_status, lines = await self.process.stop()
-            if self._is_discarded:
-                await self.state_file.mark_stale()
-                self._is_discarded = False
-                continue
             if not has_exited:
                 continue
             if time.monotonic() - start_time > _STABLE_RUN_SECONDS:
@@ -142,15 +138,9 @@ class MemberSupervisor:
                 lines = [line for line in lines if not _find_line([line], _FATAL_MESSAGES)]
             await self._handle_exit(exit_status, lines)
 
-    async def discard_member(self) -> None:
-        """Return once the member has stopped. It then rejoins without its data."""
-        self._is_discarded = True
-        while self.process and self.process.is_running and self._is_discarded:
-            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-
     async def _watch_process(self, process: EtcdProcess) -> None:
         """Return once it has exited, or must stop."""
-        while process.is_running and not self._is_discarded and not self._list_joining_names():
+        while process.is_running and not self._list_joining_names():
             await self._advance_generation()
             await asyncio.sleep(_GENERATION_INTERVAL_SECONDS)
 

@@ -15,12 +15,7 @@ from typing import NamedTuple, TypeVar
 
 import msgspec
 
-from blindtune.store.etcd.client import (
-    REQUEST_TIMEOUT_SECONDS,
-    Endpoint,
-    EtcdClient,
-    EtcdRequestError,
-)
+from blindtune.store.etcd.client import EtcdClient, EtcdRequestError
 from blindtune.store.etcd.messages import (
     DELETE_RANGE,
     RANGE,
@@ -230,22 +225,10 @@ class EtcdTail:
         values = [pair.value for pairs in _get_ranges(response) for pair in pairs]
         return values == [_encode(leader), new_head]
 
-    async def confirm_leader(self, leader: LeaderRecord, endpoint: Endpoint | None = None) -> bool:
-        """Return whether `leader` holds the term, by a linearizable read at `endpoint` or any."""
-        return await self._read_values(self._leader_key, endpoint) == [_encode(leader)]
-
-    async def read_state_values(self, endpoint: Endpoint) -> list[bytes]:
-        """Return the undecoded values of `leader` and `head` at `endpoint`."""
-        leader_values = await self._read_values(self._leader_key, endpoint)
-        return leader_values + await self._read_values(self._head_key, endpoint)
-
-    async def _read_values(self, key: bytes, endpoint: Endpoint | None) -> list[bytes]:
-        if endpoint is None:
-            response = await self._client.send_request(RANGE, key=key)
-        else:
-            request = RANGE.request_class(key=key)
-            response = await endpoint.send_request(RANGE, request, REQUEST_TIMEOUT_SECONDS)
-        return [pair.value for pair in response.kvs]
+    async def confirm_leader(self, leader: LeaderRecord) -> bool:
+        """Return whether `leader` holds the term, by a linearizable read."""
+        response = await self._client.send_request(RANGE, key=self._leader_key)
+        return [pair.value for pair in response.kvs] == [_encode(leader)]
 
     async def commit_barrier(self) -> None:
         """Commit a write without an effect. Its majority then has every earlier committed one.
