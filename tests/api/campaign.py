@@ -3,6 +3,7 @@
 import time
 
 import numpy as np
+from msgspec.structs import replace
 
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.privacy.planner import SiteBudget
@@ -60,7 +61,9 @@ class CampaignWriter:
         sessions = [Session(bytes(32), bytes(64))] * len(indices)
         self._append_event(records.SitesJoined(list(indices), sessions, profiles))
 
-    def add_study(self, spec, batch_count, batch_size, open_count=0, abandoned_count=0):
+    def add_study(
+        self, spec, batch_count, batch_size, open_count=0, abandoned_count=0, is_training=True
+    ):
         """Finish `batch_count * batch_size` trials, then abandon some and leave some open."""
         index = len(self.params)
         self.params[spec.name] = []
@@ -86,7 +89,9 @@ class CampaignWriter:
             ids, _ = self._start_trials(spec, index, abandoned_count)
             self._append_event(records.EvaluationsClosed(ids, Outcome.ABANDONED))
         if open_count:
-            self._start_trials(spec, index, open_count)
+            ids, _ = self._start_trials(spec, index, open_count)
+            if is_training:
+                self._append_event(records.DeadlinesStarted(ids))
         else:
             self._append_event(records.StudyStateChanged(index, StudyState.COMPLETED))
 
@@ -120,6 +125,15 @@ class CampaignWriter:
         score, gain = (values[0] + margins).tolist(), (values[0] - values[1] + margins).tolist()
         result = Recommendation(trial, *score, 1, (missing_site,), gain=Estimate(*gain))
         self._append_event(records.RecommendationChanged(study.index, result))
+
+    def end_study(self, name, **result_fields):
+        """Complete the study, with these fields replaced in its recommendation."""
+        replica = self.cluster.replicas[-1]
+        replica.apply_entries()
+        study = replica.state.studies_by_name[name]
+        result = replace(study.recommendation, **result_fields)
+        self._append_event(records.RecommendationChanged(study.index, result))
+        self._append_event(records.StudyStateChanged(study.index, StudyState.COMPLETED))
 
     def _release_plan(self, plan, sums, outcomes):
         round_id, totals = plan.round_id, np.rint(sums * SCALE).astype(np.int64).view(np.uint64)

@@ -39,6 +39,12 @@ def confirmed_study(campaign):
 
 
 @pytest.fixture
+def run_command(cluster, monkeypatch, run_cli):
+    monkeypatch.setenv("BLINDTUNE_KIT", str(cluster.kits["researcher"].directory))
+    return run_cli
+
+
+@pytest.fixture
 def client(cluster):
     with Client(cluster.kits["researcher"]) as client:
         yield client

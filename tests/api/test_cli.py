@@ -12,18 +12,13 @@ from typer.testing import CliRunner
 
 from blindtune.cli import study as study_commands
 from blindtune.protocol.records import RecommendationChanged, StudyStateChanged
-from blindtune.schema.study import EndReason, Recommendation
+from blindtune.schema.files import load_toml_file
+from blindtune.schema.study import EndReason, Recommendation, StudySpec
 from tests.api.campaign import build_spec
 from tests.api.names import MARKUP_NAME, SITE_NAMES
 
 GUIDE = (Path(__file__).parents[2] / "docs/how-to-run-studies.md").read_text(encoding="utf-8")
 STUDY_FILE = re.search(r"```toml\n(.*?)```", GUIDE, re.DOTALL)[1]
-
-
-@pytest.fixture
-def run_command(cluster, monkeypatch, run_cli):
-    monkeypatch.setenv("BLINDTUNE_KIT", str(cluster.kits["researcher"].directory))
-    return run_cli
 
 
 def test_study_file_of_the_guide_runs_through_every_state(campaign, run_command):
@@ -66,6 +61,15 @@ def test_invalid_study_file_is_named_with_the_key(run_command, old, new, expecte
     assert expected in error
 
 
+def test_metric_names_ignore_letter_case(campaign, run_command):
+    text = STUDY_FILE.replace('"accuracy"', '"AUC"\nreported_metrics = ["Sensitivity@0.9 "]')
+    Path("study.toml").write_text(text)
+
+    spec = load_toml_file(Path("study.toml"), StudySpec)
+
+    assert (spec.metric, spec.reported_metrics) == ("auc", ("sensitivity@0.9",))
+
+
 def test_enumerated_values_ignore_letter_case(campaign, run_command):
     text = STUDY_FILE.replace('"maximize"', '"MINIMIZE"').replace('"chest"', '"Chest"')
     Path("study.toml").write_text(text.replace('metric = "accuracy"', ""))
@@ -90,7 +94,7 @@ def test_show_explains_why_a_study_makes_no_progress(cluster, campaign, client, 
     assert "Waiting for hospital-2, hospital-7" in run_command("study", "show", "slow")
     cluster.connected_mask[:5] = False
     assert "Waiting for sites: 6 are connected" in run_command("study", "show", "slow")
-    assert client.get_study("chest").notice is None
+    assert "Waiting" not in client.get_study("chest").notice
 
 
 def test_show_explains_why_a_study_ended(cluster, client, run_command):
@@ -138,11 +142,11 @@ def test_show_says_that_the_baseline_was_not_measured(
     index = [study.name for study in client.list_studies()].index(confirmed_study)
     result = Recommendation(0, 0.9, 0.8, 1.0, confirmation_count=1)
     cluster.append_event(RecommendationChanged(index, result))
-    assert "gain over it is unknown" not in run_command("study", "show", confirmed_study)
+    assert "baseline is unknown" not in run_command("study", "show", confirmed_study)
 
     reason = EndReason.TRIAL_COUNT
     cluster.append_event(StudyStateChanged(index, reason.state, "", reason))
-    assert "gain over it is unknown" in run_command("study", "show", confirmed_study)
+    assert "baseline is unknown" in run_command("study", "show", confirmed_study)
 
 
 def test_confirm_runs_an_ended_study_again(cluster, client, confirmed_study, run_command):

@@ -10,7 +10,13 @@ from playwright.sync_api import Error, expect, sync_playwright
 
 from blindtune.deployment.names import join_names
 from blindtune.protocol import records
-from blindtune.schema.study import EndReason, Recommendation
+from blindtune.schema.study import (
+    EndReason,
+    Estimate,
+    MissingSites,
+    ProvisionalReason,
+    Recommendation,
+)
 from tests.api.campaign import PARAMS, build_spec
 from tests.api.names import MARKUP_NAME, SITE_NAMES
 
@@ -305,6 +311,7 @@ def test_an_unknown_study_and_a_filter_without_matches_are_explained(cluster, ca
 
 def test_result_lists_every_missing_site_and_the_end_reason(cluster, campaign, client, page):
     result = Recommendation(0, 0.5, 0.4, 0.6, 1, tuple(range(1, 11)))
+    client.extend_study("chest", trial_count=200)
     cluster.append_event(records.RecommendationChanged(0, result))
     reason = EndReason.SITE_BUDGETS
     cluster.append_event(records.StudyStateChanged(0, reason.state, "4 budgets are spent", reason))
@@ -415,7 +422,7 @@ def test_confirmations_have_one_winner_and_one_baseline(
     campaign.confirm_study("roles", [0.9], [0.8], missing_site=9)
     open_study(page, cluster, "roles")
 
-    badges = page.get_by_role("region", name="Confirmation").locator(".badge")
+    badges = page.get_by_role("region", name="Confirmation").locator("td .badge")
     expect(badges).to_have_text(["winner", "baseline"])
 
 
@@ -497,3 +504,132 @@ def test_sites_are_described_as_in_the_cli(cluster, campaign, page, monkeypatch)
     cell = page.get_by_role("region", name="Trainers").locator("td").nth(3)
     expect(cell).to_have_text(join_names(SITE_NAMES[1:]))
     assert cell.locator("*").evaluate_all("all => all.every(e => e.scrollWidth <= e.clientWidth)")
+
+
+def test_a_provisional_result_shows_its_reasons_sites_and_acceptance(
+    cluster, campaign, confirmed_study, client, page
+):
+    sites = MissingSites(failed=(9,), down_weighted=(6, 7, 8))
+    campaign.end_study(
+        confirmed_study, reasons=(ProvisionalReason.FAILED_SITES,), missing_sites=sites
+    )
+    sign_in(page, cluster)
+    expect(page.locator("tr", has_text=confirmed_study)).to_contain_text("provisional")
+    page.locator("td a", has_text=confirmed_study).click()
+
+    card = page.get_by_role("region", name="Confirmation")
+    expect(card).to_contain_text("Failed siteshospital-9Down-weighted siteshospital-6, hospital-7")
+    expect(card).not_to_contain_text("Missing sites")
+    expect(page.locator(".notice code").first).to_have_text("blindtune study accept confirmed")
+    expect(page.locator("#page")).not_to_contain_text("`")
+
+    client.accept_result(confirmed_study)
+    expect(page.locator(".statistics .badge")).to_have_text("provisional, accepted")
+
+
+def test_a_tie_with_the_baseline_is_inconclusive(cluster, campaign, confirmed_study, client, page):
+    best = client.get_study(confirmed_study).recommendation
+    tie = {"gain": Estimate(-0.014, -0.054, 0.026), "gain_trial": best.trial, "reasons": ()}
+    campaign.end_study(confirmed_study, trial=best.trial + 1, is_baseline=True, **tie)
+    open_study(page, cluster, confirmed_study)
+
+    gain = rf"Gain of trial {best.original_trial}-0.014090%: -0.0540 . 0.0260inconclusive"
+    expect(page.locator(".statistics")).to_contain_text(re.compile(gain))
+    expect(page.get_by_role("region", name="Confirmation")).to_contain_text(
+        re.compile(rf"dice0.6000.*dice, trial {best.original_trial}0.7000")
+    )
+
+
+def test_the_table_marks_waiting_and_queued_studies(cluster, campaign, page):
+    for name in ("behind", "last"):
+        campaign.add_study(build_spec(name), 1, 9, open_count=1, is_training=False)
+    cluster.append_event(records.StudyQueued(3, True))
+    sign_in(page, cluster)
+
+    row = page.locator("tr", has_text="behind")
+    expect(row.locator("td").nth(1)).to_have_text("waiting for slots")
+    expect(row.locator("td").last).not_to_contain_text("s")
+    expect(page.locator("tr", has_text="last").locator("td").nth(1)).to_have_text("queued")
+
+
+def test_a_phone_clips_no_number(cluster, campaign, page):
+    space = {"rate": {"type": "float", "low": 1e-7, "high": 1e-5, "log": True}}
+    campaign.add_study(build_spec("small", search_space=space), 1, 30)
+    page.set_viewport_size({"width": 390, "height": 844})
+    open_study(page, cluster, "small")
+
+    cells = page.locator(".selectable td")
+    expect(cells.last).to_contain_text("e-0")
+    assert cells.evaluate_all("all => all.every(cell => cell.scrollWidth <= cell.clientWidth)")
+    assert page.evaluate("document.documentElement.scrollWidth") == 390
+
+
+def test_the_recommended_row_has_the_confirmed_score_and_links_to_it(
+    cluster, campaign, client, page
+):
+    campaign.add_study(build_spec("early", baseline=PARAMS), 1, 30, open_count=1)
+    trial = client.get_analysis("early").trials[-1].trial
+    cluster.append_event(records.RecommendationChanged(2, Recommendation(trial, 0.5, 0.4, 0.6)))
+    campaign.confirm_study("early", [0.9], [0.8], missing_site=9)
+    page.set_viewport_size({"width": 390, "height": 844})
+    open_study(page, cluster, "early")
+
+    row = page.locator(".selectable tbody tr").first
+    expect(row).to_contain_text("recommended0.9000confirmation 3127")
+    row.get_by_role("button", name="confirmation 31").click()
+    expect(page.get_by_role("region", name="Confirmation")).to_be_in_viewport()
+
+
+def test_a_reload_keeps_the_selected_trial(cluster, campaign, page):
+    open_study(page, cluster, "chest")
+    page.locator(".selectable tbody tr").nth(3).click()
+    trial = page.locator("[aria-pressed=true]").inner_text()
+
+    page.reload()
+    expect(page.locator("[aria-pressed=true]")).to_have_text(trial)
+
+    page.locator("#study-links a", has_text="=1+1").click()
+    expect(page.get_by_role("region", name="Learning curves")).to_contain_text("Select a trial")
+
+
+def test_the_keyboard_filters_an_axis(cluster, campaign, page):
+    open_study(page, cluster, "chest")
+    excluded = page.get_by_role("img", name="Learning curves").locator(".excluded")
+    adam_count = sum(params["optimizer"] == "adam" for params in campaign.params["chest"][:180])
+    page.get_by_label("Filter by optimizer").focus()
+
+    for key, count, expected in (
+        ("ArrowUp", 6, adam_count),
+        ("Shift+ArrowDown", 4, 0),
+        ("ArrowDown", 5, 180 - adam_count),
+        ("Escape", 1, 0),
+    ):
+        for _ in range(count):
+            page.keyboard.press(key)
+        expect(excluded).to_have_count(expected)
+
+
+def test_a_duration_omits_the_time_between_an_end_and_an_extension(cluster, campaign, client, page):
+    open_study(page, cluster, "chest")
+    duration = page.locator(".statistics .card", has_text="Duration").locator("dd").first
+    expect(duration).to_have_text(re.compile(r"^1m"))
+
+    client.extend_study("chest", trial_count=200)  # The study ended a day ago.
+    client.pause_study("chest")
+
+    expect(page.locator(".page-header .badge")).to_have_text("paused")
+    expect(duration).to_have_text(re.compile(r"^\dm"))
+
+
+def test_signing_out_names_a_dead_replica_without_waiting_for_it(cluster, campaign, page):
+    cluster.stop_replica("replica-1")
+    sign_in(page, cluster)
+    expect(page.get_by_role("status")).to_contain_text("replica-1 does not answer")
+
+    with page.expect_popup() as popup:
+        warning = page.evaluate(
+            "() => { logout.click(); return document.getElementById('login-error').textContent; }"
+        )
+
+    assert "replica-1" in warning and "replica-2" not in warning
+    popup.value.wait_for_event("close")

@@ -63,12 +63,18 @@ def test_optuna_study_has_the_same_trials(campaign, client):
     assert study.user_attrs["recommended_trial"] == export.study.recommendation.trial
 
 
-def test_optuna_journal_has_naive_times_because_optuna_4_compares_them_with_its_own(
-    campaign, client
+@pytest.mark.parametrize("version", ["4.5.0", "5.1.0"])
+def test_optuna_journal_has_time_zones_unless_optuna_4_reads_it(
+    campaign, client, monkeypatch, version
 ):
-    lines = client.export_study(MARKUP_NAME).encode_optuna_journal().splitlines()
+    monkeypatch.setattr(optuna, "__version__", version)
+    export = client.export_study(MARKUP_NAME)
 
-    assert datetime.fromisoformat(msgspec.json.decode(lines[-1])["datetime_start"]).tzinfo is None
+    line = export.encode_optuna_journal().splitlines()[-1]
+
+    start_time = datetime.fromisoformat(msgspec.json.decode(line)["datetime_start"])
+    assert (start_time.tzinfo is None) == (version == "4.5.0")
+    assert start_time.timestamp() == pytest.approx(export.evaluations[-1].opened_time, abs=1e-3)
 
 
 def test_optuna_plots_have_data(campaign, client):

@@ -15,7 +15,7 @@ def test_importances_match_the_variances_of_additive_effects():
     )
     scores = effects.sum(axis=0) + rng.normal(0, 0.1, 5000)
 
-    importances, explained = compute_importances(coordinates, np.array([0, 0, 3, 0]), scores)
+    importances, explained, _ = compute_importances(coordinates, np.array([0, 0, 3, 0]), scores)
 
     variances = effects.var(axis=1)
     assert importances == pytest.approx([*variances / variances.sum(), 0], abs=0.03)
@@ -29,7 +29,7 @@ def test_setting_that_only_correlates_with_an_effect_is_unimportant():
     coordinates[2500:] = 0.7 + 0.25 * coordinates[2500:]
     assert np.corrcoef(coordinates.T)[0, 1] > 0.35
 
-    importances, _ = compute_importances(coordinates, np.zeros(2, int), coordinates[:, 0])
+    importances, *_ = compute_importances(coordinates, np.zeros(2, int), coordinates[:, 0])
 
     assert importances[1] < 0.01
 
@@ -70,7 +70,7 @@ def test_trials_that_converged_on_the_optimum_do_not_change_the_importances():
     coordinates[300:] = np.clip(rng.normal(0.7, 0.08 / np.sqrt(slopes), (2700, 8)), 0, 1)
     scores = -((coordinates - 0.7) ** 2) @ slopes
 
-    importances, _ = compute_importances(coordinates, np.zeros(8, int), scores)
+    importances, *_ = compute_importances(coordinates, np.zeros(8, int), scores)
 
     assert importances == pytest.approx(slopes**2 / (slopes**2).sum(), abs=0.1)
 
@@ -90,6 +90,17 @@ def test_trials_without_a_conditional_setting_keep_their_weight():
     coordinates[coordinates[:, 2] > 0.25, 1] = np.nan
     scores = coordinates[:, 0] + np.nan_to_num(coordinates[:, 1], nan=0.5)
 
-    importances, _ = compute_importances(coordinates, np.array([0, 0, 4]), scores)
+    importances, *_ = compute_importances(coordinates, np.array([0, 0, 4]), scores)
 
     assert importances == pytest.approx([0.8, 0.2, 0], abs=0.06)
+
+
+def test_a_small_noisy_study_rarely_gives_a_share_to_a_setting_without_an_effect():
+    rng, false_count, covered_count = np.random.default_rng(6), 0, 0
+    for _ in range(200):
+        coordinates, noise = rng.random((100, 8)), rng.normal(size=100)
+        false_count += compute_importances(coordinates, np.zeros(8, int), noise).shares.any()
+        scores = coordinates[:, :2] @ [3.0, 3.0] + noise
+        shares, _, margins = compute_importances(coordinates, np.zeros(8, int), scores)
+        covered_count += abs(shares[0] - 0.5) <= margins[0]
+    assert false_count <= 20 and 150 <= covered_count <= 196

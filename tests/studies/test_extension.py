@@ -54,16 +54,3 @@ def test_an_extension_needs_the_epochs_to_confirm_the_baseline_and_a_candidate()
     campaign.execute_command(ExtendStudy("study", 14, max_epochs=max_epochs + 3))
     campaign.run_to_end()
     assert get_recommended_x(study) > 0.2 and study.recommendation.gain
-
-
-def test_the_notice_names_trials_that_only_the_baselines_confirmation_followed():
-    campaign, study = run_study_without_a_confirmed_baseline()
-    campaign.execute_command(ExtendStudy("study", 14, max_epochs=50))
-    while not study.progress.state.is_terminal:
-        campaign.open_evaluations()
-        evaluations = campaign.state.evaluations
-        campaign.abandon_evaluations(
-            evaluations.is_confirmation & (evaluations.codes[:, 0] > 0.001)
-        )
-        campaign.release_evaluations()
-    assert "The latest trials have no confirmation" in campaign.get_notice(study)

@@ -43,8 +43,6 @@ def test_the_result_avoids_settings_that_diverge_at_the_last_rung(trial_count, s
     )
     campaign.run_to_end()
     assert 0.2 < get_recommended_x(study) <= 0.7
-    if (study.trials.means[study.trials.is_confirmation, -1] < 0.01).any():
-        assert "diverged" in campaign.get_notice(study)
 
 
 def test_there_is_no_result_if_every_trial_diverged():
@@ -124,7 +122,7 @@ def test_a_baseline_without_a_confirmed_rival_has_no_gain(baseline_score):
     result = study.recommendation
     assert (result.is_baseline, result.gain) == (baseline_score > 0.9, None)
     assert result.estimate > 0.85
-    assert "trainers failed: 3" in campaign.get_notice(study)
+    assert study.trials.has_failed.sum() == 3
 
 
 @pytest.mark.parametrize("trial_count", [11, 14, 23])
@@ -178,7 +176,6 @@ def test_the_result_avoids_settings_that_collapse_to_chance(chance_score):
     study = campaign.create_study(search_space=LINE, **fields)
     campaign.run_to_end()
     assert get_recommended_x(study) <= 0.7
-    assert "diverged" in campaign.get_notice(study)
 
 
 def run_default_study(compute_scores, **fields):
@@ -214,7 +211,7 @@ def test_there_is_no_result_if_every_last_rung_diverged(sampler):
         lambda x, rungs: (0.6 + 0.3 * x) * (rungs < 3), sampler=sampler
     )
     assert study.recommendation is None
-    assert "extend NAME --trial-count 31" in campaign.get_notice(study)
+    assert "extend study --trial-count 31" in campaign.get_notice(study)
 
 
 @pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
@@ -231,10 +228,9 @@ def run_study_with_few_stable_settings():
     return run_default_study(lambda x, rungs: np.where((rungs == 3) & (x > 0.1), 0.5, 0.6 + x / 3))
 
 
-def test_a_result_that_collapsed_has_its_measured_score_and_a_notice():
-    campaign, study = run_study_with_few_stable_settings()
+def test_a_result_that_collapsed_has_its_measured_score():
+    _, study = run_study_with_few_stable_settings()
     assert study.recommendation.estimate == pytest.approx(0.5, abs=0.01)
-    assert "may be at chance level" in campaign.get_notice(study)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="chance level looks like overfitting")
@@ -496,11 +492,3 @@ def test_repeats_retry_the_best_candidate_after_all_confirmations_failed(
     assert study.recommendation.confirmation_count == 3
     assert study.progress.state == StudyState.COMPLETED
     assert study.trials.has_failed.sum() == failure_count + (not has_fault_passed)
-
-
-def test_the_notice_names_the_unconfirmed_trials_of_a_cancelled_extension():
-    campaign, study = run_default_study(lambda x, rungs: 0.3 + 0.1 * x + 0.1 * rungs, trial_count=4)
-    campaign.execute_command(ExtendStudy("study", 12))
-    campaign.run_steps(1)
-    cancel_study(campaign)
-    assert "The latest trials have no confirmation" in (campaign.get_notice(study) or "")

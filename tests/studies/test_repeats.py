@@ -5,7 +5,6 @@ import pytest
 from msgspec.structs import replace
 
 from blindtune.coordinator.api.finish_time import estimate_progress
-from blindtune.coordinator.api.notices import describe_result
 from blindtune.coordinator.api.results import capture_recommendations
 from blindtune.coordinator.leader.commands import (
     ConfirmStudy,
@@ -30,24 +29,6 @@ def complete_study(**fields):
     study = campaign.create_study(**defaults | fields)
     campaign.run_to_end()
     return campaign, study
-
-
-def get_summary(campaign, study):
-    history = study.progress.recommendations[-1:]
-    return describe_result(study, *capture_recommendations(study, campaign.state.roster, history)())
-
-
-def test_summary_says_that_one_confirmation_describes_one_trained_model():
-    assert "any gain describe that trained model alone" in get_summary(*complete_study())
-
-
-def test_summary_counts_the_repeats_that_lack_sites():
-    campaign, study = complete_study(baseline=None)
-    campaign.execute_command(ConfirmStudy("study", 2))
-    campaign.run_to_end()
-    assert "Confirmed by 3 fresh trials at every site." in get_summary(campaign, study)
-    study.trials.cohorts[-2:, -1] = 0x0F
-    assert "Confirmed by 3 fresh trials, 1 of them at every site." in get_summary(campaign, study)
 
 
 def get_width(estimate):
@@ -85,7 +66,6 @@ def test_repeats_narrow_both_intervals_and_start_no_other_trial(fields):
     assert get_width(result.gain) == pytest.approx(get_width(first.gain) / 2)
     assert study.progress.end_reason == end_reason
     assert study.spent_precision <= study.precision_budget
-    assert "include the variance between training seeds" in get_summary(campaign, study)
 
 
 def test_a_higher_total_adds_repeats_and_an_extension_searches_again():
@@ -153,7 +133,7 @@ def test_only_a_study_that_has_ended_with_a_result_is_confirmed():
     campaign.execute_command(ConfirmStudy("study", 2))
     with pytest.raises(StudyConflictError, match="is running"):
         campaign.execute_command(ConfirmStudy("study", 3))
-    with pytest.raises(StudyConflictError, match="only repeats its confirmations"):
+    with pytest.raises(StudyConflictError, match="is repeating its confirmations"):
         campaign.execute_command(EnqueueTrials("study", [{"x": 0.5}]))
     campaign.execute_command(SetStudyState("study", StudyState.CANCELLED))
     with pytest.raises(StudyConflictError, match="was cancelled"):
@@ -202,10 +182,5 @@ def test_a_change_of_the_sites_leaves_an_ended_study_as_it_was(change):
     for fields in (change, {}):
         campaign.log_event(records.RosterAdopted(change_roster(campaign.state.roster, **fields)))
         assert describe_study() == expected
-    state, campaign.state = campaign.state, restore_snapshot(capture_snapshot(campaign.state))
+    campaign.state = restore_snapshot(capture_snapshot(campaign.state))
     assert describe_study() == expected
-
-    campaign.state = state
-    assert campaign.execute_command(ConfirmStudy("study", 2))
-    campaign.run_to_end(lambda trials: trials.is_confirmation)
-    assert "missing from repeats = 2: 3" in campaign.get_notice(study)

@@ -1,14 +1,11 @@
 """Known cases in which a study's result omits a comparison that the documents promise."""
 
-import re
 from itertools import cycle, product
 
 import numpy as np
 import pytest
 
-from blindtune.coordinator.api.omissions import list_omissions
 from blindtune.coordinator.leader.commands import ConfirmStudy, EnqueueTrials, ExtendStudy
-from blindtune.coordinator.runtime.snapshot import capture_snapshot, restore_snapshot
 from tests.studies.test_accepted_requests import complete_study
 from tests.studies.test_final_result import LINE, RUNG_EPOCHS, create_campaign, get_recommended_x
 
@@ -91,13 +88,6 @@ def test_a_worse_baseline_leaves_the_only_confirmation_of_an_extension():
     assert (get_recommended_x(study), study.recommendation.confirmation_count) == (1, 1)
 
 
-def test_the_notice_names_a_losing_baseline_whose_only_confirmation_lacks_sites():
-    study = run_small_study(-0.25, 54, (27,))
-    assert "may be better" not in " ".join(list_omissions(study))
-    study.trials.cohorts[-1, -1] = 0x0F
-    assert "may be better" in " ".join(list_omissions(study))
-
-
 def test_an_abandoned_trial_of_the_baseline_runs_again():
     campaign = create_campaign(lambda x, rungs: 0.7 + 0.25 * (x == 0.125))
     study = campaign.create_study(
@@ -138,19 +128,12 @@ def test_a_baseline_that_leads_at_the_last_rung_wins_with_a_small_max_epochs(
 @pytest.mark.parametrize(
     ("max_epochs", "rung_epochs"), [*product([20, 53, 54, 100], [RUNG_EPOCHS]), (53, (27,))]
 )
-def test_the_notice_names_an_untrained_baseline_and_an_extension_that_trains_it(
-    max_epochs, rung_epochs
-):
+def test_an_extension_trains_an_untrained_baseline(max_epochs, rung_epochs):
     campaign, study = run_study_with_last_rung_lead(max_epochs, rung_epochs)
     assert study.recommendation.gain is None and not study.recommendation.is_baseline
-    notice = campaign.get_notice(study) or ""
-    assert "The baseline has no released confirmation" in notice
-
-    limits = re.search(r"extend NAME --trial-count (\d+) --max-epochs (\d+)`", notice)
-    campaign.execute_command(ExtendStudy("study", int(limits[1]), max_epochs=int(limits[2])))
+    campaign.execute_command(ExtendStudy("study", 21, max_epochs=max_epochs + 108))
     campaign.run_to_end()
     assert get_recommended_x(study) == 0.125
-    assert "baseline" not in (campaign.get_notice(study) or "")
 
 
 def extend_repeated_study(scores, seed_effects=()):
@@ -241,13 +224,10 @@ def test_stable_settings_replace_a_partly_diverged_result_with_a_small_max_epoch
 
 
 @pytest.mark.parametrize(("repeated_score", "expected_x"), [(0.82, 1), (0.77, 0)])
-def test_the_notice_names_the_repeats_that_the_result_of_an_extension_lacks(
-    repeated_score, expected_x
-):
+def test_repeats_decide_after_an_extension(repeated_score, expected_x):
     scores = np.array([0.8, 0.82])
     campaign, study = extend_repeated_study(scores)
     assert (study.recommendation.confirmation_count, study.recommendation.gain) == (1, None)
-    assert "confirm NAME --repeats 6`" in (campaign.get_notice(study) or "")
 
     scores[1] = repeated_score
     campaign.execute_command(ConfirmStudy("study", 6))
@@ -261,35 +241,17 @@ def extend_after_missing_repeats():
     campaign, study = complete_study()
     campaign.execute_command(ConfirmStudy("study", 6))
     campaign.run_to_end(lambda trials: trials.is_confirmation)
-    assert "missing from repeats = 6" in campaign.get_notice(study)
     campaign.execute_command(ExtendStudy("study", study.spec.trial_count + 1))
     campaign.run_to_end()
     return campaign, study
 
 
-def test_missing_repeats_are_run_or_named_after_an_extension():
+def test_missing_repeats_are_run_after_an_extension():
     campaign, study = extend_after_missing_repeats()
-    notice = campaign.get_notice(study) or ""
-    assert "missing from repeats = 6" in notice and "confirm NAME --repeats 6`" in notice
-    restored_study = restore_snapshot(capture_snapshot(campaign.state)).studies[0]
-    assert list_omissions(restored_study) == list_omissions(study)
-
     campaign.execute_command(ConfirmStudy("study", 6))
     campaign.run_to_end()
     assert study.recommendation.confirmation_count == 7
     assert "repeats" not in (campaign.get_notice(study) or "")
-
-
-def test_a_lower_repeat_count_does_not_remove_missing_repeats_from_the_notice():
-    campaign, study = extend_after_missing_repeats()
-    campaign.execute_command(ConfirmStudy("study", 2))
-    campaign.run_to_end()
-    assert "missing from repeats = 6" in (campaign.get_notice(study) or "")
-
-
-def test_completed_repeats_are_not_named_as_missing_after_an_extension():
-    campaign, study = extend_repeated_study(np.array([0.8, 0.82]))
-    assert "missing" not in campaign.get_notice(study)
 
 
 @pytest.mark.parametrize("best_x", [0.125, 0.75])
@@ -308,7 +270,7 @@ def test_an_unconfirmed_result_reports_whether_it_is_the_baseline(best_x):
     result, is_baseline = study.recommendation, best_x == 0.125
     assert (get_recommended_x(study), result.confirmation_count, result.gain) == (best_x, 0, None)
     assert result.is_baseline == is_baseline
-    assert ("may be better than the result" in (campaign.get_notice(study) or "")) != is_baseline
+    assert "The result is provisional" in campaign.get_notice(study)
 
 
 EXCEEDS_MAX_EPOCHS = pytest.mark.xfail(

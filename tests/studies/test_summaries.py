@@ -4,7 +4,7 @@ import numpy as np
 import pytest
 
 from blindtune.coordinator.api.finish_time import estimate_end_time, estimate_progress
-from blindtune.coordinator.api.notices import describe_result
+from blindtune.coordinator.api.result_summary import describe_result
 from blindtune.coordinator.api.results import capture_recommendations
 from blindtune.protocol.trial_table import get_rungs
 from tests.studies.support import ScriptedCampaign

@@ -1,10 +1,8 @@
 """Four sites join four others during a study, and K rises from 3 to 6."""
 
-from types import SimpleNamespace
-
 import pytest
 
-from blindtune.coordinator.api.notices import build_notice
+from blindtune.coordinator.api.notices import list_notices
 from tests.lying_coordinator.sites import create_roster
 from tests.support.stepped_campaign import RECORD_COUNT, Agent, SteppedCampaign
 from tests.virtual.test_spending import PLANNED
@@ -47,11 +45,11 @@ def test_a_study_confirms_its_result_within_the_share_of_smaller_sites(record_co
     assert study.recommendation.confirmation_count
     assert campaign.state.spent_rho["default"].max() <= study.spec.budget_fraction
     assert (study.progress.state == "completed") == is_complete
-    notice = build_notice(SimpleNamespace(kit=campaign), study, 0) or ""
+    notice = " ".join(list_notices(study))
     assert ("fewer than K = 6 sites" in notice) != is_complete
 
 
 def test_the_notice_names_record_cap_as_a_cause_of_declines():
     campaign = run_study_with_added_sites(SMALL_RECORD_COUNT, RECORD_COUNT)
-    notice = build_notice(SimpleNamespace(kit=campaign), campaign.state.studies[0], 0)
+    notice = " ".join(list_notices(campaign.state.studies[0]))
     assert "record_cap = 100" in notice and "warm_start" in notice

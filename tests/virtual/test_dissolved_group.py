@@ -5,7 +5,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 
-from blindtune.coordinator.api.notices import build_notice
+from blindtune.coordinator.api.waiting import find_wait
 from blindtune.schema.study import EndReason, StudyState
 from tests.lying_coordinator.sites import create_roster
 from tests.support.stepped_campaign import Agent, SteppedCampaign
@@ -36,7 +36,7 @@ def test_studies_wait_until_new_sites_have_formed_a_group():
         get_awaited_sites=lambda study: [],
     )
     for study in campaign.state.studies:
-        assert "3 new sites" in build_notice(replica, study, 0)
+        assert "3 new sites" in find_wait(replica, campaign.state, study).notice
 
     larger, campaign.keys = create_roster(9, 6, 0)
     campaign.change_roster(added_keys={site.name: site.identity_key for site in larger.sites[6:]})

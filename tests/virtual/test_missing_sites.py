@@ -5,7 +5,6 @@ import dataclasses
 import numpy as np
 from msgspec.structs import replace
 
-from blindtune.coordinator.api.omissions import list_omissions
 from blindtune.protocol import messages
 from blindtune.schema.study import StudyState
 from blindtune.search.history import History
@@ -29,7 +28,7 @@ def test_a_late_site_widens_the_interval_by_its_group():
     assert result.upper_bound - result.lower_bound > 0.33
 
 
-def test_a_reported_failure_of_a_confirmation_is_logged_and_in_the_notice():
+def test_a_reported_failure_of_a_confirmation_is_logged():
     def intercept_message(site_index, message):
         if site_index == 11 and isinstance(message, messages.Ready):
             return messages.Decline(message.evaluation_ids, messages.DeclineReason.TRAINER_FAILURE)
@@ -39,7 +38,6 @@ def test_a_reported_failure_of_a_confirmation_is_logged_and_in_the_notice():
     cluster.network.intercept_message = intercept_message
     (study,) = run_without_failures(cluster).state.studies
     assert study.progress.failed_sites[study.recommendation.trial] == [11]
-    assert "Sites whose trainer failed at the recommended settings: 1." in list_omissions(study)
 
 
 def test_a_site_that_loses_its_report_is_a_dropout():

@@ -6,7 +6,7 @@ from types import SimpleNamespace
 import pytest
 from msgspec.structs import replace
 
-from blindtune.coordinator.api.notices import build_notice
+from blindtune.coordinator.api.waiting import find_wait
 from blindtune.coordinator.leader.announcements import ShareTable
 from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy, SetStudyState
 from blindtune.coordinator.leader.free_budget import compute_extended_fraction
@@ -252,9 +252,10 @@ def test_a_study_that_waits_for_refunds_has_a_notice(campaign):
         is_leader=True,
         get_connected_mask=campaign.leader.get_synchronized_mask,
         get_awaited_sites=lambda study: [],
+        get_time=lambda: campaign.state.time,
     )
-    slow, waiting = (build_notice(replica, study, 0) for study in campaign.state.studies)
-    assert slow is None and "Waiting for other evaluations to close" in waiting
+    slow, waiting = (find_wait(replica, campaign.state, study) for study in campaign.state.studies)
+    assert slow is None and "Waiting for other evaluations to close" in waiting.notice
 
 
 def test_failures_after_a_close_count_towards_the_share(campaign):

@@ -23,6 +23,11 @@ WATCH_INTERVAL_SECONDS = 1.0
 app = typer.Typer(no_args_is_help=True, help="Create, follow, control and export studies.")
 
 WatchOption = Annotated[bool, typer.Option("--watch", help="Follow the study until it ends.")]
+TrialCountOption = Annotated[int | None, typer.Option(help="The new total of trials.")]
+MaxSecondsOption = Annotated[
+    float | None, typer.Option(help="The new limit of the study's running time.")
+]
+MaxEpochsOption = Annotated[int | None, typer.Option(help="The new total of epochs.")]
 NameArgument = Annotated[str, typer.Argument(help="The study's name.")]
 
 
@@ -112,11 +117,9 @@ def cancel_study(name: NameArgument, kit: KitOption, as_json: JsonOption = False
 def extend_study(
     name: NameArgument,
     kit: KitOption,
-    trial_count: Annotated[int | None, typer.Option(help="The new total of trials.")] = None,
-    max_seconds: Annotated[
-        float | None, typer.Option(help="The new limit of the study's running time.")
-    ] = None,
-    max_epochs: Annotated[int | None, typer.Option(help="The new total of epochs.")] = None,
+    trial_count: TrialCountOption = None,
+    max_seconds: MaxSecondsOption = None,
+    max_epochs: MaxEpochsOption = None,
     watch: WatchOption = False,
     as_json: JsonOption = False,
 ) -> None:
@@ -133,12 +136,24 @@ def confirm_study(
     name: NameArgument,
     kit: KitOption,
     repeats: Annotated[int, typer.Option(help="The total of further trainings, from 2 to 100.")],
+    max_seconds: MaxSecondsOption = None,
+    max_epochs: MaxEpochsOption = None,
     watch: WatchOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Train an ended study's result and baseline again with other seeds, and pool the scores."""
     with open_client(kit) as client:
-        _report_study(client, client.confirm_study(name, repeats=repeats), watch, as_json)
+        study = client.confirm_study(
+            name, repeats=repeats, max_seconds=max_seconds, max_epochs=max_epochs
+        )
+        _report_study(client, study, watch, as_json)
+
+
+@app.command("accept")
+def accept_result(name: NameArgument, kit: KitOption, as_json: JsonOption = False) -> None:
+    """Adopt an ended study's provisional result. The log and the sites record who did."""
+    with open_client(kit) as client:
+        print_study(client.accept_result(name), as_json)
 
 
 @app.command("enqueue")
@@ -148,12 +163,19 @@ def enqueue_trials(
         Path, typer.Argument(help="A TOML file whose `enqueued` array has a table per trial.")
     ],
     kit: KitOption,
+    trial_count: TrialCountOption = None,
+    max_seconds: MaxSecondsOption = None,
+    max_epochs: MaxEpochsOption = None,
+    watch: WatchOption = False,
     as_json: JsonOption = False,
 ) -> None:
-    """Run given configurations before further proposals."""
+    """Run given configurations before further proposals. An ended study runs only these."""
     params = load_toml_file(trial_file, EnqueueFile).enqueued
     with open_client(kit) as client:
-        print_study(client.enqueue_trials(name, params), as_json)
+        study = client.enqueue_trials(
+            name, params, trial_count=trial_count, max_seconds=max_seconds, max_epochs=max_epochs
+        )
+        _report_study(client, study, watch, as_json)
 
 
 @app.command("export")

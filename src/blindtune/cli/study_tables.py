@@ -10,7 +10,8 @@ from rich.text import Text
 
 from blindtune.cli.tables import build_table, format_text
 from blindtune.schema.api import RecommendedTrial, Study
-from blindtune.schema.study import Estimate, StudyState
+from blindtune.schema.life_cycle import StudyPhase
+from blindtune.schema.study import Estimate, ResultStatus, StudyState
 
 _STATE_STYLES = {
     StudyState.RUNNING: "cyan",
@@ -32,13 +33,14 @@ def build_study_list(studies: Sequence[Study]) -> Table:
             _format_progress(study),
             f"{study.open_trial_count:,}",
             *_format_estimate(study.recommendation, study.spec.score_range),
+            _format_status(study.recommendation),
             _format_time(study.expected_end_time),
         ]
         for study in studies
     )
     return build_table(
         ["Study", "State"],
-        ["Progress", "Open", "Best score", "90% interval", "Expected finish"],
+        ["Progress", "Open", "Best score", "90% interval", "Result", "Expected finish"],
         rows,
     )
 
@@ -79,23 +81,50 @@ def _iterate_summary_rows(study: Study) -> Iterator[tuple[str, object]]:
     yield "Result", study.result_summary
     if (best := study.recommendation) is None:
         return
-    if best.missing_sites:
-        yield "Missing sites", ", ".join(best.missing_sites)
+    for label, names in _list_missing_sites(best):
+        yield label, ", ".join(names)
     yield "Best score", _describe_estimate(best, spec.score_range)
-    if best.is_baseline and best.gain is not None:
-        yield "Gain over baseline", "none: no trial beat the baseline"
-    elif best.gain is not None:
-        yield "Gain over baseline", _describe_estimate(best.gain, spec.score_range)
+    if best.model_score:
+        yield "Exported models", _describe_estimate(best.model_score, spec.score_range)
+    if best.gain and best.gain_verdict:
+        label = f"Gain of trial {best.gain_trial}" if best.is_baseline else "Gain over baseline"
+        yield label, f"{_describe_estimate(best.gain, spec.score_range)}: {best.gain_verdict}"
+    other_label = f"trial {best.gain_trial}" if best.is_baseline else "baseline"
     for name, value in best.metrics.items():
-        baseline = best.baseline_metrics.get(name)
-        suffix = f", baseline {_describe_estimate(baseline)}" if baseline else ""
+        other = (best.baseline_metrics or best.gain_trial_metrics).get(name)
+        suffix = f", {other_label} {_describe_estimate(other)}" if other else ""
         yield name, _describe_estimate(value) + suffix
     yield "Best trial", best.original_trial
     yield from ((f"  {name}", value) for name, value in best.params.items())
 
 
+def _list_missing_sites(best: RecommendedTrial) -> list[tuple[str, list[str]]]:
+    """Earlier releases recorded no cause."""
+    rows = [
+        ("Failed sites", best.failed_sites),
+        ("Late sites", best.late_sites),
+        ("Offline sites", best.offline_sites),
+        ("Down-weighted sites", best.down_weighted_sites),
+        ("Missing sites", best.missing_sites if best.reasons is None else []),
+    ]
+    return [(label, names) for label, names in rows if names]
+
+
 def _format_state(study: Study) -> Text:
-    return Text(study.state.value, _STATE_STYLES[study.state])
+    if study.phase == StudyPhase.QUEUED:
+        return Text("queued", "yellow")
+    if study.wait_reason and study.state == StudyState.RUNNING:
+        return Text(f"running (waiting for {study.wait_reason.replace('_', ' ')})", "yellow")
+    suffix = " (final stage)" if study.phase == StudyPhase.FINAL_STAGE else ""
+    return Text(study.state.value + suffix, _STATE_STYLES[study.state])
+
+
+def _format_status(best: RecommendedTrial | None) -> Text:
+    if best is None:
+        return Text("-")
+    if best.status == ResultStatus.CONFIRMED:
+        return Text("confirmed", "green")
+    return Text("provisional, accepted") if best.acceptance else Text("provisional", "yellow")
 
 
 def _format_progress(study: Study) -> str:

@@ -3,6 +3,15 @@
 from blindtune.client.asynchronous import AsyncClient
 from blindtune.client.blocking import Client
 from blindtune.client.export import StudyExport
-from blindtune.schema.study import StudySpec, StudyState
+from blindtune.schema.life_cycle import StudyPhase
+from blindtune.schema.study import ResultStatus, StudySpec, StudyState
 
-__all__ = ["AsyncClient", "Client", "StudyExport", "StudySpec", "StudyState"]
+__all__ = [
+    "AsyncClient",
+    "Client",
+    "ResultStatus",
+    "StudyExport",
+    "StudyPhase",
+    "StudySpec",
+    "StudyState",
+]

@@ -105,9 +105,21 @@ class AsyncClient:
         """End a study and its open trials permanently. Its results stay available."""
         return await self._change_study(name, "cancel")
 
-    async def enqueue_trials(self, name: str, params: Sequence[Mapping[str, Any]]) -> Study:
-        """Run `params` before further proposals. Omitted settings are sampled."""
-        request = EnqueueRequest([convert_to_builtins(configuration) for configuration in params])
+    async def enqueue_trials(
+        self,
+        name: str,
+        params: Sequence[Mapping[str, Any]],
+        *,
+        trial_count: int | None = None,
+        max_seconds: float | None = None,
+        max_epochs: int | None = None,
+    ) -> Study:
+        """Run `params` before further proposals, after raising any of the given limits.
+
+        Omitted settings are sampled. Without `trial_count`, an ended study runs only `params`.
+        """
+        configurations = [convert_to_builtins(configuration) for configuration in params]
+        request = EnqueueRequest(configurations, trial_count, max_seconds, max_epochs)
         return await self._request_json("POST", _build_study_path(name) + "/queue", Study, request)
 
     async def extend_study(
@@ -122,9 +134,24 @@ class AsyncClient:
         request = ExtendRequest(trial_count, max_seconds, max_epochs)
         return await self._change_study(name, "extend", request)
 
-    async def confirm_study(self, name: str, *, repeats: int) -> Study:
-        """Train an ended study's result and baseline `repeats` more times in total."""
-        return await self._change_study(name, "confirm", ConfirmRequest(repeats))
+    async def confirm_study(
+        self,
+        name: str,
+        *,
+        repeats: int,
+        max_seconds: float | None = None,
+        max_epochs: int | None = None,
+    ) -> Study:
+        """Train an ended study's result and baseline `repeats` more times in total.
+
+        The repeats must fit the study's limits, which `max_seconds` and `max_epochs` raise.
+        """
+        request = ConfirmRequest(repeats, max_seconds, max_epochs)
+        return await self._change_study(name, "confirm", request)
+
+    async def accept_result(self, name: str) -> Study:
+        """Adopt an ended study's provisional result, until the study runs again."""
+        return await self._change_study(name, "accept")
 
     async def wait_for_study(self, name: str, poll_interval_seconds: float = 1.0) -> Study:
         """Return the study once it has reached a terminal state."""

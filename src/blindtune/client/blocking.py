@@ -117,6 +117,7 @@ class Client:
     enqueue_trials = _wrap_method(AsyncClient.enqueue_trials)
     extend_study = _wrap_method(AsyncClient.extend_study)
     confirm_study = _wrap_method(AsyncClient.confirm_study)
+    accept_result = _wrap_method(AsyncClient.accept_result)
     wait_for_study = _wrap_method(AsyncClient.wait_for_study)
     list_recommendations = _wrap_method(AsyncClient.list_recommendations)
     download_evaluations = _wrap_method(AsyncClient.download_evaluations)

@@ -22,6 +22,7 @@ EXPORT_FORMAT_VERSION = 1
 _SCALAR_FIELDS = tuple(name for name in Evaluation.__struct_fields__ if name != "params")
 _get_scalar_values = operator.attrgetter(*_SCALAR_FIELDS)
 _TIME_FIELDS = ("opened_time", "deadline_time", "closed_time")
+RESULT_FIELDS = ("result_status", "result_reasons", "result_accepted_by")
 _FORMULA_PREFIXES = ("=", "+", "-", "@")
 
 
@@ -40,6 +41,7 @@ class StudyExport(msgspec.Struct, frozen=True):
     def encode_csv(self) -> bytes:
         """Return UTF-8 CSV with a row per evaluation and a `params_NAME` column per setting.
 
+        The last columns have the result's status in the rows of the recommended trial.
         A choice that is a list, a table or None is JSON, and an inactive setting is empty.
         Text that a spreadsheet would evaluate as a formula gets a leading apostrophe.
         """
@@ -88,17 +90,28 @@ class StudyExport(msgspec.Struct, frozen=True):
         return encode_optuna_journal(self.study, self.evaluations)
 
     def _list_column_names(self) -> list[str]:
-        return [*_SCALAR_FIELDS, *(f"params_{name}" for name in self.study.spec.search_space)]
+        settings = (f"params_{name}" for name in self.study.spec.search_space)
+        return [*_SCALAR_FIELDS, *settings, *RESULT_FIELDS]
 
     def _list_rows(self, null_choice: str | None = None) -> list[list[Any]]:
-        names = self.study.spec.search_space
+        names, best = self.study.spec.search_space, self.study.recommendation
         rows = []
         for evaluation in self.evaluations:
             params = dict.fromkeys(names)
             for name, value in evaluation.params.items():
                 params[name] = null_choice if value is None else value
-            rows.append([*_get_scalar_values(evaluation), *params.values()])
+            result = build_result_fields(best if best and best.trial == evaluation.trial else None)
+            rows.append([*_get_scalar_values(evaluation), *params.values(), *result.values()])
         return rows
+
+
+def build_result_fields(best: RecommendedTrial | None) -> dict[str, str | None]:
+    """Return the values of `RESULT_FIELDS`. Spaces separate the reasons."""
+    if best is None:
+        return dict.fromkeys(RESULT_FIELDS)
+    user = best.acceptance.user if best.acceptance else None
+    values = str(best.status), " ".join(best.reasons or ()), user
+    return dict(zip(RESULT_FIELDS, values, strict=True))
 
 
 def _choose_dtype(values: list[Any]) -> str | None:

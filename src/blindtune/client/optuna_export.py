@@ -17,6 +17,7 @@ from optuna.distributions import (
 )
 from optuna.trial import FrozenTrial, TrialState
 
+from blindtune.client.export import build_result_fields
 from blindtune.schema.api import Study
 from blindtune.schema.evaluations import Evaluation
 from blindtune.schema.settings import CategoricalSetting, Setting
@@ -71,7 +72,7 @@ def build_optuna_study(
     """Return an Optuna study whose intermediate values are the released means, by epochs.
 
     Optuna's `best_trial` has the best noisy mean. The user attribute `recommended_trial` has the
-    number of the trial that blindtune recommends.
+    number of the trial that blindtune recommends, and `result_status` says how certain that is.
     """
     result = optuna.create_study(
         storage=storage, study_name=study.name, direction=study.spec.direction
@@ -83,10 +84,8 @@ def build_optuna_study(
             if setting.name in trial.params:
                 trial.params[setting.name] = _ExactChoice(setting, trial.params[setting.name])
         result.add_trial(trial)
-    if study.recommendation is not None:
-        result.set_user_attr(
-            "recommended_trial", _find_optuna_number(study.recommendation.trial, evaluations)
-        )
+    for key, value in _build_study_attributes(study, evaluations).items():
+        result.set_user_attr(key, value)
     return result
 
 
@@ -99,9 +98,17 @@ def _has_equal_choices(setting: CategoricalSetting) -> bool:
     return any(choices.index(choice) != index for index, choice in enumerate(choices))
 
 
-def _find_optuna_number(trial: int, evaluations: Sequence[Evaluation]) -> int:
+def _build_study_attributes(study: Study, evaluations: Sequence[Evaluation]) -> dict[str, Any]:
     """Optuna numbers trials consecutively, and a log restore leaves a gap in blindtune's."""
-    return len({row.trial for row in evaluations if row.trial < trial})
+    if (best := study.recommendation) is None:
+        return {}
+    number = len({row.trial for row in evaluations if row.trial < best.trial})
+    return {"recommended_trial": number, **build_result_fields(best)}
+
+
+def _format_time(time: datetime) -> str:
+    """Optuna 5 converts an offset to the reader's time zone. Optuna 4 cannot compare one."""
+    return (time if optuna.__version__.startswith("4.") else time.astimezone()).isoformat()
 
 
 def encode_optuna_journal(study: Study, evaluations: Sequence[Evaluation]) -> bytes:
@@ -122,11 +129,8 @@ def encode_optuna_journal(study: Study, evaluations: Sequence[Evaluation]) -> by
 
     direction = optuna.study.StudyDirection[study.spec.direction.upper()]
     append_record(_CREATE_STUDY, study_name=study.name, directions=[direction])
-    if study.recommendation is not None:
-        attribute = {
-            "recommended_trial": _find_optuna_number(study.recommendation.trial, evaluations)
-        }
-        append_record(_SET_STUDY_USER_ATTRIBUTE, study_id=0, user_attr=attribute)
+    for key, value in _build_study_attributes(study, evaluations).items():
+        append_record(_SET_STUDY_USER_ATTRIBUTE, study_id=0, user_attr={key: value})
     for trial in _iterate_trials(space, evaluations):
         times = {
             "datetime_start": trial.datetime_start,
@@ -144,8 +148,7 @@ def encode_optuna_journal(study: Study, evaluations: Sequence[Evaluation]) -> by
             },
             user_attrs=trial.user_attrs,
             intermediate_values=trial.intermediate_values,
-            # Optuna 4 compares these with naive local times, and Optuna 5 accepts both forms.
-            **{key: time.isoformat() for key, time in times.items() if time},
+            **{key: _format_time(time) for key, time in times.items() if time},
         )
     return b"\n".join([*lines, b""])
 

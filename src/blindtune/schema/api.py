@@ -3,6 +3,7 @@
 Times are Unix times in seconds. Scores are in the units of the study's `score_range`.
 """
 
+import enum
 import math
 from typing import Annotated, Any
 
@@ -11,14 +12,18 @@ from msgspec import Meta
 
 from blindtune.schema.errors import BlindtuneError, InputError
 from blindtune.schema.evaluations import Evaluation
+from blindtune.schema.life_cycle import Acceptance, StudyPhase
 from blindtune.schema.study import (
     MAX_REPEAT_COUNT,
     MAX_TOTAL_NOISE,
     MIN_REPEAT_COUNT,
     EndReason,
     Estimate,
+    GainVerdict,
     PositiveFloat,
     PositiveInt,
+    ProvisionalReason,
+    ResultStatus,
     StudySpec,
     StudyState,
 )
@@ -92,10 +97,22 @@ class CreateRequest(StudySpec, frozen=True, kw_only=True):
         return StudySpec(**msgspec.structs.asdict(self))
 
 
-class EnqueueRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    """Configurations to run before further proposals."""
+def _require_finite_seconds(max_seconds: float | None) -> None:
+    """JSON would turn infinity and NaN into null, which keeps the limit."""
+    if isinstance(max_seconds, float) and not math.isfinite(max_seconds):
+        raise InputError(f"max_seconds = {max_seconds} must be finite")
+
+
+class EnqueueRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
+    """Configurations to run before further proposals, and any higher limits that they need."""
 
     params: Annotated[list[dict[str, Any]], Meta(min_length=1, max_length=MAX_ENQUEUED_PER_REQUEST)]
+    trial_count: Annotated[int, Meta(ge=1, le=1_000_000)] | None = None
+    max_seconds: PositiveFloat | None = None
+    max_epochs: PositiveInt | None = None
+
+    def __post_init__(self) -> None:
+        _require_finite_seconds(self.max_seconds)
 
 
 class ExtendRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -108,24 +125,37 @@ class ExtendRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     def __post_init__(self) -> None:
         if self.trial_count is None and self.max_seconds is None and self.max_epochs is None:
             raise InputError("give at least one of trial_count, max_seconds and max_epochs")
-        if isinstance(self.max_seconds, float) and not math.isfinite(self.max_seconds):
-            raise InputError(f"max_seconds = {self.max_seconds} must be finite")
+        _require_finite_seconds(self.max_seconds)
 
 
-class ConfirmRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+class ConfirmRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, omit_defaults=True):
     """How often the result and the baseline are trained again with other seeds, in total."""
 
     repeats: Annotated[int, Meta(ge=MIN_REPEAT_COUNT, le=MAX_REPEAT_COUNT)]
+    max_seconds: PositiveFloat | None = None
+    max_epochs: PositiveInt | None = None
+
+    def __post_init__(self) -> None:
+        _require_finite_seconds(self.max_seconds)
 
 
 class RecommendedTrial(msgspec.Struct, frozen=True, kw_only=True):
     """A study's best configuration at `time`, with a 90% interval of its true score.
 
-    `confirmation_count` fresh trials measured it, at all sites but `missing_sites`. With 0, it is
-    a model's estimate. `gain` is the improvement over the baseline, positive when better.
-    `metrics` and `baseline_metrics` hold `reported_metrics`, with intervals of the privacy noise.
-    From 3 confirmations on, all intervals include the variance between training seeds.
-    `trial` can be a confirmation. `original_trial` is the first trial that released `params`.
+    Attributes:
+        trial: It can be a confirmation. `original_trial` is the first that released `params`.
+        estimate: The mean over the sites and over training seeds. `model_score` is the score of
+            the models that the sites export.
+        reasons: Why `status` is provisional. Null in a result of a release before 0.5.0.
+        acceptance: Who has adopted the provisional result.
+        confirmation_count: The fresh trials that have measured it.
+        missing_sites: Those with little or no weight in these trials. `failed_sites`,
+            `late_sites`, `offline_sites` and `down_weighted_sites` have them by cause.
+        rival_trial: The trial that the reason `unresolved_rival` refers to.
+        gain: The improvement of `gain_trial` over the baseline, positive when better.
+        gain_trial: `original_trial` or, if that is the baseline, the best other trial.
+        metrics: The study's `reported_metrics`. Those of the other side of the comparison are in
+            `baseline_metrics` or, if the baseline is recommended, in `gain_trial_metrics`.
     """
 
     time: float
@@ -141,6 +171,18 @@ class RecommendedTrial(msgspec.Struct, frozen=True, kw_only=True):
     metrics: dict[str, Estimate] = {}
     baseline_metrics: dict[str, Estimate] = {}
     original_trial: int | None = None
+    status: ResultStatus = ResultStatus.PROVISIONAL
+    reasons: tuple[ProvisionalReason, ...] | None = None
+    acceptance: Acceptance | None = None
+    model_score: Estimate | None = None
+    rival_trial: int | None = None
+    gain_trial: int | None = None
+    gain_verdict: GainVerdict | None = None
+    gain_trial_metrics: dict[str, Estimate] = {}
+    failed_sites: list[str] = []
+    late_sites: list[str] = []
+    offline_sites: list[str] = []
+    down_weighted_sites: list[str] = []
 
 
 class RungSummary(msgspec.Struct, frozen=True, kw_only=True):
@@ -161,14 +203,28 @@ class RungSummary(msgspec.Struct, frozen=True, kw_only=True):
     stopped_count: int = 0
 
 
+class WaitReason(enum.StrEnum):
+    """What a study waits for. Its `notice` has the details."""
+
+    OTHER_STUDIES = "other_studies"
+    SLOTS = "slots"
+    SITES = "sites"
+    TRAINER = "trainer"
+    BUDGET = "budget"
+    SEARCH = "search"
+    NEW_ROSTER = "new_roster"
+
+
 class Study(msgspec.Struct, frozen=True, kw_only=True):
     """A study's definition and progress.
 
     `progress` is the fraction of the study's work that is done. It is 1 only in state `completed`.
     `finished_trial_count` counts pruned, stopped and completed trials, up to `spec.trial_count`.
-    `notice` says why the study makes no progress or ended early, and `result_summary` how well the
-    recommendation is confirmed. A waiting trial has a release, and is not yet promoted or pruned.
-    `revision` counts the accepted requests to pause, resume, cancel, extend or confirm the study.
+    `notice` says why the study waits or ended early, and `result_summary` how certain the
+    recommendation is. A waiting trial has a release, and is not yet promoted or pruned.
+    `revision` counts the accepted requests to change the study's state, limits or result.
+    The study has been queued, paused or ended since `stopped_time`, and before that for
+    `stopped_seconds` in total.
     """
 
     name: str
@@ -189,6 +245,10 @@ class Study(msgspec.Struct, frozen=True, kw_only=True):
     end_reason: EndReason | None = None
     progress: float = 0.0
     revision: int = 0
+    phase: StudyPhase | None = None
+    wait_reason: WaitReason | None = None
+    stopped_time: float | None = None
+    stopped_seconds: float = 0.0
 
 
 class ReplicaStatus(msgspec.Struct, frozen=True, kw_only=True):
@@ -295,10 +355,15 @@ class LogPage(msgspec.Struct, frozen=True):
 
 
 class SettingAnalysis(msgspec.Struct, frozen=True, kw_only=True):
-    """A setting's share of the main effects, and (unit coordinate, value) pairs for its axis."""
+    """A setting's share of the main effects, with its 90% interval. It is 0 unless significant.
+
+    `ticks` has (unit coordinate, value) pairs for the setting's axis.
+    """
 
     name: str
     importance: float
+    lower_bound: float = 0.0
+    upper_bound: float = 1.0
     ticks: list[tuple[float, Any]]
 
 

@@ -223,7 +223,10 @@ class StudySpec(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields
             if self.reported_metrics:
                 raise InputError("reported_metrics needs metric to be set")
             return
-        metric, *_ = map(parse_metric, (self.metric, *self.reported_metrics))
+        names = [name.strip().lower() for name in (self.metric, *self.reported_metrics)]
+        metric, *_ = map(parse_metric, names)
+        force_setattr(self, "metric", names[0])
+        force_setattr(self, "reported_metrics", tuple(names[1:]))
         direction = "maximize" if metric.maximize else "minimize"
         is_range_valid = self.score_range in ((0, 1), metric.score_range)
         if self.direction not in ("maximize", direction) or not is_range_valid:

@@ -80,6 +80,7 @@ def _build_spec(
         "budget_fraction": table.trial_count / total_trial_count,
         "total_noise": scenario.privacy.total_noise,
         "record_cap": table.record_cap,
+        "baseline": table.baseline,
         "sampler": table.sampler,
         "priority": table.priority,
         "allow_high_noise": True,

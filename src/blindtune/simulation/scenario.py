@@ -4,7 +4,7 @@ import random
 from collections import Counter
 from collections.abc import Iterator
 from pathlib import Path
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 from msgspec import Meta
@@ -122,6 +122,7 @@ class StudiesTable(_Table, frozen=True, kw_only=True):
     sampler: Literal["gaussian_process", "random"] = "gaussian_process"
     priority: PositiveFloat = 1.0
     record_cap: PositiveInt | None = None
+    baseline: dict[str, Any] | None = None
 
     def list_names(self) -> list[str]:
         if self.count == 1:

@@ -58,7 +58,7 @@ def build_analysis(
     final_rows = final_rows[sample_indices(len(final_rows), SAMPLED_RELEASE_COUNT)]
     # Only the first rung has every trial. Later rungs are selected by score.
     fitted_rows = first_rows[sample_indices(len(first_rows), IMPORTANCE_TRIAL_COUNT)]
-    importances, explained_variance = compute_importances(
+    shares, explained_variance, margins = compute_importances(
         space.convert_to_unit(columns.codes[columns.trials[fitted_rows]]),
         space.choice_counts,
         columns.means[fitted_rows],
@@ -74,9 +74,15 @@ def build_analysis(
         final_noise_sd=float(np.median(columns.noise_sds[final_rows])) if len(final_rows) else None,
         explained_variance=explained_variance,
         settings=[
-            SettingAnalysis(name=name, importance=importance, ticks=_build_ticks(space, index))
-            for index, (name, importance) in enumerate(
-                zip(space.names, importances.tolist(), strict=True)
+            SettingAnalysis(
+                name=name,
+                importance=share,
+                lower_bound=max(share - margin, 0.0),
+                upper_bound=min(share + margin, 1.0),
+                ticks=_build_ticks(space, index),
+            )
+            for index, (name, share, margin) in enumerate(
+                zip(space.names, shares.tolist(), margins.tolist(), strict=True)
             )
         ],
         trials=_build_curves(study, space, columns, filters),

@@ -6,7 +6,10 @@ search puts most trials near its optimum, where every setting looks equally impo
 are weighted by their inverse density: the result then describes the whole search space.
 """
 
+from typing import NamedTuple
+
 import numpy as np
+from scipy.special import fdtrc, ndtri
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
 
@@ -18,15 +21,28 @@ ITERATION_COUNT = 8
 EFFECTIVE_SETTING_COUNT = 3
 # If the weights leave too small an effective sample, they are flattened by these powers in turn.
 WEIGHT_EXPONENTS = (1.0, 0.5, 0.0)
+# The probability that any setting without an effect gets a share.
+SIGNIFICANCE = 0.05
+UNIFORM_KURTOSIS = 1.8
+
+
+class Importances(NamedTuple):
+    """Each setting's share of the main effects, and half the width of its 90% interval.
+
+    `explained_variance` is a fraction, or None if there are too few trials to tell.
+    """
+
+    shares: FloatArray
+    explained_variance: float | None
+    margins: FloatArray
 
 
 def compute_importances(
     coordinates: FloatArray, choice_counts: IntArray, scores: FloatArray
-) -> tuple[FloatArray, float | None]:
-    """Return each setting's share of the main effects, and the fraction of variance explained.
+) -> Importances:
+    """Return the effects, less the variance that each term fits by chance.
 
-    Both are corrected for the variance that each term fits by chance, and are zero without
-    evidence of any effect. The fraction is None if there are too few trials to tell.
+    A setting has a share only if its term passes an F-test, with Bonferroni's correction.
 
     Args:
         coordinates: Shape (trials, settings): unit coordinates, NaN where a setting is inactive.
@@ -35,9 +51,9 @@ def compute_importances(
     """
     no_effects = np.zeros(len(choice_counts))
     if len(scores) <= MIN_DEGREES_OF_FREEDOM:
-        return no_effects, None
+        return Importances(no_effects, None, no_effects)
     if np.ptp(scores) == 0:
-        return no_effects, 0.0
+        return Importances(no_effects, 0.0, no_effects)
     active_masks = ~np.isnan(coordinates.T)
     bins = _assign_bins(coordinates, choice_counts, len(scores))
     inverse_densities = _compute_weights(bins, active_masks)
@@ -51,7 +67,7 @@ def compute_importances(
         if degrees_of_freedom >= MIN_DEGREES_OF_FREEDOM:
             break
     else:
-        return no_effects, None
+        return Importances(no_effects, None, no_effects)
 
     residuals = _standardize_ranks(scores, weights)
     effects = np.zeros(bins.shape)
@@ -68,11 +84,24 @@ def compute_importances(
             residuals -= update
 
     residual_variance = float(residuals**2 @ weights) * sample_size / degrees_of_freedom
-    chance_variances = parameter_counts * residual_variance / sample_size
-    variances = np.maximum(effects**2 @ weights - chance_variances, 0.0)
+    unit_variance = max(residual_variance / sample_size, 1e-30)
+    chance_variances = np.maximum(parameter_counts, 1) * unit_variance
+    fitted_variances = effects**2 @ weights
+    # The terms correlate by chance, which inflates each one's variance.
+    inflations = (sample_size - 1) / (degrees_of_freedom + parameter_counts)
+    ratios = fitted_variances / (inflations * chance_variances)
+    p_values = fdtrc(parameter_counts, degrees_of_freedom, ratios)
+    is_significant = p_values < SIGNIFICANCE / len(choice_counts)
+    variances = np.where(is_significant, fitted_variances - chance_variances, 0.0)
     if residual_variance >= 1 or not variances.any():
-        return no_effects, 0.0
-    return variances / variances.sum(), 1 - residual_variance
+        return Importances(no_effects, 0.0, no_effects)
+    shares = variances / variances.sum()
+    # Each fitted variance is a scaled noncentral chi-square. The shares follow by the delta method.
+    errors = unit_variance * (4 * fitted_variances - 2 * chance_variances).clip(0)
+    errors += (UNIFORM_KURTOSIS - 1) * fitted_variances**2 / sample_size
+    share_errors = (1 - shares) ** 2 * errors + shares**2 * (errors.sum() - errors)
+    margins = ndtri(0.95) * np.sqrt(share_errors) / variances.sum()
+    return Importances(shares, 1 - residual_variance, margins)
 
 
 def _assign_bins(coordinates: FloatArray, choice_counts: IntArray, sample_size: float) -> IntArray:

@@ -1,6 +1,7 @@
 """Converts a study's recommendations to the API's type."""
 
 from collections.abc import Callable, Sequence
+from typing import Any
 
 import numpy as np
 
@@ -26,45 +27,67 @@ def capture_recommendations(
     study: Study, roster: Roster, history: Sequence[tuple[float, Recommendation]]
 ) -> Callable[[], list[RecommendedTrial]]:
     """Copy what can change, and return the conversion of `history` as a function."""
-    codes = study.trials.codes[[entry.trial for _, entry in history]]
+    codes = study.trials.codes
     released_trials = np.flatnonzero(~np.isnan(study.trials.means).all(axis=1))
     numbers = study.get_public_numbers(np.arange(len(study.trials)))
-    bits = study.trials.codes.view(np.uint64)
-    baseline = study.spec.baseline
+    baseline, current = study.spec.baseline, study.recommendation
+    acceptance = study.progress.acceptance
     reported = _estimate_metrics(study) if study.progress.reported else {}
 
-    def pool_metrics(code: FloatArray) -> dict[str, Estimate]:
-        return reported.get(code.tobytes(), {})
-
-    def find_original_trial(trial: int) -> int:
+    def find_original_trial(trial: int | None) -> int | None:
+        if trial is None:
+            return None
         candidates = released_trials
-        for column in bits.T:
+        for column in codes.view(np.uint64).T:
             candidates = candidates[column[candidates] == column[trial]]
         return int(numbers[candidates.min(initial=trial)])
 
+    def list_names(site_indices: Sequence[int]) -> list[str]:
+        return [roster.sites[index].name for index in site_indices]
+
+    def convert_entry(
+        unix_time: float, entry: Recommendation, params: dict[str, Any]
+    ) -> RecommendedTrial:
+        baseline_metrics, candidate_metrics = {}, {}
+        if reported and baseline is not None and not entry.is_baseline:
+            baseline_metrics = reported.get(study.space.encode_params([baseline]).tobytes(), {})
+        if entry.is_baseline and entry.gain_trial is not None:
+            candidate_metrics = reported.get(codes[entry.gain_trial].tobytes(), {})
+        # Formats 1 to 4 have no `gain_trial`.
+        gain_trial = entry.gain_trial if entry.is_baseline or not entry.gain else entry.trial
+        return RecommendedTrial(
+            time=unix_time,
+            trial=int(numbers[entry.trial]),
+            original_trial=find_original_trial(entry.trial),
+            params=params,
+            estimate=entry.estimate,
+            lower_bound=entry.lower_bound,
+            upper_bound=entry.upper_bound,
+            model_score=entry.model_score,
+            status=entry.status,
+            reasons=entry.reasons,
+            acceptance=acceptance if entry is current else None,
+            confirmation_count=entry.confirmation_count,
+            rival_trial=find_original_trial(entry.rival_trial),
+            missing_sites=list_names(entry.missing_site_indices),
+            failed_sites=list_names(entry.missing_sites.failed),
+            late_sites=list_names(entry.missing_sites.late),
+            offline_sites=list_names(entry.missing_sites.offline),
+            down_weighted_sites=list_names(entry.missing_sites.down_weighted),
+            is_baseline=entry.is_baseline,
+            gain=entry.gain,
+            gain_trial=find_original_trial(gain_trial),
+            gain_verdict=entry.gain_verdict,
+            metrics=reported.get(codes[entry.trial].tobytes(), {}),
+            baseline_metrics=baseline_metrics,
+            gain_trial_metrics=candidate_metrics,
+        )
+
     def build_recommendations() -> list[RecommendedTrial]:
-        baseline_metrics = {}
-        if reported and baseline is not None:
-            baseline_metrics = pool_metrics(study.space.encode_params([baseline])[0])
+        configurations = study.space.decode_params(codes[[entry.trial for _, entry in history]])
         return [
-            RecommendedTrial(
-                time=unix_time,
-                trial=int(numbers[entry.trial]),
-                original_trial=find_original_trial(entry.trial),
-                params=params,
-                estimate=entry.estimate,
-                lower_bound=entry.lower_bound,
-                upper_bound=entry.upper_bound,
-                confirmation_count=entry.confirmation_count,
-                missing_sites=[roster.sites[index].name for index in entry.missing_site_indices],
-                is_baseline=entry.is_baseline,
-                gain=entry.gain,
-                metrics=pool_metrics(code),
-                baseline_metrics=baseline_metrics,
-            )
-            for (unix_time, entry), code, params in zip(
-                history, codes, study.space.decode_params(codes), strict=True
-            )
+            convert_entry(*item, params)
+            for item, params in zip(history, configurations, strict=True)
         ]
 
     return build_recommendations

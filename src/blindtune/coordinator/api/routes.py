@@ -32,6 +32,7 @@ ROUTES = (
     _declare_write(f"{_STUDY}/cancel", studies.cancel_study),
     _declare_write(f"{_STUDY}/extend", studies.extend_study),
     _declare_write(f"{_STUDY}/confirm", studies.confirm_study),
+    _declare_write(f"{_STUDY}/accept", studies.accept_result),
     _declare_write(f"{_STUDY}/queue", studies.enqueue_trials),
     _declare_read(f"{_STUDY}/recommendations", studies.list_recommendations, is_expensive=True),
     _declare_read(f"{_STUDY}/analysis", studies.get_analysis, is_expensive=True),

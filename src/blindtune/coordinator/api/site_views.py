@@ -5,7 +5,7 @@ import math
 import numpy as np
 
 from blindtune.coordinator.api.context import ReplicaInterface
-from blindtune.coordinator.api.notices import describe_missing_group
+from blindtune.coordinator.api.waiting import describe_missing_group
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.deployment.reports import map_group_ids
 from blindtune.protocol.messages import SiteProfile

@@ -16,6 +16,7 @@ from blindtune.coordinator.api.context import ApiContext
 from blindtune.coordinator.api.results import capture_recommendations
 from blindtune.coordinator.leader.command_order import OrderedCommand, StudyChange
 from blindtune.coordinator.leader.commands import (
+    AcceptResult,
     ConfirmStudy,
     CreateStudy,
     ExtendStudy,
@@ -120,8 +121,8 @@ async def cancel_study(context: ApiContext, name: str, query: Precondition) -> S
 
 
 async def enqueue_trials(context: ApiContext, name: str, body: EnqueueRequest) -> Study:
-    """Run configurations before further proposals. Each is released once."""
-    return await _change_study(context, name, EnqueueTrials(name, body.params))
+    """Run configurations before further proposals. An ended study runs again, for these only."""
+    return await _change_study(context, name, EnqueueTrials(name, **msgspec.structs.asdict(body)))
 
 
 async def extend_study(
@@ -136,7 +137,13 @@ async def confirm_study(
     context: ApiContext, name: str, body: ConfirmRequest, query: Precondition
 ) -> Study:
     """Repeat the confirmations of an ended study's result and baseline, with other seeds."""
-    return await _change_in_order(context, ConfirmStudy(name, body.repeats), query)
+    command = ConfirmStudy(name, body.repeats, body.max_seconds, body.max_epochs)
+    return await _change_in_order(context, command, query)
+
+
+async def accept_result(context: ApiContext, name: str, query: Precondition) -> Study:
+    """Adopt an ended study's provisional result. It keeps its status and its reasons."""
+    return await _change_in_order(context, AcceptResult(name, context.user.name), query)
 
 
 async def list_recommendations(context: ApiContext, name: str) -> list[RecommendedTrial]:

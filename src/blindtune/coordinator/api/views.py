@@ -13,9 +13,10 @@ from msgspec.structs import replace
 
 from blindtune.coordinator.api.context import ReplicaInterface
 from blindtune.coordinator.api.finish_time import estimate_end_time, estimate_progress
-from blindtune.coordinator.api.notices import RESTORED_LOG_NOTICE, build_notice, describe_result
-from blindtune.coordinator.api.omissions import list_omissions
+from blindtune.coordinator.api.notices import list_notices
+from blindtune.coordinator.api.result_summary import describe_result
 from blindtune.coordinator.api.results import capture_recommendations
+from blindtune.coordinator.api.waiting import find_wait
 from blindtune.coordinator.state.archive import ArchivedStudy
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
@@ -48,29 +49,32 @@ def _compute_view(replica: ReplicaInterface, state: CampaignState, study: Study)
     best = end_time = None
     if progress.recommendations:
         (best,) = capture_recommendations(study, state.roster, progress.recommendations[-1:])()
-    notice = build_notice(replica, study, sum(rung.abandoned_count for rung in rungs))
-    if state.awaits_new_roster and not progress.state.is_terminal:
-        notice = RESTORED_LOG_NOTICE
-    if progress.state == StudyState.RUNNING and progress.release_count and not notice:
-        end_time = estimate_end_time(study, state.history, replica.get_time())
+    wait, now = find_wait(replica, state, study), replica.get_time()
+    notices = [wait.notice if wait else "", *list_notices(study)]
+    if progress.state == StudyState.RUNNING and progress.release_count and not wait:
+        end_time = estimate_end_time(study, state.history, now)
     return api.Study(
         name=spec.name,
         state=progress.state,
+        phase=progress.phase,
+        wait_reason=wait.reason if wait else None,
         spec=spec,
         owner=study.definition.owner,
         dataset=study.dataset.name,
         created_time=progress.created_time,
         ended_time=progress.ended_time,
+        stopped_time=progress.paused_time or progress.ended_time,
+        stopped_seconds=progress.stopped_seconds,
         expected_end_time=end_time,
         end_reason=progress.end_reason,
         open_trial_count=progress.open_count,
         waiting_trial_count=progress.waiting_count,
         finished_trial_count=progress.finished_count,
-        progress=estimate_progress(study, replica.get_time()),
+        progress=estimate_progress(study, now),
         rungs=rungs,
         recommendation=best,
         result_summary=describe_result(study, best),
-        notice=" ".join(filter(None, [notice, *list_omissions(study)])) or None,
+        notice=" ".join(filter(None, notices)) or None,
         revision=progress.revision,
     )
 

@@ -81,6 +81,8 @@ class ConfirmStudy:
 
     name: str
     repeat_count: int
+    max_seconds: float | None = None
+    max_epochs: int | None = None
 
 
 @dataclass(frozen=True)

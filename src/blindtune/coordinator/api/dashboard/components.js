@@ -6,7 +6,7 @@ import { preserveViewState } from "./interaction.js";
 const NAME_TAIL_LENGTH = 8;
 const segmenter = new Intl.Segmenter();
 
-export const STUDY_TONES = {
+const STUDY_TONES = {
   running: "accent",
   paused: "warning",
   completed: "good",
@@ -20,7 +20,23 @@ export const buildStudyLink = (name) => `#/studies/${encodeURIComponent(name)}`;
 
 export const createBadge = (text, tone) => createHtml("span", { class: "badge", "data-tone": tone }, text);
 
-export const createStateBadge = (state) => createBadge(state.replace("_", " "), STUDY_TONES[state]);
+/** Return the text and the tone of a study's state, with its phase or what it waits for. */
+export function describeState({ state, phase, wait_reason: waitReason }) {
+  if (phase === "queued") return ["queued", "muted"];
+  if (state === "running" && waitReason) return [`waiting for ${waitReason.replace("_", " ")}`, "warning"];
+  return [(phase === "final_stage" ? phase : state).replace("_", " "), STUDY_TONES[state]];
+}
+
+export const createStateBadge = (study) => createBadge(...describeState(study));
+
+export function createResultBadge({ status, acceptance }) {
+  if (status === "confirmed") return createBadge(status, "good");
+  return acceptance ? createBadge("provisional, accepted", "accent") : createBadge(status, "warning");
+}
+
+/** A notice has its commands between backticks. */
+export const formatNotice = (text) =>
+  text.split(/`(blindtune [^`]*)`/).map((part, index) => (index % 2 ? createHtml("code", {}, part) : part));
 
 export const createPlaceholder = (text) => createHtml("p", { class: "placeholder" }, text);
 
@@ -83,7 +99,7 @@ export function createMeter(fraction, tone = "accent") {
 }
 
 export function createProgressMeter(study) {
-  return createMeter(study.progress, STUDY_TONES[study.state]);
+  return createMeter(study.progress, describeState(study)[1]);
 }
 
 export function showTooltip(event, title, entries) {

@@ -49,6 +49,9 @@ export function formatBestScore({ recommendation, spec }) {
 export const formatInterval = (recommendation, spec) =>
   `${formatScore(recommendation.lower_bound, spec)} – ${formatScore(recommendation.upper_bound, spec)}`;
 
+/** The time during which a study was queued, paused or ended does not count. */
+export const getRunningSeconds = (study, currentTime) => (study.stopped_time ?? currentTime) - study.created_time - study.stopped_seconds;
+
 export function formatDuration(seconds) {
   const total = Math.max(Math.round(seconds), 0);
   for (const [size, unit, minorSize, minorUnit] of [

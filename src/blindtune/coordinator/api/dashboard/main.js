@@ -184,8 +184,13 @@ getElement("logout").addEventListener("click", async () => {
   history.replaceState(null, "", "#/");
   signOut("");
   const signOutId = refreshCount;
-  const names = await signOutOfReplicas(others);
-  if (names.length && signOutId === refreshCount) showLogin(`If you signed in at ${names.join(" or ")}, sign out there too.`);
+  function showWarning(names) {
+    if (signOutId !== refreshCount) return;
+    getElement("login-error").textContent = names.length ? `If you signed in at ${names.join(" or ")}, sign out there too.` : "";
+  }
+  // Those that do not answer are named at once, and still tried last.
+  showWarning(others.filter(({ status }) => !status).map(({ name }) => name));
+  showWarning(await signOutOfReplicas(others));
 });
 getElement("study-filter").addEventListener("input", () => sidebarSnapshot && renderSidebar());
 document.addEventListener("visibilitychange", () => document.hidden || refreshPage());

@@ -7,17 +7,18 @@ import {
   createPageHeader,
   createPlaceholder,
   createProgressMeter,
+  createResultBadge,
   createStateBadge,
   createStatistics,
   createTable,
+  describeState,
 } from "./components.js";
 import { createHtml } from "./dom.js";
-import { formatBestScore, formatCount, formatDuration, formatInterval, formatPercent } from "./format.js";
+import { formatBestScore, formatCount, formatDuration, formatInterval, formatPercent, getRunningSeconds } from "./format.js";
 
 const RATE_WINDOW_SECONDS = 10;
 
 function listColumns(currentTime) {
-  const getDuration = (study) => (study.ended_time ?? currentTime) - study.created_time;
   return [
     {
       title: "Study",
@@ -25,7 +26,7 @@ function listColumns(currentTime) {
       getKey: (study) => study.name,
       render: (study) => createHtml("a", { href: buildStudyLink(study.name) }, createName(study.name)),
     },
-    { title: "State", getKey: (study) => study.state, render: (study) => createStateBadge(study.state) },
+    { title: "State", getKey: (study) => describeState(study)[0], render: createStateBadge },
     {
       title: "Trainer",
       isOptional: true,
@@ -59,14 +60,15 @@ function listColumns(currentTime) {
       render: (study) => [
         formatBestScore(study),
         study.recommendation && createHtml("p", { class: "muted" }, formatInterval(study.recommendation, study.spec)),
+        study.recommendation && createResultBadge(study.recommendation),
       ],
     },
     {
       title: "Duration",
       isNumeric: true,
       isOptional: true,
-      getKey: getDuration,
-      render: (study) => formatDuration(getDuration(study)),
+      getKey: (study) => getRunningSeconds(study, currentTime),
+      render: (study) => formatDuration(getRunningSeconds(study, currentTime)),
     },
     {
       title: "Time left",

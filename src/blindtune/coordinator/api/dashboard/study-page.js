@@ -10,6 +10,7 @@ import {
   createPlaceholder,
   createStateBadge,
   createTable,
+  formatNotice,
 } from "./components.js";
 import { createHtml } from "./dom.js";
 import { formatCount, formatPercent, formatQuantity, formatScore, formatValue } from "./format.js";
@@ -60,6 +61,9 @@ function createFunnel(study) {
   return createHtml("div", { class: "funnel" }, study.rungs.map(createRow));
 }
 
+const formatImportance = ({ importance, lower_bound: lower, upper_bound: upper }) =>
+  importance ? `${formatPercent(importance)} (${formatPercent(lower)} – ${formatPercent(upper)})` : "not detected";
+
 function createImportance(analysis) {
   const settings = analysis.settings.toSorted((left, right) => right.importance - left.importance);
   if (analysis.explained_variance === null) return createPlaceholder("Too few releases to estimate effects");
@@ -67,9 +71,9 @@ function createImportance(analysis) {
   const rows = settings.map((setting) => [
     createName(setting.name),
     createMeter(setting.importance / settings[0].importance),
-    createHtml("span", { class: "muted number" }, formatPercent(setting.importance)),
+    createHtml("span", { class: "muted number" }, formatImportance(setting)),
   ]);
-  const note = `Main effects explain ${formatPercent(analysis.explained_variance)} of the variance in rank.`;
+  const note = `Main effects explain ${formatPercent(analysis.explained_variance)} of the variance in rank. The shares have 90% intervals.`;
   return [createHtml("div", { class: "importance" }, rows), createHtml("p", { class: "footnote" }, note)];
 }
 
@@ -80,15 +84,31 @@ function findRecommendedRow({ study: { recommendation }, trials, confirmations }
 }
 
 /** `hasAllMatches()` tells whether the replica selected `analysis.trials` with the current filters. */
-function createBestTrials(study, analysis, selection, curveCard, hasAllMatches) {
+function createBestTrials(study, analysis, selection, { curveCard, confirmationCard }, hasAllMatches) {
   if (!analysis.trials.length) return createEmptyPlaceholder(study);
   const { spec } = study;
   const createButton = ({ trial }) =>
     createHtml("button", { class: "link", value: trial, "aria-pressed": trial === selection.trial }, String(trial));
+  // The recommended trial may have stopped at a low rung, and only its confirmation has the last.
+  const confirmation = analysis.confirmations.find((row) => row.trial === study.recommendation?.trial && row.mean !== null);
+  const getLastRelease = (trial) =>
+    trial.is_recommended && confirmation
+      ? confirmation
+      : { mean: trial.means.at(-1), epochs: trial.epochs ?? spec.rung_epochs[trial.means.length - 1] };
+  function showConfirmation(event) {
+    event.stopPropagation();
+    confirmationCard.scrollIntoView({ block: "nearest" });
+  }
+  const createConfirmationLink = () =>
+    createHtml("p", {}, createHtml("button", { class: "link", onclick: showConfirmation }, `confirmation ${confirmation.trial}`));
   const columns = [
     { title: "Trial", render: (trial) => [createButton(trial), trial.is_recommended ? [" ", createBadge("recommended", "good")] : null] },
-    { title: "Score", isNumeric: true, render: (trial) => formatScore(trial.means.at(-1), spec) },
-    { title: "Epochs", isNumeric: true, render: (trial) => String(trial.epochs ?? spec.rung_epochs[trial.means.length - 1]) },
+    {
+      title: "Score",
+      isNumeric: true,
+      render: (trial) => [formatScore(getLastRelease(trial).mean, spec), trial.is_recommended && confirmation ? createConfirmationLink() : null],
+    },
+    { title: "Epochs", isNumeric: true, render: (trial) => String(getLastRelease(trial).epochs) },
     ...analysis.settings.map(({ name }) => ({
       title: name,
       isNumeric: true,
@@ -160,14 +180,15 @@ export function createStudyPage(name) {
       ]);
       const scoreCard = createCard("Best score over time", scoreLegend, 8);
       const curveCard = createCard("Learning curves", "score by epochs", 4);
+      const confirmationCard = createConfirmationCard(analysis);
       const parallelCard = createCard("Parallel coordinates", createRungLegend(spec), 12);
       container.replaceChildren(
-        createPageHeader(study.name, createStateBadge(study.state), describeStudy(study)),
-        ...(study.notice ? [createHtml("p", { class: "notice" }, study.notice)] : []),
+        createPageHeader(study.name, createStateBadge(study), describeStudy(study)),
+        ...(study.notice ? [createHtml("p", { class: "notice" }, formatNotice(study.notice))] : []),
         createSummary(analysis, status.time),
         scoreCard,
         createSettingsCard(study),
-        createConfirmationCard(analysis),
+        confirmationCard,
         createCard("Rung funnel", "", 4, createFunnel(study)),
         createCard("Importance of settings", "at the first rung", 4, createImportance(analysis)),
         parallelCard,
@@ -176,7 +197,7 @@ export function createStudyPage(name) {
           "Best observed trials",
           "noise inflates the best observed scores",
           8,
-          createBestTrials(study, analysis, selection, curveCard, () => path === buildPath()),
+          createBestTrials(study, analysis, selection, { curveCard, confirmationCard }, () => path === buildPath()),
         ),
       );
       const [scoreWidth, curveWidth, parallelWidth] = [scoreCard, curveCard, parallelCard].map(
@@ -187,7 +208,7 @@ export function createStudyPage(name) {
       curveCard.append(createLearningCurves(study, analysis, curveWidth, selection), createCurveCaption(analysis, selection));
       parallelCard.append(
         createParallelCoordinates(study, analysis, parallelWidth, selection),
-        createHtml("p", { class: "footnote" }, `Showing ${sampleSize}. Drag along an axis to filter; click it to reset.`),
+        createHtml("p", { class: "footnote" }, `Showing ${sampleSize}. Drag along an axis to filter, or focus it and press ↑ or ↓. A click or Escape resets it.`),
       );
     },
   };

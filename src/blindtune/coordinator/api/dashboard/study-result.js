@@ -1,6 +1,15 @@
 // A study's result: its key figures, recommended settings and confirmation.
 
-import { createBadge, createCard, createPlaceholder, createProperties, createStatistics, createTable } from "./components.js";
+import {
+  createBadge,
+  createCard,
+  createPlaceholder,
+  createProperties,
+  createResultBadge,
+  createStatistics,
+  createTable,
+  formatNotice,
+} from "./components.js";
 import { createHtml } from "./dom.js";
 import {
   formatBestScore,
@@ -12,21 +21,22 @@ import {
   formatQuantity,
   formatScore,
   formatTime,
+  getRunningSeconds,
 } from "./format.js";
 import { formatJson } from "./json.js";
 
 const UNIT_RANGE = { score_range: [0, 1] };
 
-function describeGain({ recommendation, spec }) {
-  const gain = recommendation?.gain;
-  if (!gain) return ["–", "not measured"];
-  if (recommendation.is_baseline) return ["None", "no trial beat the baseline"];
-  return [formatScore(gain.estimate, spec), `90%: ${formatInterval(gain, spec)}`];
+/** If the baseline is recommended, the gain is that of the best other trial. */
+function describeGain({ recommendation: best, spec }) {
+  if (!best?.gain_verdict) return ["Gain over baseline", "–", "not measured"];
+  const label = best.is_baseline ? `Gain of trial ${best.gain_trial}` : "Gain over baseline";
+  return [label, formatScore(best.gain.estimate, spec), `90%: ${formatInterval(best.gain, spec)}`, best.gain_verdict];
 }
 
 function describeDuration(study, currentTime) {
-  const duration = formatDuration((study.ended_time ?? currentTime) - study.created_time);
-  if (study.expected_end_time === null) return ["Duration", duration, `since ${formatTime(study.created_time)}`];
+  const duration = formatDuration(getRunningSeconds(study, currentTime));
+  if (study.expected_end_time === null) return ["Duration", duration, `created ${formatTime(study.created_time)}`];
   const seconds = study.expected_end_time - currentTime;
   return ["Expected finish", seconds < 1 ? "soon" : `in ${formatDuration(seconds)}`, `running for ${duration}`];
 }
@@ -39,9 +49,9 @@ export function createSummary({ study, final_noise_sd: noiseSd }, currentTime) {
     [
       `Best ${spec.metric ?? "score"}`,
       formatBestScore(study),
-      recommendation ? `90%: ${formatInterval(recommendation, spec)}` : "no recommendation",
+      ...(recommendation ? [`90%: ${formatInterval(recommendation, spec)}`, createResultBadge(recommendation)] : ["no recommendation"]),
     ],
-    ...(spec.baseline ? [["Gain over baseline", ...describeGain(study)]] : []),
+    ...(spec.baseline ? [describeGain(study)] : []),
     ["Progress", formatPercent(study.progress), `of the work for ${formatQuantity(spec.trial_count, "trial")}`],
     ["Open trials", formatCount(study.open_trial_count), `${formatCount(study.waiting_trial_count)} waiting${abandoned}`],
     describeDuration(study, currentTime),
@@ -72,8 +82,9 @@ function createConfirmationTable({ study: { spec, recommendation }, confirmation
   // The replica decodes all three from codes, so equal settings have equal text.
   const matchParams = (params, other) => formatJson([params], 0) === formatJson([other], 0);
   const describeRole = ({ params }) => {
-    if (matchParams(params, recommendation?.params)) return createBadge("winner", "good");
-    return matchParams(params, baselineParams) ? createBadge("baseline", "muted") : createBadge("candidate", "accent");
+    const isBaseline = matchParams(params, baselineParams);
+    if (matchParams(params, recommendation?.params)) return createBadge(isBaseline ? "winner (baseline)" : "winner", "good");
+    return isBaseline ? createBadge("baseline", "muted") : createBadge("candidate", "accent");
   };
   const columns = [
     { title: "Trial", render: (row) => String(row.trial) },
@@ -84,26 +95,50 @@ function createConfirmationTable({ study: { spec, recommendation }, confirmation
   return createTable(columns, confirmations);
 }
 
-function formatEstimate(value) {
-  return [formatScore(value.estimate, UNIT_RANGE), createHtml("p", { class: "muted" }, ` (90%: ${formatInterval(value, UNIT_RANGE)})`)];
+function formatEstimate(value, spec = UNIT_RANGE) {
+  return [formatScore(value.estimate, spec), createHtml("p", { class: "muted" }, ` (90%: ${formatInterval(value, spec)})`)];
+}
+
+function listMetrics(best) {
+  const [label, others] = best.is_baseline ? [`trial ${best.gain_trial}`, best.gain_trial_metrics] : ["baseline", best.baseline_metrics];
+  return Object.entries(best.metrics).flatMap(([name, value]) => [
+    [name, formatEstimate(value)],
+    ...(others[name] ? [[`${name}, ${label}`, formatEstimate(others[name])]] : []),
+  ]);
+}
+
+/** Earlier releases recorded no cause. */
+function listMissingSites(best) {
+  const entries = [
+    ["Failed sites", best.failed_sites],
+    ["Late sites", best.late_sites],
+    ["Offline sites", best.offline_sites],
+    ["Down-weighted sites", best.down_weighted_sites],
+    ["Missing sites", best.reasons === null ? best.missing_sites : []],
+  ];
+  return entries.filter(([, names]) => names.length).map(([label, names]) => [label, names.join(", ")]);
+}
+
+function createResultDetails(best, spec) {
+  const modelScore = best.model_score ? [["Exported models", formatEstimate(best.model_score, spec)]] : [];
+  const metrics = listMetrics(best);
+  const metricsNote = "The metrics' intervals cover the privacy noise and missing sites, and with repeats the training seed.";
+  const weightNote = "Down-weighted sites finished, but left the round or lack a member of their group. A confirmation's count of sites includes the latter.";
+  return [
+    createProperties([...listMissingSites(best), ...modelScore, ...metrics]),
+    metrics.length ? createHtml("p", { class: "footnote" }, metricsNote) : null,
+    best.down_weighted_sites.length ? createHtml("p", { class: "footnote" }, weightNote) : null,
+  ];
 }
 
 export function createConfirmationCard(analysis) {
-  const { recommendation, result_summary: summary } = analysis.study;
-  const metrics = Object.entries(recommendation?.metrics ?? {}).flatMap(([name, value]) => {
-    const baseline = recommendation.baseline_metrics[name];
-    const rows = [[name, formatEstimate(value)]];
-    return baseline ? [...rows, [`${name}, baseline`, formatEstimate(baseline)]] : rows;
-  });
-  const missingSites = recommendation?.missing_sites ?? [];
+  const { recommendation, result_summary: summary, spec } = analysis.study;
   return createCard(
     "Confirmation",
-    "",
+    recommendation && createResultBadge(recommendation),
     4,
-    createHtml("p", { class: "summary" }, summary),
-    missingSites.length ? createHtml("p", { class: "summary notice" }, `Missing sites: ${missingSites.join(", ")}`) : null,
-    createProperties(metrics),
-    metrics.length ? createHtml("p", { class: "footnote" }, "These intervals cover the privacy noise and missing sites, and with repeats the training seed.") : null,
+    createHtml("p", { class: "summary" }, formatNotice(summary)),
+    recommendation && createResultDetails(recommendation, spec),
     analysis.confirmations.length ? createConfirmationTable(analysis) : null,
   );
 }

@@ -10,6 +10,7 @@ const LABEL_GAP = 6;
 const MIN_AXIS_SPACING = 64;
 // The unit coordinate, below the axis, at which an inactive conditional setting is drawn.
 const INACTIVE_COORDINATE = -0.08;
+const BRUSH_STEP = 0.1;
 const textContext = new OffscreenCanvas(0, 0).getContext("2d");
 
 /** Shorten `text` to at most `width` pixels in the font of an axis title. */
@@ -159,6 +160,20 @@ export function createParallelCoordinates(study, analysis, width, selection) {
     selection.setBrush(axis.key, null);
   }
 
+  /** ↑ raises the filter's lower end and ↓ lowers its upper end. With Shift, they widen it. */
+  function moveBrush(event, axis) {
+    if (event.key === "Escape") return selection.setBrush(axis.key, null);
+    const step = { ArrowUp: BRUSH_STEP, ArrowDown: -BRUSH_STEP }[event.key];
+    if (!step || event.altKey || event.metaKey) return;
+    event.preventDefault();
+    event.stopPropagation();
+    const ends = { low: -BRUSH_STEP, high: 1, ...selection.brushes.get(axis.key) };
+    const end = step > 0 === event.shiftKey ? "high" : "low";
+    ends[end] = Math.min(Math.max(Math.round(100 * (ends[end] + step)) / 100, -BRUSH_STEP), 1);
+    const { low, high } = ends;
+    if (low < high) selection.setBrush(axis.key, { low, high, filter: axis.createFilter(low, high) });
+  }
+
   /** A label is centered on its axis, as far as the chart's edges allow. */
   function createLabel(index, fullText, maxWidth, attributes) {
     const edgeDistance = Math.min(scaleX(index), width - scaleX(index));
@@ -181,7 +196,11 @@ export function createParallelCoordinates(study, analysis, width, selection) {
         y: top - 8,
         width: 24,
         height: height - top + 8,
+        tabindex: 0,
+        "aria-label": `Filter by ${axis.name}`,
+        "aria-description": "The up and down keys narrow the filter, or with Shift widen it. Escape resets it.",
         onpointerdown: (event) => startBrush(event, axis),
+        onkeydown: (event) => moveBrush(event, axis),
       }),
     );
   chart.append(...lines, ...axes.map(createAxis));

@@ -1,8 +1,8 @@
 // The selected trial and the filters of a study's page, which its charts and its table share.
 
 export class TrialSelection {
-  /** The number of the selected trial. */
-  trial = null;
+  /** The number of the selected trial. The history entry keeps it across a reload. */
+  trial = history.state?.trial ?? null;
   /** Maps an axis key to {low, high, filter}, where `filter` is the API's `TrialFilter`. */
   brushes = new Map();
   #listeners = [];
@@ -20,6 +20,7 @@ export class TrialSelection {
 
   selectTrial(trial) {
     this.trial = trial;
+    history.replaceState({ trial }, "");
     this.#notifyListeners();
   }
 

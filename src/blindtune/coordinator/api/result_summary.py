@@ -1,0 +1,96 @@
+"""Puts a result's logged status, reasons and missing sites into words. It decides nothing."""
+
+from collections.abc import Iterator
+
+import numpy as np
+
+from blindtune.coordinator.api.waiting import SITE_STATUS_HINT
+from blindtune.coordinator.state.study import Study
+from blindtune.deployment.names import join_names
+from blindtune.schema.api import RecommendedTrial
+from blindtune.schema.study import GainVerdict, ProvisionalReason, ResultStatus
+
+# Format strings over the `RecommendedTrial` as `best`, and the names of its sites by cause.
+_REASONS = {
+    ProvisionalReason.TOO_FEW_RELEASES: "it has too few confirmations ({best.confirmation_count})",
+    ProvisionalReason.BASELINE_NOT_RELEASED: "the comparison with the baseline lacks confirmations",
+    ProvisionalReason.FAILED_SITES: "the trainer failed at these settings at {failed}",
+    ProvisionalReason.LATE_SITES: "{late} did not finish training these settings in time",
+    ProvisionalReason.OFFLINE_SITES: "too many sites were offline: {offline}",
+    ProvisionalReason.UNRESOLVED_RIVAL: "trial {best.rival_trial} may be better",
+    ProvisionalReason.LOW_SCORE: "it scored far below its lower rungs, perhaps at chance level",
+}
+_VERDICTS = {
+    GainVerdict.BETTER: "Trial {best.gain_trial} is better than the baseline.",
+    GainVerdict.INCONCLUSIVE: (
+        "The comparison of trial {best.gain_trial} with the baseline is inconclusive: the "
+        "interval of the gain includes 0."
+    ),
+    GainVerdict.WORSE: "Trial {best.gain_trial} is worse than the baseline.",
+}
+# A rung looks clipped if the mean of this many releases or more is within this many standard errors
+# of the best bound, and the standard error is below this fraction of the score range.
+_MIN_SATURATED_COUNT, _SATURATION_SDS, _MAX_SATURATION_ERROR = 3, 2.0, 0.02
+
+
+def describe_result(study: Study, best: RecommendedTrial | None) -> str:
+    """Say how certain `best` is, which sites it describes, and how it compares with a baseline."""
+    has_ended = study.progress.state.is_terminal
+    if best is None:
+        return (
+            "The study ended without a recommendation." if has_ended else "No recommendation yet."
+        )
+    sentences = list(_describe_status(best, has_ended))
+    if best.is_baseline:
+        sentences.append("The recommended settings are the baseline.")
+    if best.gain_verdict:
+        sentences.append(_VERDICTS[best.gain_verdict].format(best=best))
+    elif has_ended and best.is_baseline:
+        sentences.append("No comparison with other settings is recorded.")
+    elif has_ended and study.spec.baseline is not None:
+        sentences.append("The gain over the baseline is unknown.")
+    if epochs := _find_saturated_epochs(study):
+        sentences.append(
+            f"The releases at {epochs} epochs are at the best bound of score_range = "
+            f"{list(study.spec.score_range)}, to which sites clip their scores. {SITE_STATUS_HINT}"
+        )
+    return " ".join(sentences)
+
+
+def _describe_status(best: RecommendedTrial, has_ended: bool) -> Iterator[str]:
+    count = best.confirmation_count
+    if best.status == ResultStatus.CONFIRMED:
+        confirmed = f"Confirmed by {count} fresh {'trial' if count == 1 else 'trials'}"
+        if best.offline_sites:
+            offline = join_names(best.offline_sites)
+            yield f"{confirmed}, for the sites other than {offline}, which did not take part."
+        elif best.reasons is None and best.missing_sites:
+            yield f"{confirmed} without {join_names(best.missing_sites)}."
+        else:
+            yield f"{confirmed}."
+    else:
+        names = {
+            "failed": join_names(best.failed_sites),
+            "late": join_names(best.late_sites),
+            "offline": join_names(best.offline_sites),
+        }
+        reasons = best.reasons or [ProvisionalReason.TOO_FEW_RELEASES]
+        causes = "; ".join(_REASONS[reason].format(best=best, **names) for reason in reasons)
+        yield f"{'Provisional' if has_ended else 'Provisional so far'}: {causes}."
+    if best.acceptance:
+        yield f"User {best.acceptance.user} has accepted it."
+    if best.reasons is None:
+        yield "An earlier release of blindtune chose this result, and recorded no reasons."
+
+
+def _find_saturated_epochs(study: Study) -> int | None:
+    """Return the epochs of the first rung whose mean release is the best possible score."""
+    spec, trials = study.spec, study.trials
+    low, high = spec.score_range
+    gaps = high - trials.means if spec.direction == "maximize" else trials.means - low
+    counts = np.maximum(np.count_nonzero(~np.isnan(gaps), axis=0), 1)
+    errors = np.sqrt(np.nansum(trials.noise_sds**2, axis=0)) / counts
+    is_saturated = np.nansum(gaps, axis=0) / counts < _SATURATION_SDS * errors
+    is_saturated &= counts >= _MIN_SATURATED_COUNT
+    is_saturated &= errors < _MAX_SATURATION_ERROR * (high - low)
+    return spec.rung_epochs[is_saturated.argmax()] if is_saturated.any() else None

@@ -1,0 +1,109 @@
+"""Why a running study trains nothing. Every replica derives it from its log and its connections."""
+
+from typing import NamedTuple
+
+import numpy as np
+
+from blindtune.coordinator.api.context import ReplicaInterface
+from blindtune.coordinator.api.finish_time import WINDOW_ROW_COUNT
+from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.study import Study
+from blindtune.coordinator.studies.drivers import compute_active_study_limit
+from blindtune.deployment.names import join_names
+from blindtune.protocol.roster_groups import NO_GROUP_NOTICE
+from blindtune.schema.api import WaitReason
+from blindtune.schema.study import StudyState
+
+RESTORED_LOG_NOTICE = (
+    "The log was restored from a backup, or sites have seen entries that it lacks. No trial runs "
+    "until the operator has installed the kits of `blindtune consortium reissue-roster`."
+)
+SITE_STATUS_HINT = "`blindtune site status` at a site has the details."
+# A shorter gap between two trainings is the normal latency of the search and of an offer.
+MIN_IDLE_SECONDS = 10.0
+
+
+class Wait(NamedTuple):
+    reason: WaitReason
+    notice: str
+
+
+def find_wait(replica: ReplicaInterface, state: CampaignState, study: Study) -> Wait | None:
+    """Return None for a study that proceeds, is paused or has ended."""
+    if state.awaits_new_roster and not study.progress.state.is_terminal:
+        return Wait(WaitReason.NEW_ROSTER, RESTORED_LOG_NOTICE)
+    if study.progress.is_queued:
+        return Wait(
+            WaitReason.OTHER_STUDIES,
+            f"Waiting for another study to end: dataset {study.dataset.name!r} runs at most "
+            f"{compute_active_study_limit(state.roster.active_count)} at a time. The wait does "
+            "not count towards max_seconds.",
+        )
+    if study.progress.state != StudyState.RUNNING:
+        return None
+    if wait := _find_site_wait(replica, study):
+        return wait
+    if study.search_error:
+        notice = f"The search fails and is being retried: {study.search_error}"
+        return Wait(WaitReason.SEARCH, notice)
+    return _find_idle_wait(state, study, replica.get_time())
+
+
+def describe_missing_group(dataset_name: str) -> str:
+    return f"Dataset {dataset_name!r} has no group: {NO_GROUP_NOTICE}"
+
+
+def _find_site_wait(replica: ReplicaInterface, study: Study) -> Wait | None:
+    roster = replica.kit.roster
+    is_member = study.dataset.active_mask[: roster.site_count]
+    connected_count = int(replica.get_connected_mask()[: len(is_member)][is_member].sum())
+    if connected_count < roster.minimum_cohort_size:
+        return Wait(
+            WaitReason.SITES,
+            f"Waiting for sites: {connected_count} are connected to {replica.name}, and a release "
+            f"needs {roster.minimum_cohort_size}. See `blindtune status --sites`.",
+        )
+    if not study.dataset.has_groups:
+        return Wait(WaitReason.NEW_ROSTER, describe_missing_group(study.dataset.name))
+    if awaited := [roster.sites[index].name for index in replica.get_awaited_sites(study)]:
+        return Wait(
+            WaitReason.SITES,
+            f"Waiting for {join_names(awaited)}: without them too few groups are whole, and "
+            "releases would be too noisy.",
+        )
+    if suspended := [roster.sites[index].name for index in study.suspended_sites]:
+        return Wait(
+            WaitReason.TRAINER,
+            f"Trainer {study.spec.trainer!r} is suspended at {join_names(suspended)} until it "
+            f"passes a health check, or its block is cleared. {SITE_STATUS_HINT}",
+        )
+    if study.awaits_refunds and replica.is_leader and not study.progress.open_count:
+        return Wait(
+            WaitReason.BUDGET,
+            "Waiting for other evaluations to close: sites have reserved the rest of their budgets "
+            "for them. See `blindtune status --sites`.",
+        )
+    return None
+
+
+def _find_idle_wait(state: CampaignState, study: Study, now: float) -> Wait | None:
+    """An evaluation gets its deadline once its sites have started to train it."""
+    evaluations = state.evaluations
+    training_indices = evaluations.study_indices[np.isfinite(evaluations.deadline_time)]
+    indices, counts = np.unique(training_indices, return_counts=True)
+    if study.index in indices:
+        return None
+    history, start = state.history, max(len(state.history) - WINDOW_ROW_COUNT, 0)
+    closed_times = history.closed_time[start:][history.study_index[start:] == study.index]
+    if now < closed_times.max(initial=study.progress.created_time) + MIN_IDLE_SECONDS:
+        return None
+    if names := [repr(state.studies[index].spec.name) for index in indices[np.argsort(-counts)]]:
+        return Wait(
+            WaitReason.SLOTS,
+            f"Waiting for training slots, which other studies hold: {join_names(names)}. "
+            "Pausing those frees their slots as their open trials end.",
+        )
+    if study.progress.open_count:
+        notice = f"Waiting for the sites to start the open trials. {SITE_STATUS_HINT}"
+        return Wait(WaitReason.SLOTS, notice)
+    return Wait(WaitReason.SEARCH, "Waiting for the search to choose the next trials.")
