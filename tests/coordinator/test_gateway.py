@@ -13,7 +13,6 @@ import pytest
 
 from blindtune import tcp
 from blindtune.concurrency import run_until_first_exit
-from blindtune.coordinator.runtime.gateway import worker
 from blindtune.coordinator.runtime.gateway.connection import SiteConnection
 from blindtune.coordinator.runtime.gateway.site_limits import CONNECTION_LIMIT
 from blindtune.deployment.kits import load_site_kit, load_user_kit
@@ -156,16 +155,6 @@ async def test_preflight_reports_a_version_problem_only_if_there_is_one(
     assert result.level == "failure" and "must upgrade" in result.detail
 
 
-async def test_a_refused_version_gets_no_compression_and_is_metered(running, monkeypatch):
-    meter = mock.Mock(wraps=worker.MeteredProtocol)
-    monkeypatch.setattr(worker, "MeteredProtocol", meter)
-
-    connection = await running.connect_site(1, protocols=[], compress=15)
-
-    assert (await connection.receive()).data == version.VERSION_CLOSE_CODE
-    assert (connection.compress, meter.call_count) == (0, 1)
-
-
 async def test_a_site_of_another_release_learns_who_must_upgrade(running, caplog):
     with pytest.raises(aiohttp.WSServerHandshakeError) as raised:
         await running.connect_site(0, protocols=["blindtune.999"])
@@ -174,9 +163,9 @@ async def test_a_site_of_another_release_learns_who_must_upgrade(running, caplog
     assert "refused site 'site-0'" in caplog.text
     assert "the coordinator must upgrade" in caplog.text
 
-    close = await (await running.connect_site(1, protocols=[])).receive()
-    assert (close.type, close.data) == (aiohttp.WSMsgType.CLOSE, version.VERSION_CLOSE_CODE)
-    assert "the site must upgrade" in close.extra
+    with pytest.raises(aiohttp.WSServerHandshakeError) as raised:
+        await running.connect_site(1, protocols=[])
+    assert raised.value.status == 426 and "the site must upgrade" in caplog.text
     assert not running.replicas[0].gateway.get_connected_mask().any()
 
 

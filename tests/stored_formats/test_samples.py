@@ -52,12 +52,20 @@ def test_roster_keeps_its_signature_and_digest(roster, expected):
     assert roster.digest.hex() == expected["state"]["roster_digest"]
 
 
+def assert_signature_is_kept(stored_content, signed_content):
+    stored = json.loads(stored_content)
+    assert json.loads(signed_content) == {
+        "roster": stored["content"],
+        "signature": stored["signature"],
+    }
+
+
 def test_version_3_roster_keeps_its_signature_and_fields():
     content = (Path(__file__).parent / "version_3/roster_with_datasets.json").read_bytes()
     key = Ed25519PrivateKey.from_private_bytes(bytes(32))
     roster = decode_signed_roster(content, key.public_key(), "sample")
     assert (roster.format_version, roster.non_splitting_sites) == (3, (roster.sites[0].name,))
-    assert sign_roster(roster, key) == content
+    assert_signature_is_kept(content, sign_roster(roster, key))
 
 
 @pytest.mark.parametrize("name", ["default", "named"])
@@ -66,7 +74,7 @@ def test_version_4_roster_keeps_its_signature_and_predecessors(name):
     key = Ed25519PrivateKey.from_private_bytes(bytes(32))
     roster = decode_signed_roster(path.read_bytes(), key.public_key(), "sample")
     assert (roster.format_version, roster.datasets[0].predecessors) == (4, ((4, 1),))
-    assert sign_roster(roster, key) == path.read_bytes()
+    assert_signature_is_kept(path.read_bytes(), sign_roster(roster, key))
 
 
 def test_log_restores_and_replays(samples, expected, tmp_path):

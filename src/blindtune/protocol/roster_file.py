@@ -17,11 +17,7 @@ class _SignedHeader(msgspec.Struct):
 
 
 class _SignedRoster(msgspec.Struct, forbid_unknown_fields=True):
-    """The first release rejects an unknown field of `roster` before it checks the format version.
-
-    So from format 2 on, `roster` is a placeholder that reaches that check, and `content` has the
-    roster.
-    """
+    """Releases 0.2.0 to 0.4.0 stored the roster in `content`, and only a header in `roster`."""
 
     roster: msgspec.Raw
     signature: bytes
@@ -30,12 +26,8 @@ class _SignedRoster(msgspec.Struct, forbid_unknown_fields=True):
 
 def sign_roster(roster: Roster, signing_key: Ed25519PrivateKey) -> bytes:
     """Return the content of a signed roster file."""
-    fields: dict[str, object] = {"roster": msgspec.Raw(encode_signed_fields(roster))}
-    if roster.format_version > 1:
-        names = ["format_version", "consortium", "version", "minimum_cohort_size", "colluder_count"]
-        placeholder = {name: getattr(roster, name) for name in names}
-        fields = {"roster": placeholder | {"sites": []}, "content": fields["roster"]}
-    return msgspec.json.encode(fields | {"signature": signing_key.sign(roster.digest)})
+    fields = msgspec.Raw(encode_signed_fields(roster))
+    return msgspec.json.encode({"roster": fields, "signature": signing_key.sign(roster.digest)})
 
 
 def decode_signed_roster(content: bytes, verification_key: Ed25519PublicKey, source: str) -> Roster:

@@ -10,12 +10,10 @@ PROTOCOL_VERSION = 5
 SUBPROTOCOL = f"blindtune.{PROTOCOL_VERSION}"
 # A replica's version, in its HTTP 426 response to a site of another version.
 VERSION_HEADER = "Blindtune-Protocol-Version"
-# A site of version 1 shows the reason of a close frame, but not the body of an HTTP response.
-VERSION_CLOSE_CODE = 4426
 
 
 def find_site_version_problem(request_headers: Mapping[str, str]) -> str | None:
-    """Return why a replica refuses a site's handshake, or None. The text fits a close frame."""
+    """Return why a replica refuses a site's handshake, or None."""
     offered = request_headers.get("Sec-WebSocket-Protocol", "")
     if offered == SUBPROTOCOL:
         return None

@@ -9,9 +9,10 @@ import signal
 import socket
 import time
 from collections.abc import Callable
+from typing import NoReturn
 
 import uvloop
-from aiohttp import WSMsgType, hdrs, web
+from aiohttp import WSMsgType, web
 
 from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.api.http_server import create_application, start_server
@@ -36,7 +37,6 @@ logger = logging.getLogger(__name__)
 
 HEARTBEAT_SECONDS = 30.0
 LISTEN_BACKLOG = 4096
-_CLOSE_TIMEOUT_SECONDS = 2.0
 _KEPT_PLAN_COUNT = 256
 _UNSOLICITED_TYPES = (messages.Ready, messages.Decline)
 
@@ -126,10 +126,11 @@ class _Worker:
             raise web.HTTPBadRequest
         site_index = self._authenticate_site(transport)
         if problem := version.find_site_version_problem(request.headers):
-            return await self._refuse_version(request, transport, site_index, problem)
+            self._refuse_version(site_index, problem)
         self._version_problems.pop(site_index, None)
         configure_connection(transport.get_extra_info("socket"))
-        meter = self._install_meter(request, transport, site_index)
+        bucket = self._limits[site_index].received_bytes
+        transport.set_protocol(meter := MeteredProtocol(request.protocol, transport, bucket))
         websocket = web.WebSocketResponse(
             protocols=[version.SUBPROTOCOL],
             autoping=False,
@@ -161,32 +162,12 @@ class _Worker:
             self._hub.send_item(channel.Disconnected(connection_id))
         return websocket
 
-    def _install_meter(
-        self, request: web.Request, transport: asyncio.Transport, site_index: int
-    ) -> MeteredProtocol:
-        bucket = self._limits[site_index].received_bytes
-        transport.set_protocol(meter := MeteredProtocol(request.protocol, transport, bucket))
-        return meter
-
-    async def _refuse_version(
-        self, request: web.Request, transport: asyncio.Transport, site_index: int, problem: str
-    ) -> web.StreamResponse:
+    def _refuse_version(self, site_index: int, problem: str) -> NoReturn:
         if self._version_problems.get(site_index) != problem:
             self._version_problems[site_index] = problem
             logger.warning("refused site %r: %s", self._kit.roster.sites[site_index].name, problem)
-        if hdrs.SEC_WEBSOCKET_PROTOCOL in request.headers:
-            headers = {version.VERSION_HEADER: str(version.PROTOCOL_VERSION)}
-            raise web.HTTPUpgradeRequired(text=problem, headers=headers)
-        self._install_meter(request, transport, site_index)
-        websocket = web.WebSocketResponse(
-            compress=False,
-            max_msg_size=messages.MAX_SITE_MESSAGE_BYTES,
-            timeout=_CLOSE_TIMEOUT_SECONDS,
-        )
-        await websocket.prepare(request)
-        await websocket.close(code=version.VERSION_CLOSE_CODE, message=problem.encode())
-        transport.abort()  # A TLS shutdown would keep reading.
-        return websocket
+        headers = {version.VERSION_HEADER: str(version.PROTOCOL_VERSION)}
+        raise web.HTTPUpgradeRequired(text=problem, headers=headers)
 
     async def _forward_frames(
         self, site_index: int, connection_id: int, websocket: web.WebSocketResponse
