@@ -30,6 +30,7 @@ from blindtune.site.ledger.store import open_ledger, restore_ledger_state
 from blindtune.site.policy import load_policy
 from blindtune.site.runtime.status import read_status
 from blindtune.site.training.checkpoints import CheckpointStore
+from blindtune.site.training.trainer_code import TrainerCode
 from blindtune.site.training.training import TrainerId, Training
 from blindtune.site.training.training_slot import TrainingSlot
 
@@ -44,7 +45,9 @@ async def measure_trainings(directory: Path, preload: bool) -> float:
     hospital = directory / "hospitals/alder"
     policy = load_policy(hospital / "policy.toml")
     policy.trainers["model"] = replace(policy.trainers["digits-mlp"], preload=preload)
-    slot = TrainingSlot(0, policy, hospital, CheckpointStore(directory), directory)
+    slot = TrainingSlot(
+        0, policy, hospital, CheckpointStore(directory), directory, TrainerCode(policy, hospital)
+    )
     durations = []
     for _ in range(12):
         training = Training(trainer_id=TRAINER_ID, params={"alpha": time.time() % 1}, epochs=1)
@@ -68,7 +71,9 @@ async def measure_large_checkpoint(directory: Path) -> None:
     policy = load_policy(EXAMPLE_DIRECTORY / "policy.toml")
     trainer = policy.trainers["digits-mlp"]
     policy.trainers["model"] = replace(trainer, function=None, command=("sh", "-c", script))
-    slot = TrainingSlot(0, policy, directory, CheckpointStore(directory), directory)
+    slot = TrainingSlot(
+        0, policy, directory, CheckpointStore(directory), directory, TrainerCode(policy, directory)
+    )
     for epochs in (1, 3, 9, 27):
         start_bytes = psutil.Process().io_counters().write_chars
         training = Training(trainer_id=TRAINER_ID, params={}, epochs=epochs)

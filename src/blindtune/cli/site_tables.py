@@ -30,6 +30,8 @@ def format_status(status: "SiteStatus") -> str:
     for trainer in status.trainers:
         name = trainer.name if has_one_dataset else f"{trainer.dataset}/{trainer.name}"
         rows += [("trainer", f"{name}: {problem}") for problem in trainer.problems or ["offered"]]
+        if trainer.version:
+            rows.append(("version", f"{name}: {trainer.version}"))
     rows += [("notice", repr(notice)) for notice in status.notices]
     for alarm in status.alarms:
         last_time = datetime.fromtimestamp(alarm.last_time)

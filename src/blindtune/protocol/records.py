@@ -119,6 +119,7 @@ class StudyCreated(Event, frozen=True):
         owner: The user who created the study. Format 1 has none.
         creation_id: See `StudyTerms`.
         outlier_indices: See `StudyPlan`. For formats 1 to 3, the state derives them.
+        trainer_version: See `StudyTerms`. Formats 1 to 4 have none.
     """
 
     spec: StudySpec
@@ -131,6 +132,7 @@ class StudyCreated(Event, frozen=True):
     owner: str | None = None
     creation_id: bytes = b""
     outlier_indices: tuple[int, ...] = ()
+    trainer_version: str | None = None
 
     def create_terms(self, index: int) -> StudyTerms:
         """Return what the sites are told about the study, which has `index`."""
@@ -152,6 +154,7 @@ class StudyCreated(Event, frozen=True):
             site_weights=self.site_weights or (),
             creation_id=self.creation_id,
             weight_cap=spec.record_cap if self.creation_id else None,
+            trainer_version=self.trainer_version,
         )
 
 

@@ -87,6 +87,14 @@ class DatasetPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
                 f"validation_records = {total}"
             )
         for name, trainer in self.trainers.items():
+            current_names = [
+                key for key, item in self.trainers.items() if not item.previous_version_of
+            ]
+            if trainer.previous_version_of not in (None, *current_names):
+                raise InputError(
+                    f"previous_version_of = {trainer.previous_version_of!r} of trainer {name!r} "
+                    f"must be one of {current_names}"
+                )
             for kind in trainer.metrics:
                 if parse_metric(kind).needs_class_counts and not positive:
                     raise InputError(f"metric {kind!r} of trainer {name!r} needs positive_records")

@@ -15,6 +15,9 @@ from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import NonNegativeFloat, PositiveFloat, PositiveInt, ScoreBound
 
 Argument = Annotated[str, Meta(pattern=r"^[^\x00]*$")]
+Pattern = Annotated[str, Meta(pattern=r"^[^\x00]+$")]
+
+_VERSION_FIELDS = ("code_directory", "code_files", "site_files", "previous_version_of")
 
 
 class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
@@ -28,6 +31,10 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
             are. That saves its module-level work in each training. It is off because threads, CUDA
             state and random generators do not survive a fork; turn it on for a module that only
             loads data. See journal/decisions/trainer-processes.md.
+        code_directory: Precedes the policy file's directory on the import path of `function`.
+        code_files: Patterns of further files that the trainer's version covers.
+        site_files: Patterns of files that it omits, because each site has its own.
+        previous_version_of: The trainer whose studies this entry serves if they pin its version.
         metrics: What studies may compute from the trainer's per-record predictions. Empty for a
             trainer that returns its own score.
         settings: Every setting that a study may tune, with its widest bounds.
@@ -46,10 +53,19 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     max_epochs: PositiveInt = 100
     timeout_seconds: PositiveFloat = 3600.0
     stop_grace_seconds: NonNegativeFloat = 10.0
+    code_directory: Argument = "."
+    code_files: tuple[Pattern, ...] = ()
+    site_files: tuple[Pattern, ...] = ()
+    previous_version_of: str | None = None
 
     def __post_init__(self) -> None:
         if bool(self.function) == bool(self.command):
             raise InputError("exactly one of function and command must be set")
+        if self.command and self.code_directory != ".":
+            raise InputError("code_directory needs function; a command names its files' paths")
+        for pattern in (*self.code_files, *self.site_files):
+            if any("**" in part and part != "**" for part in pattern.split("/")):
+                raise InputError(f"in the pattern {pattern!r}, ** must be a whole path component")
         if not self.score_range[0] < self.score_range[1]:
             raise InputError(f"score_range = {list(self.score_range)} must have low < high")
         try:
@@ -62,7 +78,14 @@ class TrainerPolicy(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
 
     def get_limits(self) -> TrainerLimits:
         """Return the public fields, without the command and its environment."""
-        return TrainerLimits(self.settings, self.metrics, self.score_range, self.max_epochs)
+        return TrainerLimits(
+            self.settings, self.metrics, self.score_range, self.max_epochs, self.previous_version_of
+        )
+
+    def get_checked_fields(self) -> dict[str, Any]:
+        """Return the fields on which a health check depends. Stored keys cover their encoding."""
+        fields = msgspec.structs.asdict(self)
+        return {name: value for name, value in fields.items() if name not in _VERSION_FIELDS}
 
     def convert_params(self, params: dict[str, Any]) -> dict[str, Any]:
         """Return `params` with 1.0 for 1 where `settings` allows only the float."""

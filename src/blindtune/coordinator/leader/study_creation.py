@@ -19,13 +19,14 @@ from blindtune.metrics.catalog import parse_metric
 from blindtune.privacy.accounting import check_score_ranges
 from blindtune.privacy.planner import count_planned_values, find_noise_problems, plan_study
 from blindtune.protocol import records
-from blindtune.protocol.messages import HASH_PREFIX_SIZE, SiteProfile
+from blindtune.protocol.messages import HASH_PREFIX_SIZE, DatasetProfile, SiteProfile
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.protocol.trainer_limits import TrainerLimits
+from blindtune.protocol.trainer_versions import choose_version, find_entry, map_versions_to_entries
 from blindtune.schema.api import StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
 from blindtune.schema.life_cycle import StudyPhase
-from blindtune.schema.study import MAX_STUDY_COUNT, RepeatRequest, StudySpec
+from blindtune.schema.study import ANY_TRAINER_VERSION, MAX_STUDY_COUNT, RepeatRequest, StudySpec
 
 
 def create_study(
@@ -44,7 +45,7 @@ def create_study(
             raise InputError(f"warm_start = {name!r} is not the name of a study")
         if source.spec.search_space.keys().isdisjoint(spec.search_space):
             raise InputError(f"warm_start = {name!r} has no setting in common with this study")
-    dataset, refusals = _choose_dataset(state, spec)
+    dataset, version, refusals = _choose_dataset(state, spec)
     cohort_size = state.roster.minimum_cohort_size
     may_serve = dataset.active_mask.copy()
     may_serve[list(refusals)] = False
@@ -69,7 +70,12 @@ def create_study(
     digest = compute_digest(state.get_position().entry_hash, float(now).hex().encode())
     creation_id = digest[:HASH_PREFIX_SIZE]
     event = records.StudyCreated(
-        spec, dataset=dataset.name, owner=owner, creation_id=creation_id, **plan._asdict()
+        spec,
+        dataset=dataset.name,
+        owner=owner,
+        creation_id=creation_id,
+        trainer_version=version,
+        **plan._asdict(),
     )
     if spec.total_noise is not None:
         _require_unreserved_cost(state, len(state.studies), event)
@@ -80,7 +86,24 @@ def _require_unreserved_cost(state: CampaignState, index: int, event: records.St
     require_unreserved_cost(state, Study(index, event, StudyProgress(state.time), state.roster))
 
 
-def _find_refusal(profile: SiteProfile, dataset: Dataset, spec: StudySpec) -> str | None:
+def _pin_trainer_version(state: CampaignState, dataset: Dataset, spec: StudySpec) -> str | None:
+    if spec.trainer_version:
+        return None if spec.trainer_version == ANY_TRAINER_VERSION else spec.trainer_version
+    profiles = [state.profiles[index] for index in np.flatnonzero(dataset.active_mask)]
+    declared = [profile.datasets.get(dataset.name) for profile in profiles if profile]
+    return choose_version(filter(None, declared), spec.trainer, state.roster.minimum_cohort_size)
+
+
+def _find_declared_entry(declared: DatasetProfile, trainer: str, version: str | None) -> str | None:
+    """A site whose profile has no version of `trainer`, as in format 4, might run any."""
+    return find_entry(
+        declared, trainer, version if map_versions_to_entries(declared, trainer) else None
+    )
+
+
+def _find_refusal(
+    profile: SiteProfile, dataset: Dataset, spec: StudySpec, version: str | None
+) -> str | None:
     """Return why a site with this profile does not serve the study."""
     if (declared := profile.datasets.get(dataset.name)) is None:
         return "lack the dataset in their policy"
@@ -89,7 +112,13 @@ def _find_refusal(profile: SiteProfile, dataset: Dataset, spec: StudySpec) -> st
         return f"do not have {spec.name!r} in allowed_studies"
     if declared.trainers is None:
         return None
-    if (kinds := declared.trainers.get(spec.trainer)) is None:
+    if (entry := _find_declared_entry(declared, spec.trainer, version)) is None:
+        return (
+            f"do not run version {version} of trainer {spec.trainer!r} (`blindtune status` lists "
+            f"the versions; set trainer_version = {ANY_TRAINER_VERSION!r} if each site has its own "
+            "code on purpose)"
+        )
+    if (kinds := declared.trainers.get(entry)) is None:
         return (
             f"do not offer trainer {spec.trainer!r} (it is not in their policy, or it failed their "
             "check that it trains, resumes from its checkpoint and stays within score_range; see "
@@ -103,15 +132,19 @@ def _find_refusal(profile: SiteProfile, dataset: Dataset, spec: StudySpec) -> st
     return None
 
 
-def _list_refusals(state: CampaignState, dataset: Dataset, spec: StudySpec) -> dict[int, str]:
+def _list_refusals(
+    state: CampaignState, dataset: Dataset, spec: StudySpec, version: str | None
+) -> dict[int, str]:
     """Return the cause by site index. A site that never connected might serve the study."""
     refusals = {}
     violations: dict[str, str | None] = {}  # Most sites have the same limits.
     for index in np.flatnonzero(dataset.active_mask).tolist():
         if (profile := state.profiles[index]) is None:
             continue
-        if not (cause := _find_refusal(profile, dataset, spec)):
-            limits = profile.datasets[dataset.name].trainer_limits.get(spec.trainer)
+        if not (cause := _find_refusal(profile, dataset, spec, version)):
+            declared = profile.datasets[dataset.name]
+            entry = _find_declared_entry(declared, spec.trainer, version)
+            limits = declared.trainer_limits.get(entry or spec.trainer)
             if (key := repr(limits)) not in violations:
                 violations[key] = _find_violation(limits, spec) if limits else None
             cause = violations[key]
@@ -128,17 +161,20 @@ def _find_violation(limits: TrainerLimits, spec: StudySpec) -> str | None:
     return None
 
 
-def _choose_dataset(state: CampaignState, spec: StudySpec) -> tuple[Dataset, dict[int, str]]:
-    """Return the one dataset with K sites that can serve the study, and its `_list_refusals`."""
+def _choose_dataset(
+    state: CampaignState, spec: StudySpec
+) -> tuple[Dataset, str | None, dict[int, str]]:
+    """Return the one dataset with K sites that can serve the study, the pin and the refusals."""
     roster, candidates, shortages = state.roster, [], []
     for dataset in [roster.get_dataset(spec.dataset)] if spec.dataset else roster.datasets:
-        refusals, site_count = _list_refusals(state, dataset, spec), dataset.active_mask.sum()
+        version, site_count = _pin_trainer_version(state, dataset, spec), dataset.active_mask.sum()
+        refusals = _list_refusals(state, dataset, spec, version)
         if site_count - len(refusals) >= roster.minimum_cohort_size:
-            candidates.append((dataset, refusals))
+            candidates.append((dataset, version, refusals))
         causes = ", ".join(f"{count} {text}" for text, count in Counter(refusals.values()).items())
         shortages.append(f"of the {site_count} sites of dataset {dataset.name!r}, {causes}")
     if len(candidates) > 1:
-        names = [dataset.name for dataset, _ in candidates]
+        names = [dataset.name for dataset, *_ in candidates]
         raise InputError(f"datasets {names} offer trainer {spec.trainer!r}; set dataset to one")
     if not candidates:
         raise InputError(

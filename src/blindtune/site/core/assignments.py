@@ -5,6 +5,7 @@ from collections import defaultdict
 from collections.abc import Callable, Mapping
 
 import numpy as np
+from msgspec.structs import replace
 
 from blindtune.protocol.codec import encode_struct
 from blindtune.protocol.messages import (
@@ -79,7 +80,7 @@ class Assignments:
         self._ledger = ledger
         self._budgets = budgets
         self._persist = persist
-        self._accepted_spaces: dict[bytes, SearchSpace | None] = {}
+        self._accepted_spaces: dict[tuple[bytes, str], SearchSpace | None] = {}
         self._spaces: dict[bytes, SearchSpace] = {}
         # Running trainings of the earlier rungs of promoted trials.
         self._trailing_ids = NO_IDS
@@ -216,7 +217,6 @@ class Assignments:
         ledger, status = self._ledger, self._columns.status
         if not len(rows := self._drop_locked(self._find_rows(_Status.ASSIGNED))):
             return
-        status[rows] = DeclineReason.POLICY.value
         rows = self._select_allowed_rows(rows, effects)
         status[rows] = DeclineReason.TRAINER_SUSPENDED.value
         rows = rows[~self._select_configurations(rows, self._select_suspended)]
@@ -238,11 +238,19 @@ class Assignments:
             self._suspended_studies[terms.index] = terms
         return np.full(len(codes), is_suspended)
 
+    def _select_other_version(self, terms: StudyTerms, codes: FloatArray) -> BoolArray:
+        return np.full(len(codes), self._rules.find_entry(terms) is None)
+
     def withdraw_unaffordable(self) -> IntArray:
-        """Undo the acceptances that restored charges have overtaken. Return trainings to cancel."""
+        """Undo the acceptances that restored charges or a trainer's new code have overtaken.
+
+        Return the trainings to cancel.
+        """
         status = self._columns.status
         rows = np.flatnonzero(np.isin(status, [_Status.QUEUED, _Status.RUNNING, _Status.READY]))
-        rows = rows[self._budgets.select_overspent(rows)]
+        is_untrained = status[rows] != _Status.READY.value
+        has_other_code = self._select_configurations(rows, self._select_other_version)
+        rows = rows[self._budgets.select_overspent(rows) | (has_other_code & is_untrained)]
         running_rows = rows[status[rows] == _Status.RUNNING.value]
         status[rows] = _Status.ASSIGNED.value
         return np.asarray(self._ledger.trials.evaluation_ids[running_rows])
@@ -255,12 +263,21 @@ class Assignments:
         return rows[~is_locked]
 
     def _select_allowed_rows(self, rows: IntArray, effects: SiteEffects) -> IntArray:
-        trials = self._ledger.trials
+        """Give the other `rows` the status of their decline."""
+        trials, status = self._ledger.trials, self._columns.status
+        status[rows] = DeclineReason.POLICY.value
         is_allowed = np.zeros(len(rows), np.bool_)
         codes = trials.codes.take(rows, axis=0)
         indices_by_space: defaultdict[SearchSpace, list[IntArray]] = defaultdict(list)
         for study_index, indices in group_indices_by_value(trials.study_indices[rows]):
-            if space := self._get_accepted_space(study_index, effects):
+            terms = self._ledger.catalog.terms[study_index]
+            if (entry := self._rules.find_entry(terms)) is None:
+                status[rows[indices]] = DeclineReason.TRAINER_VERSION.value
+                effects.notices.append(
+                    f"declined study {terms.name!r}: it pins version {terms.trainer_version} of "
+                    f"trainer {terms.trainer!r}, and this site's code differs"
+                )
+            elif space := self._get_accepted_space(study_index, entry, effects):
                 indices_by_space[space].append(indices)
         for space, parts in indices_by_space.items():
             indices = np.concatenate(parts)
@@ -279,17 +296,19 @@ class Assignments:
             is_selected[indices] = select(catalog.terms[study_index], codes)
         return is_selected
 
-    def _get_accepted_space(self, study_index: int, effects: SiteEffects) -> SearchSpace | None:
+    def _get_accepted_space(
+        self, study_index: int, entry: str, effects: SiteEffects
+    ) -> SearchSpace | None:
         """Return the search space of a study, or None if the policy declines the study."""
-        digest = self._ledger.catalog.digests[study_index]
-        if digest not in self._accepted_spaces:
+        key = self._ledger.catalog.digests[study_index], entry
+        if key not in self._accepted_spaces:
             terms = self._ledger.catalog.terms[study_index]
             try:
-                self._accepted_spaces[digest] = self._check_study(terms)
+                self._accepted_spaces[key] = self._check_study(replace(terms, trainer=entry))
             except InputError as error:
-                self._accepted_spaces[digest] = None
+                self._accepted_spaces[key] = None
                 effects.notices.append(f"declined study {terms.name!r}: {error}")
-        return self._accepted_spaces[digest]
+        return self._accepted_spaces[key]
 
     def _check_study(self, terms: StudyTerms) -> SearchSpace:
         space = SearchSpace(terms.search_space)
@@ -345,7 +364,8 @@ class Assignments:
     def reset_reports(self) -> None:
         """Report everything again, to a leader that has no record of earlier reports."""
         status = self._columns.status
-        status[status == DeclineReason.TRAINER_SUSPENDED.value] = _Status.ASSIGNED.value
+        reasons = [DeclineReason.TRAINER_SUSPENDED.value, DeclineReason.TRAINER_VERSION.value]
+        status[np.isin(status, reasons)] = _Status.ASSIGNED.value
         self._columns.is_reported[:] = False
         self._reported_running_ids = NO_IDS
 

@@ -66,6 +66,7 @@ class SiteBudgets:
         self._roster = roster
         self._site_index = site_index
         self._profile = rules.profile
+        self._add_versions = rules.add_versions
         if roster.sites[site_index].name in roster.non_splitting_sites:
             datasets = {
                 name: replace(dataset, exposure_budget=0.0)
@@ -92,7 +93,11 @@ class SiteBudgets:
             name: min(convert_units_to_amount(units), MAX_EXPOSURE_BUDGET)
             for name, units in self._ledger.exposure_units.items()
         }
-        return replace(self._profile, spent_exposure=spent)
+        datasets = {
+            name: self._add_versions(name, dataset)
+            for name, dataset in self._profile.named_datasets.items()
+        }
+        return replace(self._profile, named_datasets=datasets, spent_exposure=spent)
 
     def check_study(self, terms: StudyTerms) -> None:
         """Raise `InputError` unless the site's charges would cover the study's releases."""

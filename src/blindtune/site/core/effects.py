@@ -28,6 +28,9 @@ class SiteRules:
         select_blocked: Returns which configurations of a study the site no longer trains.
         select_deferred: Returns which ones stay queued until the site has diagnosed a failure.
         is_suspended: Returns whether a study's trainer awaits a health check, or is fully blocked.
+        find_entry: Returns the name of the policy's entry that runs a study's version of its
+            trainer, or None if the site has only other versions.
+        add_versions: Returns a named dataset's profile with its trainers' current versions.
     """
 
     budget: SiteBudget | None
@@ -38,6 +41,8 @@ class SiteRules:
     select_blocked: ConfigurationFilter | None = None
     select_deferred: ConfigurationFilter | None = None
     is_suspended: Callable[[StudyTerms], bool] = lambda terms: False
+    find_entry: Callable[[StudyTerms], str | None] = lambda terms: terms.trainer
+    add_versions: Callable[[str, DatasetProfile], DatasetProfile] = lambda name, dataset: dataset
 
     @property
     def profile(self) -> SiteProfile:

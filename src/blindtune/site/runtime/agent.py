@@ -174,6 +174,13 @@ class SiteAgent:
         """Collect the core's effects after a change that no message or report caused."""
         self._has_effects.set()
 
+    def repeat_handshake(self, reason: str) -> None:
+        """Reconnect to the leader, which learns a site's profile only from its `Hello`."""
+        if self.has_started.is_set() and (leader := self.core.leader) is not None:
+            self.handle_disconnect(leader)
+            if outbox := self.connections[leader].outbox:
+                outbox.close(reason)
+
     def find_connection_problem(self, replica: int) -> str | None:
         """Return None only if the connection is open and the site has caught up with a leader."""
         connection = self.connections[replica]

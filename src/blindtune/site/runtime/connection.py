@@ -144,13 +144,16 @@ class Outbox:
         self._max_backlog_bytes = max_backlog_bytes
         self._payloads = asyncio.Queue[bytes]()
         self._backlog_bytes = 0
-        self._has_overflowed = asyncio.Event()
+        self._is_closed = asyncio.Event()
+        self._close_reason = ""
 
     def put_payload(self, payload: bytes) -> None:
         """Queue `payload` without waiting. An empty one stands for a ping."""
         if self._backlog_bytes > self._max_backlog_bytes:
-            self._has_overflowed.set()
-        if not self._has_overflowed.is_set():
+            self.close(
+                f"the replica is more than {self._max_backlog_bytes} bytes behind in reading"
+            )
+        if not self._is_closed.is_set():
             self._payloads.put_nowait(payload)
             self._backlog_bytes += len(payload)
 
@@ -159,11 +162,14 @@ class Outbox:
         self._backlog_bytes -= len(payload)
         return payload
 
-    async def raise_on_overflow(self) -> None:
-        await self._has_overflowed.wait()
-        raise ConnectionDroppedError(
-            f"the replica is more than {self._max_backlog_bytes} bytes behind in reading"
-        )
+    def close(self, reason: str) -> None:
+        """End the connection, after which another one starts."""
+        self._close_reason = reason
+        self._is_closed.set()
+
+    async def raise_on_close(self) -> None:
+        await self._is_closed.wait()
+        raise ConnectionDroppedError(self._close_reason)
 
 
 class ReplicaConnection:
@@ -260,7 +266,7 @@ class ReplicaConnection:
                 await run_until_first_exit(
                     self._receive_payloads(websocket),
                     self._send_payloads(websocket, self.outbox),
-                    self.outbox.raise_on_overflow(),
+                    self.outbox.raise_on_close(),
                     self._warm_up_connection(websocket, self.outbox),
                 )
             finally:

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import os
 import shutil
 import tempfile
 import time
@@ -35,6 +36,7 @@ from blindtune.site.training.health_check import (
     list_corners,
     run_local_training,
 )
+from blindtune.site.training.trainer_code import CodeSnapshot, TrainerCode
 from blindtune.site.training.training import TrainerId
 from blindtune.site.training.training_slot import TrainingSlot
 
@@ -175,14 +177,17 @@ async def check_trainer(
     policy: SitePolicy, trainer_id: TrainerId, working_directory: Path, data_directory: Path
 ) -> AsyncIterator[CheckResult]:
     """Run the agent's check of a new trainer, and train corners of the bounds for one epoch."""
-    subject = f"trainer {trainer_id}"
+    subject, code = f"trainer {trainer_id}", TrainerCode(policy, working_directory)
     with tempfile.TemporaryDirectory(dir=data_directory, ignore_cleanup_errors=True) as directory:
         checkpoints = CheckpointStore(Path(directory))
-        slot = TrainingSlot(0, policy, working_directory, checkpoints, data_directory)
+        slot = TrainingSlot(0, policy, working_directory, checkpoints, data_directory, code)
         try:
             seconds = (await check_new_trainer(slot, trainer_id)).seconds
             detail = f"trains and resumes from its checkpoint, {seconds:.2f} s for one epoch"
             yield CheckResult("ok", subject, detail)
+            yield _check_version(
+                subject, await code.refresh_snapshot(trainer_id), working_directory
+            )
             corners = list_corners(policy.get_trainer(*trainer_id))
             problems = [await _probe_corner(slot, trainer_id, params) for params in corners]
             for problem in filter(None, problems):
@@ -195,6 +200,20 @@ async def check_trainer(
             yield CheckResult("failure", subject, str(error))
         finally:
             await slot.stop_processes()
+
+
+def _check_version(subject: str, snapshot: CodeSnapshot, working_directory: Path) -> CheckResult:
+    """List each file's digest, so that two sites can find the file in which they differ."""
+    if snapshot.version is None:
+        return CheckResult("failure", subject, snapshot.describe_version())
+    files = [
+        f"{os.path.relpath(path, working_directory)} ({digest[:8]})"
+        for path, digest in sorted(snapshot.digests.items())
+    ]
+    if not files:
+        detail = f"version {snapshot.version} covers no file; list the code in code_files"
+        return CheckResult("warning", subject, detail)
+    return CheckResult("ok", subject, f"version {snapshot.version} of {', '.join(files)}")
 
 
 async def _probe_corner(

@@ -58,6 +58,10 @@ def create_agent_with_backend(
         agent.core.handle_failed_retry(evaluation.evaluation_id)
         agent.request_effects()
 
+    def declare_changed_code(description: str) -> None:
+        agent.raise_alarm(description)
+        agent.repeat_handshake("a trainer's code has changed")
+
     def handle_study_end(terms: StudyTerms, end: StudyEnd, is_deferred: bool = False) -> None:
         """The policy has no say in which models are kept, only in whether one is trained."""
         study_id = StudyId(terms.name, terms.creation_id)
@@ -104,6 +108,7 @@ def create_agent_with_backend(
         on_first_failure=charge_failed_attempt,
         on_failed_retry=record_failed_retry,
         charge_retry=lambda evaluation: agent.core.charge_retry(evaluation.evaluation_id),
+        on_code_change=declare_changed_code,
     )
     rules = SiteRules(
         budget=None,
@@ -114,6 +119,8 @@ def create_agent_with_backend(
         select_blocked=backend.select_blocked,
         select_deferred=backend.select_deferred,
         is_suspended=backend.is_suspended,
+        find_entry=backend.find_entry,
+        add_versions=backend.code.add_versions,
     )
     agent: SiteAgent = SiteAgent(
         kit,

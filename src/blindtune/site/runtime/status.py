@@ -33,6 +33,7 @@ class TrainerStatus(msgspec.Struct, frozen=True):
     name: str
     is_healthy: bool
     problems: list[str]
+    version: str | None = None
 
 
 class BudgetStatus(msgspec.Struct, frozen=True):

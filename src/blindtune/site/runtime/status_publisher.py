@@ -35,7 +35,12 @@ def describe_activity(agent: SiteAgent, backend: SubprocessBackend) -> Activity:
         ],
         trainings=trainings,
         trainers=[
-            TrainerStatus(*trainer_id, health.error is None, health.list_problems())
+            TrainerStatus(
+                *trainer_id,
+                health.error is None,
+                health.list_problems(),
+                backend.code.get_version(trainer_id),
+            )
             for trainer_id, health in backend.health.items()
         ],
         notices=list(dict.fromkeys(agent.notices)),

@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from blindtune.site.training.checkpoints import TrialCheckpoint
 from blindtune.site.training.failure_regions import Observation
+from blindtune.site.training.trainer_code import TrainerVersionError
 from blindtune.site.training.trainer_health import TrainerHealth
 from blindtune.site.training.trainer_process import TrainingCancelledError, TrainingError
 from blindtune.site.training.training import Evaluation, Scores
@@ -20,7 +21,7 @@ logger = logging.getLogger(__name__)
 
 
 class TrainingInterruptedError(Exception):
-    """The trainer is suspended, and the evaluation has an attempt left."""
+    """The trainer is suspended or has another version, and the evaluation has an attempt left."""
 
 
 @dataclass
@@ -98,6 +99,10 @@ class EvaluationRunner:
                     delay_if_diverged,
                     self.may_start,
                 )
+            except TrainerVersionError as error:
+                if self.cancellation.is_set():
+                    raise TrainingCancelledError from error
+                raise TrainingInterruptedError from error
             except TrainingError as error:
                 logger.warning(
                     "study %r, trial %d: %s", training.study_name, training.trial_number, error

@@ -16,7 +16,9 @@ class SaveMarkers:
 
     def __init__(self, data_directory: Path, trainer_id: TrainerId, policy: SitePolicy) -> None:
         self._directory = data_directory / "save-markers"
-        self._key = compute_path_key(trainer_id, policy.get_trainer(*trainer_id))
+        self._key = compute_path_key(
+            trainer_id, policy.get_trainer(*trainer_id).get_checked_fields()
+        )
 
     def record_check(self, is_resumed: bool, has_written: bool) -> None:
         if not (path := self._get_path(is_resumed, has_written)).exists():

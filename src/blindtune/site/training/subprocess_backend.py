@@ -27,6 +27,7 @@ from blindtune.site.training.model_keeper import ModelKeeper
 from blindtune.site.training.model_migration import complete_migrated_records
 from blindtune.site.training.process_cleanup import stop_runner_processes
 from blindtune.site.training.study_store import StudyStore
+from blindtune.site.training.trainer_code import TrainerCode
 from blindtune.site.training.trainer_health import TrainerHealth
 from blindtune.site.training.trainer_process import TrainingCancelledError, TrainingDeferredError
 from blindtune.site.training.training import (
@@ -71,7 +72,9 @@ class SubprocessBackend:
         on_first_failure: Callable[[Evaluation], None] = lambda evaluation: None,
         on_failed_retry: Callable[[Evaluation], None] = lambda evaluation: None,
         charge_retry: Callable[[Evaluation], bool] = lambda evaluation: False,
+        on_code_change: Callable[[str], None] = lambda description: None,
     ) -> None:
+        self.code = TrainerCode(policy, working_directory, on_code_change)
         self._policy = policy
         self._working_directory = working_directory
         self._data_directory = data_directory
@@ -104,7 +107,8 @@ class SubprocessBackend:
         self._checkpoints = checkpoints = CheckpointStore(self._data_directory)
         arguments = (self._policy, self._working_directory, checkpoints, self._data_directory)
         self._slots = [
-            TrainingSlot(index, *arguments) for index in range(self._policy.training_slots)
+            TrainingSlot(index, *arguments, self.code)
+            for index in range(self._policy.training_slots)
         ]
         self._local_queue = LocalQueue(self._policy, checkpoints, self._has_work.set)
         complete_migrated_records(self._studies, self._data_directory / LEDGER_FILE_NAME)
@@ -121,6 +125,8 @@ class SubprocessBackend:
             if health.error
         }
         try:
+            await self.code.refresh_snapshots()
+            self._start_worker(self.code.watch_files())
             async with asyncio.TaskGroup() as checks:
                 for health in self.health.values():
                     if not health.is_offered:
@@ -168,7 +174,10 @@ class SubprocessBackend:
 
     def start_trainings(self, batch: TrainingBatch) -> None:
         self._ended_trial_ids -= set(batch.trial_ids.tolist())  # A restored log can reuse an id.
-        self._queue += list_evaluations(batch)
+        self._queue += [
+            evaluation._replace(training=self.code.select_entry(evaluation.training))
+            for evaluation in list_evaluations(batch)
+        ]
         self.wake_slots()
 
     def review_queue(self) -> None:
@@ -199,6 +208,7 @@ class SubprocessBackend:
         previous_winner_number: int | None = None,
     ) -> None:
         """Durably keep only the winner's model, and train it if the site lacks it."""
+        winner = self.code.select_entry(winner) if winner else None
         self._models.end_study(study_id, winner, confirmation_numbers, previous_winner_number)
 
     def migrate_checkpoints(self, ledger: LedgerState) -> None:
@@ -218,13 +228,21 @@ class SubprocessBackend:
     def has_recorded_end(self, study_id: StudyId) -> bool:
         return self._studies.has_end(study_id)
 
+    def find_entry(self, terms: StudyTerms) -> str | None:
+        """See `SiteRules.find_entry`."""
+        entry = self.code.find_entry(TrainerId(terms.dataset, terms.trainer), terms.trainer_version)
+        return entry.name if entry else None
+
+    def _get_health(self, terms: StudyTerms) -> TrainerHealth:
+        return self.health[TrainerId(terms.dataset, self.find_entry(terms) or terms.trainer)]
+
     def is_suspended(self, terms: StudyTerms) -> bool:
-        health = self.health[TrainerId(terms.dataset, terms.trainer)]
+        health = self._get_health(terms)
         return health.error is not None or health.blocks_all_settings()
 
     def select_blocked(self, terms: StudyTerms, codes: FloatArray) -> BoolArray:
         """Return whether each configuration is blocked at every rung of the study."""
-        health = self.health[TrainerId(terms.dataset, terms.trainer)]
+        health = self._get_health(terms)
         if not health.error and not health.list_blocked_regions():
             return np.zeros(len(codes), np.bool_)
         configurations = SearchSpace(terms.search_space).decode_params(codes)
@@ -233,7 +251,7 @@ class SubprocessBackend:
 
     def select_deferred(self, terms: StudyTerms, codes: FloatArray) -> BoolArray:
         """Return whether each configuration waits for a diagnosis, or for a suspension's end."""
-        health = self.health[TrainerId(terms.dataset, terms.trainer)]
+        health = self._get_health(terms)
         if health.error or not health.may_defer:
             return np.full(len(codes), health.error is not None)
         configurations = SearchSpace(terms.search_space).decode_params(codes)

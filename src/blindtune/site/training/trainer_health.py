@@ -108,7 +108,8 @@ class TrainerHealth:
     ) -> None:
         self.trainer_id = trainer_id
         counts = policy.get_datasets()[trainer_id.dataset].get_record_counts()
-        policy_key = compute_path_key(trainer_id, policy.get_trainer(*trainer_id), counts)
+        fields = policy.get_trainer(*trainer_id).get_checked_fields()
+        policy_key = compute_path_key(trainer_id, fields, counts)
         self._path = data_directory / HEALTH_DIRECTORY_NAME / f"{compute_path_key(trainer_id)}.json"
         # Up to 0.3.0, the file had the name of `policy_key`.
         self._format_3_path = self._path.with_stem(policy_key)

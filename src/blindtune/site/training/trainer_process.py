@@ -76,7 +76,7 @@ class TrainerProcess:
         if not may_start():
             raise TrainingDeferredError
         reader, writer = self._streams
-        names = ("function", "command", "preload", "stop_grace_seconds")
+        names = ("function", "command", "code_directory", "preload", "stop_grace_seconds")
         fields = {**request, **{name: getattr(trainer, name) for name in names}}
         fields["start_file"] = start_file = request["output_file"].with_name("start")
         writer.write(json.dumps(fields, default=os.fspath).encode() + b"\n")

@@ -39,6 +39,8 @@ class Training(msgspec.Struct, frozen=True, kw_only=True):
 
     Attributes:
         metrics: The tuned metric and any reported ones. Empty for a trainer's own score.
+        trainer_version: The version that the study pins.
+        requested_name: The study's trainer, if `trainer_id` is the entry of a previous version.
     """
 
     trainer_id: TrainerId
@@ -51,6 +53,8 @@ class Training(msgspec.Struct, frozen=True, kw_only=True):
     study_creation_id: bytes = b""
     is_confirmation: bool = False
     is_unconfirmed_winner: bool = False
+    trainer_version: str | None = None
+    requested_name: str | None = None
 
     @property
     def trainer_trial_number(self) -> int:
@@ -62,14 +66,19 @@ class Training(msgspec.Struct, frozen=True, kw_only=True):
         return StudyId(self.study_name, self.study_creation_id)
 
     @property
+    def requested_trainer_id(self) -> TrainerId:
+        """A trial keeps its checkpoint and its model when its code moves to another entry."""
+        return self.trainer_id._replace(name=self.requested_name or self.trainer_id.name)
+
+    @property
     def configuration_key(self) -> str:
-        return compute_path_key(self.trainer_id.name, self.params)
+        return compute_path_key(self.requested_trainer_id.name, self.params)
 
     @property
     def trial_key(self) -> str:
         """Covers the study, the dataset and every argument of the trainer but the epochs."""
         trial = self.trial_number, self.trial_id, sorted(self.params.items())
-        return compute_path_key(self.study_id, self.trainer_id, trial)
+        return compute_path_key(self.study_id, self.requested_trainer_id, trial)
 
     @property
     def seed(self) -> int:
@@ -139,6 +148,7 @@ def create_training(
         trial_id=trial_id,
         study_creation_id=terms.creation_id,
         is_confirmation=is_confirmation,
+        trainer_version=terms.trainer_version,
     )
 
 

@@ -16,6 +16,7 @@ from blindtune.site.training.directories import list_modification_times
 from blindtune.site.training.process_cleanup import KILL_TIMEOUT_SECONDS, wait_until_unlocked
 from blindtune.site.training.save_markers import SaveMarkers
 from blindtune.site.training.score_file import limit_recovery, read_scores
+from blindtune.site.training.trainer_code import CodeSnapshot, TrainerCode, TrainerVersionError
 from blindtune.site.training.trainer_process import (
     TrainerProcess,
     TrainingCancelledError,
@@ -37,7 +38,10 @@ class TrainingSlot:
         working_directory: Path,
         checkpoints: CheckpointStore,
         data_directory: Path,
+        code: TrainerCode,
     ) -> None:
+        self._code = code
+        self._loaded_code: dict[TrainerId, CodeSnapshot] = {}
         self._index = index
         self.policy = policy
         self._working_directory = working_directory.absolute()
@@ -54,7 +58,7 @@ class TrainingSlot:
         before_commit: Callable[[Scores], Awaitable[None]] | None = None,
         may_start: Callable[[], bool] = lambda: True,
     ) -> Scores:
-        """Raises the errors of `TrainerProcess.run_request`, but no OSError."""
+        """Raises the errors of `TrainerProcess.run_request`, or TrainerVersionError."""
         checkpoint = TrialCheckpoint(trial_directory, training, self.policy)
         with self.checkpoints.open_scratch_directory() as directory:
             try:
@@ -69,7 +73,7 @@ class TrainingSlot:
                     before_commit,
                     may_start,
                 )
-            except (TrainingCancelledError, TrainingDeferredError):
+            except (TrainingCancelledError, TrainingDeferredError, TrainerVersionError):
                 raise
             except asyncio.CancelledError:
                 await self.stop_processes()
@@ -182,7 +186,16 @@ class TrainingSlot:
                 trainer, self._working_directory, self._index, self.checkpoints.directory_id
             ),
         )
-        await process.run_request(request, cancellation, may_start)
+        snapshot = await self._code.require_version(training)
+        if snapshot.list_written_paths(self._loaded_code.get(trainer_id, snapshot)):
+            await process.stop_runner()  # It can have preloaded the earlier code.
+        self._loaded_code[trainer_id] = snapshot
+        try:
+            await process.run_request(request, cancellation, may_start)
+        except TrainingError:
+            await self._code.require_version(training)  # Other code's crash is no failure.
+            raise
+        await self._code.require_unchanged(training, snapshot)
         counts = self.policy.get_datasets()[trainer_id.dataset].get_record_counts()
         try:
             return await asyncio.to_thread(

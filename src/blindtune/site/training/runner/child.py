@@ -24,6 +24,12 @@ ENVIRONMENT_FIELDS = (
 )
 
 
+def extend_import_path(code_directory: str) -> None:
+    """Put the policy's `code_directory`, and then the working directory, first."""
+    paths = list(dict.fromkeys([str(Path(code_directory).absolute()), str(Path.cwd())]))
+    sys.path[:] = [*paths, *(path for path in sys.path if path not in paths)]
+
+
 def run_training(request: dict[str, Any]) -> None:
     """Call the request's `function` with its `params`, or replace the process by its `command`."""
     Path(request["params_file"]).write_text(json.dumps(request["params"]))

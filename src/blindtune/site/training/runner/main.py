@@ -5,9 +5,14 @@ import sys
 import types
 from pathlib import Path
 
+SCAN_ARGUMENT = "scan"
+
 if __name__ == "__main__":
     package = sys.modules["blindtune_runner"] = types.ModuleType("blindtune_runner")
     package.__path__ = [str(Path(__file__).resolve().parent)]
     # The runner's module names must not shadow the trainer's.
-    sys.path[:] = [str(Path.cwd()), *(path for path in sys.path if path not in package.__path__)]
-    importlib.import_module("blindtune_runner.supervisor").serve_requests(int(sys.argv.pop()))
+    sys.path[:] = [path for path in sys.path if path not in package.__path__]
+    if (argument := sys.argv.pop()) == SCAN_ARGUMENT:
+        importlib.import_module("blindtune_runner.code_digest").print_snapshot()
+    else:
+        importlib.import_module("blindtune_runner.supervisor").serve_requests(int(argument))

@@ -52,6 +52,7 @@ def serve_requests(descriptor: int) -> None:
     _redirect_output(os.open(os.devnull, os.O_WRONLY))
     for line in filter(bytes.strip, channel.makefile("rb", buffering=0)):
         request = json.loads(line)
+        child.extend_import_path(request["code_directory"])
         is_cancelled = bool(select.select([channel], [], [], 0)[0])
         exit_code = -signal.SIGTERM.value if is_cancelled else _supervise_training(request, channel)
         if exit_code == 0 and request["function"]:

@@ -1,0 +1,101 @@
+"""Lists the modules and paths that a Python file, a script or a command refers to."""
+
+from __future__ import annotations
+
+import ast
+import re
+from collections.abc import Sequence
+from typing import NamedTuple
+
+_WORD = re.compile(r"[\w.~/+@${}-]{1,255}")
+_MODULE_NAME = re.compile(r"\.*\w+(\.\w+)*")
+_IMPORT_FUNCTIONS = ("import_module", "__import__")
+
+
+class References(NamedTuple):
+    """Candidates, most of which name nothing on the disk.
+
+    Attributes:
+        modules: Absolute or relative names. A last component of `*` stands for every module.
+        directory_words: Those that can extend the import path, or become the working directory.
+    """
+
+    modules: list[str]
+    file_words: list[str]
+    directory_words: list[str]
+
+
+def has_python_interpreter(content: bytes) -> bool:
+    return re.match(rb"#!.*python", content) is not None
+
+
+def parse_command(command: Sequence[str]) -> References:
+    modules, words, directory_words = parse_script("\n".join(command).encode())
+    for option, argument in zip(command, command[1:]):  # noqa: B905, RUF007  Python 3.9.
+        if option == "-c":
+            modules += parse_python(argument.encode()).modules
+    return References(modules, [*command, *words], directory_words)
+
+
+def parse_script(content: bytes) -> References:
+    text = re.sub(r"(?m)(^|\s)#.*", "", content.decode(errors="replace"))
+    modules = re.findall(r"(?<!\S)(?:-m|--module)\s+[\"']?([A-Za-z_]\w*(?:\.\w+)*)", text)
+    quoted_words = re.findall(r"[\"']([^\"'\n\0]{1,255})[\"']", text)
+    directories = re.findall(r"(?:\bcd\s+|\bpushd\s+|PYTHONPATH=)(\S+)", text)
+    directory_words = _WORD.findall(" ".join(directories))
+    return References(
+        [name + suffix for name in modules for suffix in ("", ".__main__")],
+        _WORD.findall(text) + quoted_words,
+        directory_words + [word.rpartition("/")[2] for word in directory_words],
+    )
+
+
+def parse_python(content: bytes) -> References:
+    try:
+        nodes = list(ast.walk(ast.parse(content)))
+    except (SyntaxError, ValueError):  # Running the file fails too, so it imports nothing.
+        return References([], [], [])
+    modules = [name for node in nodes for name in _list_imported_modules(node)]
+    docstrings = {node.value for node in nodes if isinstance(node, ast.Expr)}
+    strings = [
+        node.value
+        for node in nodes
+        if isinstance(node, ast.Constant) and isinstance(node.value, str) and node not in docstrings
+    ]
+    strings = [text for text in strings if len(text) < 256 and text.isprintable()]
+    words = [word for text in strings for word in (text, *_WORD.findall(text))]
+    edits_import_path = re.search(rb"\bsys\.path\b|\baddsitedir\b", content)
+    return References(modules, words, [*strings, "."] if edits_import_path else [])
+
+
+def _list_imported_modules(node: ast.AST) -> list[str]:
+    if isinstance(node, ast.Import):
+        return [alias.name for alias in node.names]
+    if isinstance(node, ast.ImportFrom):
+        prefix = "." * node.level + (f"{node.module}." if node.module else "")
+        return [prefix + alias.name for alias in node.names]
+    if not isinstance(node, ast.Call) or not node.args:
+        return []
+    if getattr(node.func, "attr", getattr(node.func, "id", "")) not in _IMPORT_FUNCTIONS:
+        return []
+    name = _get_text(node.args[0])
+    if name.startswith("."):
+        packages = [*node.args[1:2], *(keyword.value for keyword in node.keywords)]
+        package = _get_text(packages[0]) if packages else "*"
+        name = name if "*" in package else package + name
+    if _MODULE_NAME.fullmatch(name):
+        return [name]
+    # The name is computed, so it can be any module of the package that its constant start names.
+    package, dot, _ = name.partition("*")[0].rpartition(".")
+    return [f"{package}.*" if dot else ".*"]
+
+
+def _get_text(node: ast.AST) -> str:
+    """Return the value of a string expression, with `*` for each part that is computed."""
+    if isinstance(node, ast.Constant):
+        return re.sub(r"\{.*?\}|%s", "*", str(node.value))
+    if isinstance(node, ast.JoinedStr):
+        return "".join(map(_get_text, node.values))
+    if isinstance(node, ast.BinOp):
+        return _get_text(node.left) + _get_text(node.right)
+    return "*"

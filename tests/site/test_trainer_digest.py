@@ -1,0 +1,216 @@
+"""Which files a trainer's version covers, and what it does not depend on."""
+
+import sys
+import venv
+
+import pytest
+
+from blindtune.schema.errors import InputError
+from blindtune.site.policy import SitePolicy
+from blindtune.site.trainer_policy import TrainerPolicy
+from blindtune.site.training.directories import compute_path_key
+from blindtune.site.training.trainer_code import scan_code
+from tests.site.builders import BEHAVIOR_SPACE
+
+FUNCTION = {"function": "train:run"}
+SITE_PACKAGES = f"env/lib/python{sys.version_info.major}.{sys.version_info.minor}/site-packages"
+UNRELATED_FILES = {"notes.py": "", "records.npz": "", "other/tool.py": "", "export.sh": ""}
+
+
+def write_files(directory, files):
+    for name, text in files.items():
+        (path := directory / name).parent.mkdir(parents=True, exist_ok=True)
+        path.write_bytes(text.encode())
+        path.chmod(0o755)
+
+
+async def scan_files(directory, files, **fields):
+    write_files(directory, files)
+    snapshot = await scan_code(TrainerPolicy(settings=BEHAVIOR_SPACE, **fields), directory)
+    assert snapshot.error is None
+    return snapshot
+
+
+# Each case has the policy's fields, and exactly the files that the version must cover.
+COVERED_FILES = {
+    "imports": (
+        FUNCTION,
+        {"train.py": "import json, numpy, a", "a.py": "import train, b", "b.py": ""},
+    ),
+    "import in a function": (FUNCTION, {"train.py": "def run():\n from a import x", "a.py": ""}),
+    "package": (
+        {"function": "p.q.train:run"},
+        {
+            "p/__init__.py": "",
+            "p/q/__init__.py": "",
+            "p/q/train.py": "from . import a\nfrom ..b import x",
+            "p/q/a.py": "",
+            "p/b.py": "",
+        },
+    ),
+    "namespace package": (FUNCTION, {"train.py": "from other import a", "other/a.py": ""}),
+    "extended import path": (
+        FUNCTION,
+        {
+            "train.py": "import paths\nimport a",
+            "paths.py": "import sys\nsys.path.append(Path(__file__).parent / 'lib')",
+            "lib/a.py": "",
+        },
+    ),
+    "PYTHONPATH": (
+        FUNCTION | {"environment": {"PYTHONPATH": "lib"}},
+        {"train.py": "import a", "lib/a.py": ""},
+    ),
+    "constant name": (FUNCTION, {"train.py": "importlib.import_module('a')", "a.py": ""}),
+    "computed name": (
+        FUNCTION,
+        {"train.py": "import_module(f'models.{name}')", "models/a.py": "", "models/b.py": ""},
+    ),
+    "subprocess": (
+        FUNCTION,
+        {"train.py": "run(['Rscript', 'fit.R'])", "fit.R": "source('a.R')", "a.R": ""},
+    ),
+    "docstring and comment": (FUNCTION, {"train.py": "'''See notes.py'''\n# import notes"}),
+    "syntax error": (FUNCTION, {"train.py": "def"}),
+    "code_files": (
+        FUNCTION | {"code_files": ("*.yaml", "plugins")},
+        {"train.py": "", "model.yaml": "", "plugins/x/a.py": "import b", "b.py": ""},
+    ),
+    "script": (
+        {"command": ("torchrun", "--nproc-per-node=2", "src/train.py", "records.npz")},
+        {"src/train.py": "import a", "src/a.py": ""},
+    ),
+    "module": (
+        {"command": (sys.executable, "-m", "p")},
+        {"p/__init__.py": "", "p/__main__.py": "from .a import x", "p/a.py": ""},
+    ),
+    "shell script": (
+        {"command": ("./run",)},
+        {
+            "run": '#!/bin/sh\n# export.sh\n. "$(dirname "$0")/env.sh"\ncd src && python train.py',
+            "env.sh": "",
+            "src/train.py": "import a",
+            "src/a.py": "",
+        },
+    ),
+    "inline shell": ({"command": ("sh", "-c", "python 'my train.py' >log")}, {"my train.py": ""}),
+    "inline Python": ({"command": ("python", "-c", "import a; a.run()")}, {"a.py": ""}),
+    "binary": ({"command": ("bin/train",)}, {"bin/train": "\x7fELF\0\r\n"}),
+}
+
+
+@pytest.mark.parametrize("case", COVERED_FILES)
+async def test_a_version_covers_exactly_the_trainers_code(tmp_path, case):
+    fields, files = COVERED_FILES[case]
+    snapshot = await scan_files(tmp_path / "first", files | UNRELATED_FILES, **fields)
+    assert set(snapshot.digests) == {str(tmp_path / "first" / name) for name in files}
+    assert (await scan_files(tmp_path / "second", files, **fields)).version == snapshot.version
+
+    last_name = list(files)[-1]
+    edited = await scan_files(tmp_path / "first", {last_name: files[last_name] + "\nx"}, **fields)
+    assert not snapshot.is_current()
+    assert edited.is_current()
+    assert edited.version != snapshot.version
+
+
+async def test_a_version_ignores_line_endings_and_the_interpreter_path(tmp_path):
+    texts = [
+        "#!/usr/bin/python3\nimport a\nx = 1\n",
+        "#!/opt/env/bin/python\r\nimport a\r\nx = 1\r\n",
+        "\ufeffimport a\r\nx = 1",
+    ]
+    snapshots = [await scan_files(tmp_path, {"train.py": t, "a.py": ""}, **FUNCTION) for t in texts]
+    assert len({snapshot.version for snapshot in snapshots}) == 1
+
+
+async def test_a_version_ignores_the_location_and_name_of_the_entry(tmp_path):
+    files = {"train.py": "import a", "a.py": "x = 1"}
+    snapshot = await scan_files(tmp_path, files, **FUNCTION)
+    write_files(tmp_path / "v1", files)
+    moved = await scan_files(tmp_path, {"a.py": "x = 2"}, **FUNCTION, code_directory="v1")
+    assert moved.version == snapshot.version
+
+    first = await scan_files(tmp_path, {}, command=("python", "v1/train.py"))
+    command = (sys.executable, str(tmp_path / "v1/copy.py"), "--data=/mnt/records")
+    second = await scan_files(tmp_path, {"v1/copy.py": "import a"}, command=command)
+    assert first.version == second.version
+
+
+async def test_a_version_covers_the_function_and_the_names_of_modules(tmp_path):
+    files = {"train.py": "import a, b", "a.py": "x = 1", "b.py": "x = 2"}
+    snapshots = [
+        await scan_files(tmp_path, files, **FUNCTION),
+        await scan_files(tmp_path, files, function="train:other"),
+        await scan_files(tmp_path, {"a.py": "x = 2", "b.py": "x = 1"}, **FUNCTION),
+    ]
+    assert len({snapshot.version for snapshot in snapshots}) == 3
+
+
+async def test_site_files_are_omitted_but_their_imports_are_not(tmp_path):
+    files = {"train.py": "import loader", "loader.py": "import a", "a.py": ""}
+    snapshot = await scan_files(tmp_path, files, **FUNCTION, site_files=("load*.py",))
+    assert set(snapshot.digests) == {str(tmp_path / "train.py"), str(tmp_path / "a.py")}
+
+
+async def test_a_new_module_that_shadows_a_library_outdates_a_snapshot(tmp_path):
+    snapshot = await scan_files(tmp_path, {"train.py": "import numpy"}, **FUNCTION)
+    edited = await scan_files(tmp_path, {"numpy.py": ""}, **FUNCTION)
+    assert not snapshot.is_current()
+    assert edited.version != snapshot.version
+
+
+@pytest.mark.parametrize(
+    "fields",
+    [
+        {"function": "study.train:run"},
+        {"command": ("python", "-m", "study.train")},
+        {"command": ("env/bin/study",)},
+    ],
+)
+async def test_an_installed_trainer_is_covered_without_its_libraries(tmp_path, fields):
+    venv.create(tmp_path / "env")
+    python = str(tmp_path / "env/bin/python")
+    files = {"study/__init__.py": "", "study/train.py": "import library, json"}
+    write_files(tmp_path / SITE_PACKAGES, files | {"library.py": ""})
+    script = {"env/bin/study": f"#!{python}\nimport re\nfrom study.train import run"}
+    snapshot = await scan_files(tmp_path, script, python=python, **fields)
+    assert set(snapshot.digests) == {str(tmp_path / SITE_PACKAGES / name) for name in files}
+
+
+async def test_arguments_without_their_paths_identify_a_command_without_files(tmp_path):
+    versions = [
+        (await scan_files(tmp_path, {}, command=("true", f"-v={path}:/data", image))).version
+        for path, image in (
+            ("/mnt/a", "org/net:1"),
+            ("/srv/b", "org/net:1"),
+            ("/mnt/a", "org/net:2"),
+        )
+    ]
+    assert versions[0] == versions[1] != versions[2]
+
+
+async def test_a_missing_interpreter_gives_an_error_and_no_version(tmp_path):
+    trainer = TrainerPolicy(settings=BEHAVIOR_SPACE, python="./missing", **FUNCTION)
+    snapshot = await scan_code(trainer, tmp_path)
+    assert snapshot.version is None
+    assert "missing" in snapshot.error
+
+
+async def test_the_encoding_of_a_version_is_frozen(tmp_path):
+    snapshot = await scan_files(tmp_path, {"train.py": "import a\n", "a.py": "x = 1\n"}, **FUNCTION)
+    assert snapshot.version == "d22553bc6e19019e"
+
+
+def test_the_key_of_a_stored_health_record_is_that_of_format_4():
+    trainer = TrainerPolicy(settings=BEHAVIOR_SPACE, **FUNCTION, site_files=("a.py",))
+    assert compute_path_key(trainer.get_checked_fields()) == "dc09df0ac88a7a75"
+
+
+def test_invalid_version_fields_are_refused():
+    with pytest.raises(InputError, match="code_directory needs function"):
+        TrainerPolicy(settings=BEHAVIOR_SPACE, command=("true",), code_directory="v1")
+    with pytest.raises(InputError, match=r"'a\*\*.py'"):
+        TrainerPolicy(settings=BEHAVIOR_SPACE, **FUNCTION, code_files=("a**.py",))
+    trainer = TrainerPolicy(settings=BEHAVIOR_SPACE, **FUNCTION, previous_version_of="model")
+    with pytest.raises(InputError, match="previous_version_of = 'model' of trainer 'old'"):
+        SitePolicy(epsilon=1, validation_records=10, trainers={"old": trainer})
