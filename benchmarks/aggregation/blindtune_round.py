@@ -11,6 +11,7 @@ from collections import defaultdict
 import msgspec
 import numpy as np
 
+from blindtune.crypto.checksums import VectorChecksum
 from blindtune.crypto.fixed_point import encode_scores
 from blindtune.privacy.noise import sample_discrete_gaussian
 from blindtune.protocol import messages
@@ -125,7 +126,9 @@ class MeasuredRound:
         noise = sample_discrete_gaussian(cohorts.compute_sigmas(total_noise)[is_member])
         encoded = encode_scores(self._scores[index, is_member], 0.0, 1.0, True)
         self._contributions[index, is_member] = encoded + noise
-        site.submit_values(self._contributions[index], consortium.identity_keys[index])
+        checksum = VectorChecksum(plan.digest, plan.value_count)
+        vector = checksum.append_checksum(self._contributions[index])
+        site.submit_values(vector, consortium.identity_keys[index])
         return site.submission
 
     def _collect_submissions(self, preparation, cohorts):
@@ -154,7 +157,7 @@ class MeasuredRound:
 
     def _unmask_totals(self, submissions):
         with self._measure_cpu(self.coordinator_seconds, "commit"):
-            self.survivors = submissions.cohorts.select_survivors(submissions.has_submitted)
+            self.survivors = submissions.cohorts.select_survivors(submissions.select_valid())
             commit = submissions.create_commit(self.survivors)
             unmasking = RoundUnmasking(self._roster, submissions.plan, commit)
             no_sites = np.zeros_like(self.survivors)
@@ -167,4 +170,4 @@ class MeasuredRound:
         with self._measure_cpu(self.coordinator_seconds, "recover seeds"):
             removal = unmasking.recover_seeds_from(holders, shares)
         with self._measure_cpu(self.coordinator_seconds, "remove masks"):
-            return removal.compute_totals()
+            return removal.compute_totals()[: submissions.plan.value_count]

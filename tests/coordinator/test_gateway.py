@@ -49,7 +49,13 @@ async def assert_only_offender_is_disconnected(running, offender):
 @pytest.mark.parametrize(
     "frames",
     [
-        [messages.encode_message(VerifiedSubmit(1, np.zeros(1, np.uint64), bytes(64), b"", b""))],
+        [
+            messages.encode_message(
+                VerifiedSubmit(
+                    1, np.zeros(1, np.uint64), bytes(64), b"", np.zeros(1, np.uint64), b""
+                )
+            )
+        ],
         [b""],
         [b"\xc1"],
         [b"\x91" * 100_000],
@@ -192,7 +198,7 @@ async def test_a_worker_verifies_a_submission_for_its_own_site_and_plan(running,
     plan = messages.Plan(7, b"\x0f", True, 0, np.arange(1), b"\x01", digest)
     replica.gateway.send_frames(replica.gateway.encode_messages([([0, 1], plan)]))
     signature = kit.identity_key.sign(compute_submission_statement(digest))
-    submission = messages.Submit(7, np.ones(1, np.uint64), signature, b"")
+    submission = messages.Submit(7, np.ones(1, np.uint64), signature, b"", np.ones(1, np.uint64))
     for connection in connections:
         while not isinstance(await running.receive_message(connection), messages.Plan):
             pass

@@ -9,7 +9,7 @@ import signal
 import numpy as np
 import pytest
 
-from blindtune.coordinator.rounds import unmasking_phases
+from blindtune.coordinator.rounds import release_phase
 from blindtune.coordinator.rounds.engine import RoundEngine
 from blindtune.coordinator.runtime.unmasking_pool import UnmaskingPool
 from blindtune.crypto.fixed_point import SCALE
@@ -52,7 +52,7 @@ async def test_pool_returns_exact_totals_after_a_worker_is_killed(monkeypatch, s
 
 
 def test_deferred_removals_release_exact_totals(monkeypatch):
-    monkeypatch.setattr(unmasking_phases, "_MAX_INLINE_REMOVAL_COST", 0)
+    monkeypatch.setattr(release_phase, "_MAX_INLINE_REMOVAL_COST", 0)
     cluster = build_cluster()
     silence_sites(cluster, {0}, messages.Submit)
     verdict = run_without_failures(cluster)
@@ -62,8 +62,8 @@ def test_deferred_removals_release_exact_totals(monkeypatch):
 def test_a_replica_completes_a_study_with_its_worker_processes(tmp_path):
     script = (
         "from blindtune.cli.main import main; "
-        "from blindtune.coordinator.rounds import unmasking_phases; "
-        "unmasking_phases._MAX_INLINE_REMOVAL_COST = 0; main()"
+        "from blindtune.coordinator.rounds import release_phase; "
+        "release_phase._MAX_INLINE_REMOVAL_COST = 0; main()"
     )
     with reserve_addresses(1) as addresses:
         campaign = run_campaign(tmp_path, addresses, ("-c", script))
@@ -76,7 +76,7 @@ def test_a_replica_completes_a_study_with_its_worker_processes(tmp_path):
 
 
 def test_totals_that_arrive_after_the_deadline_are_not_released(monkeypatch):
-    monkeypatch.setattr(unmasking_phases, "_MAX_INLINE_REMOVAL_COST", 0)
+    monkeypatch.setattr(release_phase, "_MAX_INLINE_REMOVAL_COST", 0)
     monkeypatch.setattr(replica, "_MASK_REMOVAL_SECONDS", 60.0)
     cluster = build_cluster()
     late_round_ids = []

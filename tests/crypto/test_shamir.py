@@ -43,7 +43,9 @@ def test_a_derived_share_skips_words_outside_the_field():
 def test_every_subset_at_the_threshold_reconstructs_and_none_below_it():
     _, secrets, shares, commitments = deal_secrets(4, 7)
     for subset in map(np.array, itertools.combinations(range(7), 4)):
-        assert (shamir.reconstruct_secrets(subset, shares[subset], 4, commitments) == secrets).all()
+        assert (
+            shamir.reconstruct_secrets(subset, shares[subset], 4, commitments).secrets == secrets
+        ).all()
         for threshold in (3, 4):
             rows = subset[:3]
             assert shamir.reconstruct_secrets(rows, shares[rows], threshold, commitments) is None
@@ -70,13 +72,17 @@ def test_corrupt_rows_are_located(threshold, row_count, corrupt_count, corrupts_
     for row in [0, *(1 + rng.permutation(row_count - 1)[: corrupt_count - 1])]:
         cell = row if corrupts_whole_rows else (row, rng.integers(3), rng.integers(8))
         received[cell] = (received[cell] + rng.integers(1, field.PRIME)) % field.PRIME
-    assert (shamir.reconstruct_secrets(indices, received, threshold, commitments) == secrets).all()
+    assert (
+        shamir.reconstruct_secrets(indices, received, threshold, commitments).secrets == secrets
+    ).all()
 
 
 def test_out_of_field_rows_cost_one_spare_row_each():
     _, secrets, shares, commitments = deal_secrets(5, 8)
     shares[:3, 1, 2] = 65535
-    assert (shamir.reconstruct_secrets(np.arange(8), shares, 5, commitments) == secrets).all()
+    assert (
+        shamir.reconstruct_secrets(np.arange(8), shares, 5, commitments).secrets == secrets
+    ).all()
     assert shamir.reconstruct_secrets(np.arange(7), shares[:7], 5, commitments) is None
 
 

@@ -2,7 +2,8 @@
 
 Each masked value is one linear equation in a contribution (score plus noise) and in the mask words
 whose seeds the coordinator lacks. A mask word is identified by its value, so a reused mask is one
-unknown. After Gaussian elimination of the masks, the remaining rows span every computable sum.
+unknown. The checksum word and each mask's syndrome are further equations in the same unknowns.
+After Gaussian elimination of the masks, the remaining rows span every computable sum.
 """
 
 import itertools
@@ -11,6 +12,7 @@ from collections import defaultdict
 
 import numpy as np
 
+from blindtune.crypto.checksums import VectorChecksum
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.crypto.keys import KEY_SIZE, decrypt_once
 from blindtune.crypto.shamir import SHARE_SIZE, SHARE_TYPE, derive_secret_key, reconstruct_secrets
@@ -47,10 +49,10 @@ def _reconstruct_keys(coordinator, state, revealed_shares):
     keys = []
     for known, commitment in zip(shares, _split_bytes(state.escrow.commitments, 16), strict=True):
         rows = np.array(list(known.values()))[:, None] if known else None
-        secrets = known and reconstruct_secrets(
+        result = known and reconstruct_secrets(
             np.array(list(known)), rows, len(known), [commitment]
         )
-        keys.append(derive_secret_key(secrets[0]) if isinstance(secrets, np.ndarray) else None)
+        keys.append(derive_secret_key(result.secrets[0]) if result else None)
     return keys
 
 
@@ -107,6 +109,10 @@ def _is_split_member(submission, position):
 def _check_model(site, submission):
     """The recorded masks, scores and noise must reproduce the masked vector."""
     plan = submission.plan
+    checksum = VectorChecksum(plan.digest, plan.value_count)
+    syndromes = [checksum.compute_syndrome(mask) for _, _, mask in submission.signed_masks]
+    assert submission.mask_syndromes.tolist() == syndromes
+    assert checksum.compute_syndrome(submission.unmask_vector()) == 0
     for position, weight in enumerate(measure_weights(site, submission)):
         is_scored = (
             submission.is_member[position] and plan.evaluation_ids[position] in site.trainings
@@ -132,28 +138,42 @@ def _reduce_rows(matrix):
     return matrix[:rank]
 
 
+def _list_equations(submission, known_seeds, first_index):
+    """Return (mask terms, contribution terms), each a list of (unknown, coefficient)."""
+    plan, positions = submission.plan, np.flatnonzero(submission.is_member).tolist()
+    factors = VectorChecksum(plan.digest, plan.value_count)._factors.view(np.int64) % PRIME
+    unknown = [(sign, m) for sign, seed, m in submission.signed_masks if seed not in known_seeds]
+    indices = {position: index for index, position in enumerate(positions, first_index)}
+    word_terms = [
+        *([(indices[p], 1)] if p in indices else [] for p in range(plan.value_count)),
+        [(index, factors[position]) for position, index in indices.items()],
+    ]
+    return [
+        ([(int(mask[position]), sign) for sign, mask in unknown], terms)
+        for position, terms in enumerate(word_terms)
+    ] + [(list(zip(mask.tolist(), factors, strict=True)), []) for _, mask in unknown]
+
+
 def find_computable_sums(coordinator):
     """Return a basis of the computable sums, each as a list of (submission, vector position)."""
     known_seeds = find_known_seeds(coordinator)
-    equations, contributions, mask_columns = [], [], {}
+    equations, contributions = [], []
     for site in coordinator.sites.values():
         for submission in site.submissions:
             _check_model(site, submission)
-            for position, is_member in enumerate(submission.is_member):
-                terms = [
-                    (mask_columns.setdefault(int(mask[position]), len(mask_columns)), sign)
-                    for sign, seed, mask in submission.signed_masks
-                    if seed not in known_seeds
-                ]
-                equations.append((terms, len(contributions) if is_member else None))
-                contributions += [(submission, position)] * int(is_member)
-    mask_count = len(mask_columns)
+            equations += _list_equations(submission, known_seeds, len(contributions))
+            contributions += [
+                (submission, p) for p in np.flatnonzero(submission.is_member).tolist()
+            ]
+    words = {word for terms, _ in equations for word, _ in terms} - {0}
+    mask_columns, mask_count = {word: column for column, word in enumerate(words)}, len(words)
     matrix = np.zeros((len(equations), mask_count + len(contributions)), np.int64)
-    for row, (terms, contribution_index) in zip(matrix, equations, strict=True):
-        for column, sign in terms:
-            row[column] += sign
-        if contribution_index is not None:
-            row[mask_count + contribution_index] = 1
+    for row, (mask_terms, contribution_terms) in zip(matrix, equations, strict=True):
+        for word, coefficient in mask_terms:
+            if word:
+                row[mask_columns[word]] += coefficient
+        for index, coefficient in contribution_terms:
+            row[mask_count + index] = coefficient
     return [
         [contributions[index] for index in np.flatnonzero(row[mask_count:])]
         for row in _reduce_rows(matrix)

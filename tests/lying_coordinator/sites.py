@@ -7,7 +7,8 @@ from unittest import mock
 import numpy as np
 from cryptography.hazmat.primitives.asymmetric.ed25519 import Ed25519PrivateKey
 
-from blindtune.crypto.masks import sum_masks
+from blindtune.crypto import masks
+from blindtune.crypto.checksums import VectorChecksum
 from blindtune.privacy.noise import sample_discrete_gaussian
 from blindtune.privacy.planner import SiteBudget
 from blindtune.protocol import messages, site_round
@@ -57,22 +58,29 @@ class Training:
 
 @dataclass
 class Submission:
-    """What a site computed for one `Submit`. `signed_masks` has (sign, seed, mask) triples."""
+    """What a site computed for one `Submit`. `signed_masks` has (sign, seed, mask) triples.
+
+    `masked_values` and the masks end with the checksum word.
+    """
 
     site_index: int
     plan: messages.Plan
     masked_values: np.ndarray
     signed_masks: list
+    mask_syndromes: np.ndarray
     is_member: np.ndarray
     sigmas: np.ndarray
     noise: np.ndarray
 
+    def unmask_vector(self):
+        vector = self.masked_values.copy()
+        for sign, _, mask in self.signed_masks:
+            vector = vector - mask if sign > 0 else vector + mask
+        return vector
+
     def remove_masks(self):
         """Return the weighted scores plus the noise."""
-        values = self.masked_values.copy()
-        for sign, _, mask in self.signed_masks:
-            values = values - mask if sign > 0 else values + mask
-        return values.astype(np.int64)
+        return self.unmask_vector()[:-1].astype(np.int64)
 
 
 class ObservedSite:
@@ -132,14 +140,14 @@ class ObservedSite:
         """Return the site's responses. A `RemoteProtocolError` leaves only its alarm."""
         message = messages.decode_coordinator_message(messages.encode_message(message))
         self.received.append(message)
-        mask_calls = []
+        mask_calls, expand_masks = [], VectorChecksum.expand_masks
 
-        def record_masks(*arguments):
+        def record_masks(checksum, seeds):
             """A `Mock` for each message would cost more than the site's own work."""
-            mask_calls.append(arguments)
-            return sum_masks(*arguments)
+            mask_calls.append(seeds)
+            return expand_masks(checksum, seeds)
 
-        with mock.patch.object(site_round, "sum_masks", record_masks):
+        with mock.patch.object(VectorChecksum, "expand_masks", record_masks):
             try:
                 self.core.handle_message(0, message)
             except RemoteProtocolError:
@@ -157,20 +165,17 @@ class ObservedSite:
         return responses
 
     def _record_submission(self, state, mask_calls):
+        masked_values, syndromes = state.submission.masked_values, state.submission.mask_syndromes
         signed_masks = [
-            (sign, seed, sum_masks([seed], *arguments))
-            for sign, (seeds, *arguments) in zip((1, -1), mask_calls, strict=True)
+            (sign, seed, masks.sum_masks([seed], state.plan.digest, len(masked_values)))
+            for sign, seeds in zip((-1, 1), mask_calls, strict=True)
             for seed in seeds
         ]
         is_member = state.plan.select_values(state.cohorts.select_evaluations(self.index))
         sigmas, noise = np.zeros((2, len(is_member)), np.int64)
         sigmas[is_member], noise[is_member] = self._last_noise
-        masked_values = state.submission.masked_values
-        self.submissions.append(
-            Submission(
-                self.index, state.plan, masked_values, signed_masks, is_member, sigmas, noise
-            )
-        )
+        fields = masked_values, signed_masks, syndromes, is_member, sigmas, noise
+        self.submissions.append(Submission(self.index, state.plan, *fields))
 
     def _collect_responses(self):
         effects = self.core.collect_effects()

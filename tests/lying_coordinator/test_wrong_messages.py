@@ -133,7 +133,7 @@ def test_wrong_coordinator_messages_allocate_bounded_memory(wrong_type, rng):
 
 def run_leader_with_a_faulty_site(wrong_type, rng):
     faulty_index = rng.randrange(5)
-    sent, lying_round_ids = [], set()
+    sent = []
 
     def corrupt_messages(index, message):
         if wrong_type in SEPARATE_STEP_TYPES and isinstance(message, messages.SealedShares):
@@ -155,10 +155,6 @@ def run_leader_with_a_faulty_site(wrong_type, rng):
             else version
             for version in versions
         ]
-        if isinstance(versions[0], messages.Submit) and not np.array_equal(
-            versions[0].masked_values, message.masked_values
-        ):
-            lying_round_ids.add(message.round_id)
         sent.append(message)
         return versions + rng.sample(sent, rng.random() < 0.2)
 
@@ -166,9 +162,8 @@ def run_leader_with_a_faulty_site(wrong_type, rng):
     campaign.run_until_event(records.StudyStateChanged)
     assert campaign.disconnected_indices <= {faulty_index}
     for release in campaign.get_events(records.RoundReleased):
-        if release.round_id not in lying_round_ids:
-            totals = release.totals.astype(np.int64).tolist()
-            assert totals == campaign.compute_expected_totals(release)
+        totals = release.totals.astype(np.int64).tolist()
+        assert totals == campaign.compute_expected_totals(release)
     assert campaign.replay_log().get_position() == campaign.leader.state.get_position()
     assert campaign.leader.state.studies[0].progress.state == "completed", wrong_type
     assert wrong_type is messages.Escrow or not campaign.get_events(records.EvaluationsClosed)
@@ -192,7 +187,7 @@ def test_one_faulty_site_neither_stops_the_study_nor_changes_a_total(wrong_type,
         ),
         (
             functools.partial(run_leader_with_a_faulty_site, messages.Submit),
-            Mutation(RoundSubmissions.add_submission, "values, expected"),
+            Mutation(RoundSubmissions.add_submission, "mask_syndromes, expected"),
         ),
     ],
 )

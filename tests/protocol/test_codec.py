@@ -28,7 +28,7 @@ SAMPLES += [
     (messages.decode_site_message, RemoteProtocolError, encode_struct(message))
     for message in (
         messages.Decline(IDS, messages.DeclineReason.BUDGET),
-        messages.Submit(3, IDS.astype(np.uint64), bytes(64), bytes(32)),
+        messages.Submit(3, IDS.astype(np.uint64), bytes(64), bytes(32), IDS.astype(np.uint64)),
     )
 ]
 SAMPLES += [
@@ -85,7 +85,7 @@ def test_every_truncation_is_refused(decode, error_type, payload):
 
 
 def test_an_array_of_another_type_is_refused():
-    payload = encode_struct(messages.Submit(3, np.zeros(2), bytes(64), b""))
+    payload = encode_struct(messages.Submit(3, np.zeros(2), bytes(64), b"", np.zeros(1, np.uint64)))
     with pytest.raises(RemoteProtocolError, match="expected an array of uint64"):
         messages.decode_site_message(payload)
 

@@ -130,7 +130,7 @@ def test_a_round_dropout_starts_at_each_step_equally_often_and_lasts():
     for round_id in range(6000):
         steps = [
             messages.Acknowledge(round_id, b""),
-            messages.Submit(round_id, None, b"", b""),
+            messages.Submit(round_id, None, b"", b"", None),
             messages.Confirm(round_id, b""),
             messages.Reveal(round_id, b""),
             messages.SealedShares(round_id, b"", b"", b""),

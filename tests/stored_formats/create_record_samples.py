@@ -12,6 +12,7 @@ from typing import get_args
 import numpy as np
 
 from blindtune.protocol import records
+from blindtune.protocol.site_faults import SiteFault
 from blindtune.site.ledger import entries
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.generator import generate_scenario
@@ -36,6 +37,8 @@ OTHER_EVENTS = [
     records.ResultAccepted(0, "alice"),
     records.FinalStageStarted(0),
     records.TrainingsOverdue(0, 16, True),
+    records.TotalsRejected(2**32),
+    records.SiteExcluded(0, SiteFault.DISPUTES),
     records.StudyQueued(0, True),
     records.TrialsEnqueued(0, np.array([0.25, 0.5])),
 ]

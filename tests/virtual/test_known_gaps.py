@@ -1,8 +1,6 @@
 """Cases in which a promise is known to be broken. docs/known-issues.md lists them."""
 
-import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from blindtune.privacy.exposure import DEFAULT_EXPOSURE_BUDGET
 from blindtune.protocol import messages
@@ -106,18 +104,6 @@ def test_a_study_runs_on_k_sites_without_whole_groups():
     for group in cluster.roster.datasets[0].list_groups():
         cluster.start_fault(DisconnectSites(at_seconds=0.3, sites=(group[0], group[0] + 1)))
     assert cluster.run_campaign()
-
-
-@expect_failure("nothing can verify a masked value")
-def test_a_wrong_masked_value_changes_no_total():
-    def shift_values(site_index, message):
-        if site_index == 0 and isinstance(message, messages.Submit):
-            return replace(message, masked_values=message.masked_values + np.uint64(2**20))
-        return message
-
-    cluster = build_cluster(create_study(1))
-    cluster.network.intercept_message = shift_values
-    run_without_failures(cluster)
 
 
 def test_a_corrupt_share_does_not_exclude_its_honest_receiver():

@@ -7,11 +7,12 @@ import pytest
 from msgspec.structs import replace
 
 from blindtune.coordinator.runtime.snapshot import capture_snapshot
+from blindtune.crypto import checksums, masks
 from blindtune.crypto.fixed_point import SCALE
 from blindtune.crypto.shamir import SHARE_SIZE
 from blindtune.privacy.effective_size import MIN_SPLIT_WEIGHT
 from blindtune.privacy.exposure import BASE_SPLIT_WEIGHT
-from blindtune.protocol import mask_removal, messages, site_round
+from blindtune.protocol import messages
 from blindtune.simulation.scenario_faults import (
     KillLeader,
     WipeSites,
@@ -74,7 +75,7 @@ def find_exposed_scores(is_split):
                 patterns.add(struct.pack("<q", low_value + part.noise))
     assert len(patterns) > 100
     submitted = [message for message in received if isinstance(message, messages.Submit)]
-    values = np.concatenate([message.masked_values for message in submitted]).astype(np.int64)
+    values = np.concatenate([message.masked_values[:-1] for message in submitted]).astype(np.int64)
     # A masked value is uniform over 64 bits, and so is the difference of two.
     differences = np.diff(np.sort(np.append(values, 0)))
     return [pattern for pattern in patterns if pattern in content], differences < 4 * SCALE
@@ -88,10 +89,11 @@ def test_the_coordinator_holds_no_score(is_split):
 
 
 def test_the_search_finds_the_scores_of_an_unmasked_protocol(monkeypatch):
-    for module in (site_round, mask_removal):
-        monkeypatch.setattr(
-            module, "sum_masks", lambda seeds, digest, length: np.zeros(length, "u8")
-        )
+    def generate_zeros(seeds, digest, length):
+        yield np.zeros((len(seeds), length), "u8")
+
+    for module in (checksums, masks):
+        monkeypatch.setattr(module, "generate_masks", generate_zeros)
     exposed_patterns, is_near = find_exposed_scores(is_split=False)
     assert len(exposed_patterns) > 10
     assert is_near.all()

@@ -57,6 +57,12 @@ class SiteLogRules:
             case records.RoundsAborted():
                 for round_id in event.round_ids:
                     self._planned_charges.pop(round_id, None)
+            case records.SiteExcluded():
+                name, reason = self._log.roster.sites[event.site_index].name, event.fault.reason
+                self._report.notes.append(f"record {log_index}: site {name!r} {reason}")
+            case records.TotalsRejected():
+                message = f"the totals of round {event.round_id} failed their check"
+                self._report.notes.append(f"record {log_index}: {message}")
             case records.EvaluationsClosed():
                 ids = event.evaluation_ids
                 self._compare_outcomes(ids, [event.outcome] * len(ids))

@@ -1,8 +1,8 @@
 """Fixed-point encoding of scores.
 
 A contribution is at most `SCALE` plus noise with sigma at most 2**40. The total of
-`MAX_SITE_COUNT` contributions has a standard deviation of at most 2**46, so a signed 64-bit total
-overflows only beyond 100,000 standard deviations.
+`MAX_SITE_COUNT` contributions has a standard deviation of at most 2**46, so it overflows a signed
+integer of `_TOTAL_BITS` only beyond 31 standard deviations.
 """
 
 import numpy as np
@@ -11,6 +11,7 @@ from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt64Array
 
 SCALE = 2**24
 MAX_SITE_COUNT = 4096
+_TOTAL_BITS = 52
 
 
 def encode_scores(
@@ -28,6 +29,12 @@ def encode_scores(
     bounded = np.where(np.isfinite(scores), np.clip(scores, low, high), worst)
     encoded: IntArray = np.rint((bounded - low) / (high - low) * (weight * SCALE)).astype(np.int64)
     return encoded
+
+
+def extend_sign(totals: UInt64Array) -> UInt64Array:
+    """Discard the unused high bits, in which errors most often cancel in a checksum mod 2**64."""
+    shift = 64 - _TOTAL_BITS
+    return (totals.astype(np.int64) << shift >> shift).view(np.uint64)
 
 
 def decode_means(

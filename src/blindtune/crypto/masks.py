@@ -1,6 +1,6 @@
 """Expansion of seeds into additive masks over the integers modulo 2**64."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
@@ -13,14 +13,15 @@ _WORD = np.dtype("<u8")
 _MASKS_PER_BATCH = 16
 
 
-def sum_masks(seeds: Sequence[bytes], plan_digest: bytes, length: int) -> UInt64Array:
-    """Return the sum modulo 2**64 of one mask of `length` words per seed.
+def generate_masks(
+    seeds: Sequence[bytes], plan_digest: bytes, length: int
+) -> Iterator[UInt64Array]:
+    """Yield batches with one row of `length` words per seed. Each overwrites the previous one.
 
     A mask is the keystream of AES-128-GCM (NIST SP 800-38D) with the seed as the key and the whole
     `plan_digest` as the nonce, read as little-endian words. A seed must key nothing else. The tag
     is discarded: `cryptography` initializes GCM several times faster than plain counter mode.
     """
-    total = np.zeros(length, dtype=np.uint64)
     zeros = bytes(_WORD.itemsize * length)
     ciphertexts = np.empty((_MASKS_PER_BATCH, len(zeros) + TAG_SIZE), np.uint8)
     buffers = [ciphertext.data for ciphertext in ciphertexts]
@@ -29,5 +30,12 @@ def sum_masks(seeds: Sequence[bytes], plan_digest: bytes, length: int) -> UInt64
         batch = seeds[start : start + _MASKS_PER_BATCH]
         for seed, buffer in zip(batch, buffers, strict=False):
             AESGCM(seed).encrypt_into(plan_digest, zeros, None, buffer)
-        total += masks[: len(batch)].sum(axis=0)
+        yield masks[: len(batch)]
+
+
+def sum_masks(seeds: Sequence[bytes], plan_digest: bytes, length: int) -> UInt64Array:
+    """Return the sum modulo 2**64 of one mask of `length` words per seed."""
+    total = np.zeros(length, dtype=np.uint64)
+    for masks in generate_masks(seeds, plan_digest, length):
+        total += masks.sum(axis=0)
     return total

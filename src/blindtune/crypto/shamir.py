@@ -6,6 +6,7 @@ its own polynomial. The site at roster position i holds the evaluations at i + 1
 
 import functools
 from collections.abc import Callable, Sequence
+from typing import NamedTuple
 
 import numpy as np
 
@@ -90,9 +91,16 @@ def complete_shares(
     return field.multiply_matrices(matrix, values).astype(np.uint16).reshape(-1, *secrets.shape)
 
 
+class Reconstruction(NamedTuple):
+    """`is_corrupt` has the rows of shares that had to be omitted."""
+
+    secrets: UInt16Array
+    is_corrupt: BoolArray
+
+
 def reconstruct_secrets(
     site_indices: IntArray, shares: UInt16Array, threshold: int, commitments: Sequence[bytes]
-) -> UInt16Array | None:
+) -> Reconstruction | None:
     """Return the secrets that match `commitments`, or None if more shares are needed.
 
     `shares` has shape (len(site_indices), len(commitments), SECRET_WIDTH). With e corrupt rows,
@@ -103,7 +111,7 @@ def reconstruct_secrets(
             f"shares has shape {shares.shape}, but needs one row per distinct site index "
             f"({len(np.unique(site_indices))}) and one column per commitment ({len(commitments)})"
         )
-    points = np.asarray(site_indices, dtype=np.int64) + 1
+    points = all_points = np.asarray(site_indices, dtype=np.int64) + 1
     is_corrupt = shares.max(axis=(1, 2), initial=0) >= field.PRIME
     while True:
         if is_corrupt.any():
@@ -113,13 +121,26 @@ def reconstruct_secrets(
         secrets = interpolate_secrets(points[:threshold] - 1, shares[:threshold])
         mismatch = _find_mismatch(secrets, commitments)
         if mismatch is None:
-            return secrets
+            return Reconstruction(secrets, ~np.isin(all_points, points))
         if len(points) == threshold + 1:
             is_corrupt = _locate_single_error(points, shares[:, mismatch], commitments[mismatch])
         else:
             is_corrupt = field.locate_errors(points, shares[:, mismatch], threshold)
         if not is_corrupt.any():
             return None
+
+
+def find_wrong_shares(
+    site_indices: IntArray, shares: UInt16Array, threshold: int, is_corrupt: BoolArray
+) -> BoolArray:
+    """Return, by row and column, which shares are off the polynomials of a `Reconstruction`."""
+    points, basis = site_indices + 1, np.flatnonzero(~is_corrupt)[:threshold]
+    is_other = ~np.isin(np.arange(len(points)), basis)
+    matrix = field.build_interpolation_matrix(points[basis], points[is_other])
+    expected = field.multiply_matrices(matrix, shares[basis].reshape(threshold, -1))
+    is_wrong = np.zeros(shares.shape[:2], np.bool_)
+    is_wrong[is_other] = (expected.reshape(-1, *shares.shape[1:]) != shares[is_other]).any(axis=2)
+    return is_wrong
 
 
 def interpolate_secrets(site_indices: IntArray, shares: UInt16Array) -> UInt16Array:

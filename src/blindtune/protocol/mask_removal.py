@@ -15,7 +15,7 @@ _MASK_SETUP_WORDS = 1000
 class MaskRemoval:
     """A masked sum and the seeds of its remaining masks, as arrays of 16-byte elements.
 
-    There is one seed per survivor, and one per pair of a survivor and another participant.
+    There is one seed per survivor, and then, by dropout and survivor, one per pair of those.
     """
 
     round_id: int

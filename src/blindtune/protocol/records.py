@@ -18,6 +18,7 @@ from blindtune.protocol.messages import (
 )
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
+from blindtune.protocol.site_faults import SiteFault
 from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array, UInt64Array
 from blindtune.schema.errors import BlindtuneError
 from blindtune.schema.study import (
@@ -339,6 +340,19 @@ class RoundReleased(Event, frozen=True):
     outcomes: UInt8Array
 
 
+class TotalsRejected(Event, frozen=True):
+    """A committed round's totals failed their checksum or range, so its evaluations are lost."""
+
+    round_id: int
+
+
+class SiteExcluded(Event, frozen=True):
+    """A site's current session takes part in no further round."""
+
+    site_index: int
+    fault: SiteFault
+
+
 class RoundsAborted(Event, frozen=True):
     """Rounds end without a release: uncommitted ones, or ones with no open evaluation left."""
 
@@ -421,6 +435,8 @@ LogEvent: TypeAlias = (
     | SiteFailuresReported
     | RoundCommitted
     | RoundReleased
+    | TotalsRejected
+    | SiteExcluded
     | RoundsAborted
     | EvaluationsClosed
     | TrainingsOverdue

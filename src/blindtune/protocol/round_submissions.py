@@ -8,6 +8,7 @@ from blindtune.crypto.shamir import SHARE_SIZE
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import encode_bitmap, split_rows
 from blindtune.protocol.codec import RemoteProtocolError
+from blindtune.protocol.mask_syndromes import MaskSyndromes
 from blindtune.protocol.plan import PlanCohorts, compute_submission_statement
 from blindtune.protocol.records import RoundCommitted
 from blindtune.protocol.roster import Roster
@@ -50,20 +51,28 @@ class RoundSubmissions:
         self._participant_count = int(self.cohorts.participants.sum())
         self._submissions: dict[int, messages.Submit] = {}
         self.has_submitted = np.zeros(roster.site_count, np.bool_)
+        self.syndromes = MaskSyndromes(plan, self.cohorts.participants)
 
     def add_submission(self, site_index: int, submission: messages.Submit) -> None:
         """Keep a participant's first submission."""
         if not self.cohorts.participants[site_index] or self.has_submitted[site_index]:
             return
-        if len(submission.masked_values) != self.plan.value_count:
+        lengths = len(submission.masked_values), len(submission.mask_syndromes)
+        if lengths != (expected := (self.plan.value_count + 1, self._participant_count)):
             raise RemoteProtocolError(
-                f"a submission has {len(submission.masked_values)} values, "
-                f"expected {self.plan.value_count}"
+                f"a submission has {lengths} masked_values and mask_syndromes, expected {expected}"
             )
         split_rows(submission.pads, self._participant_count, SHARE_SIZE)
         verify_submission(self._roster, site_index, submission, self.plan.digest)
         self._submissions[site_index] = submission
         self.has_submitted[site_index] = True
+        self.syndromes.add_submission(site_index, submission)
+
+    def select_valid(self) -> BoolArray:
+        """Return the sites whose submission has passed every check so far."""
+        is_valid = self.has_submitted.copy()
+        is_valid[self.syndromes.list_rejected_indices()] = False
+        return is_valid
 
     def create_collector(
         self, survivors: BoolArray, ignored: BoolArray, has_wrong_pads: BoolArray
@@ -77,7 +86,7 @@ class RoundSubmissions:
     def create_commit(self, survivors: BoolArray) -> RoundCommitted:
         """Sum the survivors' vectors. The other vectors are discarded."""
         submissions = [self._submissions[index] for index in np.flatnonzero(survivors).tolist()]
-        masked_sum = np.zeros(self.plan.value_count, np.uint64)
+        masked_sum = np.zeros(self.plan.value_count + 1, np.uint64)
         for submission in submissions:
             masked_sum += submission.masked_values
         participants = np.flatnonzero(self.cohorts.participants).tolist()

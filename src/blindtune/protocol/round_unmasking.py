@@ -14,12 +14,14 @@ from blindtune.crypto.shamir import (
     SHARE_TYPE,
     commit_secret,
     derive_secret_key,
+    find_wrong_shares,
     interpolate_secrets,
     reconstruct_secrets,
 )
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap, split_rows
 from blindtune.protocol.mask_removal import MaskRemoval
+from blindtune.protocol.mask_syndromes import SitePair
 from blindtune.protocol.records import RoundCommitted
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.seed_repair import SeedRepair
@@ -27,7 +29,11 @@ from blindtune.schema.arrays import BoolArray, IntArray, UInt16Array
 
 
 class RoundUnmasking:
-    """Finishes a committed round. It needs only the log, so any leader can run it."""
+    """Finishes a committed round. It needs only the log, so any leader can run it.
+
+    Attributes:
+        share_disputes: The holder and the dealer of each wrong share that was corrected.
+    """
 
     def __init__(self, roster: Roster, plan: messages.Plan, commit: RoundCommitted) -> None:
         self._roster = roster
@@ -44,6 +50,7 @@ class RoundUnmasking:
         self._commitments: list[bytes] = commitments.view(f"V{COMMITMENT_SIZE}").ravel().tolist()
         self._shares: dict[int, bytes] = {}
         self._attempted_share_count = 0
+        self.share_disputes: set[SitePair] = set()
 
     def add_confirmation(self, site_index: int, confirmation: messages.Confirm) -> None:
         """Keep a site's MACs for its peers."""
@@ -154,11 +161,17 @@ class RoundUnmasking:
         """Return, by site index, the keys of the secrets of the participants in `columns`."""
         commitments = [self._commitments[index] for index in np.arange(shares.shape[1])[columns]]
         threshold = self._roster.minimum_cohort_size
-        secrets = reconstruct_secrets(holders, shares[:, columns], threshold, commitments)
-        if secrets is None:
+        shares, owners = shares[:, columns], np.flatnonzero(self.participants)[columns]
+        if (result := reconstruct_secrets(holders, shares, threshold, commitments)) is None:
             return None
-        owners = np.flatnonzero(self.participants)[columns].tolist()
-        return dict(zip(owners, map(derive_secret_key, secrets), strict=True))
+        if result.is_corrupt.any():
+            is_wrong = find_wrong_shares(holders, shares, threshold, result.is_corrupt)
+            # With more errors, colluders could have fitted another polynomial to the same secret.
+            limit = len(holders) - threshold + 1 - max(self._roster.colluder_count, 1)
+            rows, indices = np.nonzero(is_wrong & (is_wrong.sum(axis=0) <= limit))
+            pairs = zip(holders[rows].tolist(), owners[indices].tolist(), strict=True)
+            self.share_disputes.update(pair for pair in pairs if pair[0] != pair[1])
+        return dict(zip(owners.tolist(), map(derive_secret_key, result.secrets), strict=True))
 
     def find_invalid_escrows(self) -> list[int]:
         """Return the participants whose escrow prevents the unmasking.

@@ -13,8 +13,8 @@ from collections.abc import Callable
 
 import numpy as np
 
+from blindtune.crypto.checksums import VectorChecksum
 from blindtune.crypto.keys import TAG_SIZE, IdentityKey, encrypt_once
-from blindtune.crypto.masks import sum_masks
 from blindtune.crypto.pair_keys import KEY_TYPE
 from blindtune.crypto.shamir import (
     SECRET_WIDTH,
@@ -42,7 +42,7 @@ from blindtune.protocol.share_holder import (
     ShareHolder,
     compute_confirmation_statement,
 )
-from blindtune.schema.arrays import AnyArray, IntArray, UInt16Array
+from blindtune.schema.arrays import AnyArray, IntArray, UInt16Array, UInt64Array
 
 SHARE_CIPHERTEXT_SIZE = 2 * SHARE_SIZE + TAG_SIZE
 SHARE_CIPHERTEXT_TYPE = np.dtype(f"V{SHARE_CIPHERTEXT_SIZE}")
@@ -136,21 +136,25 @@ class SiteRound(ShareHolder):
         statement = compute_submission_statement(plan.digest)
         return derive_pads(self.table, self._site_index, cohorts.participants, statement)
 
-    def submit_values(self, values: IntArray, identity_key: IdentityKey) -> None:
-        """Mask `values`. Of each pair, the site with the lower index adds the pair mask."""
+    def submit_values(self, vector: UInt64Array, identity_key: IdentityKey) -> None:
+        """Mask `vector`, which has its checksum. The lower index of a pair adds its pair mask."""
         plan, cohorts = self._get_accepted_plan()
         peers, seeds = np.flatnonzero(cohorts.participants).tolist(), self._pair_seeds
-        added = [seeds[peer] for peer in peers if peer > self._site_index]
-        added.append(derive_secret_key(self._secrets[SELF_MASK_SECRET]))
-        subtracted = [seeds[peer] for peer in peers if peer < self._site_index]
-        masked_values = (
-            values.astype(np.uint64)
-            + sum_masks(added, plan.digest, len(values))
-            - sum_masks(subtracted, plan.digest, len(values))
+        checksum = VectorChecksum(plan.digest, plan.value_count)
+        subtracted, lower_syndromes = checksum.expand_masks(
+            [seeds[peer] for peer in peers if peer < self._site_index]
         )
-        signature = identity_key.sign(compute_submission_statement(plan.digest))
-        pads = self._submission_pads.outgoing.tobytes()
-        self.submission = messages.Submit(self.round_id, masked_values, signature, pads)
+        added, upper_syndromes = checksum.expand_masks(
+            [derive_secret_key(self._secrets[SELF_MASK_SECRET])]
+            + [seeds[peer] for peer in peers if peer > self._site_index]
+        )
+        self.submission = messages.Submit(
+            self.round_id,
+            vector + added - subtracted,
+            identity_key.sign(compute_submission_statement(plan.digest)),
+            self._submission_pads.outgoing.tobytes(),
+            np.concatenate([lower_syndromes, upper_syndromes]),
+        )
         self.has_submitted = True
 
     def seal_shares(self) -> messages.SealedShares:

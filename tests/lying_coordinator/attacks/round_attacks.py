@@ -158,14 +158,14 @@ def list_phantom_survivors(coordinator):
     coordinator.finish_round(planned, [0, 3, 4, *COLLUDERS], [1, 2, 3, 4])
 
 
-UNBOUND_MASKS = Mutation(masks.sum_masks, "(plan_digest, zeros", "(bytes(32), zeros")
+UNBOUND_MASKS = Mutation(masks.generate_masks, "(plan_digest, zeros", "(bytes(32), zeros")
 UNBOUND_PADS = Mutation(sealed_shares.derive_pads, "b'pad', statement", "b'pad', b''")
 
 
 @register_attack(
     "no proof of a submission",
-    (NO_PROOF, UNBOUND_MASKS, "mixed evaluations"),
-    (UNBOUND_PADS, UNBOUND_MASKS, "mixed evaluations"),
+    (NO_PROOF, UNBOUND_MASKS, "too few sites"),
+    (UNBOUND_PADS, UNBOUND_MASKS, "too few sites"),
 )
 def add_a_vector_of_another_plan(coordinator):
     (first, second), round_id = coordinator.start_trials(2), coordinator.open_round()
@@ -177,7 +177,16 @@ def add_a_vector_of_another_plan(coordinator):
 
 @register_attack(
     None,
-    (Mutation(SiteRound.submit_values, "added.append"), "too few sites"),
+    (
+        Mutation(
+            SiteRound.submit_values, "[derive_secret_key(self._secrets[SELF_MASK_SECRET])]", "[]"
+        ),
+        "too few sites",
+    ),
+    (
+        Mutation(masks.generate_masks, "yield masks", "masks[:, -1] = 0; yield masks"),
+        "too few sites",
+    ),
     (Mutation(SiteRound.submit_values, "cohorts.participants", "[]"), "too few sites"),
     (
         Mutation(
@@ -194,7 +203,7 @@ def add_a_vector_of_another_plan(coordinator):
     ),
 )
 def declare_a_submitter_as_a_dropout(coordinator):
-    """Needs the self mask, the pair masks, one share per participant, and the threshold K."""
+    """Needs both kinds of mask, on the checksum too, and only one share per participant."""
     coordinator.run_round(coordinator.start_trials(), coordinator.everyone[1:])
 
 

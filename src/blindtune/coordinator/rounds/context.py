@@ -1,14 +1,17 @@
 """What all rounds of a term share."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from blindtune.coordinator.effects import Outbox
+from blindtune.coordinator.rounds.fault_tracker import FaultTracker
 from blindtune.coordinator.rounds.site_directory import SiteDirectory
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.protocol.mask_syndromes import SitePair
 from blindtune.protocol.round_submissions import RoundSubmissions
 from blindtune.protocol.round_unmasking import RoundUnmasking
+from blindtune.protocol.site_faults import SiteFault
 
 _MAX_DROPOUT_RATE = 0.2
 _OUTLIER_MARGIN = 0.02
@@ -39,6 +42,7 @@ class RoundContext:
     state: CampaignState
     sites: SiteDirectory
     outbox: Outbox
+    faults: FaultTracker
     collectors: RoundCollectors = SECURE_COLLECTORS
     is_stalled: bool = False
     has_overdue_plans: bool = False
@@ -48,6 +52,22 @@ class RoundContext:
     def threshold(self) -> int:
         """K: the number of sites that each phase needs."""
         return self.state.roster.minimum_cohort_size
+
+    def record_faults(self, round_id: int, site_indices: Iterable[int], fault: SiteFault) -> None:
+        """Count a round's faults against the sessions that are still in use."""
+        for site_index in set(site_indices) - self._find_former_sessions(round_id):
+            self.faults.record_fault(site_index, fault)
+
+    def record_disputes(
+        self, round_id: int, pairs: Iterable[SitePair], is_about_masks: bool
+    ) -> None:
+        """Count a round's disputes between sessions that are both still in use."""
+        is_current = self._find_former_sessions(round_id).isdisjoint
+        if disputes := list(filter(is_current, pairs)):
+            self.faults.record_disputes(disputes, is_about_masks)
+
+    def _find_former_sessions(self, round_id: int) -> set[int]:
+        return {*self.state.rounds[round_id].restarted_indices, *self.state.site_faults}
 
     def record_dropouts(self, dropout_count: int, member_count: int) -> None:
         """Learn from one round. Links that fail together say little about independent dropouts."""

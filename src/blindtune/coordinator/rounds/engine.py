@@ -7,6 +7,7 @@ import numpy as np
 
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.rounds.context import SECURE_COLLECTORS, RoundCollectors, RoundContext
+from blindtune.coordinator.rounds.fault_tracker import FaultTracker
 from blindtune.coordinator.rounds.phase_handler import RoundData
 from blindtune.coordinator.rounds.phases import (
     COMMITTED_PHASES,
@@ -68,13 +69,13 @@ class RoundEngine:
         collectors: RoundCollectors = SECURE_COLLECTORS,
     ) -> None:
         self._state, self._sites, self._outbox = state, sites, outbox
-        self._context = RoundContext(state, sites, outbox, collectors)
+        self._context = RoundContext(state, sites, outbox, FaultTracker(state.roster), collectors)
         self._pool_policy = PoolPolicy(self._context)
         self._rounds: dict[int, Round] = {}
-        self._suspended_sessions: dict[int, messages.Session | None] = {}
         self._table_sessions = list(state.sessions)
         self._table_digest = compute_table_digest(state.roster, self._table_sessions)
         self._is_first_step = True
+        sites.set_excluded(state.site_faults)
         self._has_table = np.zeros(state.roster.site_count, np.bool_)
         for logged in state.rounds.values():
             if logged.plan and not logged.restarted_indices:
@@ -105,9 +106,11 @@ class RoundEngine:
         prepared = self._pool_policy.select_next_round(self._list_rounds(Phase.PREPARED))
         if prepared is None:
             return None
+        round_id, faults = prepared.data.round_id, self._context.faults
         participants = prepared.data.preparation.select_participants(self._sites.is_synchronized)
+        participants = faults.separate_disputants(participants, round_id)
         opened_before = self._pool_policy.find_first_restart_time(prepared)
-        return PreparedRound(prepared.data.round_id, participants, opened_before)
+        return PreparedRound(round_id, participants, opened_before)
 
     def start_round(self, plan: messages.Plan, max_lag: float, now: float) -> None:
         """Add the digests to a plan for the next round, log it and send it.
@@ -154,6 +157,8 @@ class RoundEngine:
     def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
         """Include `sites`, which are being sent `Sync`. Those in `restarted` have new sessions."""
         self._has_table &= ~sites | self._sites.is_inherited
+        self._context.faults.forget_sites(set(np.flatnonzero(restarted).tolist()))
+        self._sites.set_excluded(self._state.site_faults)
         for round_ in self._rounds.values():
             round_.handler.handle_synchronized(sites, restarted)
 
@@ -167,12 +172,8 @@ class RoundEngine:
         # An invalid escrow in a committed round must keep its owner out of this step's commits.
         for committed in self._list_rounds(*COMMITTED_PHASES):
             committed.advance_phases(now)
-            if Phase.REPAIR in committed.start_times:
-                data = committed.data
-                self._suspend_sites(
-                    data.invalid_escrows & data.exchange.select_table_members(), now
-                )
-        self._reject_suspended_sessions()
+        self._exclude_faulty_sites(now)
+        self._reject_excluded_sessions()
         submitting = self._list_rounds(*SUBMITTING_PHASES)
         for uncommitted in submitting + self._list_rounds(*PREPARING_PHASES):
             uncommitted.advance_phases(now)
@@ -198,7 +199,7 @@ class RoundEngine:
         return bool(self._list_rounds(Phase.REVEAL))
 
     def find_unfinishable_round_ids(self) -> list[int]:
-        """Return the committed rounds that can never be unmasked."""
+        """Return the committed rounds that can never be released."""
         return [round_.data.round_id for round_ in self._list_rounds(Phase.UNFINISHABLE)]
 
     def abort_closed_rounds(self, now: float) -> None:
@@ -267,25 +268,28 @@ class RoundEngine:
         if round_ids:
             self._outbox.log_event(records.RoundsAborted(round_ids), now)
 
-    def _suspend_sites(self, sites: BoolArray, now: float) -> None:
-        """Keep sessions with an invalid escrow out of every further commit."""
-        for site_index in np.flatnonzero(sites).tolist():
-            self._suspended_sessions[site_index] = self._state.sessions[site_index]
-        self._sites.is_synchronized &= ~sites
-        self._fail_rounds(
-            (
-                round_
-                for round_ in self._list_rounds(*SUBMITTING_PHASES)
-                if (round_.data.submissions.cohorts.participants & sites).any()
-            ),
-            now,
-        )
+    def _exclude_faulty_sites(self, now: float) -> None:
+        """Keep their sessions out of every further commit."""
+        faults = self._context.faults.collect_faults()
+        for site_index, fault in faults.items():
+            self._outbox.log_event(records.SiteExcluded(site_index, fault), now)
+            self._sites.set_excluded(self._state.site_faults)
+            submitting = self._list_rounds(*SUBMITTING_PHASES)
+            self._fail_rounds(
+                (
+                    round_
+                    for round_ in submitting
+                    if round_.data.submissions.cohorts.participants[site_index]
+                ),
+                now,
+            )
+        self._context.faults.forget_sites(set(faults))
 
-    def _reject_suspended_sessions(self) -> None:
+    def _reject_excluded_sessions(self) -> None:
         """A site keeps its connection while a committed round may need its seeds."""
-        for site_index in list(self._suspended_sessions):
+        for site_index, fault in self._state.site_faults.items():
             committed = self._list_rounds(*COMMITTED_PHASES)
             if not any(
                 round_.data.exchange.unmasking.participants[site_index] for round_ in committed
             ):
-                self._sites.reject_session(site_index, self._suspended_sessions.pop(site_index))
+                self._sites.reject_session(site_index, self._state.sessions[site_index], fault)

@@ -7,6 +7,7 @@ from blindtune.coordinator.rounds.phases import RoundEvent
 from blindtune.coordinator.rounds.reveal_exchange import RevealExchange
 from blindtune.protocol import messages
 from blindtune.protocol.mask_removal import MaskRemoval
+from blindtune.protocol.mask_syndromes import MaskSyndromes
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.round_submissions import RoundSubmissions
 from blindtune.schema.arrays import BoolArray, UInt64Array
@@ -21,6 +22,7 @@ class RoundData:
         max_lag: The longest wait for a submission after the K-th one, in seconds.
         commit_time: From then on, the round waits for no submission that its floors do not need.
         missing_members: The cohort members that had not submitted when the round was aborted.
+        syndromes: Only the leader that committed the round has them.
         invalid_escrows: The participants whose escrow prevents the unmasking.
     """
 
@@ -36,6 +38,7 @@ class RoundData:
     invalid_escrows: BoolArray = field(init=False)
     mask_removal: MaskRemoval = field(init=False)
     missing_members: BoolArray | None = None
+    syndromes: MaskSyndromes | None = None
     totals: UInt64Array | None = None
 
 

@@ -73,6 +73,7 @@ TRANSITIONS: dict[Phase, dict[RoundEvent, Phase]] = {
     },
     Phase.MASK_REMOVAL: {
         RoundEvent.COMPLETED: Phase.RELEASED,
+        RoundEvent.FAILED: Phase.UNFINISHABLE,
         RoundEvent.ALL_EVALUATIONS_CLOSED: Phase.ABORTED,
     },
     Phase.UNFINISHABLE: {

@@ -4,6 +4,7 @@ from blindtune.coordinator.rounds import preparation_phases, unmasking_phases
 from blindtune.coordinator.rounds.context import RoundContext
 from blindtune.coordinator.rounds.phase_handler import PhaseHandler, RoundData
 from blindtune.coordinator.rounds.phases import TRANSITIONS, Phase, RoundEvent
+from blindtune.coordinator.rounds.release_phase import MaskRemovalPhase
 from blindtune.coordinator.rounds.submission_phase import ResubmissionPhase, SubmissionPhase
 from blindtune.schema.errors import BlindtuneError
 
@@ -16,7 +17,7 @@ _HANDLER_TYPES: dict[Phase, type[PhaseHandler]] = {
     Phase.SEALED_SHARES: unmasking_phases.SealedSharesPhase,
     Phase.REVEAL: unmasking_phases.RevealPhase,
     Phase.REPAIR: unmasking_phases.RepairPhase,
-    Phase.MASK_REMOVAL: unmasking_phases.MaskRemovalPhase,
+    Phase.MASK_REMOVAL: MaskRemovalPhase,
 }
 
 

@@ -1,6 +1,7 @@
 """The leader's volatile knowledge of the sites: connections, handshakes and responsiveness."""
 
 import math
+from collections.abc import Iterable
 
 import numpy as np
 
@@ -10,6 +11,7 @@ from blindtune.protocol.deadlines import HEARTBEAT_SECONDS
 from blindtune.protocol.messages import HeldRounds, Hello, Session
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.sessions import verify_session
+from blindtune.protocol.site_faults import EXCLUSION_REMEDY, SessionRejectedError, SiteFault
 from blindtune.schema.arrays import BoolArray
 from blindtune.schema.study import MAX_TOTAL_NOISE
 
@@ -39,6 +41,7 @@ class SiteDirectory:
             to prepare rounds, unless its `Hello` shows a new session.
         reachable_times: From when on each site's current session has received every `Open`.
         silence_times: When each site was last synchronized but not responding.
+        is_excluded: Its session is faulty, so it counts as absent even while it is connected.
         has_corrupt_seal: The site's sealed shares were probably why a round's did not decrypt.
         has_wrong_pads: The site's `Submit.pads` probably spoiled the shares of its self mask.
         rejected_macs: By receiver, the senders whose confirmations it could not verify.
@@ -62,6 +65,7 @@ class SiteDirectory:
         self.is_inherited = np.zeros(site_count, np.bool_)
         self.reachable_times = np.full(site_count, -np.inf)
         self.silence_times = np.full(site_count, -np.inf)
+        self.is_excluded = np.zeros(site_count, np.bool_)
         self.has_corrupt_seal = np.zeros(site_count, np.bool_)
         self.has_wrong_pads = np.zeros(site_count, np.bool_)
         self.rejected_macs: dict[int, BoolArray] = {}
@@ -69,7 +73,7 @@ class SiteDirectory:
         self.lease_requests = np.zeros(site_count, np.int64)
         self.request_times, self.hello_times = np.full((2, site_count), np.inf)
         self.pending_hellos: dict[int, Hello] = {}
-        self._rejected_sessions: dict[int, Session | None] = {}
+        self._rejected_sessions: dict[int, tuple[Session | None, SiteFault]] = {}
         self._held_round_ids: dict[int, frozenset[int]] = {}
         self._lead_times: dict[int, float] = {}
         self.last_message_times = np.zeros(site_count)
@@ -86,6 +90,7 @@ class SiteDirectory:
         if now > barriers.unanswered_time + timeout:  # No quorum shows who is late.
             due_times = np.minimum(due_times, self.last_message_times + HEARTBEAT_SECONDS)
         silent_seconds = now - np.maximum(due_times, self.last_message_times)
+        silent_seconds[self.is_excluded] = np.inf
         lags = np.sort(barriers.lags[self.is_responding])
         self.max_lag = QUEUE_SECONDS + barriers.queueing_delay
         self.max_lag += float(lags[len(lags) // 2]) if len(lags) else 0.0
@@ -113,11 +118,12 @@ class SiteDirectory:
 
     def inherit_sites(self, has_session: BoolArray, now: float) -> None:
         """Trust the logged sessions of the connected sites, which saves a round trip."""
-        self.is_inherited = self.is_connected & has_session
+        self.is_inherited = self.is_connected & has_session & ~self.is_excluded
         self.reachable_times[self.is_inherited] = now
 
     def record_synchronized(self, sites: BoolArray, restarted: BoolArray, now: float) -> None:
         """Record that `sites` have been sent `Sync`, which ends their inheritance."""
+        sites = sites & ~self.is_excluded
         self.is_expected, self.is_responding = self.is_expected | sites, self.is_responding | sites
         self.may_be_cut &= ~sites
         # A connection that is shorter than a reconnection may not even deliver an assignment.
@@ -145,10 +151,17 @@ class SiteDirectory:
         """Nobody can verify the report, so it affects only the requests to `receiver`."""
         self.rejected_macs[receiver] = self.rejected_macs.get(receiver, False) | senders
 
-    def reject_session(self, site_index: int, session: Session | None) -> None:
+    def set_excluded(self, site_indices: Iterable[int]) -> None:
+        """Replace the set of excluded sites."""
+        self.is_excluded = np.isin(np.arange(len(self.is_excluded)), list(site_indices))
+        for mask in (self.is_synchronized, self.is_inherited, self.is_responding, self.is_prompt):
+            mask[self.is_excluded] = False
+
+    def reject_session(self, site_index: int, session: Session | None, fault: SiteFault) -> None:
         """Start a new handshake with the site, which fails as long as it presents `session`."""
-        self._rejected_sessions[site_index] = session
-        self.set_connected(site_index, bool(self.is_connected[site_index]))
+        if self._rejected_sessions.get(site_index) != (session, fault):
+            self._rejected_sessions[site_index] = session, fault
+            self.set_connected(site_index, bool(self.is_connected[site_index]))
 
     def start_handshakes(self, now: float) -> BoolArray:
         """Return the sites to which `Lead` must be sent."""
@@ -161,8 +174,9 @@ class SiteDirectory:
         if site_index not in self._lead_times:
             return
         verify_session(self._roster, site_index, hello.session)
-        if hello.session == self._rejected_sessions.get(site_index):
-            raise RemoteProtocolError("its session sent an invalid escrow; restart the site agent")
+        rejected = self._rejected_sessions.get(site_index)
+        if rejected and hello.session == rejected[0]:
+            raise SessionRejectedError(f"this site {rejected[1].reason}; {EXCLUSION_REMEDY}")
         for budget in (dataset.budget for dataset in hello.profile.datasets.values()):
             if not (
                 0 <= budget.rho_budget < math.inf

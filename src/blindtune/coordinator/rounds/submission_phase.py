@@ -9,6 +9,7 @@ from blindtune.coordinator.rounds.phase_handler import PhaseHandler, RoundData
 from blindtune.coordinator.rounds.phases import RoundEvent
 from blindtune.coordinator.rounds.reveal_exchange import RevealExchange
 from blindtune.protocol import messages, records
+from blindtune.protocol.site_faults import SiteFault
 from blindtune.schema.arrays import BoolArray
 
 # A commit logs 48 * (n - K) bytes of shares per absent site: up to 21 kB with this many sites at
@@ -46,7 +47,17 @@ class SubmissionPhase(PhaseHandler):
 
     def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
         if isinstance(message, messages.Submit):
-            self._data.submissions.add_submission(site_index, message)
+            self._add_submission(site_index, message)
+
+    def _add_submission(self, site_index: int, submission: messages.Submit) -> None:
+        context, round_id, submissions = self._context, submission.round_id, self._data.submissions
+        invalid, disputes = submissions.syndromes.invalid_indices, submissions.syndromes.disputes
+        invalid_count, dispute_count = len(invalid), len(disputes)
+        submissions.add_submission(site_index, submission)
+        if len(invalid) > invalid_count:
+            context.record_faults(round_id, [site_index], SiteFault.INVALID_SUBMISSIONS)
+        if len(disputes) > dispute_count:
+            context.record_disputes(round_id, disputes[dispute_count:], is_about_masks=True)
 
     def handle_synchronized(self, sites: BoolArray, restarted: BoolArray) -> None:
         self._members = self._members & ~restarted  # A new session cannot submit.
@@ -58,8 +69,8 @@ class SubmissionPhase(PhaseHandler):
     def advance_phase(self, now: float) -> RoundEvent | None:
         """Until K sites have answered, no other round could do better, so no timeout runs."""
         context, submissions, max_lag = self._context, self._data.submissions, self._data.max_lag
-        cohorts, has_submitted = submissions.cohorts, submissions.has_submitted
-        has_answered = has_submitted | self._select_finished()
+        cohorts, has_submitted = submissions.cohorts, submissions.select_valid()
+        has_answered = submissions.has_submitted | self._select_finished()
         if (answer_count := int(has_answered.sum())) < context.threshold:
             return None
         if answer_count > self._answer_count:
@@ -106,6 +117,7 @@ class SubmissionPhase(PhaseHandler):
         context, data = self._context, self._data
         commit = self._add_unacknowledged_shares(data.submissions.create_commit(survivors))
         context.outbox.log_event(commit, now)
+        data.syndromes = data.submissions.syndromes
         data.exchange = RevealExchange(context, data.plan, commit, data.preparation)
         has_connection = context.sites.joined_times <= self._start_time
         has_connection &= context.sites.is_synchronized

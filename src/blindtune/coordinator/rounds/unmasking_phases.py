@@ -1,4 +1,4 @@
-"""The phases from a round's commit to its release.
+"""The phases from a round's commit until the seeds of its masks are known.
 
 Sealed shares usually yield the masks' seeds. If they are corrupt or late, or the leader has
 changed, the separate confirm and reveal requests follow, and a repair if an escrow is invalid.
@@ -10,15 +10,14 @@ from msgspec.structs import replace
 from blindtune.coordinator.rounds.context import RoundContext
 from blindtune.coordinator.rounds.phase_handler import PhaseHandler, RoundData
 from blindtune.coordinator.rounds.phases import RoundEvent
-from blindtune.protocol import messages, records
+from blindtune.protocol import messages
 from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.seed_repair import SeedRepair
+from blindtune.protocol.site_faults import SiteFault
 from blindtune.schema.arrays import BoolArray
 
 # Sealed shares are awaited for two round trips and this long.
 _SEALED_MARGIN_SECONDS = 0.3
-# A `MaskRemoval` of a higher cost, about 40 ms, would stall the leader, so a worker computes it.
-_MAX_INLINE_REMOVAL_COST = 30_000_000
 
 
 class _SeedRecoveryPhase(PhaseHandler):
@@ -35,6 +34,8 @@ class _SeedRecoveryPhase(PhaseHandler):
 
     def _complete_phase(self, mask_removal: MaskRemoval) -> RoundEvent:
         self._data.mask_removal = mask_removal
+        disputes = self._data.exchange.unmasking.share_disputes
+        self._context.record_disputes(self._data.round_id, disputes, is_about_masks=False)
         return RoundEvent.COMPLETED
 
 
@@ -95,6 +96,8 @@ class RevealPhase(_SeedRecoveryPhase):
         exchange.send_due_requests(now)
         if site_indices := self._find_invalid_escrows():
             self._data.invalid_escrows = np.isin(np.arange(len(exchange.has_plan)), site_indices)
+            fault = SiteFault.INVALID_ESCROW
+            self._context.record_faults(self._data.round_id, site_indices, fault)
             return RoundEvent.INVALID_ESCROW_FOUND
         return None if exchange.can_reach_quorum() else RoundEvent.FAILED
 
@@ -144,25 +147,3 @@ class RepairPhase(_SeedRecoveryPhase):
         self._has_request |= receivers
         self._context.outbox.broadcast_message(receivers, repair.request)
         return RoundEvent.FAILED if now >= self._start_time + sites.barriers.hard_timeout else None
-
-
-class MaskRemovalPhase(PhaseHandler):
-    """Waits for the totals, and logs the release."""
-
-    def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
-        super().__init__(context, data, now)
-        if data.mask_removal.estimate_cost() <= _MAX_INLINE_REMOVAL_COST:
-            data.totals = data.mask_removal.compute_totals()
-        else:
-            context.outbox.effects.mask_removals.append(data.mask_removal)
-
-    def advance_phase(self, now: float) -> RoundEvent | None:
-        context, data = self._context, self._data
-        if data.totals is None:
-            return None
-        is_open = context.state.evaluations.find_rows(data.plan.evaluation_ids) >= 0
-        ids = data.plan.evaluation_ids[is_open]
-        totals = data.totals[data.plan.select_values(is_open)]
-        outcomes = context.state.get_release_outcomes(ids)
-        context.outbox.log_event(records.RoundReleased(data.round_id, ids, totals, outcomes), now)
-        return RoundEvent.COMPLETED

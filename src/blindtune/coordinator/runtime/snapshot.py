@@ -25,6 +25,7 @@ from blindtune.protocol.codec import StructDecoder, encode_struct
 from blindtune.protocol.messages import Session, SiteProfile
 from blindtune.protocol.records import StudyCreated
 from blindtune.protocol.roster import Roster
+from blindtune.protocol.site_faults import SiteFault
 from blindtune.schema.arrays import AnyArray, IntArray
 from blindtune.schema.columns import GrowingTable, list_columns
 
@@ -47,6 +48,7 @@ class _Header(msgspec.Struct, kw_only=True):
     roster_indices: list[tuple[int, int]]
     sessions: list[Session | None]
     profiles: list[SiteProfile | None]
+    site_faults: dict[int, SiteFault]
     rho: RhoMirror
     restored_version: int
     unreported_site_names: list[str] = []

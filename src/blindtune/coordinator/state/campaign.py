@@ -36,6 +36,7 @@ from blindtune.protocol.plan import PlanCohorts, StudyCatalog
 from blindtune.protocol.profile_limits import trim_logged_profile
 from blindtune.protocol.rho_accounts import FORMER_FAILURE_ACCOUNT, RELATIVE_TOLERANCE
 from blindtune.protocol.roster import Roster
+from blindtune.protocol.site_faults import SiteFault
 from blindtune.protocol.trial_table import (
     IDS_PER_ROSTER_VERSION,
     compute_number_offset,
@@ -80,6 +81,7 @@ class CampaignState:
         entry_hashes: Those from the log index `first_hash_index` on.
         is_time_confirmed: `ClockCorrected.is_confirmed` of the latest such record.
         site_restart_time: When a site that had joined before last presented a new session.
+        site_faults: By site index, why the site's current session is excluded.
         archive: The caller sets it before it archives anything.
     """
 
@@ -101,6 +103,7 @@ class CampaignState:
         self.lost_precision = LostPrecision()
         self.sessions: list[Session | None] = []
         self.profiles: list[SiteProfile | None] = []
+        self.site_faults: dict[int, SiteFault] = {}
         self.rho = RhoMirror()
         self.exposure = ExposureMirror()
         self._site_costs = SiteCosts()
@@ -254,6 +257,8 @@ class CampaignState:
                     self.sessions[site_index] = event.sessions[position]
                     self._replace_profile(site_index, event.profiles[position])
                     self.exposure.record_profile(site_index, event.profiles[position])
+            case records.SiteExcluded():
+                self.site_faults[event.site_index] = event.fault
             case records.FailuresCharged():
                 self._charge_failures(event)
             case records.ChargesReported():
@@ -364,7 +369,7 @@ class CampaignState:
         if self.suspected_rosters:
             self.suspected_rosters.append(SuspectedRoster.from_roster(roster))
         self.roster_indices.append((roster.version, self.log_index))
-        self.sessions = [None] * roster.site_count
+        self.sessions, self.site_faults = [None] * roster.site_count, {}
         self.profiles += [None] * added_count
         self.rho.adopt_roster(roster)
         self.exposure.adopt_roster(roster)
@@ -471,6 +476,8 @@ class CampaignState:
         }
         if any(self.profiles[site_index] for site_index in restarted):
             self.site_restart_time = self.time
+        for site_index in restarted:
+            self.site_faults.pop(site_index, None)
         for logged in self.rounds.values():
             logged.restarted_indices = tuple(sorted(restarted.union(logged.restarted_indices)))
 

@@ -60,7 +60,7 @@ def decode_release(
     `survivors` has one element per site. So has `record_counts`, the validation records from which
     the weights of a version 1 plan follow.
     """
-    plan = _restrict_plan(plan, evaluation_ids)
+    plan = restrict_plan(plan, evaluation_ids)
     plan_cohorts = PlanCohorts(plan, roster)
     rows, count = trials.find_rows(evaluation_ids), len(evaluation_ids)
     study_indices = trials.study_indices[rows]
@@ -94,7 +94,7 @@ def decode_release(
     )
 
 
-def _restrict_plan(plan: Plan, evaluation_ids: IntArray) -> Plan:
+def restrict_plan(plan: Plan, evaluation_ids: IntArray) -> Plan:
     """Return `plan` with only `evaluation_ids`."""
     positions = plan.evaluation_ids.searchsorted(evaluation_ids)
 

@@ -17,7 +17,7 @@ MAX_OPEN_EVALUATIONS = 250_000
 MAX_REPORTED_METRIC_COUNT = 16
 MAX_RHO = 1e30
 HASH_PREFIX_SIZE = 8
-PLAN_VERSION = 3
+PLAN_VERSION = 4
 
 Index = Annotated[int, Meta(ge=0, le=2**62)]
 Digest = Annotated[bytes, Meta(min_length=32, max_length=32)]

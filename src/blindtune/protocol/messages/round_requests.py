@@ -57,7 +57,7 @@ class Plan(Message, frozen=True):
         split_weights: Per evaluation, the factor on the weights of its split members.
         noise_factors: Per evaluation, the factor on its study's noise.
         extra_value_counts: Per evaluation, the number of its reported metrics; empty without any.
-            A round's vector has one value per evaluation, followed by these values.
+            A round's vector has one value per evaluation, then these values, and a checksum word.
     """
 
     round_id: Index
@@ -83,8 +83,13 @@ class Plan(Message, frozen=True):
 
     @property
     def value_count(self) -> int:
-        """The length of the round's vector."""
+        """The length of the round's vector, without its checksum word."""
         return len(self.evaluation_ids) + int(self.extra_value_counts.sum())
+
+    @property
+    def has_checksum(self) -> bool:
+        """False only for a round that a log of format 4 or earlier has committed."""
+        return self.version >= 4
 
     def get_value_positions(self) -> IntArray:
         """Return, for each value of the vector, the position of its evaluation in the plan."""

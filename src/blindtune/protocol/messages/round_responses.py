@@ -28,12 +28,17 @@ class Acknowledge(Message, frozen=True):
 
 
 class Submit(Message, frozen=True):
-    """The masked vector, and two proofs of it: a signature, and one pad per participant."""
+    """The masked vector, and two proofs of it: a signature, and one pad per participant.
+
+    Attributes:
+        mask_syndromes: Per participant, that of the pair mask, or of the sender's own self mask.
+    """
 
     round_id: Index
     masked_values: UInt64Array
     signature: Signature
     pads: bytes
+    mask_syndromes: UInt64Array
 
 
 class Abstain(Message, frozen=True):

@@ -8,9 +8,11 @@ from msgspec.structs import replace
 
 from blindtune.coordinator.rounds.context import RoundCollectors
 from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.crypto.checksums import VectorChecksum
 from blindtune.crypto.fixed_point import encode_scores
 from blindtune.protocol import messages
 from blindtune.protocol.mask_removal import MaskRemoval
+from blindtune.protocol.mask_syndromes import MaskSyndromes
 from blindtune.protocol.plan_values import PlanValues
 from blindtune.protocol.records import RoundCommitted
 from blindtune.protocol.roster import Roster
@@ -81,16 +83,23 @@ class _Submissions(RoundSubmissions):
     ) -> None:
         super().__init__(roster, preparation, plan)
         self._compute_totals = compute_totals
+        self.syndromes = _MaskSyndromes(plan, self.cohorts.participants)
 
     def create_commit(self, survivors: BoolArray) -> RoundCommitted:
         totals = self._compute_totals(self, survivors)
-        return replace(super().create_commit(survivors), masked_sum=totals)
+        vector = VectorChecksum(self.plan.digest, len(totals)).append_checksum(totals)
+        return replace(super().create_commit(survivors), masked_sum=vector)
 
     def create_collector(
         self, survivors: BoolArray, ignored: BoolArray, has_wrong_pads: BoolArray
     ) -> SealedShareCollector:
         threshold, participants = self._roster.minimum_cohort_size, self.cohorts.participants
         return _ShareCollector(threshold, participants, {}, ignored, has_wrong_pads)
+
+
+class _MaskSyndromes(MaskSyndromes):
+    def add_submission(self, site_index: int, submission: messages.Submit) -> None:
+        """A modelled submission has random words."""
 
 
 class _ShareCollector(SealedShareCollector):

@@ -83,9 +83,12 @@ class ModelSiteRounds:
                 return [(sites, messages.Acknowledge(round_id, request.senders))]
             case messages.Plan():
                 self._accept_plan(round_, sites := sites & round_.secret_holders, request)
-                values = self._rng.integers(2**64, size=request.value_count, dtype=np.uint64)
-                signature = bytes(SIGNATURE_SIZE)
-                submit = VerifiedSubmit(round_id, values, signature, round_.shares, request.digest)
+                values, syndromes = (
+                    self._rng.integers(2**64, size=size, dtype=np.uint64)
+                    for size in (request.value_count + 1, len(round_.shares) // SHARE_SIZE)
+                )
+                fields = values, bytes(SIGNATURE_SIZE), round_.shares, syndromes
+                submit = VerifiedSubmit(round_id, *fields, request.digest)
                 return [(sites - round_.silent_sites[0], submit)]
             case messages.RepeatSubmission():
                 sites = sites & round_.secret_holders

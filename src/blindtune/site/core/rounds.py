@@ -5,6 +5,7 @@ from collections.abc import Callable, Iterable
 import msgspec
 import numpy as np
 
+from blindtune.crypto.checksums import VectorChecksum
 from blindtune.crypto.fixed_point import encode_scores
 from blindtune.crypto.keys import IdentityKey
 from blindtune.privacy.noise import NoiseSource
@@ -16,8 +17,9 @@ from blindtune.protocol.roster import Roster, compute_roster_digest
 from blindtune.protocol.sessions import SessionTable, SiteSession
 from blindtune.protocol.share_holder import RuleViolationError, ShareHolder, restore_share_holder
 from blindtune.protocol.site_round import SiteRound
+from blindtune.protocol.total_checks import is_in_range
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, is_strictly_increasing
-from blindtune.schema.arrays import FloatArray, IntArray
+from blindtune.schema.arrays import FloatArray, IntArray, UInt64Array
 from blindtune.site.core.assignments import Assignments
 from blindtune.site.core.budgets import SiteBudgets
 from blindtune.site.core.round_history import RoundHistory
@@ -330,8 +332,12 @@ class SiteRounds:
 
     def _compute_contribution(
         self, plan: messages.Plan, rows: IntArray, values: PlanValues
-    ) -> IntArray:
-        """Return weighted score plus noise for the values whose cohort has this site, else 0."""
+    ) -> UInt64Array:
+        """Return weighted score plus noise for the values whose cohort has this site, else 0.
+
+        A value out of range is a fault of this site. It then returns a constant with a wrong
+        checksum, which the leader rejects and counts against it.
+        """
         weights = values.compute_weights(slice(self._site_index, self._site_index + 1))[:, 0]
         indices = np.flatnonzero(weights)
         scores = self._collect_scores(plan, rows)[indices]
@@ -339,7 +345,10 @@ class SiteRounds:
         encoded = encode_scores(scores, lows, highs, values.maximizes[indices], weights[indices])
         contribution = np.zeros(len(weights), np.int64)
         contribution[indices] = encoded + self._noise_source(values.sigmas[indices])
-        return contribution
+        vector = VectorChecksum(plan.digest, len(weights)).append_checksum(contribution)
+        if not is_in_range(contribution, weights, values.sigmas):
+            vector[:-1], vector[-1] = 0, 1
+        return vector
 
     def _collect_scores(self, plan: messages.Plan, rows: IntArray) -> FloatArray:
         """Return one score per value. Missing reported scores count as diverged."""

@@ -16,6 +16,7 @@ from typing import NamedTuple, Protocol, TypeAlias
 
 import msgspec
 import numpy as np
+from aiohttp import WSCloseCode
 
 from blindtune.clocks import read_boot_time
 from blindtune.concurrency import run_until_first_exit
@@ -27,6 +28,7 @@ from blindtune.protocol import messages
 from blindtune.protocol.array_format import encode_value
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.handshake import DISPLACED_CLOSE_CODE, DISPLACED_CLOSE_REASON
+from blindtune.protocol.site_faults import SessionRejectedError
 from blindtune.schema.arrays import AnyArray, BoolArray
 from blindtune.schema.errors import BlindtuneError
 
@@ -323,4 +325,9 @@ class SiteGateway:
         except RemoteProtocolError as error:
             name = self._kit.roster.sites[site_index].name
             logger.warning("closed the connection of site %r: %s", name, error)
-            self._close_connection(site_index)
+            if isinstance(error, SessionRejectedError):
+                worker, connection_id = self._remove_connection(site_index)
+                code = WSCloseCode.POLICY_VIOLATION.value
+                worker.send_item(channel.Close(connection_id, code, str(error)))
+            else:
+                self._close_connection(site_index)
