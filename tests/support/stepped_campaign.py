@@ -170,9 +170,13 @@ class SteppedCampaign:
         self.elect_leader()
 
     def restore_log(self, backup, has_marker=True):
-        """Without the marker of `log restore`, it stands for a disk that was rolled back."""
-        marker = records.encode_record(self.now, records.LogRestored())
-        self.payloads = backup + [marker] * has_marker
+        """Without the marker of `log restore`, it stands for a disk that was rolled back.
+
+        The check of the sites has then passed, as it does if their ledgers were restored too.
+        """
+        rollback_events = [records.RollbackSuspected(), records.RollbackExcluded()]
+        events = [records.LogRestored()] if has_marker else rollback_events
+        self.payloads = backup + [records.encode_record(self.now, event) for event in events]
         self.change_roster()
 
     def create_study(self, name="study", **fields):

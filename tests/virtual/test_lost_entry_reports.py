@@ -1,4 +1,4 @@
-"""A leader cannot tell the only connected witness of a lost entry from a site that invents one."""
+"""One site's report of a lost entry counts only if the log can have been rolled back."""
 
 import pytest
 from msgspec.structs import replace
@@ -40,12 +40,7 @@ def test_a_lost_prune_stands_although_all_sites_but_its_witness_confirm_the_log(
     assert set(campaign.state.studies[0].trials.outcomes[numbers[is_pruned], 0]) == {Outcome.PRUNED}
 
 
-FALSE_REPORT_XFAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/log/false-lost-entry.md"
-)
-
-
-@pytest.mark.parametrize("has_false_report", [False, pytest.param(True, marks=FALSE_REPORT_XFAIL)])
+@pytest.mark.parametrize("has_false_report", [False, True])
 def test_a_false_report_of_a_lost_entry_ends_no_trial(monkeypatch, has_false_report):
     campaign = SteppedCampaign()
     run_to_backup(campaign, 0)
@@ -62,6 +57,26 @@ def test_a_false_report_of_a_lost_entry_ends_no_trial(monkeypatch, has_false_rep
     campaign.change_roster()
     campaign.run_to_end()
     assert (0, 1) in list_releases(campaign)
+
+
+@pytest.mark.parametrize("is_reissued_first", [False, True])
+def test_one_witness_reveals_a_start_on_empty_disks(is_reissued_first):
+    campaign = SteppedCampaign(8, 2)
+    for index in range(4):
+        campaign.disconnect_site(index)
+    campaign.create_study(**STUDY)
+    campaign.run_to_end()
+    campaign.payloads, campaign.agents = [], {}
+    for agent in campaign.sites[:4]:
+        campaign.restart_agent(agent, payloads=[])
+    if not is_reissued_first:
+        campaign.elect_leader()
+        campaign.run_steps(3)
+    campaign.change_roster()
+    campaign.run_steps(3)
+    campaign.restart_agent(campaign.sites[7])
+    campaign.run_steps(3)
+    assert campaign.state.restored_version == 2
 
 
 def list_ended_studies(campaign):

@@ -74,8 +74,9 @@ def test_trials_that_waited_in_a_restored_log_are_not_released_again():
         for site in cluster.sites:
             site.stop_process()
             site.start_process(cluster.roster)
-        resumption = records.StudyStateChanged(0, StudyState.RUNNING)
-        cluster.log.payloads[:] = [*backup, records.encode_record(cluster.loop.now, resumption)]
+        events = [records.RollbackSuspected(), records.StudyStateChanged(0, StudyState.RUNNING)]
+        payloads = [records.encode_record(cluster.loop.now, event) for event in events]
+        cluster.log.payloads[:] = backup + payloads
 
     cluster.loop.call_at(START_TIME + 15.0, save_log)
     cluster.loop.call_at(START_TIME + 19.0, restore_log)

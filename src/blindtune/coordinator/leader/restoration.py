@@ -40,10 +40,16 @@ def create_restore_record(state: CampaignState, hello: Hello) -> LogRestored:
 
 
 def _find_lost_version(state: CampaignState, hello: Hello) -> int:
-    """Return the latest earlier roster version of which the site has seen a lost entry, or 0."""
+    """Return the latest earlier roster version of which the site has seen a lost entry, or 0.
+
+    A report is false if the replicas have verified their disks at each start under that version.
+    """
+    version = hello.lost_roster_version
     if hello.ledger_roster_version < state.roster.version and shows_lost_entry(state, hello):
-        return hello.ledger_roster_version
-    return hello.lost_roster_version if hello.lost_roster_version < state.roster.version else 0
+        version = hello.ledger_roster_version
+    is_logged = version in dict(state.roster_indices)
+    is_possible = version <= state.last_suspected_version or not is_logged
+    return version if version < state.roster.version and is_possible else 0
 
 
 def _list_spared_studies(studies: list[Study], lost_version: int, hello: Hello) -> list[Study]:

@@ -56,6 +56,7 @@ class _Header(msgspec.Struct, kw_only=True):
     spared_study_indices: list[int] = []
     awaits_new_roster: bool
     suspected_rosters: list[SuspectedRoster] = []
+    last_suspected_version: int = 0
     site_release_counts: IntArray
     release_count: int
     fallback_release_count: int

@@ -12,7 +12,7 @@ from blindtune.coordinator.state.exposure import ExposureMirror
 from blindtune.coordinator.state.lost_precision import LostPrecision
 from blindtune.coordinator.state.release import Release, decode_release
 from blindtune.coordinator.state.rho import RhoMirror
-from blindtune.coordinator.state.rollback import SuspectedRoster
+from blindtune.coordinator.state.rollback import SuspectedRoster, count_required_sites
 from blindtune.coordinator.state.site_costs import (
     SiteCosts,
     derive_outlier_indices,
@@ -75,6 +75,7 @@ class CampaignState:
         spared_study_indices: Those of the latest `LogRestored`.
         awaits_new_roster: The log has been restored, and has no later roster yet.
         suspected_rosters: Empty unless the sites have yet to confirm the log.
+        last_suspected_version: No later roster version that the log has can have lost entries.
         unreported_site_names: The sites of `restored_version` without a `ChargesReported` since.
         history: The closed evaluations of the studies that are not archived.
         former_charges: The planned evaluations that a roster change renumbered, by their old ids.
@@ -99,6 +100,7 @@ class CampaignState:
         self.spared_study_indices: list[int] = []
         self.awaits_new_roster = False
         self.suspected_rosters: list[SuspectedRoster] = []
+        self.last_suspected_version = 0
         self.unreported_site_names: list[str] = []
         self.lost_precision = LostPrecision()
         self.sessions: list[Session | None] = []
@@ -227,6 +229,8 @@ class CampaignState:
             profiles = record.event.profiles
             profiles[:] = [trim_logged_profile(profile, self.roster) for profile in profiles]
         self._apply_event(record.event)
+        if record.format_version < 5:  # Those replicas verified no disk.
+            self.last_suspected_version = self.roster.version
         if (
             record.format_version < 3
             and (is_offer := np.isinf(self.evaluations.deadline_time)).any()
@@ -239,16 +243,14 @@ class CampaignState:
                 self._adopt_roster(event.roster)
             case records.LogRestored():
                 self.awaits_new_roster = not event.has_new_roster
-                self.restored_version = self.roster.version
+                self.restored_version = self.last_suspected_version = self.roster.version
                 self.unreported_site_names = sorted({site.name for site in self.roster.sites})
                 self.spared_study_indices = event.spared_study_indices
                 if self.awaits_new_roster:
                     self.suspected_rosters = []
             # Under its next roster, a restored log repeats nothing.
             case records.RollbackSuspected() if not self.awaits_new_roster:
-                self.suspected_rosters = self.suspected_rosters or [
-                    SuspectedRoster.from_roster(self.roster)
-                ]
+                self._suspect_roster(self.roster)
             case records.RollbackExcluded():
                 self.suspected_rosters = []
             case records.SitesJoined():
@@ -360,14 +362,24 @@ class CampaignState:
         else:
             self.running_studies.pop(study.index, None)
 
+    def _suspect_roster(self, roster: Roster) -> None:
+        self.last_suspected_version = roster.version
+        if (suspected := SuspectedRoster.from_roster(roster)) not in self.suspected_rosters:
+            self.suspected_rosters.append(suspected)
+
     def _adopt_roster(self, roster: Roster) -> None:
+        # A first start can follow the loss of all disks, which K sites that never joined can hide.
+        if len(self.roster_indices) == 1:
+            has_joined = np.array([profile is not None for profile in self.profiles])
+            if count_required_sites([SuspectedRoster.from_roster(self.roster)], has_joined):
+                self.last_suspected_version = self.roster.version
         added_count = roster.site_count - len(self.profiles)
         self.adopted_roster = roster
         if self.awaits_new_roster:
             self.awaits_new_roster, self.restored_version = False, roster.version
             self.unreported_site_names = sorted({site.name for site in roster.sites})
         if self.suspected_rosters:
-            self.suspected_rosters.append(SuspectedRoster.from_roster(roster))
+            self._suspect_roster(roster)
         self.roster_indices.append((roster.version, self.log_index))
         self.sessions, self.site_faults = [None] * roster.site_count, {}
         self.profiles += [None] * added_count
