@@ -2,7 +2,7 @@
 
 from __future__ import annotations
 
-import inspect
+import importlib
 import json
 import math
 import os
@@ -14,10 +14,10 @@ from pathlib import Path
 from typing import Any
 
 from . import preloading
+from .arguments import OPTIONAL_ARGUMENTS, list_optional_arguments
 
 START_POLL_SECONDS = 0.005
 ARRAY_NAMES = ("predictions", "labels")
-OPTIONAL_ARGUMENTS = ("study_name", "trial_number", "seed")
 ENVIRONMENT_FIELDS = (
     *("params_file", "epochs", "completed_epochs", "checkpoint_directory", "score_file"),
     *OPTIONAL_ARGUMENTS,
@@ -39,12 +39,26 @@ def run_training(request: dict[str, Any]) -> None:
         _wait_for_permission(request)
         signal.signal(signal.SIGPIPE, signal.SIG_DFL)
         os.execvp(request["command"][0], request["command"])
+    request_path = Path(request["params_file"]).with_name("request.json")
+    request_path.write_text(json.dumps({**request, "import_path": sys.path}))
+    os.environ["BLINDTUNE_REQUEST_FILE"] = str(request_path)
     preloading.reseed_libraries()
     module_name, function_name = request["function"].split(":")
     with preloading.import_trainer(module_name, request) as module:
         _wait_for_permission(request)
         result = _call_function(getattr(module, function_name), request)
     _write_result(result, Path(request["score_file"]))
+
+
+def run_further_rank(request_path: str) -> None:
+    """Call the function in a process that the training has started from `sys.argv`.
+
+    Lightning and Fabric start their further ranks that way. Only the first one's result counts.
+    """
+    request = json.loads(Path(request_path).read_text())
+    sys.path[:] = request["import_path"]
+    module_name, function_name = request["function"].split(":")
+    _call_function(getattr(importlib.import_module(module_name), function_name), request)
 
 
 def _wait_for_permission(request: dict[str, Any]) -> None:
@@ -55,14 +69,14 @@ def _wait_for_permission(request: dict[str, Any]) -> None:
 
 
 def _call_function(function: Callable[..., Any], request: dict[str, Any]) -> Any:
-    parameter_names = inspect.signature(function).parameters
+    optional_names = list_optional_arguments(function)
     try:
         return function(
             params=request["params"],
             epochs=request["epochs"],
             completed_epochs=request["completed_epochs"],
             checkpoint_directory=Path(request["checkpoint_directory"]),
-            **{name: request[name] for name in OPTIONAL_ARGUMENTS if name in parameter_names},
+            **{name: request[name] for name in optional_names},
         )
     except (FloatingPointError, OverflowError):
         return math.nan  # A failure is visible to the coordinator; a diverged run must not be.
