@@ -8,7 +8,7 @@ from rich.text import Text
 
 from blindtune.cli.tables import build_table, format_text
 from blindtune.deployment.names import join_names
-from blindtune.schema.api import ReplicaHealth, SiteStatus, TrainerOffer
+from blindtune.schema.api import ReplicaHealth, SiteStatus, TrainerOffer, VersionOffer
 
 
 def build_status_view(replicas: Sequence[ReplicaHealth]) -> RenderableType:
@@ -88,17 +88,25 @@ def build_site_list(sites: Sequence[SiteStatus]) -> Table:
 
 
 def build_offer_list(offers: Sequence[TrainerOffer]) -> Table:
-    rows = (
-        [
-            offer.dataset,
-            offer.trainer,
-            f"{len(offer.sites)} / {len(offer.sites) + len(offer.missing_sites)}",
-            ", ".join(offer.metrics) or "-",
-            join_names(offer.missing_sites) or "-",
-        ]
-        for offer in offers
-    )
-    return build_table(["Dataset", "Trainer", "Sites", "Metrics", "Not offered by"], [], rows)
+    """One row per version of a trainer."""
+    rows = []
+    for offer in offers:
+        names = [*offer.sites, *offer.missing_sites]
+        for item in offer.versions or [VersionOffer("-", offer.sites, [])]:
+            sites = {*item.current_sites, *item.previous_sites}
+            suffix = f" ({len(item.previous_sites)} as previous)" if item.previous_sites else ""
+            rows.append(
+                [
+                    offer.dataset,
+                    offer.trainer,
+                    item.version,
+                    f"{len(sites)} / {len(names)}{suffix}",
+                    ", ".join(offer.metrics) or "-",
+                    join_names([name for name in names if name not in sites]) or "-",
+                ]
+            )
+    columns = ["Dataset", "Trainer", "Version", "Sites", "Metrics", "Not offered by"]
+    return build_table(columns, [], rows)
 
 
 def _format_fraction(fraction: float | None) -> str:

@@ -240,6 +240,7 @@ class Study(msgspec.Struct, frozen=True, kw_only=True):
     result_summary: str = ""
     owner: str | None = None
     dataset: str | None = None
+    trainer_version: str | None = None
     waiting_trial_count: int = 0
     expected_end_time: float | None = None
     end_reason: EndReason | None = None
@@ -331,6 +332,14 @@ class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
     datasets: list[SiteDataset]
 
 
+class VersionOffer(msgspec.Struct, frozen=True):
+    """The sites at which a digest of code is a trainer's current version, or a previous one."""
+
+    version: str
+    current_sites: list[str]
+    previous_sites: list[str]
+
+
 class TrainerOffer(msgspec.Struct, frozen=True, kw_only=True):
     """The sites of a dataset that do and do not offer a trainer, and the metrics that all offer."""
 
@@ -339,6 +348,7 @@ class TrainerOffer(msgspec.Struct, frozen=True, kw_only=True):
     metrics: list[str]
     sites: list[str]
     missing_sites: list[str]
+    versions: list[VersionOffer] = []
 
 
 class LogPosition(msgspec.Struct, frozen=True):

@@ -91,9 +91,15 @@ function joinNames(names) {
   return names.slice(0, MAX_LISTED_NAME_COUNT).join(", ") + (omittedCount > 0 ? ` and ${omittedCount} more` : "");
 }
 
+function formatVersions(offer) {
+  const countSites = (item) => formatCount(item.current_sites.length + item.previous_sites.length);
+  return offer.versions.map((item) => `${item.version} (${countSites(item)})`).join(", ") || "–";
+}
+
 const OFFER_COLUMNS = [
   { title: "Dataset", render: (offer) => offer.dataset },
   { title: "Trainer", render: (offer) => createName(offer.trainer) },
+  { title: "Versions (sites)", isOptional: true, render: (offer) => createHtml("p", { class: "wrapped" }, formatVersions(offer)) },
   { title: "Metrics", isOptional: true, render: (offer) => offer.metrics.join(", ") || "–" },
   { title: "Not offered by", render: (offer) => createHtml("p", { class: "wrapped" }, joinNames(offer.missing_sites) || "–") },
   { title: "Sites", isNumeric: true, render: (offer) => formatCount(offer.sites.length) },
