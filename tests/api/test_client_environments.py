@@ -72,6 +72,6 @@ async def test_client_connects_through_the_proxy_of_the_environment(cluster, mon
 
         monkeypatch.setenv("https_proxy", f"http://user:outdated@127.0.0.1:{server.port}")
         async with AsyncClient(kit, timeout_seconds=0) as client:
-            with pytest.raises(UnavailableError, match="the proxy answered 407") as error:
+            with pytest.raises(UnavailableError, match="with HTTP 407") as error:
                 await client.list_studies()
         assert "outdated" not in str(error.value)

@@ -7,9 +7,10 @@ import urllib.request
 from yarl import URL
 
 from blindtune.schema.errors import InputError
+from blindtune.schema.proxy_url import Proxy, parse_proxy
 
 
-def find_proxy(replica_url: str) -> URL | None:
+def find_proxy(replica_url: str) -> Proxy | None:
     """Return the proxy that `HTTPS_PROXY` or the operating system names, unless it is bypassed.
 
     aiohttp's `trust_env` would also apply `.netrc`, whose credentials conflict with the token.
@@ -24,16 +25,9 @@ def find_proxy(replica_url: str) -> URL | None:
             if ipaddress.ip_address(host) in ipaddress.ip_network(entry.strip(" []"), strict=False):
                 return None
     try:
-        proxy = URL(setting if "://" in setting else f"http://{setting}")
-    except ValueError:
-        proxy = URL()
-    if proxy.scheme != "http" or not proxy.host:
-        # The value can contain a password, so the message omits it.
-        raise InputError(
-            "HTTPS_PROXY must have the form http://[user:password@]host:port, "
-            f"or NO_PROXY must list {url.host}"
-        )
-    return proxy
+        return parse_proxy(setting if "://" in setting else f"http://{setting}", "HTTPS_PROXY")
+    except InputError as error:
+        raise InputError(f"{error}, or NO_PROXY must list {url.host}") from None
 
 
 def _is_loopback(host: str) -> bool:

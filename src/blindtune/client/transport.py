@@ -10,6 +10,11 @@ import msgspec
 from yarl import URL
 
 from blindtune.client.proxy import find_proxy
+from blindtune.deployment.proxy_connector import (
+    ProxyAuthenticationError,
+    ProxyAwareConnector,
+    ProxyError,
+)
 from blindtune.schema.api import (
     ALLOW_STALE_HEADER,
     API_PREFIX,
@@ -73,7 +78,7 @@ class FailoverTransport:
         allow_stale = self._allow_stale and not requires_leader
         has_revision, is_retry = "?expected_revision=" in path, False
         while True:
-            failures = []
+            failures, is_proxy_refusing = [], True
             for name in sorted(self.replica_urls, key=lambda name: name != self._preferred_name):
                 attempt_path = f"{path}&is_retry=true" if is_retry and has_revision else path
                 try:
@@ -81,7 +86,10 @@ class FailoverTransport:
                 except UnavailableError as error:
                     failures.append(f"{name} ({self.replica_urls[name]}): {error}")
                     # Without a connection, no copy of the request was sent.
-                    is_retry |= not isinstance(error.__cause__, aiohttp.ClientConnectorError)
+                    is_retry |= not isinstance(
+                        error.__cause__, aiohttp.ClientConnectorError | ProxyError
+                    )
+                    is_proxy_refusing &= isinstance(error.__cause__, ProxyAuthenticationError)
                 except (InputError, NotFoundError, StudyConflictError) as error:
                     # With a revision, the leader's refusal of a retry covers every attempt.
                     if method == "GET" or has_revision or not is_retry:
@@ -92,6 +100,8 @@ class FailoverTransport:
                 else:
                     self._preferred_name = name
                     return result
+            if is_proxy_refusing and not is_retry:
+                raise UnavailableError(failures[0])
             if time.monotonic() + RETRY_INTERVAL_SECONDS >= deadline_time:
                 if method != "GET":
                     failures.append("The change may still take effect. It is safe to repeat.")
@@ -107,7 +117,7 @@ class FailoverTransport:
         """Send a request, whose `path` is percent-encoded, to one replica once."""
         if self._session is None:
             self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(ssl=self._ssl_context), timeout=self._attempt_timeout
+                connector=ProxyAwareConnector(ssl=self._ssl_context), timeout=self._attempt_timeout
             )
         url = URL(f"{self.replica_urls[replica_name]}{API_PREFIX}{path}", encoded=True)
         headers = {"Authorization": f"Bearer {self._token}", "Content-Type": "application/json"}
@@ -116,15 +126,19 @@ class FailoverTransport:
         proxy = self._proxies[replica_name]
         try:
             async with self._session.request(
-                method, url, data=body, headers=headers, allow_redirects=False, proxy=proxy
+                method,
+                url,
+                data=body,
+                headers=headers,
+                allow_redirects=False,
+                proxy=proxy.url if proxy else None,
+                proxy_headers=proxy.headers if proxy else None,
             ) as response:
                 if response.status >= 300:
                     raise await _read_error(response)
                 return await response.read()
-        except aiohttp.ClientHttpProxyError as error:
-            raise UnavailableError(
-                f"the proxy answered {error.status} {error.message}; check HTTPS_PROXY and NO_PROXY"
-            ) from None
+        except ProxyError as error:
+            raise UnavailableError(f"{error} (see HTTPS_PROXY and NO_PROXY)") from error
         except (aiohttp.ClientError, TimeoutError) as error:
             raise UnavailableError(str(error) or type(error).__name__) from error
 

@@ -20,6 +20,7 @@ MAX_FILE_BYTES = 4 * 2**20
 T = TypeVar("T")
 
 _ERROR_LOCATION = re.compile(r" - at `\$((?:\.\w+|\[\d+\]|\[\.\.\.\])*)`$")
+_CREDENTIALS = re.compile(r"(?i)(\b|_)proxy\b|://.{0,500}@")
 _TOML_POSITION = re.compile(r"\(at line (\d+), column (\d+)\)$")
 _LOCATION_STEP = re.compile(r"\.(\w+)|\[(\d+)\]|\[\.\.\.\]")
 
@@ -65,6 +66,8 @@ def _quote_line(text: str, error: ValueError) -> str:
     if (position := _TOML_POSITION.search(str(error))) is None:
         return ""
     line, column = re.split(r"\r?\n", text)[int(position[1]) - 1], int(position[2])
+    if _CREDENTIALS.search(line):
+        return "; put a value with a backslash or a double quote in single quotes"
     return f": {line[max(column - 40, 0) : column + 40]!r}"
 
 
@@ -95,14 +98,18 @@ def _describe_validation_error(mapping: Mapping[str, Any], message: str) -> str:
     for field_name, index in _LOCATION_STEP.findall(location[1]):
         if not field_name and not index:
             # msgspec prints a dictionary key as `[...]`, so report the whole dictionary.
-            return f"{key} in {reprlib.repr(value)}: {reason}"
+            return f"{key} in {_format_value(key, value)}: {reason}"
         try:
             value = value[field_name or int(index)]
         except (LookupError, TypeError):  # The message ends with user text that looks like a path.
             return message
     if isinstance(value, Mapping):
         return f"{key}: {reason}"
-    return f"{key} = {reprlib.repr(value)}: {reason}"
+    return f"{key} = {_format_value(key, value)}: {reason}"
+
+
+def _format_value(key: str, value: object) -> str:
+    return "(not shown)" if _CREDENTIALS.search(f"{key} {value!r}") else reprlib.repr(value)
 
 
 def format_json(value: object) -> bytes:

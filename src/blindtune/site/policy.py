@@ -1,6 +1,5 @@
 """A site's policy file: its datasets, their budgets and trainers, and its allowed studies."""
 
-import re
 from fnmatch import fnmatchcase
 from pathlib import Path
 from typing import Annotated, Any, NamedTuple
@@ -26,6 +25,7 @@ from blindtune.protocol.roster_history import (
 )
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import convert_mapping, read_toml_file
+from blindtune.schema.proxy_url import parse_proxy
 from blindtune.schema.spelling import normalize_label
 from blindtune.schema.study import MAX_TOTAL_NOISE, Name, PositiveInt
 from blindtune.site.trainer_policy import TrainerPolicy
@@ -33,8 +33,6 @@ from blindtune.site.trainer_policy import TrainerPolicy
 DEFAULT_DELTA = 1e-6
 # `positive_records` is a lower bound, so not all the other records are negative.
 DEFAULT_NEGATIVE_FRACTION = 0.75
-
-_PROXY_URL = re.compile(r"http://([^@/?#\s]+@)?([\w.-]+|\[[\da-fA-F:]+\])(:[1-6]?\d{1,4})?/?")
 
 
 class DeclaredCounts(NamedTuple):
@@ -131,9 +129,8 @@ class SitePolicy(DatasetPolicy, frozen=True, kw_only=True):
     def __post_init__(self) -> None:
         if self.format_version != 1:
             raise InputError(f"format_version = {self.format_version} must be 1 in this release")
-        if self.proxy is not None and not _PROXY_URL.fullmatch(self.proxy):
-            # The value can contain a password, so the message omits it.
-            raise InputError("proxy must have the form http://[user:password@]host:port")
+        if self.proxy is not None:
+            parse_proxy(self.proxy, "proxy")
         super().__post_init__()
         # The roster has the names in lower case.
         datasets = {normalize_label(name): dataset for name, dataset in self.datasets.items()}

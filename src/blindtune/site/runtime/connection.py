@@ -8,14 +8,15 @@ import socket
 import ssl
 import sys
 import time
-from dataclasses import dataclass
-from typing import Protocol
+from dataclasses import dataclass, field
+from typing import Any, Protocol
 
 import aiohttp
 from yarl import URL
 
 from blindtune.concurrency import run_until_first_exit
 from blindtune.deployment.kits import SiteKit
+from blindtune.deployment.proxy_connector import ProxyAuthenticationError, ProxyAwareConnector
 from blindtune.protocol.handshake import (
     DISPLACED_CLOSE_CODE,
     create_clock_header,
@@ -24,6 +25,7 @@ from blindtune.protocol.handshake import (
 )
 from blindtune.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES
 from blindtune.protocol.version import SUBPROTOCOL, describe_replica_version
+from blindtune.schema.proxy_url import parse_proxy
 from blindtune.site.runtime.network_errors import (
     ConnectionDroppedError,
     DisplacedError,
@@ -87,10 +89,12 @@ class ConnectionSettings:
             follower does not answer a ping, for this long.
         ping_interval_seconds: The interval of the pings of a site that has recent traffic.
         warm_up_delay_seconds: The latest time, after connecting, of a `WARM_UP_FRAME`.
+        max_proxy_backoff_seconds: While a proxy refuses the credentials, the interval quadruples up
+            to this, because frequent attempts lock an account.
         max_backlog_bytes: The agent reconnects when this much waits for a replica to read it.
     """
 
-    proxy_url: str | None = None
+    proxy_url: str | None = field(default=None, repr=False)
     keepalive_seconds: float = 20.0
     stall_timeout_seconds: float = 12.0
     ping_interval_seconds: float = 2.0
@@ -99,6 +103,7 @@ class ConnectionSettings:
     handshake_timeout_seconds: float = 20.0
     min_backoff_seconds: float = 0.25
     max_backoff_seconds: float = 3.0
+    max_proxy_backoff_seconds: float = 900.0
     max_message_bytes: int = MAX_COORDINATOR_MESSAGE_BYTES
     max_backlog_bytes: int = 16 * 2**20
 
@@ -107,8 +112,15 @@ class ConnectionSettings:
         timeout = aiohttp.ClientTimeout(
             total=self.handshake_timeout_seconds, sock_connect=self.tcp_timeout_seconds
         )
-        connector = aiohttp.TCPConnector(socket_factory=self._create_socket)
-        return aiohttp.ClientSession(connector=connector, timeout=timeout, proxy=self.proxy_url)
+        connector = ProxyAwareConnector(socket_factory=self._create_socket)
+        return aiohttp.ClientSession(connector=connector, timeout=timeout)
+
+    def get_proxy_options(self) -> dict[str, Any]:
+        """Return the keyword arguments that every request of a session needs."""
+        if self.proxy_url is None:
+            return {}
+        proxy = parse_proxy(self.proxy_url, "proxy")
+        return {"proxy": proxy.url, "proxy_headers": proxy.headers}
 
     def _create_socket(self, address_info: aiohttp.AddrInfoType) -> socket.socket:
         tcp_socket = socket.socket(*address_info[:3])
@@ -222,13 +234,21 @@ class ReplicaConnection:
     async def maintain_connection(self) -> None:
         """Stay connected until cancelled."""
         settings = self._settings
-        backoff_seconds = settings.min_backoff_seconds
+        backoff_seconds = proxy_backoff_seconds = settings.min_backoff_seconds
         while True:
             start_time = time.monotonic()
             try:
                 await self._connect_once()
+            except ProxyAuthenticationError as error:
+                self._record_error(describe_network_error(error))
+                proxy_backoff_seconds = min(
+                    4 * proxy_backoff_seconds, settings.max_proxy_backoff_seconds
+                )
+                await asyncio.sleep(proxy_backoff_seconds)
+                continue
             except (aiohttp.ClientError, aiohttp.WebSocketError, OSError) as error:
                 self._record_error(describe_network_error(error))
+            proxy_backoff_seconds = settings.min_backoff_seconds
             # A lasting connection, or an attempt that timed out, has already spaced the attempts.
             if time.monotonic() - start_time > settings.max_backoff_seconds:
                 backoff_seconds = settings.min_backoff_seconds
@@ -251,6 +271,7 @@ class ReplicaConnection:
                 max_msg_size=self._settings.max_message_bytes + 1,  # The bound is exclusive.
                 compress=0,
                 autoping=False,
+                **self._settings.get_proxy_options(),
                 protocols=[SUBPROTOCOL],
                 headers=create_clock_header(time.time())
                 | create_roster_header(self.endpoint.roster_digest),

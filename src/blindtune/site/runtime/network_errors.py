@@ -5,6 +5,7 @@ import ssl
 
 import aiohttp
 
+from blindtune.deployment.proxy_connector import ProxyError
 from blindtune.protocol.version import VERSION_HEADER, describe_replica_version
 
 # Keys are OpenSSL's X509_V_ERR_* codes.
@@ -25,7 +26,6 @@ _VERIFICATION_CAUSES = {
 _STATUS_CAUSES = {
     401: "the replica does not accept this site's certificate: it is revoked or not in the roster",
     403: "the replica does not accept this site's certificate: it is revoked or not in the roster",
-    407: "add credentials to the policy's proxy, as in http://user:password@host:port",
 }
 
 
@@ -47,16 +47,13 @@ def format_address(host: str, port: int | None) -> str:
 def describe_network_error(error: BaseException) -> str:
     """Return one line about `error`. It never contains the proxy's credentials."""
     match error:
-        case ConnectionDroppedError():
+        case ConnectionDroppedError() | ProxyError():
             return str(error)
         case aiohttp.ClientConnectorCertificateError(
             certificate_error=ssl.SSLCertVerificationError() as cause
         ):
             explanation = _VERIFICATION_CAUSES.get(cause.verify_code, "TLS verification failed")
             return f"{explanation} ({cause.verify_message})"
-        case aiohttp.ClientHttpProxyError():
-            remedy = _STATUS_CAUSES[407] if error.status == 407 else "check its rules for this port"
-            return f"the proxy answered CONNECT with HTTP {error.status}: {remedy}"
         case aiohttp.ClientResponseError(status=426) if error.headers:
             return describe_replica_version(error.headers.get(VERSION_HEADER))
         case aiohttp.ClientResponseError():
@@ -71,7 +68,7 @@ def describe_network_error(error: BaseException) -> str:
             address = format_address(error.host, error.port)
             return f"cannot connect to {address} ({_get_cause(error)})"
         case TimeoutError():
-            return "timed out while connecting: check the firewall, or set proxy in the policy"
+            return "timed out while connecting: check the firewall, and the policy's proxy"
         case aiohttp.ServerDisconnectedError() | aiohttp.ClientOSError():
             # In TLS 1.3 the client's handshake ends before the server checks the certificate.
             return (

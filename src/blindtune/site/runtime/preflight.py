@@ -157,6 +157,7 @@ async def check_replica(
                 ssl=kit.create_ssl_context(),
                 server_hostname=endpoint.server_name,
                 headers={aiohttp.hdrs.SEC_WEBSOCKET_PROTOCOL: SUBPROTOCOL},
+                **settings.get_proxy_options(),
             ) as response,
         ):
             # A replica that accepts the site rejects only the missing WebSocket upgrade.
