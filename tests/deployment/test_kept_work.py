@@ -4,7 +4,7 @@ import json
 from contextlib import closing
 from pathlib import Path
 
-from blindtune.site.training.study_store import StudyStore
+from blindtune.site.training.model_export import SiteStudies
 from tests.deployment import live_consortium
 
 TRAINER = """
@@ -51,7 +51,7 @@ def test_checkpoints_survive_a_roster_change_and_the_model_a_cancellation(run_cl
         assert [live.read_site_status(name).alarms for name in "ab"] == [[], []]
 
         recommendation = live.client.cancel_study("study").recommendation
-        live.wait_until(lambda: StudyStore(Path("a/data")).summarize_studies()[0].model_path)
+        live.wait_until(lambda: SiteStudies(Path("a/data")).summarize_studies()[0].model_path)
         live.stop_members("a")
         run_cli("site", "export-model", "study", "model", "--data-directory=a/data")
         model = json.loads(Path("model/model.json").read_text())

@@ -15,7 +15,7 @@ from pathlib import Path
 import pytest
 from msgspec.structs import replace
 
-from blindtune.site.training.study_store import StudyStore
+from blindtune.site.training.model_export import SiteStudies
 from tests.deployment import live_consortium
 
 SEEDS = list(map(int, os.environ.get("SITE_FAULT_SEEDS", "0").split()))
@@ -101,7 +101,7 @@ def check_model(live, run_cli, name, recommendation, output_directory):
             summary.winner
             and summary.winner["trial_number"] in numbers
             and (summary.model_path or "diverged" in (summary.problem or ""))
-            for summary in StudyStore(Path(name, "data")).summarize_studies()
+            for summary in SiteStudies(Path(name, "data")).summarize_studies()
         )
 
     live.wait_until(has_outcome)

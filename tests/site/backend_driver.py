@@ -1,19 +1,27 @@
 """Drives a `SubprocessBackend` as the agent does, and records its reports."""
 
-import numpy as np
+import itertools
 
+import numpy as np
+from msgspec.structs import replace
+
+from blindtune.protocol.messages import LogPosition, StudyEnd
 from blindtune.schema.space import SearchSpace
 from blindtune.site.core.effects import TrainingBatch
+from blindtune.site.ledger.state import LedgerState
 from blindtune.site.training.subprocess_backend import SubprocessBackend
-from blindtune.site.training.training import create_training
 from tests.site.builders import create_terms
 from tests.support.waiting import wait_until
 
 FAILURE, INTERRUPTION = "failure", "interruption"
+# All drivers follow one log, so that its index also rises across restarts.
+LOG_INDICES = itertools.count(1)
 
 
 class BackendDriver:
-    def __init__(self, policy, directory):
+    def __init__(self, policy, directory, ledger=None):
+        self.ledger = ledger or LedgerState()
+        self.advance_log()
         self.alarms, self.results, self.reported_scores = [], {}, {}
         self.charged_failures, self.failed_retries = [], []
         self.is_retry_affordable = True
@@ -25,9 +33,13 @@ class BackendDriver:
             on_first_failure=self.charged_failures.append,
             on_failed_retry=self.failed_retries.append,
             charge_retry=lambda evaluation: self.is_retry_affordable,
+            get_ledger=lambda: self.ledger,
         )
         (self.health,) = self.backend.health.values()
         self.terms = create_terms(search_space=policy.trainers["model"].settings)
+
+    def advance_log(self):
+        self.ledger.position = LogPosition(next(LOG_INDICES), bytes(32), 1)
 
     def report_results(self, evaluation_ids, scores, reported_scores=None):
         self.results.update(zip(evaluation_ids.tolist(), scores.tolist(), strict=True))
@@ -51,10 +63,18 @@ class BackendDriver:
         self.backend.start_trainings(batch)
         return trial_id * 8 + rung
 
-    def end_study(self, behavior="succeed", trial_id=0, trial_number=0, confirmation_numbers=()):
-        params, epochs = {"behavior": behavior}, self.terms.rung_epochs[-1]
-        winner = create_training(self.terms, params, epochs, trial_number, True, trial_id)
-        self.backend.end_study(winner.study_id, winner, confirmation_numbers)
+    def end_study(
+        self, params="succeed", trial_id=0, trial_number=0, confirmation_numbers=(), **fields
+    ):
+        params = {"behavior": params} if isinstance(params, str) else params
+        (codes,) = SearchSpace(self.terms.search_space).encode_params([params])
+        numbers = np.array(confirmation_numbers, np.int64)
+        end = StudyEnd(0, trial_number, codes, trial_id, confirmation_numbers=numbers)
+        self.advance_log()
+        self.backend.models.record_end(self.terms, replace(end, **fields))
+
+    async def wait_until_reconciled(self):
+        await wait_until(lambda: not self.backend.models.is_busy())
 
     async def wait_for_checks(self):
         await wait_until(lambda: not self.health._record.failures)
@@ -64,6 +84,6 @@ class BackendDriver:
         evaluation_id = self.start_trial(*arguments, **keywords)
         await wait_until(lambda: evaluation_id in self.results)
         if waits_for_model:
-            unkept = self.backend._models.unkept_confirmations
+            unkept = self.backend.models.unkept_confirmations
             await wait_until(lambda: not unkept or "cannot keep the model" in str(self.alarms))
         return self.results[evaluation_id]

@@ -9,8 +9,9 @@ import threading
 
 import pytest
 
+from blindtune.site.training import checkpoints
 from blindtune.site.training.checkpoints import compute_path_key
-from blindtune.site.training.study_store import StudyStore
+from blindtune.site.training.model_export import SiteStudies
 from tests.site.backend_driver import BackendDriver
 from tests.site.builders import create_policy
 from tests.support.waiting import wait_until
@@ -80,7 +81,7 @@ async def test_a_kill_or_a_power_loss_leaves_only_whole_checkpoints(
         with lock:
             if is_recording:
                 listing = subprocess.run(
-                    ["find", "checkpoints", "studies", "-printf", "%y %i %p\\n"],
+                    ["find", "checkpoints", "studies", "study-table", "-printf", "%y %i %p\\n"],
                     cwd=site / "data",
                     capture_output=True,
                     text=True,
@@ -111,7 +112,7 @@ async def test_a_kill_or_a_power_loss_leaves_only_whole_checkpoints(
         if request_fields == CONFIRMATION:
             assert await driver.train_trial(**CONFIRMATION) == 0.9, listing
             driver.end_study(trial_id=1)
-            StudyStore(image / "data").export_model("study", image / "model")
+            SiteStudies(image / "data").export_model("study", image / "model")
             parts = [path.read_text() for path in (image / "model/checkpoint").iterdir()]
             assert parts == ["9\n"] * FILE_COUNT, listing
         else:
@@ -199,7 +200,6 @@ async def test_a_checkpoint_without_a_manifest_is_trained_again(open_site, tmp_p
     assert not path.exists()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rungs precede the hash")
 async def test_a_checkpoint_with_a_flipped_bit_gets_one_call_per_rung(open_backend, tmp_path):
     driver = await open_backend("""
         def train(checkpoint_directory, completed_epochs, **_):
@@ -210,3 +210,18 @@ async def test_a_checkpoint_with_a_flipped_bit_gets_one_call_per_rung(open_backe
     (path,) = (tmp_path / "data/checkpoints").rglob("model")
     path.write_text("1")
     assert await driver.train_trial(rung=2) == 0.3
+
+
+async def test_a_checkpoint_that_never_stays_intact_restarts_its_trial_once(
+    open_backend, monkeypatch
+):
+    driver = await open_backend("""
+        def train(checkpoint_directory, completed_epochs, epochs, **_):
+            (checkpoint_directory / "model").write_text("0")
+            print(f"{completed_epochs}-{epochs}", file=open("calls", "a"), flush=True)
+            return 0.5
+    """)
+    (calls_path := driver.backend._working_directory / "calls").unlink()
+    monkeypatch.setattr(checkpoints, "_has_content", lambda directory, content: False)
+    assert await driver.train_trial(rung=1) == 0.5
+    assert (calls_path.read_text().split(), driver.charged_failures) == (["0-1", "0-1", "0-3"], [])

@@ -33,7 +33,7 @@ def test_no_flipped_bit_changes_a_health_record_without_an_alarm(tmp_path):
 
 
 def test_no_flipped_bit_in_the_status_file_changes_a_budget_or_stops_the_agent(tmp_path):
-    status.write_activity(tmp_path, intact := status.Activity(rho_budget=0.5, notices=["text"]))
+    status.write_activity(tmp_path, intact := status.Activity(process_id=5, notices=["text"]))
     assert status._read_activity(tmp_path) == intact
 
     for flip in iterate_bit_flips(tmp_path / status.STATUS_FILE_NAME):

@@ -13,7 +13,7 @@ import pytest
 from msgspec.structs import replace
 
 from blindtune.metrics.catalog import count_effective_records, parse_metric
-from blindtune.site.training import checkpoints, study_store, training_slot
+from blindtune.site.training import checkpoints, model_store, training_slot
 from tests.site.backend_driver import BackendDriver
 from tests.site.builders import create_policy
 from tests.support.waiting import wait_until
@@ -294,7 +294,7 @@ async def test_the_delay_of_a_divergence_accounts_for_every_hash(
     result = f"predict({nan_count} * bool(study_name))"
     driver = await open_with_metric(SOURCE.format(epoch=-1, divergence="pass", result=result))
     compute_digest = Mock(wraps=checkpoints.compute_content_digest)
-    for module in (checkpoints, study_store):
+    for module in (checkpoints, model_store):
         monkeypatch.setattr(module, "compute_content_digest", compute_digest)
     clock = SimpleNamespace(monotonic=lambda: float(compute_digest.call_count))
     monkeypatch.setattr(training_slot, "time", clock)

@@ -5,8 +5,7 @@ from pathlib import Path
 import pytest
 
 from blindtune.schema.errors import InputError
-from blindtune.site.training.study_store import StudyStore
-from tests.support.waiting import wait_until
+from blindtune.site.training.model_export import SiteStudies
 
 
 async def test_a_model_with_a_changed_link_target_is_not_exported(open_backend, tmp_path):
@@ -19,8 +18,7 @@ async def test_a_model_with_a_changed_link_target_is_not_exported(open_backend, 
     """)
     await driver.train_trial(rung=2, is_confirmation=True)
     driver.end_study()
-    store = StudyStore(tmp_path / "data")
-    await wait_until(lambda: store.list_records()[0].find_winning_model().content_digest)
+    store = SiteStudies(tmp_path / "data")
     store.export_model("study", tmp_path / "intact")
 
     (link_path := Path(store.summarize_studies()[0].model_path, "latest")).unlink()

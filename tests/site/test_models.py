@@ -8,16 +8,16 @@ from msgspec.structs import replace
 
 from blindtune.schema.errors import InputError
 from blindtune.site.policy import DeclaredCounts
+from blindtune.site.training.model_export import SiteStudies
 from blindtune.site.training.score_file import read_scores
-from blindtune.site.training.study_store import StudyStore
 from blindtune.site.training.trainer_process import TrainingError
 from tests.site.builders import read_trainer_events
 from tests.support.waiting import wait_until
 
 
 @pytest.fixture
-def store(tmp_path):
-    return StudyStore(tmp_path / "data")
+def read_studies(tmp_path):
+    return lambda: SiteStudies(tmp_path / "data")
 
 
 async def test_trainer_gets_the_context_that_it_asks_for(open_backend, tmp_path):
@@ -69,31 +69,32 @@ def test_suspicious_values_give_a_score_and_a_warning(tmp_path, predictions, lab
         read_scores(tmp_path / "score", ("auc",), DeclaredCounts(5, 2, 2), (0, 1))
 
 
-async def test_only_the_confirmed_winner_is_kept_and_exported(open_backend, store, tmp_path):
+async def test_only_the_confirmed_winner_is_kept_and_exported(open_backend, read_studies, tmp_path):
     driver = await open_backend()
     for trial_id, behavior in enumerate(["succeed", "hang at 3"]):
         await driver.train_trial(behavior, trial_id, 2, is_confirmation=True, trial_numbers=7)
     driver.backend.end_trials(np.array([0, 1]))
     with pytest.raises(InputError, match="it has no winner"):
-        store.export_model("study", tmp_path / "model")
+        read_studies().export_model("study", tmp_path / "model")
     await driver.backend.close()
     driver = await open_backend()
     driver.end_study(trial_number=7)
+    await driver.wait_until_reconciled()
     await driver.backend.close()
 
-    store.export_model("study", tmp_path / "model")
+    read_studies().export_model("study", tmp_path / "model")
 
     assert (tmp_path / "model/checkpoint/epochs").read_text() == "9"
     description = json.loads((tmp_path / "model/model.json").read_text())
     assert (description["params"], description["trial_number"]) == ({"behavior": "succeed"}, 7)
     assert len(list((tmp_path / "data/studies").rglob("epochs"))) == 1
-    (summary,) = store.summarize_studies()
+    (summary,) = read_studies().summarize_studies()
     assert summary.training_count == len(read_trainer_events(tmp_path)) == 2
     assert summary.training_seconds > 0
 
 
 async def test_missed_winner_is_trained_in_idle_time_also_after_a_restart(
-    open_backend, store, tmp_path
+    open_backend, read_studies, tmp_path
 ):
     driver = await open_backend()
     await driver.train_trial()
@@ -103,5 +104,5 @@ async def test_missed_winner_is_trained_in_idle_time_also_after_a_restart(
     await driver.backend.close()
     (tmp_path / "proceed").touch()
     driver = await open_backend()
-    await wait_until(lambda: store.summarize_studies()[0].model_path)
+    await wait_until(lambda: read_studies().summarize_studies()[0].model_path)
     assert driver.results == {}

@@ -10,15 +10,12 @@ import sys
 import tempfile
 from pathlib import Path
 
-import numpy as np
 from msgspec.structs import replace
 
 from blindtune.deployment import changes
 from blindtune.deployment.addresses import parse_replica_address
 from blindtune.deployment.kit_install import compute_roster_fingerprint
 from blindtune.deployment.provisioning import provision_consortium
-from blindtune.protocol.messages import StudyEnd
-from blindtune.site.training.deferred_ends import DeferredEnds
 from tests.site.backend_driver import BackendDriver
 from tests.site.builders import create_policy
 
@@ -33,9 +30,9 @@ def train(params, epochs, completed_epochs, checkpoint_directory, **_):
 """
 
 
-async def open_driver(directory):
+async def open_driver(directory, **fields):
     (directory / "trainer.py").write_text(TRAINER_SOURCE)
-    driver = BackendDriver(create_policy(directory, function="trainer:train"), directory)
+    driver = BackendDriver(create_policy(directory, function="trainer:train", **fields), directory)
     await driver.backend.open(driver)
     return driver
 
@@ -48,10 +45,11 @@ async def write_training_files(directory):
     driver.terms = replace(driver.terms, name="ended")
     await driver.train_trial("succeed", 1, 2, is_confirmation=True, trial_numbers=1)
     driver.end_study(trial_id=1, trial_number=1, confirmation_numbers=[1])
+    driver.terms = replace(driver.terms, name="forbidden", rung_epochs=(1, 3, 10**6))
+    driver.end_study(trial_id=9, trial_number=3, confirmation_numbers=[3, 4])
+    await driver.wait_until_reconciled()
     await driver.backend.close()
     shutil.rmtree(directory / "data/failed-trainings")  # Its tracebacks have local paths.
-    end = StudyEnd(0, 3, np.zeros(1), winner_trial_id=9, confirmation_numbers=np.array([3, 4]))
-    DeferredEnds(directory / "data").save_end(replace(driver.terms, name="forbidden"), end)
 
 
 def write_consortium(directory):

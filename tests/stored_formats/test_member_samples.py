@@ -12,9 +12,7 @@ from blindtune.deployment.authority import load_authority
 from blindtune.deployment.kit_install import compute_roster_fingerprint, install_kit
 from blindtune.deployment.kits import load_replica_kit, load_site_kit, load_user_kit
 from blindtune.schema.errors import InputError
-from blindtune.site.training.deferred_ends import DeferredEnds
-from blindtune.site.training.study_record import read_record
-from blindtune.site.training.study_store import StudyStore
+from blindtune.site.training.model_export import SiteStudies
 from blindtune.site.training.trainer_health import TrainerHealth
 from blindtune.site.training.training import TrainerId
 from tests.site.builders import create_policy
@@ -41,31 +39,52 @@ async def test_a_checkpoint_is_resumed(samples):
     assert (samples / "models").read_text().splitlines() == ["0-1;1-3;3-9;"]
 
 
-def test_a_kept_model_is_exported(samples):
-    StudyStore(samples / "data").export_model("ended", samples / "exported")
+@pytest.fixture(params=[False, True], ids=["before the first start", "after it"])
+async def studies(request, samples):
+    if request.param:
+        driver = await open_driver(samples, max_epochs=3)
+        await driver.wait_until_reconciled()
+        await driver.backend.close()
+        assert driver.alarms == []
+        assert not [*samples.glob("data/*-ends"), *samples.glob("data/studies/*/study.json")]
+    return SiteStudies(samples / "data")
+
+
+def test_a_kept_model_is_exported(samples, studies):
+    studies.export_model("ended", samples / "exported")
     assert (samples / "exported/checkpoint/model").read_text() == "0-9;"
     assert json.loads((samples / "exported/model.json").read_text())["trial_number"] == 1
 
 
-def test_a_kept_model_is_verified_by_its_stored_digest(samples):
+def test_a_kept_model_is_verified_by_its_stored_digest(samples, studies):
     (path,) = (samples / "data/studies").glob("*/*/model")
     path.write_text("0-8;")
     with pytest.raises(InputError, match="is damaged"):
-        StudyStore(samples / "data").export_model("ended", samples / "exported")
+        studies.export_model("ended", samples / "exported")
 
 
-def test_the_copy_of_an_end_keeps_its_fields(samples):
-    (path,) = (samples / "data/study-ends").glob("*/1.json")
-    stored = json.loads(path.read_text())
-    del stored["checksum"]
-    assert_fields_are_kept(stored, json.loads(msgspec.json.encode(read_record(path))))
+def test_every_study_keeps_its_training_time_and_result(studies):
+    ended, forbidden, running = studies.rows
+    assert [(row.study_id.name, row.training_count) for row in studies.rows] == [
+        ("ended", 1),
+        ("forbidden", 0),
+        ("study", 2),
+    ]
+    assert ended.training_seconds > 0 and running.result is None
+    assert (ended.result.winner.trial_number, ended.result.confirmation_numbers) == (1, (1,))
+    winner = forbidden.result.winner
+    assert (winner.trial_number, winner.trial_id, winner.params) == (3, 9, {"behavior": "succeed"})
+    assert (forbidden.result.terms.name, forbidden.result.confirmation_numbers) == (
+        "forbidden",
+        (3, 4),
+    )
 
 
-def test_a_deferred_end_is_read(samples):
-    (deferred,) = DeferredEnds(samples / "data").read_ends(pytest.fail)
-    end = deferred.end
-    assert (deferred.terms.name, end.winner_number, end.winner_trial_id) == ("forbidden", 3, 9)
-    assert (end.winner_codes.tolist(), end.confirmation_numbers.tolist()) == ([0], [3, 4])
+def test_the_copy_of_an_end_replaces_a_lost_record(samples):
+    for path in samples.glob("data/studies/*/study.json"):
+        path.unlink()
+    SiteStudies(samples / "data").export_model("ended", samples / "exported")
+    assert (samples / "exported/checkpoint/model").read_text() == "0-9;"
 
 
 def test_a_trainer_keeps_its_checks_and_blocked_settings(samples):

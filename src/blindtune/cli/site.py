@@ -1,5 +1,7 @@
 """`blindtune site`: the commands of a hospital's administrator."""
 
+import contextlib
+from collections.abc import Iterator
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -10,8 +12,7 @@ from blindtune.cli.logs import configure_logging
 from blindtune.cli.site_tables import format_status, format_studies
 
 if TYPE_CHECKING:
-    from blindtune.site.training.study_record import StudyRecord
-    from blindtune.site.training.study_store import StudyStore
+    from blindtune.site.training.model_export import SiteStudies
 
 app = typer.Typer(no_args_is_help=True, help="Run and inspect a site's agent.")
 
@@ -81,7 +82,8 @@ def print_status(data_directory: DataOption, as_json: JsonOption = False) -> Non
 @app.command("studies")
 def list_studies(data_directory: DataOption, as_json: JsonOption = False) -> None:
     """List the training time that each study cost this site, and its winning model."""
-    summaries = _open_study_store(data_directory).summarize_studies()
+    with _open_studies(data_directory) as studies:
+        summaries = studies.summarize_studies()
     if as_json:
         print_json(summaries)
     else:
@@ -94,55 +96,31 @@ def export_model(
     output_directory: Annotated[Path, typer.Argument(help="Gets checkpoint/ and model.json.")],
     data_directory: DataOption,
 ) -> None:
-    """Copy this site's checkpoint of a study's winner, with its settings."""
-    from blindtune.schema.errors import BlindtuneError
-    from blindtune.site.runtime.status import get_ledger_path
-    from blindtune.site.training.model_migration import complete_record_in_memory
-
-    store = _open_study_store(data_directory)
-
-    def complete_record(record: "StudyRecord") -> None:
-        try:
-            complete_record_in_memory(store, get_ledger_path(data_directory), record)
-        except BlindtuneError as error:
-            typer.echo(f"warning: {error}; the model's training may have diverged", err=True)
-
-    model = store.export_model(study_name, output_directory, complete_record)
-    if model.has_diverged:
-        typer.echo(
-            f"warning: the training of study {study_name!r} diverged at this site: most of the "
-            "model's predictions were not finite",
-            err=True,
-        )
-    if not model.content_digest:
-        typer.echo(
-            f"warning: the model of study {study_name!r} cannot be verified, because 0.3.0 or "
-            "earlier stored no digest; if it was copied or restored, check that it is complete",
-            err=True,
-        )
-    if model.has_worst_score or model.has_no_score:
-        score_description = "has no score" if model.has_no_score else "had the worst possible score"
-        typer.echo(
-            f"warning: the model of study {study_name!r} {score_description} at this "
-            "site, and 0.3.0 or earlier did not record whether its training diverged",
-            err=True,
-        )
+    """Copy this site's checkpoint of a study's winner, with its settings and status."""
+    with _open_studies(data_directory) as studies:
+        exported = studies.export_model(study_name, output_directory)
+    for warning in exported.list_warnings():
+        typer.echo(f"warning: {warning}", err=True)
 
 
-def _open_study_store(data_directory: Path) -> "StudyStore":
-    from blindtune.schema.errors import BlindtuneError
+@contextlib.contextmanager
+def _open_studies(data_directory: Path) -> Iterator["SiteStudies"]:
+    from blindtune.schema.errors import BlindtuneError, InputError
     from blindtune.site.ledger.file import LedgerFile
     from blindtune.site.ledger.store import restore_ledger_state
     from blindtune.site.runtime.status import get_ledger_path
-    from blindtune.site.training.study_store import StudyStore
+    from blindtune.site.training.model_export import SiteStudies
 
-    path, studies = get_ledger_path(data_directory), []
+    path, ledger = get_ledger_path(data_directory), None
     try:
         with LedgerFile(path) as file:
-            studies = restore_ledger_state(file)[0].catalog.terms
-    except BlindtuneError as error:  # The ledger only tells which of two studies has a name.
-        typer.echo(f"warning: {error}; a name stands for its latest study in studies/", err=True)
-    return StudyStore(data_directory, {terms.name: terms.creation_id for terms in studies})
+            ledger, _ = restore_ledger_state(file)
+    except BlindtuneError as error:  # The study table has a copy of the ledger's results.
+        typer.echo(f"warning: {error}; a name stands for its latest study at this site", err=True)
+    try:
+        yield SiteStudies(data_directory, ledger)
+    except OSError as error:
+        raise InputError(f"cannot read the studies in {data_directory}: {error}") from error
 
 
 @app.command("clear-alarms")

@@ -6,7 +6,7 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from blindtune.site.runtime.status import SiteStatus
-    from blindtune.site.training.study_store import StudySummary
+    from blindtune.site.training.model_export import StudySummary
 
 
 def format_status(status: "SiteStatus") -> str:
@@ -48,6 +48,8 @@ def format_studies(summaries: Sequence["StudySummary"]) -> str:
         if study.winner:
             state = "kept" if study.model_path else "missing" if study.problem else "to be trained"
             model = f"trial {study.winner['trial_number']}, {state}"
+            if status := study.winner["result_status"]:
+                model += f", {status}" + " and accepted" * bool(study.winner["is_result_accepted"])
         if study.problem:
             model += f" ({study.problem})"
         duration = str(timedelta(seconds=round(study.training_seconds)))

@@ -28,7 +28,7 @@ from blindtune.simulation.sites.mirror import MirroredBackend, ResultMirror
 from blindtune.site.policy import SitePolicy
 from blindtune.site.runtime.agent import SiteAgent
 from blindtune.site.runtime.service import create_agent_with_backend
-from blindtune.site.training.study_store import StudyStore
+from blindtune.site.training.study_table import StudyTable
 from blindtune.site.training.subprocess_backend import SubprocessBackend
 
 SITE_NAMES = ("trainer", "mirror-1", "mirror-2")
@@ -84,9 +84,9 @@ async def _follow_study(
         if agent.notices:
             raise InputError(f"the site {agent.notices[0]}")
     # Without a confirmation, the site trains the winner only now.
-    store = StudyStore(agent.data_directory)
-    while backend.is_training_winner() or (
-        study.recommendation and not any(record.winner for record in store.list_records())
+    table = StudyTable(agent.data_directory)
+    while backend.models.is_busy() or (
+        study.recommendation and not any(row.result for row in table.read_rows()[0])
     ):
         await asyncio.sleep(POLL_INTERVAL_SECONDS)
 

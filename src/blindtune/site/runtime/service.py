@@ -14,24 +14,18 @@ from msgspec.structs import replace
 from blindtune.concurrency import run_until_first_exit
 from blindtune.crypto.keys import IdentityKey
 from blindtune.deployment.kits import SiteKit
-from blindtune.protocol.messages import StudyEnd, StudyTerms
+from blindtune.protocol.messages import StudyTerms
 from blindtune.protocol.roster import Roster
-from blindtune.schema.errors import BlindtuneError, InputError
-from blindtune.schema.space import SearchSpace
 from blindtune.site.core.effects import SiteRules
 from blindtune.site.core.state_machine import SiteCore
 from blindtune.site.ledger.state import LedgerState
 from blindtune.site.policy import SitePolicy
 from blindtune.site.runtime.agent import SiteAgent, create_site_core
 from blindtune.site.runtime.connection import ConnectionSettings
-from blindtune.site.training.deferred_ends import DeferredEnds
 from blindtune.site.training.subprocess_backend import SubprocessBackend
 from blindtune.site.training.training import (
     Evaluation,
-    StudyId,
     TrainerId,
-    Training,
-    create_training,
 )
 
 logger = logging.getLogger(__name__)
@@ -62,42 +56,20 @@ def create_agent_with_backend(
         agent.raise_alarm(description)
         agent.repeat_handshake("a trainer's code has changed")
 
-    def handle_study_end(terms: StudyTerms, end: StudyEnd, is_deferred: bool = False) -> None:
-        """The policy has no say in which models are kept, only in whether one is trained."""
-        study_id = StudyId(terms.name, terms.creation_id)
-        is_member = any(
+    def is_member(terms: StudyTerms) -> bool:
+        return any(
             dataset.name == terms.dataset and dataset.active_mask[kit.site_index]
             for dataset in kit.roster.datasets
         )
-        has_end = backend.has_recorded_end(study_id)  # Also while `studies/` is not mounted.
-        has_trained = has_end or backend.has_trained_for(study_id)
-        try:
-            if has_trained or (is_member and not policy.find_violation(terms)):
-                if not (has_end and is_deferred):  # A recorded end is newer than a deferred one.
-                    winner, numbers = _find_winner(terms, end), end.confirmation_numbers.tolist()
-                    backend.end_study(study_id, winner, numbers, end.previous_winner_number)
-                deferred_ends.delete_end(terms)
-            elif is_deferred:
-                return
-            elif is_member and end.winner_number is not None:
-                deferred_ends.save_end(terms, end)
-            else:
-                deferred_ends.delete_end(terms)
-        except OSError as error:  # The agent exits, and handles the end again at its next start.
-            message = f"cannot update the deferred end of study {terms.name!r}: {error}"
-            raise BlindtuneError(message) from error
 
     def create_core(
         roster: Roster, site_index: int, key: IdentityKey, rules: SiteRules, ledger: LedgerState
     ) -> SiteCore:
         backend.migrate_checkpoints(ledger)
-        for deferred in deferred_ends.read_ends(agent.raise_alarm):
-            handle_study_end(deferred.terms, deferred.end, is_deferred=True)
         rules = _omit_unchecked_trainers(rules, backend)
         return create_site_core(roster, site_index, key, rules, ledger)
 
     policy.check_roster(kit.roster, kit.name)
-    deferred_ends = DeferredEnds(data_directory)
     backend = SubprocessBackend(
         policy,
         working_directory,
@@ -109,6 +81,8 @@ def create_agent_with_backend(
         on_failed_retry=record_failed_retry,
         charge_retry=lambda evaluation: agent.core.charge_retry(evaluation.evaluation_id),
         on_code_change=declare_changed_code,
+        get_ledger=lambda: agent.ledger.state,
+        is_member=is_member,
     )
     rules = SiteRules(
         budget=None,
@@ -129,7 +103,7 @@ def create_agent_with_backend(
         backend,
         create_core=create_core,
         on_synchronized=handle_synchronization,
-        on_study_end=handle_study_end,
+        on_study_end=lambda terms, end: backend.models.record_end(terms, end),
         on_effects=backend.review_queue,
         settings=ConnectionSettings(proxy_url=policy.proxy),
     )
@@ -146,23 +120,6 @@ def _omit_unchecked_trainers(rules: SiteRules, backend: SubprocessBackend) -> Si
         }
         datasets[dataset_name] = replace(dataset, trainers=trainers)
     return dataclasses.replace(rules, named_datasets=datasets)
-
-
-def _find_winner(terms: StudyTerms, end: StudyEnd) -> Training | None:
-    """Return the winner's training, if the study has a valid one."""
-    if end.winner_number is None:
-        return None
-    try:
-        space, codes = SearchSpace(terms.search_space), end.winner_codes[None]
-    except InputError:
-        return None
-    if not space.validate_codes(codes)[0]:
-        return None
-    params, epochs = space.decode_params(codes)[0], terms.rung_epochs[-1]
-    training = create_training(
-        terms, params, epochs, end.winner_number, is_confirmation=True, trial_id=end.winner_trial_id
-    )
-    return replace(training, is_unconfirmed_winner=not end.is_winner_confirmed)
 
 
 async def run_until_signal(*coroutines: Coroutine[Any, Any, None]) -> bool:

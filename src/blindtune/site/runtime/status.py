@@ -47,11 +47,10 @@ class BudgetStatus(msgspec.Struct, frozen=True):
 
 
 class Activity(msgspec.Struct, frozen=True, kw_only=True):
-    """What a running agent publishes. Files of earlier releases have `rho_budget` for `profile`."""
+    """What a running agent publishes."""
 
     format_version: int = 1
     process_id: int = 0
-    rho_budget: float | None = None
     profile: SiteProfile | None = None
     replicas: list[ReplicaStatus] = []
     trainings: dict[str, int] = {}
@@ -113,7 +112,7 @@ def read_status(data_directory: Path) -> SiteStatus:
     activity = _read_activity(data_directory)
     is_running = is_directory_locked(data_directory)
     budgets = _list_budgets(activity.profile, state) if activity.profile else []
-    rho_spent, rho_budget = convert_units_to_amount(state.spent_units), activity.rho_budget
+    rho_spent, rho_budget = convert_units_to_amount(state.spent_units), None
     if budgets:
         depleted = max(
             budgets, key=lambda item: item.rho_budget and item.rho_spent / item.rho_budget

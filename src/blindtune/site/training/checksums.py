@@ -2,13 +2,27 @@
 
 import zlib
 from collections.abc import Callable
+from pathlib import Path
 from typing import TypeVar
 
 import msgspec
 
+from blindtune.schema.errors import InputError
+from blindtune.schema.files import write_file_atomically
+
 T = TypeVar("T")
 
+# Of the study table and the models.
+FORMAT_VERSION = 5
 _PLACEHOLDER = "00000000"
+
+
+class DamagedFileError(InputError):
+    """A file does not decode, or does not match its checksum."""
+
+
+class VersionHeader(msgspec.Struct):
+    format_version: int = 3
 
 
 class ChecksumHeader(msgspec.Struct):
@@ -23,8 +37,10 @@ class ChecksumHeader(msgspec.Struct):
         return _compute_checksum(original) == self.checksum
 
 
-def encode_with_checksum(value: msgspec.Struct, encode: Callable[[object], bytes]) -> bytes:
-    encoded = encode(msgspec.structs.asdict(value) | {"checksum": _PLACEHOLDER})
+def encode_with_checksum(
+    value: msgspec.Struct, encode: Callable[[object], bytes], **header_fields: object
+) -> bytes:
+    encoded = encode(header_fields | msgspec.structs.asdict(value) | {"checksum": _PLACEHOLDER})
     return _replace_last(encoded, _PLACEHOLDER, _compute_checksum(encoded))
 
 
@@ -35,6 +51,21 @@ def decode_intact_json(encoded: bytes, struct_type: type[T]) -> T | None:
         return msgspec.json.decode(encoded, type=struct_type) if is_intact else None
     except (msgspec.DecodeError, UnicodeDecodeError):
         return None
+
+
+def write_json_file(path: Path, value: msgspec.Struct) -> None:
+    encoded = encode_with_checksum(value, msgspec.json.encode, format_version=FORMAT_VERSION)
+    write_file_atomically(path, encoded)
+
+
+def read_json_file(path: Path, struct_type: type[T]) -> T:
+    """Raises OSError, DamagedFileError, or InputError for the file of a later release."""
+    header = decode_intact_json(encoded := path.read_bytes(), VersionHeader)
+    if header and (version := header.format_version) > FORMAT_VERSION:
+        raise InputError(f"{path} has format_version = {version}, above {FORMAT_VERSION}; upgrade")
+    if (value := decode_intact_json(encoded, struct_type)) is None:
+        raise DamagedFileError(f"{path} is damaged")
+    return value
 
 
 def _compute_checksum(encoded: bytes) -> str:

@@ -15,7 +15,7 @@ from blindtune.site.training.trainer_code import TrainerVersionError
 from blindtune.site.training.trainer_health import TrainerHealth
 from blindtune.site.training.trainer_process import TrainingCancelledError, TrainingError
 from blindtune.site.training.training import Evaluation, Scores
-from blindtune.site.training.training_slot import TrainingSlot
+from blindtune.site.training.training_slot import CheckpointLostError, TrainingSlot
 
 logger = logging.getLogger(__name__)
 
@@ -58,23 +58,32 @@ class EvaluationRunner:
         # After a roster change or a crash, the manifest can have this very rung.
         if manifest := await asyncio.to_thread(checkpoint.find_manifest):
             completed_epochs, scores = manifest.training.epochs, manifest.scores
-        for epochs in rung_epochs:
+        try:
+            scores = await self._run_rungs(completed_epochs, scores, may_restart=True)
+        except CheckpointLostError:
+            # Only once, because a checkpoint that never stays intact would restart it forever.
+            scores = await self._run_rungs(0, None, may_restart=False)
+        if scores and self.cancellation.is_set():
+            raise TrainingCancelledError
+        return scores
+
+    async def _run_rungs(
+        self, completed_epochs: int, scores: Scores | None, may_restart: bool
+    ) -> Scores | None:
+        for epochs in self.evaluation.rung_epochs:
             if epochs > completed_epochs:
-                scores = await self._run_rung(
-                    Observation(training.params, completed_epochs, epochs)
-                )
+                request = Observation(self.evaluation.training.params, completed_epochs, epochs)
+                scores = await self._run_rung(request, may_restart and completed_epochs > 0)
                 if scores is None:
                     return None
                 completed_epochs = epochs
-        if self.cancellation.is_set():
-            raise TrainingCancelledError
         return scores
 
     def _require_no_suspension(self) -> None:
         if self.health.error and self.health.is_offered:
             raise TrainingInterruptedError
 
-    async def _run_rung(self, request: Observation) -> Scores | None:
+    async def _run_rung(self, request: Observation, must_resume: bool) -> Scores | None:
         health, training = self.health, replace(self.evaluation.training, epochs=request.epochs)
 
         async def delay_if_diverged(scores: Scores) -> None:
@@ -98,6 +107,7 @@ class EvaluationRunner:
                     self.cancellation,
                     delay_if_diverged,
                     self.may_start,
+                    must_resume,
                 )
             except TrainerVersionError as error:
                 if self.cancellation.is_set():

@@ -1,24 +1,40 @@
-"""Moves confirmed models into the study store, and trains the winners that the site lacks."""
+"""Brings `studies/` into line with the study table: keeps, deletes and trains models."""
 
 import asyncio
 import contextlib
-import functools
 import logging
 import time
-from collections.abc import Callable, Mapping, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Mapping
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 from msgspec.structs import replace
 
 from blindtune.concurrency import run_thread_to_completion
+from blindtune.protocol.messages import StudyEnd, StudyTerms
 from blindtune.schema.errors import BlindtuneError
+from blindtune.site.ledger.state import LedgerState
 from blindtune.site.training.checkpoints import read_manifest, read_whole_manifest
 from blindtune.site.training.local_queue import LocalQueue
-from blindtune.site.training.study_record import StudyRecord
-from blindtune.site.training.study_store import StudyStore
+from blindtune.site.training.model_migration import migrate_studies
+from blindtune.site.training.model_store import MOUNT_MARKER_NAME, ModelStore, create_model
+from blindtune.site.training.reconciliation import Reconciliation, reconcile_models
+from blindtune.site.training.study_table import (
+    StudyResult,
+    StudyRow,
+    StudyTable,
+    create_result,
+    iterate_ledger_results,
+)
 from blindtune.site.training.trainer_health import TrainerHealth
-from blindtune.site.training.training import StudyId, TrainerId, Training, find_policy_violation
+from blindtune.site.training.training import (
+    LogTime,
+    StudyId,
+    TrainerId,
+    Training,
+    find_policy_violation,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -28,264 +44,309 @@ MOUNT_POLL_SECONDS = 10.0
 
 
 @dataclass
-class _Backoff:
-    interval_seconds: float = 0.0
+class _Attempts:
     due_time: float = 0.0
+    interval_seconds: float = 0.0
     failure_count: int = 0
 
-    def record_failure(self) -> None:
-        self.failure_count += 1
-        seconds = max(2 * self.interval_seconds, MIN_RETRY_SECONDS)
-        self.interval_seconds = min(seconds, MAX_RETRY_SECONDS)
-        self.due_time = time.monotonic() + self.interval_seconds
 
+class _RetryQueue:
+    """Handles one study at a time, the latest request first, and retries with growing intervals."""
 
-class ModelKeeper:
-    """Retries every failure with a growing interval, and raises an alarm if it could persist.
+    def __init__(self) -> None:
+        self.requests: dict[StudyId, _Attempts] = {}
+        self._has_request = asyncio.Event()
 
-    Attributes:
-        unkept_confirmations: By trial id, the confirmations whose only copy is still the trial's
-            checkpoint, which must therefore outlast the trial.
-    """
+    def add_request(self, study_id: StudyId) -> None:
+        self.requests.pop(study_id, None)
+        self.requests[study_id] = _Attempts()
+        self._has_request.set()
 
-    def __init__(
-        self,
-        studies: StudyStore,
-        queue: LocalQueue,
-        health: Mapping[TrainerId, TrainerHealth],
-        raise_alarm: Callable[[str], None],
-    ) -> None:
-        self._studies = studies
-        self._queue = queue
-        self._health = health
-        self._raise_alarm = raise_alarm
-        self._copy_lock = asyncio.Lock()
-        self._has_unkept_confirmation = asyncio.Event()
-        self._has_new_winner = asyncio.Event()
-        self._has_new_model = asyncio.Event()
-        self._missing_winners: dict[StudyId, tuple[Training, _Backoff]] = {}
-        self.unkept_confirmations: dict[int, Training] = {}
-        for path in studies.list_damaged_paths():
-            raise_alarm(
-                f"studies/{path.parent.name}/{path.name} is damaged; restore it from a backup. "
-                "If its study is still running, the site starts a new record instead"
-            )
-        if missing_count := len(studies.describe_missing_records()):
-            raise_alarm(
-                f"studies/ has no study.json for {missing_count} of the ended studies; mount or "
-                "restore it, and restart the agent. `blindtune site studies` lists them"
-            )
-        for record in studies.list_records():
-            with contextlib.suppress(OSError):  # An unreadable model may be intact.
-                while model_path := studies.release_damaged_winner(record.study_id, False):
-                    self._report_damage(record.study_id, model_path)
-        for record in studies.list_records():
-            studies.delete_discarded_models(record.study_id)
-            if winner := record.find_missing_winner():
-                self._missing_winners[record.study_id] = winner, _Backoff()
-        for trial_id in list(queue.checkpoints.trial_ids):
-            directory = queue.checkpoints.register_trial(trial_id)
-            try:
-                manifest = read_manifest(directory)
-            except OSError as error:  # The directory can have the only copy of a confirmed model.
-                raise BlindtuneError(f"cannot read {directory}: {error.strerror}") from error
-            if manifest and manifest.training.is_confirmation:
-                self.unkept_confirmations[trial_id] = manifest.training
-
-    def _report_damage(self, study_id: StudyId, model_path: Path) -> None:
-        self._raise_alarm(
-            f"the model of study {study_id.name!r} in {model_path} was deleted or changed; the "
-            "site trains the winner again unless it has another model of it, and exports that one "
-            "until these files are restored"
-        )
-
-    async def _list_records_if_readable(self) -> list[StudyRecord]:
-        with contextlib.suppress(OSError):  # The next model, mount or start repeats the attempt.
-            return await run_thread_to_completion(self._studies.list_records)
-        return []
-
-    async def add_content_digests(self) -> None:
-        """Hash the models of format 3. No report or slot waits for this."""
+    async def serve_requests(self, handle: Callable[[StudyId, bool], Awaitable[bool]]) -> None:
+        """`handle` gets the study and whether this is a retry, and returns whether it succeeded."""
         while True:
-            self._has_new_model.clear()
-            records = await self._list_records_if_readable()
-            for model in (model for record in records for model in record.models):
-                with contextlib.suppress(OSError):
-                    await run_thread_to_completion(self._studies.add_content_digest, model)
-            await self._has_new_model.wait()
-
-    async def verify_winners(self) -> None:
-        """Read every winner's bytes after the start, and again after each mount of `studies/`."""
-        while True:
-            root_id = await asyncio.to_thread(self._studies.get_root_id)
-            for record in await self._list_records_if_readable():
-                with contextlib.suppress(OSError):  # An unreadable model may be intact.
-                    await self._verify_winner(record.study_id)
-            while await asyncio.to_thread(self._studies.get_root_id) == root_id:
-                await asyncio.sleep(MOUNT_POLL_SECONDS)
-
-    async def _verify_winner(self, study_id: StudyId) -> None:
-        release = functools.partial(self._studies.release_damaged_winner, study_id, True)
-        while model_path := await run_thread_to_completion(release):
-            self._report_damage(study_id, model_path)
-        record = await run_thread_to_completion(self._studies.find_record, study_id)
-        if record and (winner := record.find_missing_winner()):
-            self._missing_winners.setdefault(study_id, (winner, _Backoff()))
-            self._has_new_winner.set()
-
-    def keep_confirmation(self, training: Training) -> None:
-        """Queue a model for `retry_confirmations`, whose time would show that a model exists."""
-        self.unkept_confirmations[training.trial_id] = training
-        self._has_unkept_confirmation.set()
-
-    async def retry_confirmations(self, on_kept: Callable[[], None]) -> None:
-        backoff = _Backoff()
-        while True:
-            self._has_unkept_confirmation.clear()
-            trial_ids = list(self.unkept_confirmations)
-            results = [await self._store_confirmation(trial_id) for trial_id in trial_ids]
-            on_kept()
-            if all(results):
-                backoff = _Backoff()
-                await self._has_unkept_confirmation.wait()
-            else:
-                if backoff.due_time <= time.monotonic():
-                    backoff.record_failure()
-                with contextlib.suppress(TimeoutError):  # A new model's first copy must not wait.
-                    async with asyncio.timeout(backoff.due_time - time.monotonic()):
-                        await self._has_unkept_confirmation.wait()
-
-    def end_study(
-        self,
-        study_id: StudyId,
-        winner: Training | None,
-        confirmation_numbers: Sequence[int],
-        previous_winner_number: int | None = None,
-    ) -> None:
-        """Durably keep only the winner's model, and train it if the site lacks it."""
-        try:
-            missing_winner = self._studies.end_study(
-                study_id,
-                winner,
-                confirmation_numbers,
-                previous_winner_number,
-                self._list_unkept_names(study_id),
-            )
-        except OSError as error:  # The agent exits, and receives the end again at its next start.
-            message = f"cannot record the end of study {study_id.name!r}: {error}"
-            raise BlindtuneError(message) from error
-        loop = asyncio.get_running_loop()
-        loop.run_in_executor(None, self._studies.delete_discarded_models, study_id)
-        self._missing_winners.pop(study_id, None)
-        if missing_winner:
-            self._missing_winners[study_id] = missing_winner, _Backoff()
-            self._has_new_winner.set()
-
-    def _list_unkept_names(self, study_id: StudyId) -> list[str]:
-        names = []
-        for trial_id, training in self.unkept_confirmations.items():
-            if training.study_id == study_id:
-                with contextlib.suppress(OSError):  # That model then stays until the next end.
-                    manifest = read_manifest(self._queue.checkpoints.register_trial(trial_id))
-                    if manifest and manifest.content:
-                        names.append(manifest.content.directory_name)
-        return names
-
-    def is_training_winner(self) -> bool:
-        """Return whether a copy, or a winner's first attempt or first retry, has yet to end."""
-        return self._copy_lock.locked() or any(
-            backoff.failure_count < 2 for _, backoff in self._missing_winners.values()
-        )
-
-    async def train_missing_winners(self) -> None:
-        while True:
-            self._has_new_winner.clear()
-            if not self._missing_winners:
-                await self._has_new_winner.wait()
+            self._has_request.clear()
+            if not self.requests:
+                await self._has_request.wait()
                 continue
-            entry = min(self._missing_winners.values(), key=lambda item: item[1].due_time)
-            winner, backoff = entry
-            if (seconds := backoff.due_time - time.monotonic()) > 0:
+            study_id, attempts = min(
+                reversed(self.requests.items()), key=lambda item: item[1].due_time
+            )
+            if (seconds := attempts.due_time - time.monotonic()) > 0:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(seconds):
-                        await self._has_new_winner.wait()
-            elif not await self._obtain_winner(winner, is_retry=backoff.failure_count > 0):
-                backoff.record_failure()
-            elif self._missing_winners.get(winner.study_id) is entry:
-                del self._missing_winners[winner.study_id]
+                        await self._has_request.wait()
+            elif not await handle(study_id, attempts.failure_count > 0):
+                seconds = max(2 * attempts.interval_seconds, MIN_RETRY_SECONDS)
+                attempts.interval_seconds = min(seconds, MAX_RETRY_SECONDS)
+                attempts.due_time = time.monotonic() + attempts.interval_seconds
+                attempts.failure_count += 1
+            elif self.requests[study_id] is attempts:
+                del self.requests[study_id]
 
-    async def _store_confirmation(self, trial_id: int) -> bool:
-        async with self._copy_lock:
-            if training := self.unkept_confirmations.get(trial_id):
-                try:
-                    if not await self._store_model(
-                        self._queue.checkpoints.register_trial(trial_id)
-                    ):
-                        self._raise_alarm(
-                            f"the checkpoint of study {training.study_name!r}, trial "
-                            f"{training.trial_number}, was deleted or changed before its model "
-                            "was kept; the site trains it again if it wins"
-                        )
-                except (OSError, BlindtuneError) as error:
-                    self._raise_alarm(
-                        f"cannot keep the model of study {training.study_name!r}, trial "
-                        f"{training.trial_number}, in studies/; it stays in checkpoints/ until a "
-                        "retry succeeds, and the agent's log has the cause"
-                    )
-                    logger.error("cannot keep a model of study %r: %s", training.study_name, error)
-                    return False
-                if self.unkept_confirmations[trial_id] is training:
-                    del self.unkept_confirmations[trial_id]
-            return True
 
-    async def _store_model(self, trial_directory: Path) -> bool:
-        """Return False if the directory has no whole checkpoint."""
-        if manifest := await asyncio.to_thread(read_whole_manifest, trial_directory):
-            await run_thread_to_completion(self._studies.keep_model, manifest, trial_directory)
-            self._has_new_model.set()
-        return manifest is not None
+@dataclass
+class ModelKeeper:
+    """Every event only requests a study's reconciliation, which starts from the files again.
 
-    async def _obtain_winner(self, winner: Training, is_retry: bool) -> bool:
-        """Return whether the site has the winner's model afterwards."""
-        if any(item.trial_key == winner.trial_key for item in self.unkept_confirmations.values()):
-            return False
+    Attributes:
+        select_entry: Returns a training with the policy's entry that has its trainer's version.
+        is_member: Whether the site is in the study's dataset.
+        on_kept: Called after `unkept_confirmations` has shrunk.
+    """
+
+    data_directory: Path
+    table: StudyTable
+    queue: LocalQueue
+    health: Mapping[TrainerId, TrainerHealth]
+    select_entry: Callable[[Training], Training]
+    ledger: LedgerState
+    is_member: Callable[[StudyTerms], bool]
+    raise_alarm: Callable[[str], None]
+    on_kept: Callable[[], None]
+
+    def __post_init__(self) -> None:
+        self._store = ModelStore(self.data_directory)
+        self._store_lock = asyncio.Lock()
+        self._root_id: tuple[int, int] | None = None
+        self._reconciliations, self._trainings = _RetryQueue(), _RetryQueue()
+        self._raised_alarms: set[str] = set()
+        # By trial id. Their only copy is the trial's checkpoint, which must outlast the trial.
+        self.unkept_confirmations: dict[int, Training] = {}
+
+    def load_studies(self) -> None:
+        """Call it once, before any other method."""
         try:
-            if not self._is_missing(winner):
+            for trial_id in list(self.queue.checkpoints.trial_ids):
+                manifest = read_manifest(self.queue.checkpoints.register_trial(trial_id))
+                if manifest and manifest.training.is_confirmation:
+                    self.keep_confirmation(manifest.training)
+            migrate_studies(self.data_directory, self.table, None, self._get_log_time())
+            for terms, result in iterate_ledger_results(self.ledger):
+                self._record_result(terms, result)
+            rows, damaged_paths = self.table.read_rows()
+        except OSError as error:
+            raise BlindtuneError(f"cannot load the site's studies: {error}") from error
+        self._report_damaged_files(damaged_paths)
+        self._request_reconciliations(rows)
+        if not (rows or damaged_paths):  # An empty `studies/` is then a new one.
+            with contextlib.suppress(OSError):  # The first model raises the alarm.
+                self._store.create_marker()
+
+    def create_workers(self) -> list[Coroutine[Any, Any, None]]:
+        return [
+            self._watch_mount(),
+            self._reconciliations.serve_requests(self._update_study),
+            self._trainings.serve_requests(self._obtain_winner),
+        ]
+
+    def keep_confirmation(self, training: Training) -> None:
+        """Queue the model's copy, whose time would show the coordinator that a model exists."""
+        self.unkept_confirmations[training.trial_id] = training
+        self._reconciliations.add_request(training.study_id)
+
+    def record_end(self, terms: StudyTerms, end: StudyEnd) -> None:
+        """Durably record the result. The policy only decides whether a winner is trained."""
+        try:
+            self._record_result(terms, create_result(terms, end, self._get_log_time()))
+        except OSError as error:  # The agent exits, and receives the end again at its next start.
+            message = f"cannot record the end of study {terms.name!r}: {error}"
+            raise BlindtuneError(message) from error
+
+    def is_busy(self) -> bool:
+        """Return whether any request's first attempt or first retry has yet to end."""
+        queues = self._reconciliations, self._trainings
+        return any(item.failure_count < 2 for queue in queues for item in queue.requests.values())
+
+    def _get_log_time(self) -> LogTime:
+        return LogTime.from_position(self.ledger.position)
+
+    def _record_result(self, terms: StudyTerms, result: StudyResult) -> None:
+        study_id = StudyId(terms.name, terms.creation_id)
+        paths = self.table.get_path(study_id), self._store.get_study_directory(study_id)
+        if self.is_member(terms) or any(map(Path.exists, paths)):
+            with self.table.update_row(study_id) as row:
+                row.merge_result(result)
+            self._reconciliations.add_request(study_id)
+
+    def _raise_alarm_once(self, message: str) -> None:
+        if message not in self._raised_alarms:
+            self._raised_alarms.add(message)
+            self.raise_alarm(message)
+
+    def _report_damaged_files(self, paths: list[Path]) -> None:
+        for path in paths:
+            self._raise_alarm_once(f"{path} is damaged; restore it from a backup, or delete it")
+
+    def _request_reconciliations(self, rows: list[StudyRow]) -> None:
+        unkept_ids = [training.study_id for training in self.unkept_confirmations.values()]
+        for study_id in [row.study_id for row in rows] + unkept_ids:
+            self._reconciliations.add_request(study_id)
+
+    async def _watch_mount(self) -> None:
+        while True:
+            try:
+                async with self._store_lock:
+                    await self._open_store()
+            except (OSError, BlindtuneError) as error:
+                self._raise_alarm_once(f"cannot open {self._store.root}: {error}")
+            await asyncio.sleep(MOUNT_POLL_SECONDS)
+            while not await asyncio.to_thread(self._store.get_root_id):  # It may be being moved.
+                await asyncio.sleep(MOUNT_POLL_SECONDS)
+
+    async def _open_store(self) -> bool:
+        """Return whether `studies/` is mounted. If it is another one, reconcile every study."""
+        store = self._store
+        if await asyncio.to_thread(store.is_unmounted):
+            self._root_id = None
+            self._raise_alarm_once(
+                "cannot keep the models, because studies/ is empty or no directory; mount or "
+                f"restore it, or create the file studies/{MOUNT_MARKER_NAME} to train the winners "
+                "again. Until then, new models stay in checkpoints/"
+            )
+            return False
+        await run_thread_to_completion(store.create_marker)
+        if (root_id := await asyncio.to_thread(store.get_root_id)) != self._root_id:
+            arguments = self.data_directory, self.table, store, self._get_log_time()
+            self._report_damaged_files(await run_thread_to_completion(migrate_studies, *arguments))
+            rows, _ = await asyncio.to_thread(self.table.read_rows)
+            self._request_reconciliations(rows)
+            self._root_id = root_id
+        return True
+
+    async def _update_study(self, study_id: StudyId, is_retry: bool) -> bool:
+        try:
+            async with self._store_lock:
+                if not await self._open_store():
+                    if any(
+                        item.study_id == study_id for item in self.unkept_confirmations.values()
+                    ):
+                        self._report_store_error(study_id, "studies/ is not mounted")
+                    return False
+                has_kept_all = await self._keep_confirmations(study_id)
+                if await self._reconcile_study(study_id) and has_kept_all:
+                    self._trainings.add_request(study_id)
+                return has_kept_all
+        except (OSError, BlindtuneError) as error:
+            self._report_store_error(study_id, error)
+            return False
+
+    def _report_store_error(self, study_id: StudyId, cause: object) -> None:
+        logger.error("cannot keep the models of study %r: %s", study_id.name, cause)
+        self.raise_alarm(
+            f"cannot keep the models of study {study_id.name!r} in studies/; new ones stay in "
+            "checkpoints/ until a retry succeeds, and the agent's log has the cause"
+        )
+
+    async def _keep_confirmations(self, study_id: StudyId) -> bool:
+        """Return False if a copy has failed, which delays no other."""
+        has_kept_all = True
+        for trial_id, training in list(self.unkept_confirmations.items()):
+            if training.study_id != study_id:
+                continue
+            directory = self.queue.checkpoints.register_trial(trial_id)
+            try:
+                if not await run_thread_to_completion(self._store_model, directory):
+                    self.raise_alarm(
+                        f"the checkpoint of study {study_id.name!r}, trial "
+                        f"{training.trial_number}, was deleted or changed before its model was "
+                        "kept; the site trains it again if it wins"
+                    )
+            except OSError as error:
+                self._report_store_error(study_id, error)
+                has_kept_all = False
+                continue
+            if self.unkept_confirmations[trial_id] is training:
+                del self.unkept_confirmations[trial_id]
+                self.on_kept()
+        return has_kept_all
+
+    def _store_model(self, trial_directory: Path) -> bool:
+        """Return False if the directory has no whole checkpoint. A loser is not copied."""
+        if (manifest := read_whole_manifest(trial_directory)) is None:
+            return False
+        model = create_model(manifest, self._get_log_time())
+        row = self.table.find_row(model.training.study_id)
+        result = row.result if row else None
+        if not reconcile_models(result, [model], lambda model: True).obsolete_models:
+            self._store.add_model(model, trial_directory)
+        return True
+
+    async def _reconcile_study(self, study_id: StudyId) -> StudyRow | None:
+        """Delete the obsolete models. Return the study's row if the site lacks its winner."""
+
+        def reconcile_files() -> tuple[StudyRow | None, Reconciliation, list[Path]]:
+            store, row = self._store, self.table.find_row(study_id)
+            store.finish_copies(study_id)
+            models, damaged_paths = store.read_models(study_id)
+            models = list(map(store.add_missing_digests, models))
+            plan = reconcile_models(row.result if row else None, models, store.is_intact)
+            for model in plan.obsolete_models:
+                store.delete_model(model)
+            return row, plan, damaged_paths
+
+        row, plan, damaged_paths = await run_thread_to_completion(reconcile_files)
+        self._report_damaged_files(damaged_paths)
+        if plan.missing_winner is None or self._store.has_opt_out(study_id):
+            return None
+        for model in plan.damaged_models:
+            self._raise_alarm_once(
+                f"the model of study {study_id.name!r} in {self._store.get_path(model)} was "
+                "deleted or changed; the site trains the winner again, and exports that model "
+                "until these files are restored"
+            )
+        return row
+
+    async def _obtain_winner(self, study_id: StudyId, is_retry: bool) -> bool:
+        """Return whether this request is done."""
+        try:
+            async with self._store_lock:
+                row = await self._reconcile_study(study_id) if await self._open_store() else None
+            if not (row and row.result and row.result.winner):
                 return True
-            if not (problem := self._find_refusal(winner)):
-                await self._train_winner(winner, is_retry)
-                return not self._is_missing(winner)
+            winner = replace(self.select_entry(row.result.winner), log_time=row.result.log_time)
+            # A site that never trained for a study does so only if its policy allows all of it.
+            terms = None if row.training_count else row.result.terms
+            if not (problem := self._find_refusal(winner, terms)):
+                if not is_retry:
+                    await run_thread_to_completion(self._set_problem, study_id, None)
+                return await self._train_winner(winner)
         except (OSError, BlindtuneError) as error:
             problem = f"its training failed, and will be retried: {error}"
-            logger.warning("cannot train the winner of study %r: %s", winner.study_name, error)
+            logger.warning("cannot train the winner of study %r: %s", study_id.name, error)
             if is_retry:
-                self._raise_alarm(
-                    f"cannot train the winner of study {winner.study_name!r}; "
+                self.raise_alarm(
+                    f"cannot train the winner of study {study_id.name!r}; "
                     "`blindtune site studies` has the cause"
                 )
-        with contextlib.suppress(OSError, BlindtuneError):  # The cause can be the store itself.
-            await run_thread_to_completion(self._studies.set_winner_problem, winner, problem)
+        with contextlib.suppress(OSError):  # The cause can be the disk itself.
+            await run_thread_to_completion(self._set_problem, study_id, problem)
         return False
 
-    def _is_missing(self, winner: Training) -> bool:
-        record = self._studies.find_record(winner.study_id)
-        return bool(record and record.find_missing_winner())
+    def _set_problem(self, study_id: StudyId, problem: str | None) -> None:
+        with self.table.update_row(study_id) as row:
+            row.winner_problem = problem
 
-    def _find_refusal(self, winner: Training) -> str | None:
-        if violation := find_policy_violation(self._queue.policy, winner):
+    def _find_refusal(self, winner: Training, terms: StudyTerms | None) -> str | None:
+        policy = self.queue.policy
+        violation = find_policy_violation(policy, winner)
+        if terms and not violation:
+            violation = policy.find_violation(replace(terms, trainer=winner.trainer_id.name))
+        if violation:
             return f"the policy does not allow its training: {violation}"
-        health = self._health[winner.trainer_id]
-        if health.is_blocked(winner.params, winner.epochs):
+        if self.health[winner.trainer_id].is_blocked(winner.params, winner.epochs):
             return f"trainer {winner.trainer_id} does not serve its settings; see `site status`"
         return None
 
-    async def _train_winner(self, winner: Training, is_retry: bool) -> None:
-        if not is_retry:
-            await run_thread_to_completion(self._studies.set_winner_problem, winner, None)
-        # The scores are not used, so only the policy's current metrics have to fit the trainer.
-        metrics = self._queue.policy.get_trainer(*winner.trainer_id).metrics
+    async def _train_winner(self, winner: Training) -> bool:
+        """Return whether the site has the winner's model afterwards."""
+        # The scores are not sent, so only the policy's current metrics have to fit the trainer.
+        metrics = self.queue.policy.get_trainer(*winner.trainer_id).metrics
         training = replace(winner, metrics=metrics, is_confirmation=False)
-        with self._queue.checkpoints.open_scratch_directory() as directory:
-            seconds = (await self._queue.run_training(training, directory)).seconds
-            await self._store_model(directory)
-        await run_thread_to_completion(self._studies.add_training_time, winner.study_id, seconds)
+        with self.queue.checkpoints.open_scratch_directory() as directory:
+            seconds = (await self.queue.run_training(training, directory)).seconds
+            await run_thread_to_completion(self.table.add_training_time, winner.study_id, seconds)
+            async with self._store_lock:
+                if await self._open_store():
+                    await run_thread_to_completion(self._store_model, directory)
+                return await self._reconcile_study(winner.study_id) is None

@@ -4,7 +4,7 @@ import asyncio
 import functools
 import logging
 import time
-from collections.abc import Callable, Coroutine, Mapping, Sequence
+from collections.abc import Callable, Coroutine, Mapping
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
@@ -24,17 +24,15 @@ from blindtune.site.training.checkpoints import CheckpointStore
 from blindtune.site.training.evaluation_runner import EvaluationRunner, TrainingInterruptedError
 from blindtune.site.training.local_queue import LocalQueue
 from blindtune.site.training.model_keeper import ModelKeeper
-from blindtune.site.training.model_migration import complete_migrated_records
 from blindtune.site.training.process_cleanup import stop_runner_processes
-from blindtune.site.training.study_store import StudyStore
+from blindtune.site.training.study_table import StudyTable
 from blindtune.site.training.trainer_code import TrainerCode
 from blindtune.site.training.trainer_health import TrainerHealth
 from blindtune.site.training.trainer_process import TrainingCancelledError, TrainingDeferredError
 from blindtune.site.training.training import (
     Evaluation,
-    StudyId,
+    LogTime,
     TrainerId,
-    Training,
     list_evaluations,
 )
 from blindtune.site.training.training_slot import TrainingSlot
@@ -58,7 +56,8 @@ class SubprocessBackend:
 
     _checkpoints: CheckpointStore
     _local_queue: LocalQueue
-    _models: ModelKeeper
+    _ledger: LedgerState
+    models: ModelKeeper
     _sink: ResultSink
 
     def __init__(
@@ -73,6 +72,8 @@ class SubprocessBackend:
         on_failed_retry: Callable[[Evaluation], None] = lambda evaluation: None,
         charge_retry: Callable[[Evaluation], bool] = lambda evaluation: False,
         on_code_change: Callable[[str], None] = lambda description: None,
+        get_ledger: Callable[[], LedgerState] = LedgerState,
+        is_member: Callable[[StudyTerms], bool] = lambda terms: True,
     ) -> None:
         self.code = TrainerCode(policy, working_directory, on_code_change)
         self._policy = policy
@@ -84,12 +85,14 @@ class SubprocessBackend:
         self._on_first_failure = on_first_failure
         self._on_failed_retry = on_failed_retry
         self._charge_retry = charge_retry
+        self._get_ledger = get_ledger
+        self._is_member = is_member
         self._recharged_ids: set[int] = set()
         self.health = {
             trainer_id: TrainerHealth(trainer_id, policy, data_directory, raise_alarm)
             for trainer_id in map(TrainerId._make, policy.list_trainers())
         }
-        self._studies = StudyStore(data_directory)
+        self._studies = StudyTable(data_directory)
         self._study_executor = ThreadPoolExecutor(1, "studies")
         self._queue: list[Evaluation] = []
         self._has_work = asyncio.Event()
@@ -111,8 +114,19 @@ class SubprocessBackend:
             for index in range(self._policy.training_slots)
         ]
         self._local_queue = LocalQueue(self._policy, checkpoints, self._has_work.set)
-        complete_migrated_records(self._studies, self._data_directory / LEDGER_FILE_NAME)
-        self._models = ModelKeeper(self._studies, self._local_queue, self.health, self._raise_alarm)
+        self._ledger = self._get_ledger()
+        self.models = ModelKeeper(
+            self._data_directory,
+            self._studies,
+            self._local_queue,
+            self.health,
+            self.code.select_entry,
+            self._ledger,
+            self._is_member,
+            self._raise_alarm,
+            on_kept=self._delete_ended_trials,
+        )
+        self.models.load_studies()
         for health in self.health.values():
             health.report_damaged_record()
             health.count_pending_failures()
@@ -139,10 +153,8 @@ class SubprocessBackend:
         for health in self.health.values():
             if health.is_offered:  # Otherwise the next check is at the agent's next start.
                 self._start_worker(self._repeat_checks(health, marker_checks.get(health)))
-        self._start_worker(self._models.retry_confirmations(self._delete_ended_trials))
-        self._start_worker(self._models.train_missing_winners())
-        self._start_worker(self._models.verify_winners())
-        self._start_worker(self._models.add_content_digests())
+        for worker in self.models.create_workers():
+            self._start_worker(worker)
 
     def _start_worker(self, coroutine: Coroutine[Any, Any, None]) -> asyncio.Task[None]:
         self._workers.append(asyncio.create_task(coroutine))
@@ -176,7 +188,7 @@ class SubprocessBackend:
         self._ended_trial_ids -= set(batch.trial_ids.tolist())  # A restored log can reuse an id.
         self._queue += [
             evaluation._replace(training=self.code.select_entry(evaluation.training))
-            for evaluation in list_evaluations(batch)
+            for evaluation in list_evaluations(batch, LogTime.from_position(self._ledger.position))
         ]
         self.wake_slots()
 
@@ -200,33 +212,12 @@ class SubprocessBackend:
         self._cancel_where(lambda evaluation: evaluation.trial_id in self._ended_trial_ids)
         self._delete_ended_trials()
 
-    def end_study(
-        self,
-        study_id: StudyId,
-        winner: Training | None,
-        confirmation_numbers: Sequence[int] = (),
-        previous_winner_number: int | None = None,
-    ) -> None:
-        """Durably keep only the winner's model, and train it if the site lacks it."""
-        winner = self.code.select_entry(winner) if winner else None
-        self._models.end_study(study_id, winner, confirmation_numbers, previous_winner_number)
-
     def migrate_checkpoints(self, ledger: LedgerState) -> None:
         """Call it before any evaluation runs. A ledger of format 1 or 2 first needs a `Sync`."""
         if ledger.has_trial_numbers and not self._has_migrated:
             ledger_path = self._data_directory / LEDGER_FILE_NAME
             migrate_checkpoints(self._checkpoints, self._policy, ledger, ledger_path)
             self._has_migrated = True
-
-    def is_training_winner(self) -> bool:
-        return self._models.is_training_winner()
-
-    def has_trained_for(self, study_id: StudyId) -> bool:
-        unkept_ids = [item.study_id for item in self._models.unkept_confirmations.values()]
-        return study_id in unkept_ids or self._studies.has_record(study_id)
-
-    def has_recorded_end(self, study_id: StudyId) -> bool:
-        return self._studies.has_end(study_id)
 
     def find_entry(self, terms: StudyTerms) -> str | None:
         """See `SiteRules.find_entry`."""
@@ -280,7 +271,7 @@ class SubprocessBackend:
     def _delete_ended_trials(self) -> None:
         """A training that is still stopping may write to its directory, so that one waits."""
         stopped_ids = self._ended_trial_ids - self._list_running_trials()
-        stopped_ids.difference_update(self._models.unkept_confirmations)
+        stopped_ids.difference_update(self.models.unkept_confirmations)
         self._checkpoints.delete_trials(stopped_ids)
         self._ended_trial_ids -= stopped_ids
 
@@ -384,7 +375,7 @@ class SubprocessBackend:
                 self._sink.report_failures(ids)
             else:
                 if evaluation.is_confirmation:
-                    self._models.keep_confirmation(training)
+                    self.models.keep_confirmation(training)
                 values = np.array(scores.values)
                 reported_scores = {evaluation.evaluation_id: values[1:]} if len(values) > 1 else {}
                 self._sink.report_results(ids, values[:1], reported_scores)

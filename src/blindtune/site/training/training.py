@@ -1,11 +1,11 @@
 """What one training is asked to do, and what it yields."""
 
 from fnmatch import fnmatchcase
-from typing import Any, NamedTuple
+from typing import Any, NamedTuple, Self
 
 import msgspec
 
-from blindtune.protocol.messages import StudyTerms
+from blindtune.protocol.messages import LogPosition, StudyTerms
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.trial_table import NUMBERS_PER_ROSTER_VERSION
 from blindtune.schema.errors import InputError
@@ -33,6 +33,23 @@ class StudyId(NamedTuple):
     name: str
     creation_id: bytes
 
+    @property
+    def path_key(self) -> str:
+        """A study of 0.3.0 or earlier has no `creation_id`, and keeps the key of its name."""
+        suffix = f"-{compute_path_key(self.creation_id)}" if self.creation_id else ""
+        return compute_path_key(self.name) + suffix
+
+
+class LogTime(NamedTuple):
+    """Orders the positions of all logs, since a restored log gets a higher roster version."""
+
+    roster_version: int
+    entry_index: int
+
+    @classmethod
+    def from_position(cls, position: LogPosition) -> Self:
+        return cls(position.roster_version, position.index)
+
 
 class Training(msgspec.Struct, frozen=True, kw_only=True):
     """One configuration to train up to `epochs`. The defaults are those of a local check.
@@ -41,6 +58,7 @@ class Training(msgspec.Struct, frozen=True, kw_only=True):
         metrics: The tuned metric and any reported ones. Empty for a trainer's own score.
         trainer_version: The version that the study pins.
         requested_name: The study's trainer, if `trainer_id` is the entry of a previous version.
+        log_time: At which the site was asked for it. None for a check, and up to format 4.
     """
 
     trainer_id: TrainerId
@@ -55,6 +73,7 @@ class Training(msgspec.Struct, frozen=True, kw_only=True):
     is_unconfirmed_winner: bool = False
     trainer_version: str | None = None
     requested_name: str | None = None
+    log_time: LogTime | None = None
 
     @property
     def trainer_trial_number(self) -> int:
@@ -178,13 +197,14 @@ def find_policy_violation(policy: SitePolicy, training: Training) -> str | None:
     return None
 
 
-def list_evaluations(batch: TrainingBatch) -> list[Evaluation]:
+def list_evaluations(batch: TrainingBatch, log_time: LogTime) -> list[Evaluation]:
     terms, evaluations = batch.terms, []
     for row, params in enumerate(SearchSpace(terms.search_space).decode_params(batch.codes)):
         epochs, number = int(batch.epochs[row]), int(batch.trial_numbers[row])
         is_confirmation = bool(batch.is_confirmation[row])
         evaluation_id, trial_id = int(batch.evaluation_ids[row]), int(batch.trial_ids[row])
         training = create_training(terms, params, epochs, number, is_confirmation, trial_id)
+        training = msgspec.structs.replace(training, log_time=log_time)
         is_one_call = is_confirmation and epochs == terms.rung_epochs[-1]
         earlier = [] if is_one_call else [end for end in terms.rung_epochs if end < epochs]
         calls, is_retry = (*earlier, epochs), bool(batch.is_retry[row])

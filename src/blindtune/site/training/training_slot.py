@@ -28,6 +28,10 @@ from blindtune.site.training.training import Scores, TrainerId, Training
 KEPT_OUTPUT_COUNT = 20
 
 
+class CheckpointLostError(Exception):
+    """The checkpoint that a training has to resume is missing or damaged."""
+
+
 class TrainingSlot:
     """Keeps one runner process per trainer, started on first use."""
 
@@ -57,8 +61,12 @@ class TrainingSlot:
         cancellation: asyncio.Event | None = None,
         before_commit: Callable[[Scores], Awaitable[None]] | None = None,
         may_start: Callable[[], bool] = lambda: True,
+        must_resume: bool = False,
     ) -> Scores:
-        """Raises the errors of `TrainerProcess.run_request`, or TrainerVersionError."""
+        """Raises the errors of `TrainerProcess.run_request`, or TrainerVersionError.
+
+        With `must_resume`, it raises CheckpointLostError instead of training from epoch 0.
+        """
         checkpoint = TrialCheckpoint(trial_directory, training, self.policy)
         with self.checkpoints.open_scratch_directory() as directory:
             try:
@@ -72,8 +80,14 @@ class TrainingSlot:
                     cancellation or asyncio.Event(),
                     before_commit,
                     may_start,
+                    must_resume,
                 )
-            except (TrainingCancelledError, TrainingDeferredError, TrainerVersionError):
+            except (
+                TrainingCancelledError,
+                TrainingDeferredError,
+                TrainerVersionError,
+                CheckpointLostError,
+            ):
                 raise
             except asyncio.CancelledError:
                 await self.stop_processes()
@@ -99,6 +113,7 @@ class TrainingSlot:
         cancellation: asyncio.Event,
         before_commit: Callable[[Scores], Awaitable[None]] | None,
         may_start: Callable[[], bool],
+        must_resume: bool,
     ) -> Scores:
         grace_seconds = self.policy.get_trainer(*training.trainer_id).stop_grace_seconds
         lock_path = checkpoint.lock_path
@@ -106,6 +121,8 @@ class TrainingSlot:
             raise TrainingError(f"a process of an earlier training still holds {lock_path}")
         start_time = time.monotonic()
         manifest = await run_thread_to_completion(checkpoint.restore_working_copy)
+        if must_resume and manifest is None:
+            raise CheckpointLostError
         content = manifest.content if manifest else None
         initial_times = await asyncio.to_thread(list_modification_times, checkpoint.working_path)
         if manifest and manifest.scores.has_lost_model:
