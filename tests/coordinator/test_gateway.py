@@ -244,3 +244,4 @@ async def test_a_site_that_sends_but_answers_nothing_is_unresponsive(running):
             await connection.send_bytes(messages.encode_message(messages.Ready(messages.NO_IDS)))
             await asyncio.sleep(0.1)
     assert gateway.get_connected_mask()[0]
+    assert not running.replicas[0].get_connected_mask()[0]  # What the API reports.

@@ -97,6 +97,17 @@ def test_the_consortium_is_the_main_job():
     assert sum(spec.concurrent_trials for spec in specs) == 16_000
 
 
+def test_a_study_can_have_a_baseline(tmp_path):
+    (study,) = build_studies(load_scenario(write_scenario(tmp_path)))
+    (baseline,) = study.space.decode_params(study.space.complete_params([{}], 0))
+    path = write_scenario(tmp_path, studies=[create_study_table(baseline=baseline)])
+    assert build_studies(load_scenario(path))[0].spec.baseline == baseline
+
+    path = write_scenario(tmp_path, studies=[create_study_table(baseline={"absent": 1})])
+    with pytest.raises(InputError, match=r"baseline.*absent"):
+        build_studies(load_scenario(path))
+
+
 def test_studies_expand_by_count(tmp_path):
     tables = [
         create_study_table("a", count=2, arrival_seconds=1, arrival_interval_seconds=2),

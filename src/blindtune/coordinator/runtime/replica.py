@@ -103,10 +103,11 @@ class Replica:
         return self._clock.get_time() if self._core else self._clock.estimate_time()
 
     def get_connected_mask(self) -> BoolArray:
-        """Return the sites that the leader can use, or else those connected to this replica."""
+        """Return the sites that answer this replica's pings and, if it leads, that it can use."""
+        is_connected = self.gateway.get_reachable_mask()
         if self._core is not None and not self._core.state.suspected_rosters:
-            return self._core.get_synchronized_mask()
-        return self.gateway.get_connected_mask()
+            is_connected &= self._core.get_synchronized_mask()
+        return is_connected
 
     def get_slot_utilization(self) -> FloatArray:
         """Return the fraction of each site's slots that is busy, or NaN where it is unknown."""

@@ -103,13 +103,17 @@ class SiteGateway:
         is_connected[list(self._connections)] = True
         return is_connected
 
-    def get_responsive_mask(self) -> BoolArray:
-        """Return the connected sites that answer pings, and run this replica's roster."""
-        is_responsive = self._is_responsive & ~self._has_other_roster
+    def get_reachable_mask(self) -> BoolArray:
+        """Return the connected sites that answer pings."""
+        is_reachable = self._is_responsive.copy()
         if stalled := self._list_stalled_workers():
             for site_index, connection in self._connections.items():
-                is_responsive[site_index] &= connection.worker not in stalled
-        return is_responsive
+                is_reachable[site_index] &= connection.worker not in stalled
+        return is_reachable
+
+    def get_responsive_mask(self) -> BoolArray:
+        """Return the reachable sites that run this replica's roster."""
+        return self.get_reachable_mask() & ~self._has_other_roster
 
     def describe_problem(self) -> str | None:
         """Return why this replica cannot serve some of its sites, or None."""
