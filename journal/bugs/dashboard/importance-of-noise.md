@@ -1,0 +1,23 @@
+# A setting without an effect had an importance of 64%
+
+**Cause.** Shares were normalized to 1 after subtracting the variance that a term fits by chance on average. In a small, noisy study, the remaining chance got it all.
+
+**Fix.** A term gets a share only if it passes an F-test at 5% over all settings, and the share has a 90% interval by the delta method.
+
+With 8 settings and 300 simulated studies per row:
+
+| Trials, scores | A useless setting gets over 20%: before | After | The strongest setting is shown: before | After |
+|---|---|---|---|---|
+| 100, pure noise | 39% | 5% | | |
+| 300, pure noise | 43% | 5% | | |
+| 40, signal equal to the noise | 13% | 2% | 99% | 61% |
+| 100, the same | 0% | 1% | 100% | 100% |
+
+The intervals covered the true share in 79 to 90% of those studies, so they are somewhat narrow.
+
+**A wrong guess.** The first F-test passed 18% of studies of pure noise with 8 numeric settings. A second fit without the weights passed exactly as many. The cause was
+that 32 parameters on 100 trials correlate by chance, which inflates each term's variance; the test now divides by that factor.
+
+**Rejected.** A bootstrap. The dashboard polls every 2 s, and each resample is a whole fit.
+
+**Test.** `test_a_small_noisy_study_rarely_gives_a_share_to_a_setting_without_an_effect`.
