@@ -18,13 +18,16 @@ from blindtune.simulation.fault_injector import FaultInjector
 from blindtune.simulation.virtual_election import VirtualElection
 from blindtune.simulation.virtual_loop import START_TIME, VirtualLoop
 from blindtune.store.etcd.election import HEARTBEAT_INTERVAL_SECONDS
+from tests.deterministic.clocks import VirtualClocks
 from tests.deterministic.disks import MemoryTraces, VirtualLog
 from tests.deterministic.faults import (
     ChangeRoster,
     DelayMessages,
+    FreezeLeader,
     PauseStudy,
     PowerOffSites,
     ResetConnections,
+    StepClocks,
 )
 from tests.deterministic.network import VirtualNetwork
 from tests.deterministic.replica import VirtualReplica
@@ -51,6 +54,7 @@ class VirtualCluster(FaultInjector):
         self.commands: list[Command] = [CreateStudy(spec) for spec in scenario.studies]
         self.refused_study_names: set[str] = set()
         self.fault_counts: Counter[str] = Counter()
+        self.clocks = VirtualClocks(self.loop, self._can_sites_measure_time)
         self.replicas = [
             VirtualReplica(
                 index,
@@ -58,7 +62,9 @@ class VirtualCluster(FaultInjector):
                 self.log,
                 self.commands,
                 self.refused_study_names,
-                rng.uniform(-scenario.max_clock_skew, scenario.max_clock_skew),
+                self.clocks.add_clock(
+                    rng.uniform(-scenario.max_clock_skew, scenario.max_clock_skew)
+                ),
             )
             for index in range(scenario.replica_count)
         ]
@@ -84,6 +90,9 @@ class VirtualCluster(FaultInjector):
         sink = self.traces.create_sink(index)
         self.sites.append(VirtualSite(self.scenario, index, key, self.network, self.replicas, sink))
         return key.public_key().public_bytes_raw()
+
+    def _can_sites_measure_time(self) -> bool:
+        return all(site.core and site.core._lease.get_log_time() for site in self.sites)
 
     def run_campaign(self) -> bool:
         """Return whether every study ended within the time limit."""
@@ -149,8 +158,10 @@ class VirtualCluster(FaultInjector):
         match fault:
             case faults.PauseLeader():
                 replica = self.replicas[replicas[0]]
-                replica.is_paused = True
+                replica.is_paused, start_time = True, self.loop.now
                 yield
+                if isinstance(fault, FreezeLeader):
+                    replica.clock.frozen_seconds += self.loop.now - start_time
                 replica.resume_process()
                 self._end_stale_term(replica)
             case faults.IsolateLeader():
@@ -175,6 +186,12 @@ class VirtualCluster(FaultInjector):
                 self._disturb_links(fault)
                 yield
                 self.network.update_links()
+            case StepClocks():
+                for replica in self.replicas[: fault.replica_count]:
+                    replica.clock.wall_error += fault.seconds
+                yield
+                for replica in self.replicas[: fault.replica_count]:
+                    replica.clock.wall_error -= fault.seconds
             case PauseStudy():
                 self.commands.append(SetStudyState(fault.study, StudyState.PAUSED))
                 yield

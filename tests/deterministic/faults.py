@@ -1,6 +1,12 @@
 """The faults that scenario files lack, because only virtual processes and links can have them."""
 
-from blindtune.simulation.scenario_faults import DisconnectSites, Fault, RestartSites, SiteFault
+from blindtune.simulation.scenario_faults import (
+    DisconnectSites,
+    Fault,
+    PauseLeader,
+    RestartSites,
+    SiteFault,
+)
 
 
 class PowerOffSites(RestartSites, frozen=True, kw_only=True, tag="power_off_sites"):
@@ -17,6 +23,17 @@ class DelayMessages(SiteFault, frozen=True, kw_only=True, tag="delay_messages"):
 
 class DuplicateMessages(SiteFault, frozen=True, kw_only=True, tag="duplicate_messages"):
     """Some messages arrive again, also after later ones."""
+
+
+class StepClocks(Fault, frozen=True, kw_only=True, tag="step_clocks"):
+    """The wall clocks of the first `replica_count` replicas are wrong by `seconds`."""
+
+    seconds: float
+    replica_count: int = 5
+
+
+class FreezeLeader(PauseLeader, frozen=True, kw_only=True, tag="freeze_leader"):
+    """A hypervisor's pause, which also stops the monotonic clock. No seed draws it."""
 
 
 class PauseStudy(Fault, frozen=True, kw_only=True, tag="pause_study"):

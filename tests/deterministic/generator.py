@@ -98,12 +98,36 @@ def generate_scenario(seed: int) -> VirtualScenario:
     ]
     if rng.random() < _EXACT_QUORUM_PROBABILITY:
         scheduled += _generate_exact_quorum(scenario, latency, rng)
+    scheduled += _generate_clock_steps(scenario, scheduled)
     return replace(
         scenario,
         studies=tuple(_add_metrics(spec) if rng.random() < 0.2 else spec for spec in studies),
         faults=tuple(scheduled),
         time_limit_seconds=_compute_time_limit(scenario),
     )
+
+
+def _generate_clock_steps(
+    scenario: VirtualScenario, scheduled: list[faults.Fault]
+) -> list[faults.Fault]:
+    """Step wall clocks near other faults. A separate generator leaves the other draws unchanged.
+
+    A wrong wall clock does move the log's time if the sites restart too: see `compute_log_time`.
+    """
+    if any(
+        isinstance(item, faults.RestartSites | virtual_faults.ChangeRoster) for item in scheduled
+    ):
+        return []
+    rng = random.Random(f"clocks {scenario.seed}")
+    return [
+        virtual_faults.StepClocks(
+            at_seconds=max(fault.at_seconds + rng.uniform(-1, 1), 0.0),
+            duration_seconds=rng.choice((1.0, 30.0, math.inf)),
+            seconds=rng.choice((-1, 1)) * rng.choice((0.7, 5.0, 55.0, 7200.0)),
+            replica_count=rng.choice((1, scenario.replica_count)),
+        )
+        for fault in rng.choices(scheduled, k=rng.choice((0, 1, 2, 3)))
+    ]
 
 
 def _compute_time_limit(scenario: VirtualScenario) -> float:

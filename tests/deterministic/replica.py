@@ -21,6 +21,7 @@ from blindtune.protocol.roster import Roster
 from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableError
 from blindtune.schema.arrays import AnyArray, BoolArray
 from blindtune.simulation.virtual_link import select_responsive_sites
+from tests.deterministic.clocks import ReplicaClock
 from tests.deterministic.crash_point import CrashPoint
 from tests.deterministic.disks import VirtualLog
 from tests.deterministic.network import Connection, VirtualNetwork
@@ -57,7 +58,7 @@ class VirtualReplica:
         log: VirtualLog,
         commands: list[Command],
         refused_study_names: set[str],
-        clock_skew: float,
+        clock: ReplicaClock,
     ) -> None:
         """`commands` is the researchers' queue. A command stays in it until it is confirmed."""
         self.index = index
@@ -69,7 +70,8 @@ class VirtualReplica:
         self._log = log
         self._commands = commands
         self._refused_study_names = refused_study_names
-        self._clock_skew = self._clock_offset = clock_skew
+        self.clock = clock
+        clock.is_following = lambda: self.is_voting and self.core is None
         self._connections: dict[int, Connection] = {}
         self._snapshot: dict[str, AnyArray] | None = None
         self._deferred: list[tuple[Callable[..., None], tuple[Any, ...]]] = []
@@ -119,10 +121,9 @@ class VirtualReplica:
     def start_term(self) -> None:
         """Lead the log's current term."""
         state = self.load_state()
-        self._clock_offset = max(self._clock_skew, state.time - self._loop.now + 1e-9)
-        self.core = LeaderCore(
-            state, self._roster, self._log.term, self._get_time(), random_bytes=bytes
-        )
+        events, now = self.clock.start_term(state), self.clock.get_time()
+        self.core = LeaderCore(state, self._roster, self._log.term, now, random_bytes=bytes)
+        self.core.log_events(events, now)
         self._resignation.start_term(self._loop.now)
         self._worker = ProposalWorker()
         for site_index in self._connections:
@@ -138,6 +139,7 @@ class VirtualReplica:
     def stop_process(self) -> None:
         self.is_running = self.is_paused = False
         self._deferred = []
+        self.clock.restart_process()
         for connection in self._connections.values():
             connection.close()
         self._connections = {}
@@ -152,9 +154,6 @@ class VirtualReplica:
         if self.is_paused:
             self._deferred.append((callback, arguments))
         return self.is_paused
-
-    def _get_time(self) -> float:
-        return self._loop.now + self._clock_offset
 
     def accept_connection(self, connection: Connection) -> None:
         if earlier := self._connections.get(connection.site_index):
@@ -178,7 +177,8 @@ class VirtualReplica:
         if is_current and self.core:
             try:
                 message = decode_site_message(payload)
-                self.core.handle_message(connection.site_index, message, self._get_time())
+                self.clock.record_message(connection.site_index, message)
+                self.core.handle_message(connection.site_index, message, self.clock.get_time())
             except RemoteProtocolError:
                 connection.close()
                 self.handle_close(connection)
@@ -199,14 +199,17 @@ class VirtualReplica:
             self._request_step(core, _APPEND_SECONDS)
             return
         self._is_stepping = True
-        now, executed = self._get_time(), []
+        events, now, executed = self.clock.adjust_time(core), self.clock.get_time(), []
+        core.log_events(events, now)
         # A deposed leader can lack a study, so the command waits for the next one.
         with contextlib.suppress(UnavailableError, NotFoundError):
             for command in self._commands:
                 self._execute_command(core, command, now)
                 executed.append(command)
         effects = core.run_step(now)
-        is_idle = not (effects.payloads or effects.messages or effects.proposal_requests)
+        # A `ClockRead` costs no time and no random draw, so that listed seeds keep their schedules.
+        record_count = len(effects.payloads) - self.clock.collect_event_count()
+        is_idle = not (record_count or effects.messages or effects.proposal_requests)
         self._idle_seconds = (
             min(2 * self._idle_seconds + 0.01, _MAX_IDLE_SECONDS) if is_idle else _MIN_IDLE_SECONDS
         )
@@ -217,8 +220,8 @@ class VirtualReplica:
             for site_index in site_indices
             if site_index in self._connections
         ]
-        remaining_effects = self._perform_effects(core, effects, sends, executed)
-        delay = _APPEND_SECONDS if effects.payloads else 0.0
+        remaining_effects = self._perform_effects(core, effects, record_count, sends, executed)
+        delay = _APPEND_SECONDS if record_count else 0.0
         self._loop.call_later(delay, self._continue_step, core, remaining_effects)
 
     def _execute_command(self, core: LeaderCore, command: Command, now: float) -> None:
@@ -249,6 +252,7 @@ class VirtualReplica:
         self,
         core: LeaderCore,
         effects: LeaderEffects,
+        record_count: int,
         sends: list[tuple[Connection, bytes]],
         executed: list[Command],
     ) -> Iterator[None]:
@@ -258,11 +262,14 @@ class VirtualReplica:
             self.end_term(core)
             return
         for index, payload in enumerate(effects.payloads, effects.first_index):
-            yield
+            if index - effects.first_index >= len(effects.payloads) - record_count:
+                yield
             if self.is_isolated or not self._log.append_payload(core.term, index, payload):
                 self.end_term(core)
                 return
-        if effects.payloads and self._network.rng.random() < _SNAPSHOT_PROBABILITY:
+        if effects.payloads:
+            self.clock.replicate_state(core.state)
+        if record_count and self._network.rng.random() < _SNAPSHOT_PROBABILITY:
             self._snapshot = capture_snapshot(core.state)
         for connection, payload in sends:
             yield

@@ -1,5 +1,6 @@
 """Judges a finished virtual run: the promises, and what only a simulation can know."""
 
+import copy
 import hashlib
 import math
 from collections import Counter
@@ -68,7 +69,9 @@ def verify_campaign(cluster: VirtualCluster) -> Verdict:
             failures.append("replay: the leader's state differs from the fold of the log")
         if compute_state_digest(leader.load_state()) != digest:
             failures.append("replay: the snapshot and the log's tail differ from the whole log")
-    check = check_promises(build_evidence(cluster), lambda: publish_results(cluster, state))
+    evidence = build_evidence(cluster)
+    check = check_promises(evidence, lambda: publish_results(cluster, state))
+    failures += cluster.clocks.check_log_time(cluster.log.payloads, evidence.round_trip)
     counts = Counter(cluster.fault_counts)
     failures += check.violations + check.stalls
     counts.update({f"excused_{name}": count for name, count in check.excused_abandonments.items()})
@@ -146,19 +149,23 @@ def _list_replays(cluster: VirtualCluster, site_index: int) -> list[Interval]:
 
 def _list_running_intervals(cluster: VirtualCluster) -> dict[str, list[Interval]]:
     intervals: dict[str, list[Interval]] = {}
+    true_clock = cluster.clocks.build_true_clock(cluster.log.payloads)
     for record in map(records.decode_record, cluster.log.payloads):
+        time = true_clock.convert_time(record.time)
         if isinstance(event := record.event, records.StudyCreated):
-            intervals[event.spec.name] = [(record.time, math.inf)]
+            intervals[event.spec.name] = [(time, math.inf)]
         elif isinstance(event, records.StudyStateChanged):
             study_intervals = list(intervals.values())[event.study_index]
             start_time, end_time = study_intervals[-1]
-            study_intervals[-1] = start_time, min(end_time, record.time)
-            study_intervals += [(record.time, math.inf)] * (event.state == StudyState.RUNNING)
+            study_intervals[-1] = start_time, min(end_time, time)
+            study_intervals += [(time, math.inf)] * (event.state == StudyState.RUNNING)
     return intervals
 
 
 def publish_results(cluster: VirtualCluster, state: CampaignState) -> PublishedResults:
-    """Return the closed evaluations as the API serves them."""
+    """Return the closed evaluations as the API would serve them with right wall clocks."""
+    state = copy.copy(state)
+    state.wall_clock = cluster.clocks.build_true_clock(cluster.log.payloads)
     tables = [(study, capture_evaluations(state, study)()) for study in state.studies]
     is_closed = np.isfinite(concatenate_arrays(table.closed_times for _, table in tables))
 

@@ -125,12 +125,12 @@ def check_site_that_reconnects_at_the_commit_gets_a_late_plan():
 def check_failed_append_sends_no_message():
     core = Campaign().leader
     core._outbox.collect_effects()  # The writer starts from the state that has these records.
-    replica = mock.Mock(_commands=[], _clock=mock.Mock(get_time=lambda: 1.0))
+    replica = mock.Mock(_commands=[], _adjust_clock=lambda _core: 1.0)
     replica.store.append = mock.AsyncMock(side_effect=LeadershipLostError("term 1 has ended"))
 
     async def run_step():
         writer = LogWriter(replica.store, core.term, mock.Mock(state=core.state))
-        core.log_events([records.ClockCorrected(0.0, True)], core.state.time)
+        core.log_events([records.ClockRead(0.0, True)], core.state.time)
         Replica._run_step(replica, core, writer)
         await writer.write_batches()
 

@@ -4,6 +4,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from blindtune.protocol import messages
 from blindtune.site.core.lease import Lease
 
 
@@ -14,9 +15,9 @@ def clock():
 
 @pytest.fixture
 def lease(clock):
-    lease = Lease(lambda: clock.now)
+    lease = Lease(lambda: clock.now, lambda: clock.now)
     lease.start_connection()
-    lease.accept_grant(0)
+    lease.accept_grant(messages.Lease(0))
     return lease
 
 
@@ -31,6 +32,6 @@ def test_a_lease_stays_valid_on_a_link_whose_grants_take_5_seconds(clock, lease)
     request_count = 0
     for clock.now in range(1, 61):
         request_count += lease.request_renewal(barrier_index=clock.now)
-        lease.accept_grant(barrier_index=clock.now - 5)
+        lease.accept_grant(messages.Lease(clock.now - 5))
         assert lease.is_valid
     assert request_count == 30

@@ -6,7 +6,6 @@ import ctypes
 import dataclasses
 import socket
 import struct
-import time
 from datetime import timedelta
 
 import aiohttp
@@ -14,7 +13,6 @@ import pytest
 
 from blindtune.deployment import certificates
 from blindtune.deployment.kits import load_replica_kit, load_site_kit
-from blindtune.protocol.handshake import CLOCK_PING, parse_pong_payload
 from blindtune.site.runtime import connection
 from blindtune.site.runtime.connection import ConnectionSettings, Endpoint, ReplicaConnection
 from tests.site.builders import REPLICA_HOST, create_consortium
@@ -130,9 +128,6 @@ async def test_pings_of_the_replica_are_answered(replica, connect, monkeypatch):
     await wait_until(lambda: replica.sockets)
     await replica.sockets[0].ping(b"heartbeat")
     await wait_until(lambda: pong_payloads == [b"heartbeat"])
-    await replica.sockets[0].ping(CLOCK_PING)
-    await wait_until(lambda: pong_payloads[1:])
-    assert parse_pong_payload(pong_payloads[1]) == pytest.approx(time.time(), abs=600)
 
 
 async def test_a_lasting_connection_without_messages_resets_the_backoff(

@@ -26,6 +26,8 @@ TYPE_NAMES = {
 OTHER_EVENTS = [
     records.ChargesReported(0, {"default": {1: 0.25, 2**56: 0.5}}, np.array([2**35])),
     records.ClockCorrected(-86400.0),
+    records.ClockRead(-1.5, True, 30.0),
+    records.OutageChanged([0]),
     records.CommandAccepted(0, bytes(range(16))),
     records.FailuresCharged({0: {"default": 0.25}}),
     records.LogRestored(has_new_roster=True),

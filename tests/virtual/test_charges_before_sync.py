@@ -59,7 +59,6 @@ def test_a_deferred_hello_is_logged_once_and_charges_no_study_with_a_reused_inde
     assert list(campaign.state.rho.study_rho) == [0]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log has no grants of leases")
 def test_a_failover_does_not_restart_the_lease_wait_of_a_restore():
     campaign = SteppedCampaign()
     restore_waiting_trials(campaign)

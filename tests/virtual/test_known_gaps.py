@@ -26,7 +26,7 @@ def expect_failure(reason):
 @pytest.mark.parametrize(
     "seed",
     [
-        pytest.param(20179804, marks=expect_failure("each partial cut of a leader costs 4.5 s")),
+        pytest.param(7001775, marks=expect_failure("each partial cut of a leader costs 4.5 s")),
         pytest.param(7011594, marks=expect_failure("two cuts leave less than four round trips")),
         pytest.param(7005629, marks=expect_failure("the K-th site queues behind a slow training")),
         pytest.param(81001100, marks=expect_failure("a confirmation awaits two full queues")),
@@ -35,7 +35,8 @@ def expect_failure(reason):
         pytest.param(87049087, marks=expect_failure("a handover awaits a reconnection for 3.5 s")),
         pytest.param(87035839, marks=expect_failure("prunes await a lease after a handover")),
         pytest.param(87047122, marks=expect_failure("the checker counts a wiped site as ready")),
-        pytest.param(87026828, marks=expect_failure("only TLS rejects a replayed Hello")),
+        20179804,
+        87026828,
         7036577,
         5005573,
         5081,

@@ -80,7 +80,6 @@ def test_seeds_replay_exactly_under_any_hash_seed():
         pytest.param(5002098, id="a power loss takes a score, and a slow training has the slot"),
         pytest.param(3303236, id="a congestion ends on links with a short round trip"),
         pytest.param(7009278, id="the estimated round trip outlasts a congestion"),
-        pytest.param(7001775, id="three leaders are cut in a row"),
         pytest.param(5004184, id="the last of four cuts leaves two round trips"),
         pytest.param(900509, id="a crash loses a traced Submit with its exposure charge"),
         pytest.param(82007403, id="a paused leader opens a round after its successor has died"),

@@ -71,20 +71,7 @@ def test_a_study_with_a_subnormal_time_limit_ends_at_once():
     assert cluster.replicas[0].load_state().studies[0].progress.end_reason == "max_seconds"
 
 
-@pytest.mark.parametrize(
-    "outage_seconds",
-    [
-        5,
-        pytest.param(
-            200,
-            marks=pytest.mark.xfail(
-                strict=True,
-                raises=AssertionError,
-                reason="journal/bugs/rounds/outage-uses-max-seconds.md",
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("outage_seconds", [5, 200])
 def test_a_study_with_max_seconds_outlasts_an_outage(outage_seconds):
     outage = DisconnectSites(at_seconds=0.3, duration_seconds=outage_seconds)
     studies = (build_study_spec(max_seconds=60),)

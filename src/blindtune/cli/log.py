@@ -1,12 +1,15 @@
 """`blindtune log`: back up, restore and confirm a replica's log."""
 
 from datetime import UTC, datetime
+from itertools import islice
 from pathlib import Path
 from typing import Annotated
 
 import typer
 
 from blindtune.schema.errors import InputError
+
+_PAGE_ENTRY_COUNT = 1000
 
 app = typer.Typer(no_args_is_help=True, help="Back up, restore and confirm a replica's log.")
 
@@ -17,18 +20,33 @@ BackupFile = Annotated[Path, typer.Argument(help="The backup, an SQLite file.")]
 @app.command("backup")
 def back_up_log(data_directory: DataDirectory, backup_file: BackupFile) -> None:
     """Copy the log to a new file and verify its hash chain. The replica may be running."""
-    from blindtune.protocol import records
     from blindtune.store import archive
 
     if not (entry_count := archive.back_up_log(data_directory, backup_file)):
         backup_file.unlink()
         raise InputError(f"The log in {data_directory} is empty. Back up a replica that is ready.")
-    (last_entry,) = archive.iterate_log_entries(backup_file, entry_count - 1)
-    last_time = datetime.fromtimestamp(records.decode_record(last_entry.payload).time, UTC)
+    last_time = datetime.fromtimestamp(_read_last_wall_time(backup_file, entry_count), UTC)
     print(f"Wrote {entry_count} entries to {backup_file}.")
     print(
         f"The last is from {last_time:%F %T} UTC. A replica that is not ready can lack later ones."
     )
+
+
+def _read_last_wall_time(path: Path, entry_count: int) -> float:
+    """Return the Unix time of the last entry, according to the latest `ClockRead`."""
+    from blindtune.protocol import records
+    from blindtune.store import archive
+
+    last_time = None
+    for after_index in reversed(range(0, entry_count, _PAGE_ENTRY_COUNT)):
+        page = list(islice(archive.iterate_log_entries(path, after_index), _PAGE_ENTRY_COUNT))
+        for record in (records.decode_record(entry.payload) for entry in reversed(page)):
+            last_time = last_time or record.time
+            if isinstance(record.event, records.ClockRead):
+                return last_time + record.event.wall_offset
+            if record.format_version < 5:
+                return last_time
+    return last_time or 0.0
 
 
 @app.command("restore")

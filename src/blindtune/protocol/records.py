@@ -393,8 +393,28 @@ class RecommendationChanged(Event, frozen=True):
     recommendation: Recommendation | None
 
 
+class ClockRead(Event, frozen=True):
+    """Relates the log's time to the leader's wall clock.
+
+    Attributes:
+        wall_offset: The Unix time minus this record's time.
+        is_confirmed: K sites have reported, so the log's time includes the time between the terms.
+        skipped_seconds: The log's time jumps by an outage that the leader's clock had omitted.
+    """
+
+    wall_offset: float
+    is_confirmed: bool
+    skipped_seconds: float = 0.0
+
+
+class OutageChanged(Event, frozen=True):
+    """Exactly these running studies await absent sites, which stops their running time."""
+
+    study_indices: list[int]
+
+
 class ClockCorrected(Event, frozen=True):
-    """The log's time jumps by `seconds`. Below 0, times after this record's own move with it.
+    """Before format 5: the log's time jumps by `seconds`, and below 0, later times with it.
 
     Attributes:
         is_confirmed: Most machines agree with this record's time. A jump adds to the running time
@@ -442,11 +462,13 @@ LogEvent: TypeAlias = (
     | TrainingsOverdue
     | RecommendationChanged
     | ClockCorrected
+    | ClockRead
+    | OutageChanged
 )
 
 
 class LogRecord(msgspec.Struct, frozen=True, eq=False):
-    """An event and its Unix time. Times decrease only at a `ClockCorrected`."""
+    """An event and the log's time. Times decrease only at a `ClockCorrected`."""
 
     format_version: Literal[1, 2, 3, 4, 5]
     time: float

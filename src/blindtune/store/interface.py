@@ -100,9 +100,6 @@ class LogStore(Protocol):
         At priority 0, a stale one does not count: that replica may have lost its sites too.
         """
 
-    def list_peer_times(self) -> list[float]:
-        """Return the Unix time on the clock of each other replica that responds."""
-
     def list_responsive_peers(self) -> list[str]:
         """Return the names of the other replicas whose event loops have run recently."""
 

@@ -89,9 +89,6 @@ class SqliteLogStore:
     def is_outranked(self) -> bool:
         return False
 
-    def list_peer_times(self) -> list[float]:
-        return []
-
     def list_responsive_peers(self) -> list[str]:
         return []
 

@@ -4,6 +4,7 @@ from collections.abc import Callable, Sequence
 from typing import Any
 
 import numpy as np
+from msgspec.structs import replace
 
 from blindtune.coordinator.state.study import Study
 from blindtune.metrics.catalog import parse_metric
@@ -24,14 +25,19 @@ from blindtune.search.results import StudyResults
 
 
 def capture_recommendations(
-    study: Study, roster: Roster, history: Sequence[tuple[float, Recommendation]]
+    study: Study,
+    roster: Roster,
+    history: Sequence[tuple[float, Recommendation]],
+    convert_time: Callable[[float], float] = float,
 ) -> Callable[[], list[RecommendedTrial]]:
     """Copy what can change, and return the conversion of `history` as a function."""
     codes = study.trials.codes
+    history = [(convert_time(time), entry) for time, entry in history]
     released_trials = np.flatnonzero(~np.isnan(study.trials.means).all(axis=1))
     numbers = study.get_public_numbers(np.arange(len(study.trials)))
     baseline, current = study.spec.baseline, study.recommendation
-    acceptance = study.progress.acceptance
+    if acceptance := study.progress.acceptance:
+        acceptance = replace(acceptance, time=convert_time(acceptance.time))
     reported = _estimate_metrics(study) if study.progress.reported else {}
 
     def find_original_trial(trial: int | None) -> int | None:

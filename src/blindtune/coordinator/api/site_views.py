@@ -24,7 +24,7 @@ def build_status(replica: ReplicaInterface, state: CampaignState) -> api.Replica
         leader_name=replica.get_leader_name(),
         is_leader=replica.is_leader,
         problem=replica.describe_problem(),
-        time=replica.get_time(),
+        time=state.wall_clock.convert_time(replica.get_time()),
         log_index=state.log_index,
         site_count=roster.active_count,
         minimum_cohort_size=roster.minimum_cohort_size,

@@ -149,7 +149,9 @@ async def accept_result(context: ApiContext, name: str, query: Precondition) -> 
 async def list_recommendations(context: ApiContext, name: str) -> list[RecommendedTrial]:
     """List each recommended trial with the time of its recommendation and its last estimate."""
     async with _read_study(context, name) as (state, study):
-        convert = capture_recommendations(study, state.roster, list(study.progress.recommendations))
+        convert = capture_recommendations(
+            study, state.roster, study.progress.recommendations, state.wall_clock.convert_time
+        )
     return await asyncio.to_thread(convert)
 
 
@@ -160,7 +162,9 @@ async def get_analysis(context: ApiContext, name: str, query: AnalysisQuery) -> 
         summary = views.build_study(context.replica, state, study)
         history = study.progress.recommendations
         sample = [history[i] for i in sample_indices(len(history), SAMPLED_RECOMMENDATION_COUNT)]
-        build_recommendations = capture_recommendations(study, state.roster, sample)
+        build_recommendations = capture_recommendations(
+            study, state.roster, sample, state.wall_clock.convert_time
+        )
         join_evaluations = views.capture_evaluations(state, study)
     return await asyncio.to_thread(
         lambda: build_analysis(summary, join_evaluations(), build_recommendations(), filters)

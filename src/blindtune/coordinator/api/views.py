@@ -47,12 +47,18 @@ def _compute_view(replica: ReplicaInterface, state: CampaignState, study: Study)
         )
     ]
     best = end_time = None
+    now, convert_time = replica.get_time(), state.wall_clock.convert_time
     if progress.recommendations:
-        (best,) = capture_recommendations(study, state.roster, progress.recommendations[-1:])()
-    wait, now = find_wait(replica, state, study), replica.get_time()
+        (best,) = capture_recommendations(
+            study, state.roster, progress.recommendations[-1:], convert_time
+        )()
+    wait = find_wait(replica, state, study)
     notices = [wait.notice if wait else "", *list_notices(study)]
     if progress.state == StudyState.RUNNING and progress.release_count and not wait:
         end_time = estimate_end_time(study, state.history, now)
+    stopped_time = progress.stopped_time
+    times = np.array([progress.created_time, stopped_time or now])
+    first_offset, last_offset = state.wall_clock.get_offsets(times)
     return api.Study(
         name=spec.name,
         state=progress.state,
@@ -61,11 +67,11 @@ def _compute_view(replica: ReplicaInterface, state: CampaignState, study: Study)
         spec=spec,
         owner=study.definition.owner,
         dataset=study.dataset.name,
-        created_time=progress.created_time,
-        ended_time=progress.ended_time,
-        stopped_time=progress.paused_time or progress.ended_time,
-        stopped_seconds=progress.stopped_seconds,
-        expected_end_time=end_time,
+        created_time=convert_time(progress.created_time),
+        ended_time=progress.ended_time and convert_time(progress.ended_time),
+        stopped_time=stopped_time and convert_time(stopped_time),
+        stopped_seconds=progress.stopped_seconds + float(last_offset - first_offset),
+        expected_end_time=end_time and convert_time(end_time),
         end_reason=progress.end_reason,
         open_trial_count=progress.open_count,
         waiting_trial_count=progress.waiting_count,
@@ -90,6 +96,7 @@ def capture_evaluations(state: CampaignState, study: Study) -> Callable[[], Eval
     trials, archived, recent_history = study.trials, study.archived, state.history.get_columns()
     codes, is_confirmation = trials.codes, trials.is_confirmation
     public_numbers = study.get_public_numbers(np.arange(len(trials)))
+    wall_clock = state.wall_clock.copy()
     outcomes = trials.outcomes.copy()
     means = trials.means.copy()
     noise_sds = trials.noise_sds.copy()
@@ -116,6 +123,11 @@ def capture_evaluations(state: CampaignState, study: Study) -> Callable[[], Eval
         evaluation_ids = columns["evaluation_id"][order]
         numbers = columns["trial_number"][order]
         rungs = get_rungs(evaluation_ids)
+        opened_times, closed_times = columns["opened_time"][order], columns["closed_time"][order]
+        deadline_times = columns["deadline"][order]
+        seconds = study.compute_deadline_seconds(
+            study.count_epochs(rungs, is_confirmation[numbers])
+        )
         return EvaluationColumns(
             codes=codes,
             trial_numbers=public_numbers,
@@ -129,9 +141,9 @@ def capture_evaluations(state: CampaignState, study: Study) -> Callable[[], Eval
             effective_cohort_sizes=columns["effective_size"][order],
             is_confirmation=is_confirmation[numbers],
             is_fallback=columns["is_fallback"][order],
-            opened_times=columns["opened_time"][order],
-            deadline_times=columns["deadline"][order],
-            closed_times=columns["closed_time"][order],
+            opened_times=opened_times + wall_clock.get_offsets(opened_times),
+            deadline_times=deadline_times + wall_clock.get_offsets(deadline_times - seconds),
+            closed_times=closed_times + wall_clock.get_offsets(closed_times),
         )
 
     return join_evaluations

@@ -1,103 +1,138 @@
-"""The time of a term's log records, which one wrong wall clock must not move.
+"""The log's time, in which deadlines, leases and `max_seconds` are measured. It does no I/O.
 
-Deadlines and time limits expire for good, so a leader checks its wall clock against those of the
-other replicas and of the sites. Only a majority of all these machines, connected or not, confirms a
-time. All values are Unix times of one instant, or seconds.
+Within a term it advances with the leader's monotonic clock, and it never decreases. A term starts
+at the latest time that its replica can prove. Once K sites have reported, `compute_log_time` adds
+the rest of the time between the terms. No release can precede that, because it needs K sites too.
 """
 
-import statistics
 from collections.abc import Sequence
 
-# A site reads its clock before a handshake that may take 20 s.
-CLOCK_TOLERANCE_SECONDS = 60.0
-# Smaller steps of a wall clock, and differences between replicas, are ignored.
-MIN_CLOCK_ERROR_SECONDS = 1.0
+import numpy as np
+
+from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.protocol import messages
+from blindtune.protocol.log_time import LogTimeBound
+from blindtune.protocol.records import ClockRead
+from blindtune.protocol.roster import Roster
+
+# Smaller differences between two clocks are attributed to the latency of messages.
+CLOCK_TOLERANCE_SECONDS = 1.0
+# A restarted replica cannot tell how long after the last record the studies kept running.
+_RECORD_INTERVAL_SECONDS = 30.0
+# Records of two terms never share a time, which keeps their wall times apart.
+_MIN_TERM_GAP_SECONDS = 1e-5
 
 
-def find_agreed_time(
-    local_time: float, remote_times: Sequence[float], machine_count: int
+def compute_log_time(
+    local_time: float, wall_estimate: float, site_times: Sequence[float | None], roster: Roster
 ) -> float | None:
-    """Return the time that over half of `machine_count` clocks agree with, if there is one."""
-    times = [local_time, *remote_times]
-    for candidate in (local_time, statistics.median_low(times)):
-        agreeing_count = sum(abs(time - candidate) <= CLOCK_TOLERANCE_SECONDS for time in times)
-        if 2 * agreeing_count > machine_count:
-            return candidate
-    return None
+    """Return the log's time, or None if fewer than K sites have reported.
 
-
-def select_replica_time(
-    local_time: float, peer_times: Sequence[float], remote_times: Sequence[float]
-) -> float:
-    """Return `local_time`, or a peer's within the tolerance that is nearer to the median of all.
-
-    A site's reading is too coarse to be taken itself. `remote_times` includes `peer_times`.
+    Args:
+        local_time: The leader's lower bound.
+        wall_estimate: The log's time according to the leader's wall clock. It is the result only
+            within the tolerance above the bounds, or if too few sites have a bound.
+        site_times: Each reporting site's lower bound, or None if it has restarted. A bound counts
+            if most of them reach it, and more than the colluders or one faulty site.
     """
-    median = statistics.median_low([local_time, *remote_times])
-    candidates = [
-        time
-        for time in peer_times
-        if MIN_CLOCK_ERROR_SECONDS < abs(time - local_time) <= CLOCK_TOLERANCE_SECONDS
-    ]
-    return min([local_time, *candidates], key=lambda time: abs(time - median))
+    if len(site_times) < roster.minimum_cohort_size:
+        return None
+    bounds = sorted((time for time in site_times if time is not None), reverse=True)
+    index = max(len(bounds) // 2, roster.colluder_count, 1)
+    if index >= len(bounds):
+        return max(local_time, wall_estimate)
+    bound = max(local_time, bounds[index])
+    if 0 <= wall_estimate - bound <= CLOCK_TOLERANCE_SECONDS:
+        return wall_estimate
+    # A site's bound omits a round trip. An early deadline is safe, and a late one is not (P4).
+    return bound + CLOCK_TOLERANCE_SECONDS if bound > local_time else local_time
 
 
-def find_provisional_time(local_time: float, remote_times: Sequence[float]) -> float:
-    """Return `local_time`, unless most of `remote_times` are earlier by more than the tolerance."""
-    median = statistics.median_high(remote_times or [local_time])
-    return median if median < local_time - CLOCK_TOLERANCE_SECONDS else local_time
-
-
-def find_earlier_time(
-    log_time: float, local_time: float, remote_times: Sequence[float]
-) -> float | None:
-    """Return a provisional time if this clock and most others show `log_time` to be in the future.
-
-    Going back ends no study, so it needs no majority of all machines.
-    """
-    latest_time = max(local_time, statistics.median_high(remote_times or [log_time]))
-    return latest_time if latest_time < log_time - CLOCK_TOLERANCE_SECONDS else None
-
-
-class TermClock:
-    """A monotonic clock plus an offset. It never decreases.
+class LogClock:
+    """One replica process's clock. Each `monotonic_time` is of the same local clock.
 
     Attributes:
-        is_confirmed: It has been set by an agreed time.
-        is_ahead: The agreed or provisional time is earlier. Only a new term can go back to it.
+        is_confirmed: `compute_log_time` has returned a time in this term.
     """
 
-    def __init__(
-        self,
-        log_time: float,
-        provisional_time: float,
-        agreed_time: float | None,
-        monotonic_time: float,
-    ) -> None:
-        """Start at `log_time` or later, unless `agreed_time` shows it to be in the future."""
-        if agreed_time is None:
-            start_time = max(provisional_time, log_time)
-        elif agreed_time < log_time - CLOCK_TOLERANCE_SECONDS:
-            start_time = agreed_time
-        else:
-            start_time = max(agreed_time, log_time)
-        self._start_time, self._monotonic_start = start_time, monotonic_time
-        self.is_confirmed = agreed_time is not None
-        self.is_ahead = False
+    def __init__(self) -> None:
+        self._bound = LogTimeBound()
+        self._start_time = self._monotonic_start = self._record_time = 0.0
+        self._site_offsets: dict[int, float | None] = {}
+        self.is_confirmed = self._has_site_ahead = False
+
+    def record_state(self, state: CampaignState, monotonic_time: float) -> None:
+        """Follow the log. Before its first `ClockRead`, its times could decrease."""
+        if state.wall_clock.log_times:
+            self._bound.record_time(state.time, monotonic_time)
+
+    def estimate_time(self, state: CampaignState, monotonic_time: float) -> float:
+        """Return the latest log time that this replica can prove without leading."""
+        return max(self._bound.get_time(monotonic_time) or 0.0, state.time)
+
+    def start_term(
+        self, state: CampaignState, monotonic_time: float, wall_time: float
+    ) -> ClockRead:
+        """Return the event that must be logged at `get_time(monotonic_time)`."""
+        time = max(self.estimate_time(state, monotonic_time), 0.0 if state.log_index else wall_time)
+        self._site_offsets, self.is_confirmed = {}, not state.log_index
+        self._start_time = self._record_time = time + _MIN_TERM_GAP_SECONDS
+        self._monotonic_start = monotonic_time
+        return ClockRead(wall_time - self._start_time, self.is_confirmed)
 
     def get_time(self, monotonic_time: float) -> float:
-        """Return the Unix time for log records."""
+        """Return the log's time in this replica's term."""
         return self._start_time + (monotonic_time - self._monotonic_start)
 
-    def advance_to(self, time: float, monotonic_time: float) -> None:
-        """Step forward to `time`, if that is later."""
-        if time > self.get_time(monotonic_time):
-            self._start_time, self._monotonic_start = time, monotonic_time
+    def record_message(
+        self, site_index: int, message: messages.SiteMessage, monotonic_time: float
+    ) -> None:
+        """Take the site's bound from a message that arrived at `monotonic_time`."""
+        if isinstance(message, messages.Hello | messages.HeldRounds):
+            self._site_offsets[site_index] = None
+        if isinstance(message, messages.Hello | messages.BarrierAnswer) and message.log_time:
+            self._site_offsets[site_index] = message.log_time - monotonic_time
+            lag_seconds = message.log_time - self.get_time(monotonic_time)
+            self._has_site_ahead |= lag_seconds > CLOCK_TOLERANCE_SECONDS
 
-    def confirm_time(self, agreed_time: float, monotonic_time: float) -> None:
-        """Adopt the first agreed time, and any that is later by more than the tolerance."""
-        is_behind = self.get_time(monotonic_time) < agreed_time - CLOCK_TOLERANCE_SECONDS
-        if is_behind or not self.is_confirmed:
-            self.advance_to(agreed_time, monotonic_time)
-        self.is_confirmed = True
-        self.is_ahead = self.get_time(monotonic_time) > agreed_time + CLOCK_TOLERANCE_SECONDS
+    def adjust_time(
+        self, core: LeaderCore, monotonic_time: float, wall_time: float
+    ) -> ClockRead | None:
+        """Return an event that must be logged at `get_time(monotonic_time)`, before the next step.
+
+        After the confirmation, the sites show only pauses that stopped the monotonic clock.
+        """
+        previous_time, was_confirmed = self.get_time(monotonic_time), self.is_confirmed
+        state, time = core.state, previous_time
+        if not was_confirmed:
+            wall_estimate = wall_time - state.wall_clock.confirmed_offset
+            site_times = self._list_site_times(monotonic_time)
+            if result := compute_log_time(time, wall_estimate, site_times, state.roster):
+                time, self.is_confirmed = result, True
+        elif self._has_site_ahead:
+            indices = self._site_offsets.keys() & np.flatnonzero(core.sites.is_connected).tolist()
+            self._site_offsets = {index: self._site_offsets[index] for index in indices}
+            result = compute_log_time(
+                time, time, self._list_site_times(monotonic_time), state.roster
+            )
+            if result and result > time + 2 * CLOCK_TOLERANCE_SECONDS:
+                time = result
+        self._has_site_ahead = False
+        if time > previous_time:
+            self._start_time, self._monotonic_start = time, monotonic_time
+        self._bound.record_time(time, monotonic_time)
+        wall_error = abs(wall_time - state.wall_clock.convert_time(time))
+        if (
+            time > previous_time
+            or self.is_confirmed != was_confirmed
+            or wall_error > CLOCK_TOLERANCE_SECONDS
+            or (state.running_studies and time > self._record_time + _RECORD_INTERVAL_SECONDS)
+        ):
+            self._record_time = time
+            return ClockRead(wall_time - time, self.is_confirmed, time - previous_time)
+        return None
+
+    def _list_site_times(self, monotonic_time: float) -> list[float | None]:
+        offsets = self._site_offsets.values()
+        return [None if offset is None else offset + monotonic_time for offset in offsets]

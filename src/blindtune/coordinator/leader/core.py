@@ -11,10 +11,12 @@ from blindtune.coordinator.leader.announcements import ShareTable, SyncBuilder, 
 from blindtune.coordinator.leader.charge_reports import ChargeReports
 from blindtune.coordinator.leader.command_order import convert_to_events
 from blindtune.coordinator.leader.commands import Command
+from blindtune.coordinator.leader.outages import list_outage_events
 from blindtune.coordinator.leader.restoration import (
     abandon_restored_evaluations,
     create_restore_record,
     prune_restored_trials,
+    resume_lease_wait,
     shows_lost_entry,
     shows_unrecorded_restore,
 )
@@ -45,7 +47,7 @@ class LeaderCore:
 
     If the append fails, or if one of the latter two raises, the caller discards this core and
     rebuilds `state` from the log. The other methods log nothing, and may be called while an append
-    is in flight. `now` is a Unix time that never decreases, and starts at `state.time` or later.
+    is in flight. `now` is the log's time: it never decreases, and starts at `state.time` or later.
     """
 
     def __init__(
@@ -81,6 +83,7 @@ class LeaderCore:
             sites.set_connected(site_index, True)
         self._engine = RoundEngine(state, sites, outbox, now, self._collectors)
         self._leases = Leases(state, sites.barriers, now)
+        resume_lease_wait(state, self._leases)
         self._pruner = Pruner(state, outbox, self._leases.select_prunable)
         self._rollback_detector = RollbackDetector(state, sites)
         self._drivers = StudyDrivers(state, outbox, self._leases.select_prunable)
@@ -169,14 +172,19 @@ class LeaderCore:
         """Log the events of a command or of the clock."""
         for event in events:
             self._outbox.log_event(event, now)
-            if isinstance(event, records.ClockCorrected):
-                self._leases.shift_times(max(event.seconds, 0.0), now)
+            if isinstance(event, records.ClockRead):
+                self._leases.shift_times(event.skipped_seconds, now)
+                if self._adoption:
+                    self._adoption.shift_times(event.skipped_seconds)
         if events:
             self.scheduler.cancel_evaluations(now)
 
     def run_step(self, now: float) -> LeaderEffects:
         """Act on the events since the last step, and on the time."""
         self.sites.classify_sites(now)
+        is_available = self.sites.is_synchronized & self.sites.is_expected
+        for outage in list_outage_events(self.state, self._context.serving, is_available):
+            self._outbox.log_event(outage, now)
         if self._adoption:
             self._finish_committed_rounds(self._adoption, now)
         if self._adoption:
@@ -290,10 +298,14 @@ class LeaderCore:
         requests = self.sites.lease_requests
         for barrier_index in sorted(set(requests.tolist()) - {0}):
             sites = requests == barrier_index
-            grant = messages.Lease(barrier_index, float(self.sites.request_times[sites].max()))
+            request_time = float(self.sites.request_times[sites].max())
+            grant = messages.Lease(barrier_index, request_time, self._get_confirmed_time(now))
             self._outbox.broadcast_message(sites, grant)
         self._leases.record_grants(requests > 0, now)
         requests[:] = 0
+
+    def _get_confirmed_time(self, now: float) -> float | None:
+        return now if self.state.is_time_confirmed else None
 
     def _is_update_due(self, now: float) -> bool:
         """An update costs each site a ledger write, so decisions wait for the next offers."""
@@ -353,9 +365,14 @@ class LeaderCore:
             if restarted[index] or hello.profile != state.profiles[index]
         }
         self._log_profiles(changed, [hellos[index].session for index in changed], now)
-        times = sites.hello_times.tolist()
+        times, log_time = sites.hello_times.tolist(), self._get_confirmed_time(now)
         self._outbox.send_messages(
-            (index, replace(builder.build_sync(index, hello), hello_time=times[index]))
+            (
+                index,
+                replace(
+                    builder.build_sync(index, hello), hello_time=times[index], log_time=log_time
+                ),
+            )
             for index, hello in hellos.items()
         )
         self._leases.record_new_sessions(restarted)

@@ -10,6 +10,7 @@ import numpy as np
 
 from blindtune.coordinator.effects import Outbox
 from blindtune.coordinator.leader.roster_adoption import abandon_evaluations
+from blindtune.coordinator.scheduling.leases import Leases
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.state.tables import EvaluationTable
@@ -84,6 +85,12 @@ def _select_restored(state: CampaignState, table: EvaluationTable) -> BoolArray:
 def abandon_restored_evaluations(state: CampaignState, outbox: Outbox, now: float) -> None:
     """Abandon the open evaluations of the trials that started before the latest restore."""
     abandon_evaluations(state, outbox, _select_restored(state, state.evaluations), now)
+
+
+def resume_lease_wait(state: CampaignState, leases: Leases) -> None:
+    """No lease from after the restore covers a restored trial, so a failover adds no wait."""
+    times, is_restored = leases.announced_time, _select_restored(state, state.waiting)
+    np.minimum(times, state.restore_time, out=times, where=is_restored)
 
 
 def prune_restored_trials(pruner: Pruner, now: float) -> bool:

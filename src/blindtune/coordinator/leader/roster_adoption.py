@@ -42,6 +42,10 @@ class RosterAdoption:
         self._has_new_roster[site_index], self._needs_plans[site_index] = True, has_shares
         self._has_left[site_index] = not has_shares
 
+    def shift_times(self, seconds: float) -> None:
+        """Follow a jump of the log's time, in which no share holder could answer."""
+        self._quorum_time += seconds
+
     def collect_share_holders(self) -> BoolArray:
         """Return the sites that have reported shares since the last call."""
         sites, self._needs_plans = self._needs_plans, np.zeros_like(self._needs_plans)

@@ -9,8 +9,10 @@ from collections.abc import AsyncIterator, Coroutine
 
 import numpy as np
 
+from blindtune.clocks import read_boot_time
 from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.effects import PartialEventError, ProposalRequest
+from blindtune.coordinator.leader.clock import LogClock
 from blindtune.coordinator.leader.command_order import (
     OrderedCommand,
     convert_to_events,
@@ -22,7 +24,6 @@ from blindtune.coordinator.leader.resignation import ResignationPolicy
 from blindtune.coordinator.runtime.gateway.channel import compute_batch_seconds
 from blindtune.coordinator.runtime.gateway.hub import SiteGateway
 from blindtune.coordinator.runtime.gateway.silence import Silence
-from blindtune.coordinator.runtime.leader_clock import LeaderClock
 from blindtune.coordinator.runtime.log_writer import LogWriter
 from blindtune.coordinator.runtime.proposal_pool import ProposalPool
 from blindtune.coordinator.runtime.search_router import SearchRouter
@@ -51,7 +52,6 @@ _PRIORITY_INTERVAL_SECONDS = 0.1
 # After an error in its term, a replica leaves the next election to the others.
 _ERROR_BACKOFF_SECONDS = 1.0
 _STEP_TIMEOUT_SECONDS = 5.0
-_CLOCK_READ_TIMEOUT_SECONDS = 1.5
 # Further commands wait for the next step, so that a burst of large ones cannot end the term.
 _COMMAND_SECONDS_PER_STEP = 0.1
 
@@ -80,11 +80,7 @@ class Replica:
         self._writer: LogWriter | None = None
         self._tasks: list[asyncio.Task[None]] = []
         self._resignation = ResignationPolicy(kit.roster)
-        self._clock = LeaderClock(
-            self.gateway.list_site_times,
-            len(kit.replicas) + kit.roster.active_count,
-            store.list_peer_times,
-        )
+        self._clock = LogClock()
         self._has_events = asyncio.Event()
         self._commands: list[
             tuple[Command | OrderedCommand, asyncio.Future[BlindtuneError | None]]
@@ -100,7 +96,9 @@ class Replica:
 
     def get_time(self) -> float:
         """Return the log's current time, which a follower estimates."""
-        return self._clock.get_time() if self._core else self._clock.estimate_time()
+        if self._core is None:
+            return self._clock.estimate_time(self._loader.state, read_boot_time())
+        return self._clock.get_time(read_boot_time())
 
     def get_connected_mask(self) -> BoolArray:
         """Return the sites that answer this replica's pings and, if it leads, that it can use."""
@@ -182,8 +180,10 @@ class Replica:
         if self._core is None:
             return
         self._has_events.set()
+        boot_time = read_boot_time() - (time.monotonic() - arrival_time)
+        self._clock.record_message(site_index, message, boot_time)
         try:
-            self._core.handle_message(site_index, message, self._clock.convert_time(arrival_time))
+            self._core.handle_message(site_index, message, self._clock.get_time(boot_time))
         except RemoteProtocolError:
             raise
         except Exception as error:
@@ -249,6 +249,7 @@ class Replica:
 
     async def _apply_next_entries(self) -> None:
         self.store.set_applied_index(self._loader.state.log_index)
+        self._clock.record_state(self._loader.state, read_boot_time())
         for entry in await self.store.read_entries(self._loader.state.log_index):
             async with self._state_lock:
                 try:
@@ -307,13 +308,15 @@ class Replica:
 
     async def _run_steps(self, term: int, writer: LogWriter) -> None:
         may_be_rolled_back = await self.store.may_be_rolled_back(term)
-        await self._clock.detect_pause(self._measure_clock_steps)
         async with self._state_lock:
             self._writer, self._message_error = writer, None
+            state, boot_time = self._loader.state, read_boot_time()
+            reading = self._clock.start_term(state, boot_time, time.time())
+            now = self._clock.get_time(boot_time)
             if may_be_rolled_back:
-                self._log_event(writer, records.RollbackSuspected(), self._loader.state.time)
-            self._start_clock(writer)
-            core = LeaderCore(self._loader.state, self.kit.roster, term, self._clock.get_time())
+                self._log_event(writer, records.RollbackSuspected(), now)
+            core = LeaderCore(state, self.kit.roster, term, now)
+            core.log_events([reading], now)
             self._core = core
             for site_index in np.flatnonzero(self.gateway.get_connected_mask()).tolist():
                 core.handle_connect(site_index)
@@ -327,7 +330,6 @@ class Replica:
                     await self._has_events.wait()
             # Otherwise the leader's own backlog would look like the silence of sites.
             await self.gateway.deliver_arrived_messages()
-            await self._clock.detect_pause(self._measure_clock_steps)
             self._has_events.clear()
             for task in [task for task in self._tasks if task.done()]:
                 self._tasks.remove(task)
@@ -360,18 +362,6 @@ class Replica:
     async def _remove_masks(self, core: LeaderCore, removal: MaskRemoval) -> None:
         core.handle_totals(removal.round_id, await self._unmasking.compute_totals(removal))
 
-    async def _measure_clock_steps(self) -> list[float]:
-        """Return how far the other machines' clocks have moved against the boot clock."""
-        steps = await self.gateway.measure_clock_steps(_CLOCK_READ_TIMEOUT_SECONDS)
-        if self._core is not None:
-            steps += [value - self._clock.get_time() for value in self.store.list_peer_times()]
-        return steps
-
-    def _start_clock(self, writer: LogWriter) -> None:
-        now, correction = self._clock.start_term(self._loader.state)
-        if correction:
-            self._log_event(writer, correction, now)
-
     def _log_event(self, writer: LogWriter, event: records.LogEvent, now: float) -> None:
         """Log an event before the term has a core."""
         payload = records.encode_record(now, event)
@@ -379,8 +369,6 @@ class Replica:
         writer.add_payloads([payload])
 
     def _find_resignation_reason(self, core: LeaderCore) -> str | None:
-        if self._clock.is_ahead:
-            return "the log's time is ahead of most replicas and sites"
         is_outranked, synchronized = self.store.is_outranked(), core.get_synchronized_mask()
         if self._resignation.should_resign(is_outranked, synchronized, time.monotonic()):
             return "the sites that reach another replica can serve more studies"
@@ -388,8 +376,7 @@ class Replica:
 
     def _run_step(self, core: LeaderCore, writer: LogWriter) -> None:
         """Run the core. Its messages and requests leave when all records so far are durable."""
-        self._adjust_clock(core)
-        now = self._clock.get_time()
+        now = self._adjust_clock(core)
         errors, end_time = [], time.monotonic() + _COMMAND_SECONDS_PER_STEP
         for pending in self._commands:
             errors.append(self._try_command(core, *pending, now))
@@ -415,9 +402,13 @@ class Replica:
         for removal in effects.mask_removals:
             self._start_task(self._remove_masks(core, removal))
 
-    def _adjust_clock(self, core: LeaderCore) -> None:
-        if correction := self._clock.adjust_time(core.state, has_commands=bool(self._commands)):
-            core.log_events([correction], self._clock.get_time())
+    def _adjust_clock(self, core: LeaderCore) -> float:
+        """Return the log's time for the next step."""
+        boot_time = read_boot_time()
+        reading = self._clock.adjust_time(core, boot_time, time.time())
+        now = self._clock.get_time(boot_time)
+        core.log_events([reading] if reading else [], now)
+        return now
 
     def _try_command(
         self,

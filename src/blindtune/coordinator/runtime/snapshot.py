@@ -4,6 +4,7 @@ A snapshot is a NumPy `.npz` archive: one array per column, and a MessagePack he
 another format version is never migrated, because that release may have folded the log differently.
 """
 
+import math
 import os
 import zipfile
 import zlib
@@ -21,6 +22,7 @@ from blindtune.coordinator.state.rho import RhoMirror
 from blindtune.coordinator.state.rollback import SuspectedRoster
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.coordinator.state.tables import EvaluationTable
+from blindtune.coordinator.state.wall_clock import WallClock
 from blindtune.protocol.codec import StructDecoder, encode_struct
 from blindtune.protocol.messages import Session, SiteProfile
 from blindtune.protocol.records import StudyCreated
@@ -66,6 +68,8 @@ class _Header(msgspec.Struct, kw_only=True):
     study_change_index: int = 0
     study_ends: list[tuple[int, int]] = []
     is_time_confirmed: bool
+    wall_clock: WallClock = msgspec.field(default_factory=WallClock)
+    restore_time: float = math.inf
     site_restart_time: float | None = None
 
 

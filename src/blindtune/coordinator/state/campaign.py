@@ -1,12 +1,14 @@
 """The coordinator's replicated state: a fold over the log. It runs no search."""
 
 import bisect
+import math
 from operator import attrgetter
 
 import msgspec
 import numpy as np
 
 from blindtune.coordinator.state.archive import Archive, ArchivedStudy
+from blindtune.coordinator.state.clock_migration import apply_clock_correction
 from blindtune.coordinator.state.evaluations import EvaluationFold
 from blindtune.coordinator.state.exposure import ExposureMirror
 from blindtune.coordinator.state.lost_precision import LostPrecision
@@ -20,6 +22,7 @@ from blindtune.coordinator.state.site_costs import (
 )
 from blindtune.coordinator.state.study import Study, StudyProgress
 from blindtune.coordinator.state.tables import EvaluationTable, History
+from blindtune.coordinator.state.wall_clock import WallClock
 from blindtune.crypto.hash_chain import GENESIS_HASH, compute_entry_hash
 from blindtune.protocol import records
 from blindtune.protocol.bitmaps import count_bitmap_bytes, decode_bitmap, pack_rows, unpack_rows
@@ -80,7 +83,8 @@ class CampaignState:
         history: The closed evaluations of the studies that are not archived.
         former_charges: The planned evaluations that a roster change renumbered, by their old ids.
         entry_hashes: Those from the log index `first_hash_index` on.
-        is_time_confirmed: `ClockCorrected.is_confirmed` of the latest such record.
+        is_time_confirmed: `is_confirmed` of the latest `ClockRead`.
+        restore_time: That of the first record after the latest `LogRestored`.
         site_restart_time: When a site that had joined before last presented a new session.
         site_faults: By site index, why the site's current session is excluded.
         archive: The caller sets it before it archives anything.
@@ -93,6 +97,8 @@ class CampaignState:
         self.first_hash_index = 0
         self.time = 0.0
         self.is_time_confirmed = False
+        self.wall_clock = WallClock()
+        self.restore_time = math.inf
         self.site_restart_time: float | None = None
         self.adopted_roster: Roster | None = None
         self.roster_indices: list[tuple[int, int]] = []
@@ -224,7 +230,7 @@ class CampaignState:
         record = records.decode_record(payload)
         index = self.log_index
         self.entry_hashes += compute_entry_hash(self.get_entry_hash(index), index + 1, payload)
-        self.time = record.time
+        self.time, self.restore_time = record.time, min(self.restore_time, record.time)
         if record.format_version < 4 and isinstance(record.event, records.SitesJoined):
             profiles = record.event.profiles
             profiles[:] = [trim_logged_profile(profile, self.roster) for profile in profiles]
@@ -242,7 +248,7 @@ class CampaignState:
             case records.RosterAdopted():
                 self._adopt_roster(event.roster)
             case records.LogRestored():
-                self.awaits_new_roster = not event.has_new_roster
+                self.awaits_new_roster, self.restore_time = not event.has_new_roster, math.inf
                 self.restored_version = self.last_suspected_version = self.roster.version
                 self.unreported_site_names = sorted({site.name for site in self.roster.sites})
                 self.spared_study_indices = event.spared_study_indices
@@ -304,7 +310,12 @@ class CampaignState:
             case records.SiteFailuresReported():
                 self._create_fold().store_failed_sites(event)
             case records.ClockCorrected():
-                self._correct_clock(event)
+                apply_clock_correction(self, event)
+            case records.ClockRead():
+                self._record_clock(event)
+            case records.OutageChanged():
+                for index, study in self.running_studies.items():
+                    study.progress.set_outage(index in event.study_indices, self.time)
             case records.CommandAccepted():
                 self._raise_revision(event.study_index, event.command_digest)
             case records.TrialsDecided():
@@ -571,46 +582,16 @@ class CampaignState:
         is_last = get_rungs(evaluation_ids) == self.catalog.rung_counts[study_indices] - 1
         return np.where(is_last, Outcome.COMPLETED, Outcome.WAITING).astype(np.uint8)
 
-    def _correct_clock(self, event: records.ClockCorrected) -> None:
-        """Only the sum of all jumps between two confirmed times is known to have elapsed."""
-        if event.is_confirmed is None:
-            return self._correct_times(event.seconds)
-        progresses = [study.progress for study in self.studies]
-        durations = [item.get_running_seconds(self.time - event.seconds) for item in progresses]
-        if event.seconds < 0:
-            self._correct_times(event.seconds)
-        if event.is_lag:
-            self.evaluations.opened_time[:] += event.seconds
-            self.evaluations.deadline_time[:] += event.seconds
-        elapsed_seconds = 0.0 if event.is_lag else event.seconds
-        for progress, running_seconds in zip(progresses, durations, strict=True):
-            is_active = progress.state == StudyState.RUNNING and not progress.is_queued
-            if self.is_time_confirmed and is_active:
-                progress.unconfirmed_seconds = 0.0
-            if progress.unconfirmed_seconds is not None:
-                progress.unconfirmed_seconds += elapsed_seconds
-                if event.is_confirmed:
-                    running_seconds += max(progress.unconfirmed_seconds, 0.0)
-                    progress.unconfirmed_seconds = None
-            progress.stopped_seconds += progress.get_running_seconds(self.time) - running_seconds
+    def _record_clock(self, event: records.ClockRead) -> None:
+        """No study has run in the skipped time, and a lease may not have: sites report it."""
+        self.wall_clock.record_reading(event, self.time)
         self.is_time_confirmed = event.is_confirmed
-
-    def _correct_times(self, seconds: float) -> None:
-        """Shift the stored times that lie after `self.time`."""
-        evaluations = self.evaluations
-        evaluations.opened_time[evaluations.opened_time > self.time] += seconds
-        latest_times = self.time + self.compute_deadline_seconds(np.arange(len(evaluations)))
-        evaluations.deadline_time[evaluations.deadline_time > latest_times] += seconds
-
-        def correct_time(time: float) -> float:
-            return time + seconds if time > self.time else time
-
-        for progress in (study.progress for study in self.studies):
-            progress.created_time = correct_time(progress.created_time)
-            progress.ended_time = progress.ended_time and correct_time(progress.ended_time)
-            progress.paused_time = progress.paused_time and correct_time(progress.paused_time)
-            history = progress.recommendations
-            history[:] = [(correct_time(time), item) for time, item in history]
+        self.restore_time += event.skipped_seconds
+        if self.site_restart_time is not None:
+            self.site_restart_time += event.skipped_seconds
+        for progress in (study.progress for study in self.running_studies.values()):
+            if not progress.is_queued and progress.outage_time is None:
+                progress.stopped_seconds += event.skipped_seconds
 
     def _release_round(self, event: records.RoundReleased) -> None:
         release = self.compute_release(event.round_id, event.evaluation_ids, event.totals)

@@ -61,11 +61,12 @@ class StudyProgress(msgspec.Struct):
         overdue_streak: Evaluations since the last release that sites trained until the deadline.
         overdue_period_count: How many of those followed each other without an overlap.
         charged_counts: The evaluations that are open or cost budget: per rung, then confirmations.
-        recommendations: Each recommended trial with its first Unix time and its latest estimate.
+        recommendations: Each recommended trial with its first log time and its latest estimate.
         reported: By confirmation trial, each reported metric's mean and its noise.
         first_rows: By `EvaluationTable.number_offset`, the row of the first trial that has it.
         paused_time: The start of a pause, or of a wait for other studies, that has not ended.
-        stopped_seconds: How long the study was paused, queued or ended before it last ran.
+        outage_time: The start of a wait for absent sites that has not ended.
+        stopped_seconds: How long it was paused, queued, ended or in an outage before it last ran.
         first_attempt_trial: The number of the first trial after the latest extension.
         population_index: `Population.log_index`.
         final_population: That with which the study ended, once a later roster is in force.
@@ -96,6 +97,7 @@ class StudyProgress(msgspec.Struct):
     reported: dict[int, list[tuple[float, float]]] = {}
     first_rows: dict[int, int] = {}
     paused_time: float | None = None
+    outage_time: float | None = None
     stopped_seconds: float = 0.0
     acceptance: Acceptance | None = None
     first_attempt_trial: int = 0
@@ -134,10 +136,19 @@ class StudyProgress(msgspec.Struct):
     def copy_site_reports(self) -> SiteReports:
         return SiteReports({**self.unfinished_sites}, {**self.failed_sites}, {**self.late_sites})
 
+    @property
+    def stopped_time(self) -> float | None:
+        """Since when the running time has not advanced."""
+        return self.outage_time or self.paused_time or self.ended_time
+
     def get_running_seconds(self, now: float) -> float:
-        """Return the total time in the state `RUNNING`, which `max_seconds` limits."""
-        end_time = self.paused_time or self.ended_time or now
-        return end_time - self.created_time - self.stopped_seconds
+        """Return the time without pauses, queueing and outages, which `max_seconds` limits."""
+        return (self.stopped_time or now) - self.created_time - self.stopped_seconds
+
+    def set_outage(self, is_outage: bool, time: float) -> None:
+        start_time = self.outage_time or time
+        self.outage_time = start_time if is_outage else None
+        self.stopped_seconds += 0.0 if is_outage else time - start_time
 
     def apply_trigger(self, trigger: Trigger, time: float) -> None:
         """Follow `TRANSITIONS`. The running time advances only in `_ACTIVE_PHASES`."""
@@ -146,6 +157,7 @@ class StudyProgress(msgspec.Struct):
         was_active, self.phase = self.phase in _ACTIVE_PHASES, phase
         if phase not in _ACTIVE_PHASES:
             self.unconfirmed_seconds = None
+            self.set_outage(False, time)
             if self.state.is_terminal:
                 self.ended_time = self.ended_time or time
             else:

@@ -19,7 +19,7 @@ from blindtune.protocol.messages.base import (
     RhoAccounts,
     Signature,
 )
-from blindtune.protocol.messages.updates import StudyTerms
+from blindtune.protocol.messages.updates import LogTime, StudyTerms
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.trainer_limits import TrainerLimits
 from blindtune.schema.arrays import IntArray
@@ -128,6 +128,7 @@ class Hello(Message, frozen=True):
         has_trial_numbers: False for a ledger with trials from format 1 or 2.
         study_name_checksums: Of `LedgerState.lost_study_names`, and of the ledger's studies if it
             has an earlier roster version.
+        log_time: The site's `LogTimeBound`, if its process has been sent a `Lease.log_time`.
         lost_roster_version: See `LedgerState`.
         rho_accounts: All accounts of a ledger with an earlier roster version, because a restored
             log can lack their charges and defer `Sync`.
@@ -146,6 +147,7 @@ class Hello(Message, frozen=True):
     locked_ids: IntArray = NO_IDS
     has_trial_numbers: bool = False
     study_name_checksums: IntArray = NO_IDS
+    log_time: LogTime | None = None
     lost_roster_version: Index = 0
     rho_accounts: RhoAccounts = msgspec.field(default_factory=dict)
     study_rho: Annotated[dict[Digest, Rho], msgspec.Meta(max_length=MAX_STUDY_COUNT)] = (

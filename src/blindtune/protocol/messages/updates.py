@@ -38,6 +38,8 @@ from blindtune.schema.study import (
     TrainerVersion,
 )
 
+LogTime = Annotated[float, Meta(gt=0, le=1e11)]
+
 
 class DeclineReason(enum.IntEnum):
     """Why a site does not serve an evaluation.
@@ -227,6 +229,7 @@ class Sync(Message, frozen=True):
         locked_ids: Open evaluations whose round is committed.
         rho_accounts: The site's permanent charges in the log.
         hello_time: When `Hello` arrived, on the leader's clock.
+        log_time: As in `Lease`.
         paid_rho: By open evaluation id, what `rho_accounts` paid for it at other record counts.
     """
 
@@ -239,6 +242,7 @@ class Sync(Message, frozen=True):
     rho_accounts: RhoAccounts = msgspec.field(default_factory=dict)
     shares: StudyShares = StudyShares()
     hello_time: float = math.inf
+    log_time: LogTime | None = None
     paid_rho: dict[Index, Rho] = msgspec.field(default_factory=dict)
 
 
@@ -257,11 +261,17 @@ class Barrier(Message, frozen=True):
 
 
 class BarrierAnswer(Message, frozen=True):
-    """`pending` is a bitmap of the barrier's evaluations: those that the site may still report."""
+    """The site has answered every message before the barrier.
+
+    Attributes:
+        pending: A bitmap of the barrier's evaluations: those that the site may still report.
+        log_time: As in `Hello`, but only with `requests_lease`.
+    """
 
     barrier_index: Index
     pending: bytes
     requests_lease: bool = False
+    log_time: LogTime | None = None
 
 
 class Lease(Message, frozen=True):
@@ -269,10 +279,12 @@ class Lease(Message, frozen=True):
 
     Attributes:
         request_time: The request had arrived by then, on the leader's clock.
+        log_time: The log's time at the grant, once that includes the time between the terms.
     """
 
     barrier_index: Index
     request_time: float = math.inf
+    log_time: LogTime | None = None
 
 
 class Decline(Message, frozen=True):

@@ -4,7 +4,9 @@ import math
 from collections import deque
 from collections.abc import Callable
 
+from blindtune.protocol import messages
 from blindtune.protocol.deadlines import HEARTBEAT_SECONDS, LEASE_SECONDS
+from blindtune.protocol.log_time import LogTimeBound
 
 # More samples bound the leader's clock more tightly, but follow its steps later.
 _CLOCK_SAMPLE_COUNT = 8
@@ -13,8 +15,11 @@ _CLOCK_SAMPLE_COUNT = 8
 class Lease:
     """It runs from the site's own request, so no delay of the grant can extend it."""
 
-    def __init__(self, get_time: Callable[[], float]) -> None:
-        self._get_time = get_time
+    def __init__(
+        self, get_time: Callable[[], float], get_monotonic_time: Callable[[], float]
+    ) -> None:
+        self._get_time, self._get_monotonic_time = get_time, get_monotonic_time
+        self._log_time = LogTimeBound()
         self._start_time = -math.inf
         self._request_times: dict[int, float] = {}
         self._clock_offsets: deque[float] = deque(maxlen=_CLOCK_SAMPLE_COUNT)
@@ -37,8 +42,16 @@ class Lease:
         self._request_times = times | {barrier_index: now}
         return True
 
-    def accept_grant(self, barrier_index: int) -> None:
-        self._start_time = max(self._start_time, self._request_times.get(barrier_index, -math.inf))
+    def accept_grant(self, grant: messages.Lease) -> None:
+        request_time = self._request_times.get(grant.barrier_index, -math.inf)
+        self._start_time = max(self._start_time, request_time)
+        self.record_arrival(grant.barrier_index, grant.request_time)
+        if grant.log_time:
+            self._log_time.record_time(grant.log_time, self._get_monotonic_time())
+
+    def get_log_time(self) -> float | None:
+        """Return a lower bound on the log's time, from which a new leader learns of an outage."""
+        return self._log_time.get_time(self._get_monotonic_time())
 
     def record_arrival(self, barrier_index: int, leader_time: float) -> None:
         """Bound the leader's clock by the time at which it had received a request."""

@@ -69,7 +69,9 @@ class SiteCore:
         noise_source: NoiseSource = sample_discrete_gaussian,
         *,
         get_time: Callable[[], float],
+        get_monotonic_time: Callable[[], float] | None = None,
     ) -> None:
+        """`get_time` may step forward. `get_monotonic_time`, by default the same, must not."""
         if ledger.position.roster_version > roster.version:
             raise InputError(
                 f"the roster has version {roster.version}, but the ledger has seen version "
@@ -82,7 +84,7 @@ class SiteCore:
         self.is_synchronized = False
         self._term = self._highest_term = 0
         self._indices_at_connect: dict[int, int] = {}
-        self._lease = Lease(get_time)
+        self._lease = Lease(get_time, get_monotonic_time or get_time)
         self._barrier: messages.Barrier | None = None
         self._has_sent_hello = False
         self._former_rounds: SiteRounds | None = None
@@ -175,8 +177,7 @@ class SiteCore:
             elif isinstance(message, messages.Barrier):
                 self._barrier = message
             elif isinstance(message, messages.Lease):
-                self._lease.accept_grant(message.barrier_index)
-                self._lease.record_arrival(message.barrier_index, message.request_time)
+                self._lease.accept_grant(message)
                 self._retry_withheld_requests(replica)
             else:
                 self._answer_round_request(replica, message)
@@ -214,7 +215,8 @@ class SiteCore:
     def _answer_barrier(self, barrier: messages.Barrier) -> messages.BarrierAnswer:
         pending = encode_bitmap(self._assignments.select_pending(barrier.evaluation_ids))
         requests_lease = self._lease.request_renewal(barrier.barrier_index)
-        return messages.BarrierAnswer(barrier.barrier_index, pending, requests_lease)
+        log_time = self._lease.get_log_time() if requests_lease else None
+        return messages.BarrierAnswer(barrier.barrier_index, pending, requests_lease, log_time)
 
     def collect_cancelled_ids(self) -> IntArray:
         """Return the evaluations whose training must stop. That waits for no ledger write."""
@@ -303,6 +305,7 @@ class SiteCore:
             has_trial_numbers=self.ledger.has_trial_numbers,
             study_name_checksums=np.array(checksums, np.int64),
             lost_roster_version=self.ledger.lost_roster_version,
+            log_time=self._lease.get_log_time(),
         )
         if not is_same_roster:
             digests = self.ledger.catalog.digests
@@ -344,8 +347,7 @@ class SiteCore:
         self._cancelled_ids = np.concatenate([self._cancelled_ids, cancelled_ids])
         self._rounds.retain_rounds(sync.active_round_ids)
         self._assignments.reset_reports()
-        self._lease.accept_grant(0)
-        self._lease.record_arrival(0, sync.hello_time)
+        self._lease.accept_grant(messages.Lease(0, sync.hello_time, sync.log_time))
         self.is_synchronized = True
 
     def _check_log_history(self, sync: messages.Sync) -> None:

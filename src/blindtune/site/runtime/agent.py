@@ -12,7 +12,7 @@ from typing import TypeAlias
 
 import numpy as np
 
-from blindtune.clocks import ElapsedClock
+from blindtune.clocks import ElapsedClock, read_boot_time
 from blindtune.concurrency import run_until_first_exit
 from blindtune.crypto.keys import IdentityKey
 from blindtune.deployment.kits import SiteKit
@@ -58,7 +58,15 @@ CoreFactory: TypeAlias = Callable[[Roster, int, IdentityKey, SiteRules, LedgerSt
 def create_site_core(
     roster: Roster, site_index: int, key: IdentityKey, rules: SiteRules, ledger: LedgerState
 ) -> SiteCore:
-    return SiteCore(roster, site_index, key, rules, ledger, get_time=ElapsedClock().get_time)
+    return SiteCore(
+        roster,
+        site_index,
+        key,
+        rules,
+        ledger,
+        get_time=ElapsedClock().get_time,
+        get_monotonic_time=read_boot_time,
+    )
 
 
 class SiteAgent:

@@ -19,8 +19,6 @@ from blindtune.deployment.kits import SiteKit
 from blindtune.deployment.proxy_connector import ProxyAuthenticationError, ProxyAwareConnector
 from blindtune.protocol.handshake import (
     DISPLACED_CLOSE_CODE,
-    create_clock_header,
-    create_pong_payload,
     create_roster_header,
 )
 from blindtune.protocol.messages import MAX_COORDINATOR_MESSAGE_BYTES
@@ -273,8 +271,7 @@ class ReplicaConnection:
                 autoping=False,
                 **self._settings.get_proxy_options(),
                 protocols=[SUBPROTOCOL],
-                headers=create_clock_header(time.time())
-                | create_roster_header(self.endpoint.roster_digest),
+                headers=create_roster_header(self.endpoint.roster_digest),
             )
             if websocket.protocol != SUBPROTOCOL:
                 raise ConnectionDroppedError(describe_replica_version(None))
@@ -318,7 +315,7 @@ class ReplicaConnection:
                 if message.data != WARM_UP_FRAME:
                     self._listener.handle_payload(self._replica, message.data)
             elif message.type is aiohttp.WSMsgType.PING:
-                await websocket.pong(create_pong_payload(message.data, time.time()))
+                await websocket.pong(message.data)
             elif message.type is not aiohttp.WSMsgType.PONG:
                 break
         if message.type is aiohttp.WSMsgType.CLOSE and message.data == DISPLACED_CLOSE_CODE:

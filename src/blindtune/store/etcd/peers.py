@@ -41,7 +41,6 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
         known_generations: The highest `MemberState.generation` that it saw of each replica.
         priority: Its priority in elections, or 0 while it cannot lead.
         is_priority_stale: All its sites have been silent for a moment.
-        wall_time: The Unix time on its clock.
         stall_seconds: The time since the event loop of its store's caller last ran.
         has_archive_problem: Its archive is damaged, or its disk does not respond.
         tail_id: The etcd cluster and the key prefix that it uses, while that cluster is available.
@@ -60,7 +59,6 @@ class ReplicaStatus(msgspec.Struct, frozen=True):
     known_generations: dict[str, int]
     priority: int = 0
     is_priority_stale: bool = False
-    wall_time: float | None = None
     stall_seconds: float = math.inf
     has_archive_problem: bool = False
     tail_id: str | None = None
@@ -187,13 +185,6 @@ class Peer:
         finally:
             response.cancel()
         raise ConnectionError(f"replica {self.name} does not respond")
-
-    def get_wall_time(self) -> float | None:
-        """Return the current Unix time on its clock, if it responds."""
-        status = self.status
-        if status is None or status.wall_time is None:
-            return None
-        return status.wall_time + time.monotonic() - self.status_time
 
     async def fetch_status(self) -> ReplicaStatus | None:
         self.status = await self._call_method(

@@ -227,7 +227,6 @@ class EtcdStore:
             known_generations,
             priority=self.election.priority if can_lead else 0,
             is_priority_stale=self.election.is_priority_stale,
-            wall_time=time.time(),
             stall_seconds=time.monotonic() - self.election.caller_time,
             has_archive_problem=bool(self.log.damage or self.log.archive.describe_stall()),
             tail_id=self._adoption.get_tail_id(),

@@ -106,9 +106,6 @@ class ThreadedEtcdStore:
     def is_outranked(self) -> bool:
         return self.store.election.is_outranked(includes_stale=self.store.election.priority > 0)
 
-    def list_peer_times(self) -> list[float]:
-        return [time for peer in self.store.peers if (time := peer.get_wall_time()) is not None]
-
     def list_responsive_peers(self) -> list[str]:
         return [peer.name for peer in self.store.peers if peer.is_responsive]
 

@@ -37,19 +37,11 @@ class _Item(msgspec.Struct, frozen=True, array_like=True, tag=True, gc=False):
 
 
 class Connected(_Item, frozen=True):
-    """An authenticated site has opened a connection. `site_time` is the Unix time of its clock."""
+    """An authenticated site has opened a connection."""
 
     connection_id: int
     site_index: int
-    site_time: float | None
     has_other_roster: bool = False
-
-
-class ClockRead(_Item, frozen=True):
-    """A site has answered `ReadClocks` with the Unix time of its clock."""
-
-    connection_id: int
-    site_time: float
 
 
 class LivenessChanged(_Item, frozen=True):
@@ -93,10 +85,6 @@ class ExpectSubmissions(_Item, frozen=True):
     plan_digest: bytes
 
 
-class ReadClocks(_Item, frozen=True):
-    """Queues a `CLOCK_PING` on every connection."""
-
-
 class Abort(_Item, frozen=True):
     """Closes a connection at once."""
 
@@ -118,9 +106,9 @@ class Barrier(_Item, frozen=True):
 
 
 WorkerEvent: TypeAlias = (
-    Connected | ClockRead | Received | LivenessChanged | SilenceChanged | Disconnected | Barrier
+    Connected | Received | LivenessChanged | SilenceChanged | Disconnected | Barrier
 )
-HubRequest: TypeAlias = Send | ExpectSubmissions | ReadClocks | Abort | Close | Barrier
+HubRequest: TypeAlias = Send | ExpectSubmissions | Abort | Close | Barrier
 
 
 def _decode_array(annotation: Any, data: bytes) -> object:

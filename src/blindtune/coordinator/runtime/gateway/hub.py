@@ -18,7 +18,6 @@ import msgspec
 import numpy as np
 from aiohttp import WSCloseCode
 
-from blindtune.clocks import read_boot_time
 from blindtune.concurrency import run_until_first_exit
 from blindtune.coordinator.runtime.gateway import channel
 from blindtune.coordinator.runtime.gateway.silence import Silence
@@ -89,9 +88,6 @@ class SiteGateway:
         self._connections: dict[int, _Connection] = {}
         self._is_responsive = np.zeros(kit.roster.site_count, np.bool_)
         self._has_other_roster = np.zeros(kit.roster.site_count, np.bool_)
-        self._clock_offsets: dict[int, float] = {}
-        self._first_offsets: dict[int, float] = {}
-        self._answered_offsets: dict[int, float] = {}
         self._workers: dict[_Channel, Silence] = {}
         self._silent_seconds: dict[_Channel, float] = {}
         self._barrier_number = 0
@@ -131,30 +127,6 @@ class SiteGateway:
             return Silence.NONE
         silences = (self._workers[worker] for worker, _ in self._connections.values())
         return min(silences, default=Silence.NONE)
-
-    def list_site_times(self) -> list[float]:
-        """Return the Unix time on each connected site's clock."""
-        return [read_boot_time() + offset for offset in self._clock_offsets.values()]
-
-    async def measure_clock_steps(self, timeout: float) -> list[float]:
-        """Return how far each answering site's clock has moved against the boot clock.
-
-        The reference is its first reading since the previous call, because a site can reconnect
-        between a pause of this machine and this call.
-        """
-        first_offsets, self._first_offsets = self._first_offsets, {}
-        self._answered_offsets = {}
-        for worker in self._workers:
-            worker.send_item(channel.ReadClocks())
-        await asyncio.sleep(timeout)
-        offsets = self._answered_offsets
-        self._first_offsets |= offsets
-        return [offsets[index] - first_offsets[index] for index in offsets.keys() & first_offsets]
-
-    def _record_site_time(self, site_index: int, site_time: float) -> float:
-        offset = self._clock_offsets[site_index] = site_time - read_boot_time()
-        self._first_offsets.setdefault(site_index, offset)
-        return offset
 
     def encode_messages(
         self, addressed: list[tuple[list[int], messages.CoordinatorMessage]]
@@ -282,7 +254,7 @@ class SiteGateway:
                 if isinstance(event, channel.Connected):
                     site_indices[event.connection_id] = event.site_index
                     self._has_other_roster[event.site_index] = event.has_other_roster
-                    self._open_connection(event.site_index, event.site_time, connection)
+                    self._open_connection(event.site_index, connection)
                     continue
                 site_index = site_indices[event.connection_id]
                 if isinstance(event, channel.Disconnected):
@@ -291,26 +263,19 @@ class SiteGateway:
                     continue
                 if isinstance(event, channel.Received):
                     self._deliver_message(site_index, event)
-                elif isinstance(event, channel.ClockRead):
-                    offset = self._record_site_time(site_index, event.site_time)
-                    self._answered_offsets[site_index] = offset
                 elif isinstance(event, channel.LivenessChanged):
                     self._is_responsive[site_index] = event.is_responsive
                 else:
                     self._remove_connection(site_index)
             await asyncio.sleep(0)
 
-    def _open_connection(
-        self, site_index: int, site_time: float | None, connection: _Connection
-    ) -> None:
+    def _open_connection(self, site_index: int, connection: _Connection) -> None:
         if site_index in self._connections:
             worker, connection_id = self._remove_connection(site_index)
             worker.send_item(
                 channel.Close(connection_id, DISPLACED_CLOSE_CODE, DISPLACED_CLOSE_REASON)
             )
         self._connections[site_index], self._is_responsive[site_index] = connection, True
-        if site_time is not None:
-            self._record_site_time(site_index, site_time)
         self._listener.handle_connect(site_index)
 
     def _close_connection(self, site_index: int) -> None:
@@ -319,7 +284,6 @@ class SiteGateway:
 
     def _remove_connection(self, site_index: int) -> _Connection:
         self._is_responsive[site_index] = False
-        self._clock_offsets.pop(site_index, None)
         self._listener.handle_disconnect(site_index)
         return self._connections.pop(site_index)
 

@@ -25,10 +25,7 @@ from blindtune.deployment.kits import ReplicaKit
 from blindtune.protocol import messages, version
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.handshake import (
-    CLOCK_PING,
     declares_other_roster,
-    parse_clock_header,
-    parse_pong_payload,
 )
 from blindtune.protocol.round_submissions import verify_submission
 from blindtune.tcp import UNSOLICITED_PING, WARM_UP_FRAME, configure_connection
@@ -70,9 +67,6 @@ class _Worker:
                         self._plan_digests[request.round_id] = request.plan_digest
                         if len(self._plan_digests) > _KEPT_PLAN_COUNT:
                             del self._plan_digests[min(self._plan_digests)]
-                    elif isinstance(request, channel.ReadClocks):
-                        for connection in self._connections.values():
-                            connection.enqueue_frame(CLOCK_PING, now, WSMsgType.PING)
                     elif isinstance(request, channel.Barrier):
                         # The readers that this iteration of the event loop has woken run first.
                         asyncio.get_running_loop().call_soon(self._hub.send_item, request)
@@ -143,11 +137,8 @@ class _Worker:
         connection = self._connections[connection_id] = SiteConnection(websocket, transport)
         self._silence_detector.record_traffic()
         writer = asyncio.create_task(connection.write_frames())
-        site_time = parse_clock_header(request.headers)
         has_other_roster = declares_other_roster(request.headers, self._kit.roster.digest)
-        self._hub.send_item(
-            channel.Connected(connection_id, site_index, site_time, has_other_roster)
-        )
+        self._hub.send_item(channel.Connected(connection_id, site_index, has_other_roster))
         try:
             await self._forward_frames(site_index, connection_id, websocket)
             if meter.error:
@@ -197,8 +188,6 @@ class _Worker:
                     await asyncio.sleep(0)
             elif frame.type == WSMsgType.PING:
                 await websocket.pong(frame.data)
-            elif (site_time := parse_pong_payload(frame.data)) is not None:
-                self._hub.send_item(channel.ClockRead(connection_id, site_time))
 
     def _verify_submission(
         self, site_index: int, message: messages.SiteMessage

@@ -1,0 +1,45 @@
+"""Converts the log's times to Unix times, which are only displayed."""
+
+import bisect
+
+import msgspec
+import numpy as np
+
+from blindtune.protocol.records import ClockRead
+from blindtune.schema.arrays import FloatArray
+
+_RESOLUTION_SECONDS = 5e-4
+# A deadline minus its length can be rounded to before the record that started it.
+_ROUNDING_SECONDS = 1e-6
+
+
+class WallClock(msgspec.Struct):
+    """The leaders' wall clocks minus the log's time. It is 0 before the first `ClockRead`.
+
+    Attributes:
+        log_times: From when on each of `offsets` applies.
+        confirmed_offset: That of the latest `ClockRead` with a confirmed time.
+    """
+
+    log_times: list[float] = []
+    offsets: list[float] = []
+    confirmed_offset: float = 0.0
+
+    def record_reading(self, event: ClockRead, log_time: float) -> None:
+        if not self.offsets or abs(event.wall_offset - self.offsets[-1]) > _RESOLUTION_SECONDS:
+            self.log_times.append(log_time - _ROUNDING_SECONDS)
+            self.offsets.append(event.wall_offset)
+        if event.is_confirmed:
+            self.confirmed_offset = event.wall_offset
+
+    def convert_time(self, log_time: float) -> float:
+        """Return what the leader's wall clock showed at `log_time`, or will show."""
+        count = bisect.bisect_right(self.log_times, log_time)
+        return log_time + (self.offsets[count - 1] if count else 0.0)
+
+    def get_offsets(self, log_times: FloatArray) -> FloatArray:
+        """Return what `convert_time` adds to each of `log_times`."""
+        return np.array([0.0, *self.offsets])[np.searchsorted(self.log_times, log_times, "right")]
+
+    def copy(self) -> "WallClock":
+        return WallClock(self.log_times.copy(), self.offsets.copy(), self.confirmed_offset)

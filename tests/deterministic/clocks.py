@@ -1,0 +1,127 @@
+"""The replicas' clocks, and how far the log's time is from the virtual time."""
+
+from collections.abc import Callable
+from itertools import pairwise
+from typing import NamedTuple
+
+from msgspec.structs import replace
+
+from blindtune.coordinator.leader.clock import CLOCK_TOLERANCE_SECONDS, LogClock
+from blindtune.coordinator.leader.core import LeaderCore
+from blindtune.coordinator.state.campaign import CampaignState
+from blindtune.coordinator.state.wall_clock import WallClock
+from blindtune.protocol import messages, records
+from blindtune.simulation.virtual_loop import VirtualLoop
+
+
+class Reading(NamedTuple):
+    """What the simulator knew at a `ClockRead`.
+
+    Attributes:
+        true_offset: The virtual time minus the log's time.
+        is_measured: Every site had a bound on the log's time.
+    """
+
+    true_offset: float
+    wall_error: float
+    is_measured: bool
+
+
+class VirtualClocks:
+    """Holds the `Reading` of each `ClockRead`, by its time and `wall_offset`."""
+
+    def __init__(self, loop: VirtualLoop, can_sites_measure_time: Callable[[], bool]) -> None:
+        self.loop, self.can_sites_measure_time = loop, can_sites_measure_time
+        self.readings: dict[tuple[float, float], Reading] = {}
+        self.clocks: list[ReplicaClock] = []
+
+    def add_clock(self, wall_error: float) -> "ReplicaClock":
+        self.clocks.append(ReplicaClock(self, wall_error))
+        return self.clocks[-1]
+
+    def _list_logged_readings(
+        self, payloads: list[bytes]
+    ) -> list[tuple[float, records.ClockRead, Reading]]:
+        return [
+            (record.time, event, self.readings[record.time, event.wall_offset])
+            for record in map(records.decode_record, payloads)
+            if isinstance(event := record.event, records.ClockRead)
+        ]
+
+    def build_true_clock(self, payloads: list[bytes]) -> WallClock:
+        """Return what the log would display if every wall clock were right."""
+        clock = WallClock()
+        for time, event, reading in self._list_logged_readings(payloads):
+            clock.record_reading(replace(event, wall_offset=reading.true_offset), time)
+        return clock
+
+    def check_log_time(self, payloads: list[bytes], round_trip_seconds: float) -> list[str]:
+        """Confirmed times must advance like the virtual time. Only restarted sites excuse that."""
+        logged = self._list_logged_readings(payloads)
+        confirmed = [(time, reading) for time, event, reading in logged if event.is_confirmed]
+        failures = []
+        for (_, previous), (time, reading) in pairwise(confirmed):
+            lag_seconds = reading.true_offset - previous.true_offset
+            wall_seconds = 0.0 if reading.is_measured else reading.wall_error - previous.wall_error
+            is_behind = lag_seconds > max(
+                round_trip_seconds, CLOCK_TOLERANCE_SECONDS, 1e-3 - wall_seconds
+            )
+            # A lag of an earlier term can end here.
+            is_ahead = -lag_seconds > CLOCK_TOLERANCE_SECONDS + round_trip_seconds + max(
+                wall_seconds, 0
+            )
+            if is_behind or is_ahead:
+                failures.append(f"clock: the log's time gains {-lag_seconds:+.2f} s at {time:.2f}")
+        return failures
+
+
+class ReplicaClock:
+    """A machine's clocks around the production `LogClock`, in the order of `Replica`.
+
+    Attributes:
+        frozen_seconds: What its monotonic clock has omitted.
+    """
+
+    def __init__(self, clocks: VirtualClocks, wall_error: float) -> None:
+        self.wall_error, self.frozen_seconds = wall_error, 0.0
+        self._event_count = 0
+        self.is_following: Callable[[], bool] = bool
+        self._clocks, self._loop, self._clock = clocks, clocks.loop, LogClock()
+
+    def collect_event_count(self) -> int:
+        """Return the number of this term's events since the last call."""
+        count, self._event_count = self._event_count, 0
+        return count
+
+    def restart_process(self) -> None:
+        self._clock = LogClock()
+
+    def _read_clocks(self) -> tuple[float, float]:
+        return self._loop.now - self.frozen_seconds, self._loop.now + self.wall_error
+
+    def get_time(self) -> float:
+        return self._clock.get_time(self._read_clocks()[0])
+
+    def start_term(self, state: CampaignState) -> list[records.LogEvent]:
+        self._event_count = 0
+        return self._record_reading(self._clock.start_term(state, *self._read_clocks()))
+
+    def adjust_time(self, core: LeaderCore) -> list[records.LogEvent]:
+        event = self._clock.adjust_time(core, *self._read_clocks())
+        return self._record_reading(event) if event else []
+
+    def record_message(self, site_index: int, message: messages.SiteMessage) -> None:
+        self._clock.record_message(site_index, message, self._read_clocks()[0])
+
+    def replicate_state(self, state: CampaignState) -> None:
+        """Let the followers see that `state` is committed."""
+        for follower in self._clocks.clocks:
+            if follower.is_following():
+                follower._clock.record_state(state, follower._read_clocks()[0])
+
+    def _record_reading(self, event: records.ClockRead) -> list[records.LogEvent]:
+        time, is_measured = self.get_time(), self._clocks.can_sites_measure_time()
+        reading = Reading(self._loop.now - time, self.wall_error, is_measured)
+        self._clocks.readings[time, event.wall_offset] = reading
+        self._event_count += 1
+        return [event]

@@ -1,0 +1,114 @@
+"""Deadlines and `max_seconds` under outages, steps of wall clocks and pauses of a hypervisor."""
+
+import math
+
+import pytest
+
+from blindtune.protocol import records
+from blindtune.schema.study import Outcome
+from blindtune.simulation import scenario_faults as faults
+from blindtune.simulation.virtual_loop import START_TIME
+from tests.deterministic.cluster import VirtualCluster
+from tests.deterministic.faults import FreezeLeader, StepClocks
+from tests.deterministic.scenario import build_scenario, build_study_spec
+from tests.virtual.support import create_study, list_events, run_without_failures
+
+FAULT_SECONDS, TRAINING_SECONDS, DEADLINE_SECONDS = 8.0, 20.0, 40.0
+STEPS = [0.0, 55.0, -55.0, 7200.0, -7200.0]
+
+
+def build_cluster(*scheduled, replica_count=3, **fields):
+    """Two evaluations have running deadlines at `FAULT_SECONDS`."""
+    study = create_study(2, deadline_base_seconds=DEADLINE_SECONDS, **fields)
+    scenario = build_scenario(
+        studies=(build_study_spec(**study),),
+        training_seconds=(TRAINING_SECONDS,) * 4,
+        replica_count=replica_count,
+        faults=scheduled,
+    )
+    return VirtualCluster(scenario)
+
+
+def step_clocks(seconds, at_seconds=FAULT_SECONDS):
+    return StepClocks(at_seconds=at_seconds, duration_seconds=math.inf, seconds=seconds)
+
+
+def list_abandoned(state):
+    return (state.studies[0].trials.outcomes[:2, 0] == Outcome.ABANDONED).tolist()
+
+
+@pytest.mark.parametrize("replica_count", [1, 3])
+@pytest.mark.parametrize("step_seconds", STEPS)
+@pytest.mark.parametrize("outage_seconds", [1.0, 55.0])
+def test_a_deadline_expires_in_a_restart_only_if_the_time_has_passed(
+    outage_seconds, step_seconds, replica_count
+):
+    outage = faults.PowerLossReplicas(at_seconds=FAULT_SECONDS, duration_seconds=outage_seconds)
+    cluster = build_cluster(outage, step_clocks(step_seconds), replica_count=replica_count)
+    state = run_without_failures(cluster).state
+    assert list_abandoned(state) == [outage_seconds > DEADLINE_SECONDS] * 2
+
+
+@pytest.mark.parametrize("step_seconds", STEPS)
+def test_a_step_moves_no_deadline_in_a_failover(step_seconds):
+    failover = faults.KillLeader(at_seconds=FAULT_SECONDS + 3, duration_seconds=30.0)
+    state = run_without_failures(build_cluster(step_clocks(step_seconds), failover)).state
+    assert list_abandoned(state) == [False] * 2
+
+
+@pytest.mark.parametrize("constant_error", [0.0, 55.0])
+@pytest.mark.parametrize("outage_seconds", [1.0, 55.0])
+def test_the_wall_clock_measures_a_restart_of_all_machines(outage_seconds, constant_error):
+    fields = {"at_seconds": FAULT_SECONDS, "duration_seconds": outage_seconds}
+    restarts = faults.PowerLossReplicas(**fields), faults.RestartSites(**fields)
+    cluster = build_cluster(step_clocks(constant_error, at_seconds=0.0), *restarts)
+    state = run_without_failures(cluster).state
+    assert list_abandoned(state) == [outage_seconds > DEADLINE_SECONDS] * 2
+
+
+@pytest.mark.parametrize("restarts_sites", [False, True])
+def test_a_term_with_fewer_than_k_sites_hides_no_outage(restarts_sites):
+    fields = {"at_seconds": FAULT_SECONDS, "duration_seconds": 45.0}
+    cluster = build_cluster(
+        faults.PowerLossReplicas(**fields),
+        faults.RestartSites(**fields) if restarts_sites else step_clocks(-45.0),
+        faults.DisconnectSites(at_seconds=FAULT_SECONDS, duration_seconds=58.0, sites=(0, 2)),
+        faults.PowerLossReplicas(at_seconds=FAULT_SECONDS + 55, duration_seconds=1.0),
+    )
+    assert list_abandoned(run_without_failures(cluster).state) == [True] * 2
+
+
+@pytest.mark.parametrize("pause_seconds", [5.0, 45.0, 100.0])
+def test_a_pause_of_the_monotonic_clock_counts_towards_deadlines(pause_seconds):
+    pause = FreezeLeader(at_seconds=FAULT_SECONDS, duration_seconds=pause_seconds)
+    cluster = build_cluster(pause, replica_count=1)
+    cluster.run_campaign()
+    state = cluster.replicas[0].load_state()
+    assert list_abandoned(state) == [pause_seconds > DEADLINE_SECONDS] * 2
+    skipped_seconds = sum(item.skipped_seconds for item in list_events(cluster, records.ClockRead))
+    assert skipped_seconds == pytest.approx(pause_seconds + 0.5, abs=0.5)
+
+
+@pytest.mark.parametrize(
+    "fault_type",
+    [faults.PowerLossReplicas, faults.DisconnectSites, faults.RestartSites, FreezeLeader],
+)
+def test_max_seconds_counts_all_but_an_outage(fault_type):
+    outage = fault_type(at_seconds=45.0, duration_seconds=200.0)
+    study = build_study_spec(**create_study(10_000, concurrent_trials=1, max_seconds=90.0))
+    cluster = VirtualCluster(build_scenario(studies=(study,), faults=(outage,), replica_count=1))
+    assert cluster.run_campaign()
+    progress = cluster.replicas[0].load_state().studies[0].progress
+    assert progress.end_reason == "max_seconds"
+    assert 81 <= progress.get_running_seconds(math.inf) < 95
+    assert 275 < cluster.loop.now - START_TIME < 310
+
+
+def test_a_restart_keeps_the_running_time_of_a_long_training():
+    study = build_study_spec(**create_study(1, deadline_base_seconds=500.0, max_seconds=1000.0))
+    restart = faults.PowerLossReplicas(at_seconds=200.0, duration_seconds=1.0)
+    scenario = build_scenario(studies=(study,), training_seconds=(250.0,) * 4, faults=(restart,))
+    cluster = VirtualCluster(scenario)
+    assert cluster.run_campaign()
+    progress = cluster.replicas[0].load_state().studies[0].progress
+    assert cluster.loop.now - START_TIME - progress.get_running_seconds(math.inf) < 40
