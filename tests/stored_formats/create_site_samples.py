@@ -7,9 +7,9 @@ import sys
 import tempfile
 from pathlib import Path
 
+from blindtune.site.training.study_store import StudyStore
 from msgspec.structs import replace
 
-from blindtune.site.training.study_store import StudyStore
 from blindtune.site.training.training import create_training
 from tests.site.backend_driver import BackendDriver
 from tests.site.builders import create_policy
