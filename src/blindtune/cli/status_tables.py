@@ -8,6 +8,7 @@ from rich.text import Text
 
 from blindtune.cli.tables import build_table, format_text
 from blindtune.deployment.names import join_names
+from blindtune.protocol.site_faults import EXCLUSION_REMEDY
 from blindtune.schema.api import ReplicaHealth, SiteStatus, TrainerOffer, VersionOffer
 
 
@@ -58,10 +59,12 @@ def build_status_view(replicas: Sequence[ReplicaHealth]) -> RenderableType:
     return Group(*map(format_text, lines), *warnings, "", table)
 
 
-def build_site_list(sites: Sequence[SiteStatus]) -> Table:
+def build_site_list(sites: Sequence[SiteStatus]) -> Group:
     def format_state(site: SiteStatus) -> Text:
         if not site.is_active:
             return Text("inactive", "dim")
+        if site.fault:
+            return Text("excluded", "red")
         return Text("connected", "green") if site.is_connected else Text("disconnected", "red")
 
     rows = (
@@ -80,11 +83,13 @@ def build_site_list(sites: Sequence[SiteStatus]) -> Table:
         ]
         for site in sites
     )
-    return build_table(
+    table = build_table(
         ["Site", "State", "Datasets (group)", "Allowed studies"],
         ["Releases", "Slots busy", "Budget spent", "Exposure spent"],
         rows,
     )
+    faults = (f"{site.name} {site.fault}; {EXCLUSION_REMEDY}." for site in sites if site.fault)
+    return Group(table, *(format_text(fault, "red") for fault in faults))
 
 
 def build_offer_list(offers: Sequence[TrainerOffer]) -> Table:

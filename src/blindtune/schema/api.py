@@ -316,6 +316,7 @@ class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
     A site that is revoked, or on standby while groups remain, is not active.
     `group` is its first in `datasets`, and the spent fractions are the largest of `datasets`.
     `slot_utilization` is the busy fraction of its training slots, which only the leader knows.
+    `fault` says why the site is excluded from all rounds until its agent restarts.
     """
 
     index: int
@@ -330,6 +331,7 @@ class SiteStatus(msgspec.Struct, frozen=True, kw_only=True):
     region: str | None
     allowed_studies: tuple[str, ...] | None
     datasets: list[SiteDataset]
+    fault: str | None = None
 
 
 class VersionOffer(msgspec.Struct, frozen=True):

@@ -72,6 +72,7 @@ def build_sites(replica: ReplicaInterface, state: CampaignState) -> list[api.Sit
                 ),
                 is_active=bool(roster.active_mask[index]),
                 is_connected=is_connected[index],
+                fault=fault.reason if (fault := state.site_faults.get(index)) else None,
                 release_count=int(state.site_release_counts[index]) if profile else 0,
                 slot_utilization=None if math.isnan(utilization[index]) else utilization[index],
                 budget_fraction_spent=_find_maximum([d.budget_fraction_spent for d in datasets]),

@@ -20,6 +20,7 @@ const MAX_LISTED_NAME_COUNT = 8;
 
 function describeSite(site) {
   if (!site.is_active) return ["inactive", "muted"];
+  if (site.fault) return ["excluded", "bad"];
   if (!site.is_connected) return ["disconnected", "bad"];
   const fraction = Math.max(site.budget_fraction_spent, site.exposure_fraction_spent);
   return fraction >= BUDGET_WARNING_FRACTION ? ["low budget", "warning"] : ["connected", "accent"];
