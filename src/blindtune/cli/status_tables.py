@@ -104,13 +104,13 @@ def build_offer_list(offers: Sequence[TrainerOffer]) -> Table:
                 [
                     offer.dataset,
                     offer.trainer,
-                    item.version,
                     f"{len(sites)} / {len(names)}{suffix}",
                     ", ".join(offer.metrics) or "-",
                     join_names([name for name in names if name not in sites]) or "-",
+                    item.version,
                 ]
             )
-    columns = ["Dataset", "Trainer", "Version", "Sites", "Metrics", "Not offered by"]
+    columns = ["Dataset", "Trainer", "Sites", "Metrics", "Not offered by", "Version"]
     return build_table(columns, [], rows)
 
 

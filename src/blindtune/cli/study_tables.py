@@ -67,6 +67,7 @@ def _iterate_summary_rows(study: Study) -> Iterator[tuple[str, object]]:
     yield "Study", format_text(study.name, "bold")
     yield "State", _format_state(study)
     yield "Trainer", f"{spec.trainer} ({spec.direction} {spec.metric or 'score'})"
+    yield "Trainer version", study.trainer_version or "not pinned"
     yield "Dataset", study.dataset
     yield (
         "Created",

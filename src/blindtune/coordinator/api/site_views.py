@@ -5,6 +5,7 @@ import math
 import numpy as np
 
 from blindtune.coordinator.api.context import ReplicaInterface
+from blindtune.coordinator.api.version_views import build_version_offers
 from blindtune.coordinator.api.waiting import describe_missing_group
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.deployment.reports import map_group_ids
@@ -132,6 +133,7 @@ def build_offers(state: CampaignState) -> list[api.TrainerOffer]:
                     metrics=sorted(set.intersection(*metrics.values())),
                     sites=list(metrics),
                     missing_sites=[site for site in trainers_by_site if site not in metrics],
+                    versions=build_version_offers(state, dataset, trainer),
                 )
             )
     return offers

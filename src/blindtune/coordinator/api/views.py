@@ -16,6 +16,7 @@ from blindtune.coordinator.api.finish_time import estimate_end_time, estimate_pr
 from blindtune.coordinator.api.notices import list_notices
 from blindtune.coordinator.api.result_summary import describe_result
 from blindtune.coordinator.api.results import capture_recommendations
+from blindtune.coordinator.api.version_views import describe_other_versions
 from blindtune.coordinator.api.waiting import find_wait
 from blindtune.coordinator.state.archive import ArchivedStudy
 from blindtune.coordinator.state.campaign import CampaignState
@@ -53,7 +54,11 @@ def _compute_view(replica: ReplicaInterface, state: CampaignState, study: Study)
             study, state.roster, progress.recommendations[-1:], convert_time
         )()
     wait = find_wait(replica, state, study)
-    notices = [wait.notice if wait else "", *list_notices(study)]
+    notices = [
+        wait.notice if wait else "",
+        describe_other_versions(state, study),
+        *list_notices(study),
+    ]
     if progress.state == StudyState.RUNNING and progress.release_count and not wait:
         end_time = estimate_end_time(study, state.history, now)
     stopped_time = progress.stopped_time
@@ -67,6 +72,7 @@ def _compute_view(replica: ReplicaInterface, state: CampaignState, study: Study)
         spec=spec,
         owner=study.definition.owner,
         dataset=study.dataset.name,
+        trainer_version=study.terms.trainer_version,
         created_time=convert_time(progress.created_time),
         ended_time=progress.ended_time and convert_time(progress.ended_time),
         stopped_time=stopped_time and convert_time(stopped_time),

@@ -6,6 +6,7 @@ import numpy as np
 
 from blindtune.coordinator.api.context import ReplicaInterface
 from blindtune.coordinator.api.finish_time import WINDOW_ROW_COUNT
+from blindtune.coordinator.api.version_views import lacks_sites_with_version
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.drivers import compute_active_study_limit
@@ -43,6 +44,8 @@ def find_wait(replica: ReplicaInterface, state: CampaignState, study: Study) -> 
         return None
     if wait := _find_site_wait(replica, study):
         return wait
+    if lacks_sites_with_version(state, study):
+        return Wait(WaitReason.TRAINER, "Waiting for sites that run the study's trainer version.")
     if study.search_error:
         notice = f"The search fails and is being retried: {study.search_error}"
         return Wait(WaitReason.SEARCH, notice)
