@@ -22,7 +22,7 @@ from blindtune.schema.errors import InputError
 from blindtune.schema.study import ProvisionalReason, ResultStatus
 from blindtune.site.ledger.state import LedgerState
 from blindtune.site.ledger.store import create_ledger_owner, open_ledger
-from blindtune.site.training import model_keeper, model_store
+from blindtune.site.training import model_keeper, model_store, retry_queue
 from blindtune.site.training.checkpoints import read_manifest
 from blindtune.site.training.checksums import DamagedFileError, read_json_file
 from blindtune.site.training.model_export import SiteStudies
@@ -54,8 +54,8 @@ SOURCE = """
 @pytest.fixture(autouse=True)
 def shorten_retries(monkeypatch, tmp_path):
     monkeypatch.chdir(tmp_path)
-    monkeypatch.setattr(model_keeper, "MIN_RETRY_SECONDS", 0.02)
-    monkeypatch.setattr(model_keeper, "MAX_RETRY_SECONDS", 0.1)
+    monkeypatch.setattr(retry_queue, "MIN_RETRY_SECONDS", 0.02)
+    monkeypatch.setattr(retry_queue, "MAX_RETRY_SECONDS", 0.1)
 
 
 def list_calls():
@@ -190,6 +190,7 @@ async def test_a_model_is_kept_across_file_systems(open_backend, monkeypatch):
 
         return run_operation
 
+    Path("data/studies").mkdir(parents=True)
     for name in ("rename", "link"):
         monkeypatch.setattr(os, name, restrict_operation(getattr(os, name)))
     driver = await open_backend(SOURCE)
@@ -608,7 +609,7 @@ async def test_a_failed_copy_delays_no_later_model(open_backend, monkeypatch):
         link_directory(source, destination)
 
     for name in ("MIN_RETRY_SECONDS", "MAX_RETRY_SECONDS"):
-        monkeypatch.setattr(model_keeper, name, 3600)
+        monkeypatch.setattr(retry_queue, name, 3600)
     monkeypatch.setattr(os, "link", Mock(side_effect=OSError(errno.EXDEV, "cross-device link")))
     monkeypatch.setattr(model_store, "link_directory", copy_unless_first_trial)
     driver = await open_backend(SOURCE)

@@ -6,10 +6,10 @@ oracle knows nothing of descriptions and log times: it follows the models by the
 
 import asyncio
 import contextlib
+import itertools
 import os
 import random
 import shutil
-import threading
 import uuid
 from concurrent.futures import ThreadPoolExecutor
 from types import SimpleNamespace
@@ -24,22 +24,19 @@ from blindtune.schema.errors import InputError
 from blindtune.schema.space import SearchSpace
 from blindtune.site.ledger.entries import UpdateReceived
 from blindtune.site.ledger.state import LedgerState
-from blindtune.site.training import model_keeper
+from blindtune.site.training import retry_queue
 from blindtune.site.training.checkpoints import CheckpointStore, TrialCheckpoint
 from blindtune.site.training.model_export import SiteStudies
 from blindtune.site.training.model_keeper import ModelKeeper
 from blindtune.site.training.study_table import StudyTable
 from blindtune.site.training.training import LogTime, Scores, TrainerId, create_training
 from tests.site.builders import BEHAVIOR_SPACE, create_policy, create_terms
+from tests.site.crashing_disk import Crash, CrashingDisk
 
 TERMS = create_terms(search_space=BEHAVIOR_SPACE)
 BEHAVIORS = ("succeed", "hang")
 STEP_COUNT = 40
-WRITE_OPERATIONS = ("mkdir", "rmdir", "rename", "replace", "unlink", "link", "fsync")
-
-
-class Crash(BaseException):
-    """The agent's process has died. No handler of the product catches it."""
+HISTORY_COUNT = int(os.environ.get("BLINDTUNE_HISTORY_COUNT", "30"))
 
 
 class Result(NamedTuple):
@@ -52,28 +49,6 @@ class Result(NamedTuple):
 class TrainedModel(NamedTuple):
     number: int
     is_confirmation: bool
-
-
-class Disk:
-    """After `remaining_count` further writes, every write of the agent fails."""
-
-    def __init__(self, monkeypatch):
-        self.remaining_count, self.has_crashed, self._lock = None, False, threading.Lock()
-        monkeypatch.setattr(os, "fsync", lambda descriptor: None)
-        for name in WRITE_OPERATIONS:
-            monkeypatch.setattr(os, name, self._wrap_operation(getattr(os, name)))
-
-    def _wrap_operation(self, operation):
-        def run_operation(*arguments, **keywords):
-            with self._lock:
-                if self.remaining_count == 0:
-                    self.has_crashed = True
-                    raise Crash
-                if self.remaining_count:
-                    self.remaining_count -= 1
-            return operation(*arguments, **keywords)
-
-        return run_operation
 
 
 class History:
@@ -346,11 +321,38 @@ class History:
             self.check_site(is_idle)
 
 
-@pytest.mark.parametrize("seed", range(int(os.environ.get("BLINDTUNE_HISTORY_COUNT", "30"))))
-async def test_a_site_exports_the_best_model_of_the_winner_and_keeps_no_loser(
-    tmp_path, monkeypatch, seed
-):
-    monkeypatch.setattr(model_keeper, "MIN_RETRY_SECONDS", 0.0)
-    name_generator = random.Random(seed)
-    monkeypatch.setattr(uuid, "uuid4", lambda: uuid.UUID(bytes=name_generator.randbytes(16)))
-    await History(tmp_path, Disk(monkeypatch), seed).run_steps()
+@pytest.fixture
+def create_history(tmp_path, monkeypatch):
+    monkeypatch.setattr(retry_queue, "MIN_RETRY_SECONDS", 0.0)
+    disk = CrashingDisk(monkeypatch)
+
+    def create(seed, directory_name="site"):
+        generator = random.Random(seed)
+        monkeypatch.setattr(uuid, "uuid4", lambda: uuid.UUID(bytes=generator.randbytes(16)))
+        (directory := tmp_path / directory_name).mkdir()
+        return History(directory, disk, seed)
+
+    return create
+
+
+@pytest.mark.parametrize("seed", range(HISTORY_COUNT))
+async def test_a_site_exports_the_best_model_of_the_winner_and_keeps_no_loser(create_history, seed):
+    await create_history(seed).run_steps()
+
+
+async def test_that_also_holds_after_a_crash_at_every_write(create_history):
+    """The steps keep confirmations, delete losers, and train a winner whose model is gone."""
+    for write_count in itertools.count():
+        history, has_crashed = create_history(0, str(write_count)), False
+        await history.run_agent(history.confirm_trial, None)
+        for event in [history.confirm_trial] * 2 + [history.end_study, None]:
+            if event is None:
+                shutil.rmtree(history.data / "studies")
+                history.protected &= set(history.list_intact_models())
+            is_idle = await history.run_agent(event or list, write_count)
+            history.check_site(is_idle)
+            history.check_site(await history.run_agent(list, None))
+            has_crashed |= not is_idle
+        if not has_crashed:
+            break
+    assert write_count > 20 and not all(model.is_confirmation for model in history.models.values())

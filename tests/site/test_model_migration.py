@@ -1,7 +1,10 @@
 """The models of 0.3.0, which have no digests, open whole. Some are copied around the upgrade."""
 
+import contextlib
+import itertools
 import json
 import shutil
+import tarfile
 from pathlib import Path
 
 import numpy as np
@@ -16,8 +19,11 @@ from blindtune.site.ledger.entries import ScoresStored, UpdateReceived
 from blindtune.site.ledger.store import create_ledger_owner, open_ledger
 from blindtune.site.training import model_store
 from blindtune.site.training.model_export import SiteStudies
-from blindtune.site.training.training import create_training
+from blindtune.site.training.model_migration import migrate_studies
+from blindtune.site.training.study_table import StudyTable
+from blindtune.site.training.training import LogTime, create_training
 from tests.site.builders import create_terms
+from tests.site.crashing_disk import Crash, CrashingDisk
 from tests.site.test_kept_models import SOURCE, end_study, export_model, list_calls
 
 FORMAT_3_SAMPLE = Path(__file__).parents[1] / "stored_formats/version_3/site"
@@ -239,6 +245,36 @@ async def test_a_damaged_record_raises_an_alarm_and_is_converted_once_it_is_rest
 
     assert "is damaged" not in str((await run_agent()).alarms)
     assert export_model("ended") == MODELS["ended"]
+
+
+@pytest.mark.parametrize("format_version", [3, 4])
+def test_a_crash_at_any_write_of_the_conversion_changes_no_study(monkeypatch, format_version):
+    def read_studies(data):
+        studies = SiteStudies(data)
+        return [
+            (row, sorted(studies.read_models(row.study_id), key=lambda model: model.name))
+            for row in studies.rows
+        ]
+
+    if format_version == 4:
+        shutil.rmtree("data")
+        with tarfile.open(FORMAT_3_SAMPLE.parents[1] / "version_4/training.tar.xz") as archive:
+            archive.extractall(filter="data")
+    disk, expected = CrashingDisk(monkeypatch), read_studies(Path("data"))
+    for write_count in itertools.count():
+        data = shutil.copytree("data", Path(str(write_count)))
+        arguments = data, StudyTable(data), model_store.ModelStore(data), LogTime(1, 0)
+        disk.remaining_count, disk.has_crashed = write_count, False
+        with contextlib.suppress(Crash):
+            migrate_studies(*arguments)
+        disk.remaining_count = None
+        assert read_studies(data) == expected
+        migrate_studies(*arguments)
+        assert read_studies(data) == expected
+        assert not [*data.glob("*-ends"), *data.glob("studies/*/study.json")]
+        if not disk.has_crashed:
+            break
+    assert write_count > 20
 
 
 def test_a_model_that_changes_during_its_hash_gets_no_digest(monkeypatch):

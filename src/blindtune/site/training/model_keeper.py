@@ -3,8 +3,7 @@
 import asyncio
 import contextlib
 import logging
-import time
-from collections.abc import Awaitable, Callable, Coroutine, Mapping
+from collections.abc import Callable, Coroutine, Mapping
 from dataclasses import dataclass
 from pathlib import Path
 from typing import Any
@@ -20,6 +19,7 @@ from blindtune.site.training.local_queue import LocalQueue
 from blindtune.site.training.model_migration import migrate_studies
 from blindtune.site.training.model_store import MOUNT_MARKER_NAME, ModelStore, create_model
 from blindtune.site.training.reconciliation import Reconciliation, reconcile_models
+from blindtune.site.training.retry_queue import RetryQueue
 from blindtune.site.training.study_table import (
     StudyResult,
     StudyRow,
@@ -38,51 +38,7 @@ from blindtune.site.training.training import (
 
 logger = logging.getLogger(__name__)
 
-MIN_RETRY_SECONDS = 5.0
-MAX_RETRY_SECONDS = 3600.0
 MOUNT_POLL_SECONDS = 10.0
-
-
-@dataclass
-class _Attempts:
-    due_time: float = 0.0
-    interval_seconds: float = 0.0
-    failure_count: int = 0
-
-
-class _RetryQueue:
-    """Handles one study at a time, the latest request first, and retries with growing intervals."""
-
-    def __init__(self) -> None:
-        self.requests: dict[StudyId, _Attempts] = {}
-        self._has_request = asyncio.Event()
-
-    def add_request(self, study_id: StudyId) -> None:
-        self.requests.pop(study_id, None)
-        self.requests[study_id] = _Attempts()
-        self._has_request.set()
-
-    async def serve_requests(self, handle: Callable[[StudyId, bool], Awaitable[bool]]) -> None:
-        """`handle` gets the study and whether this is a retry, and returns whether it succeeded."""
-        while True:
-            self._has_request.clear()
-            if not self.requests:
-                await self._has_request.wait()
-                continue
-            study_id, attempts = min(
-                reversed(self.requests.items()), key=lambda item: item[1].due_time
-            )
-            if (seconds := attempts.due_time - time.monotonic()) > 0:
-                with contextlib.suppress(TimeoutError):
-                    async with asyncio.timeout(seconds):
-                        await self._has_request.wait()
-            elif not await handle(study_id, attempts.failure_count > 0):
-                seconds = max(2 * attempts.interval_seconds, MIN_RETRY_SECONDS)
-                attempts.interval_seconds = min(seconds, MAX_RETRY_SECONDS)
-                attempts.due_time = time.monotonic() + attempts.interval_seconds
-                attempts.failure_count += 1
-            elif self.requests[study_id] is attempts:
-                del self.requests[study_id]
 
 
 @dataclass
@@ -109,7 +65,7 @@ class ModelKeeper:
         self._store = ModelStore(self.data_directory)
         self._store_lock = asyncio.Lock()
         self._root_id: tuple[int, int] | None = None
-        self._reconciliations, self._trainings = _RetryQueue(), _RetryQueue()
+        self._reconciliations, self._trainings = RetryQueue(), RetryQueue()
         self._raised_alarms: set[str] = set()
         # By trial id. Their only copy is the trial's checkpoint, which must outlast the trial.
         self.unkept_confirmations: dict[int, Training] = {}
@@ -154,9 +110,7 @@ class ModelKeeper:
             raise BlindtuneError(message) from error
 
     def is_busy(self) -> bool:
-        """Return whether any request's first attempt or first retry has yet to end."""
-        queues = self._reconciliations, self._trainings
-        return any(item.failure_count < 2 for queue in queues for item in queue.requests.values())
+        return self._reconciliations.is_busy() or self._trainings.is_busy()
 
     def _get_log_time(self) -> LogTime:
         return LogTime.from_position(self.ledger.position)

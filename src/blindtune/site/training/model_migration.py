@@ -155,7 +155,7 @@ def read_former_studies(
             row.merge_result(StudyResult(result_time, record.winner, record.confirmation_numbers))
         models = former.models.setdefault(study_id, {})
         for order, kept in enumerate(record.damaged_models + record.models):
-            model = _convert_model(kept, store, max(log_time, LogTime(1, 0)), order)
+            model = _convert_model(kept, store, log_time, order)
             models[model.name] = model
         for name in record.discarded_names:
             models.pop(name, None)

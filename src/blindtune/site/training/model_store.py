@@ -118,10 +118,17 @@ class ModelStore:
         return os.path.lexists(self.root) and not (self.root.is_dir() and any(self.root.iterdir()))
 
     def create_marker(self) -> None:
-        if not (path := self.root / MOUNT_MARKER_NAME).exists():
-            create_private_directory(self.root)
-            path.touch(mode=0o600)
-            sync_path(self.root)
+        """A missing `studies/` appears with its marker, so that no crash leaves it empty."""
+        if (self.root / MOUNT_MARKER_NAME).exists():
+            return
+        directory = (
+            self.root if os.path.lexists(self.root) else self.root.with_suffix(_PARTIAL_SUFFIX)
+        )
+        create_private_directory(directory)
+        (directory / MOUNT_MARKER_NAME).touch(mode=0o600)
+        sync_path(directory)
+        if directory != self.root:
+            sync_path(directory.rename(self.root).parent)
 
     def get_root_id(self) -> tuple[int, int] | None:
         """Return the device and inode of `studies/`, or None if it is missing or unreadable."""

@@ -48,7 +48,8 @@ class LogTime(NamedTuple):
 
     @classmethod
     def from_position(cls, position: LogPosition) -> Self:
-        return cls(position.roster_version, position.index)
+        """An empty ledger has no roster version, and the first is 1."""
+        return cls(max(position.roster_version, 1), position.index)
 
 
 class Training(msgspec.Struct, frozen=True, kw_only=True):
