@@ -5,6 +5,7 @@ import math
 import numpy as np
 
 from blindtune.coordinator.api.context import ReplicaInterface
+from blindtune.coordinator.api.rollback_notice import describe_rollback_check
 from blindtune.coordinator.api.version_views import build_version_offers
 from blindtune.coordinator.api.waiting import describe_missing_group
 from blindtune.coordinator.state.campaign import CampaignState
@@ -18,6 +19,10 @@ def build_status(replica: ReplicaInterface, state: CampaignState) -> api.Replica
     roster, utilization = replica.kit.roster, replica.get_slot_utilization()
     utilization = utilization[~np.isnan(utilization)]
     is_connected = replica.get_connected_mask()
+    warnings = [
+        *(describe_missing_group(item.name) for item in roster.datasets if not item.has_groups),
+        describe_rollback_check(replica, state),
+    ]
     return api.ReplicaStatus(
         consortium=roster.consortium,
         replica_name=replica.name,
@@ -34,9 +39,7 @@ def build_status(replica: ReplicaInterface, state: CampaignState) -> api.Replica
             dataset.name: int(is_connected[dataset.active_mask].sum())
             for dataset in roster.datasets
         },
-        roster_warnings=[
-            describe_missing_group(item.name) for item in roster.datasets if not item.has_groups
-        ],
+        roster_warnings=list(filter(None, warnings)),
         slot_utilization=float(utilization.mean()) if len(utilization) else None,
         study_count=len(state.studies),
         unfinished_study_count=sum(study.progress.ended_time is None for study in state.studies),

@@ -6,6 +6,7 @@ import numpy as np
 
 from blindtune.coordinator.api.context import ReplicaInterface
 from blindtune.coordinator.api.finish_time import WINDOW_ROW_COUNT
+from blindtune.coordinator.api.rollback_notice import describe_rollback_check
 from blindtune.coordinator.api.version_views import lacks_sites_with_version
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
@@ -42,6 +43,8 @@ def find_wait(replica: ReplicaInterface, state: CampaignState, study: Study) -> 
         )
     if study.progress.state != StudyState.RUNNING:
         return None
+    if notice := describe_rollback_check(replica, state):
+        return Wait(WaitReason.SITES, notice)
     if wait := _find_site_wait(replica, study):
         return wait
     if lacks_sites_with_version(state, study):
