@@ -2,12 +2,16 @@
 
 import asyncio
 import shutil
+import ssl
+from unittest import mock
 
 import pytest
+from aiohttp import web
 
 from blindtune.cli.log import confirm_disk
 from blindtune.schema.errors import InputError
-from tests.store.cluster import Cluster, read_payloads, wait_until
+from blindtune.store.etcd.membership import Membership
+from tests.store.cluster import HOST, Cluster, read_payloads, wait_until
 from tests.store.test_etcd_recovery import PAYLOADS, append_payloads, wait_until_blocked
 
 OLD_DISK_REASON = "may be an old copy, so it needs all replicas or a quorum of the others"
@@ -98,3 +102,56 @@ async def test_an_empty_disk_cannot_be_confirmed(cluster):
     for index, expected in [(0, "missing or outdated"), (1, "nothing to confirm")]:
         with pytest.raises(InputError, match=expected):
             await asyncio.to_thread(confirm_disk, cluster.configs[index].data_directory)
+
+
+async def test_a_learner_that_has_not_caught_up_rejoins_after_a_restart(cluster, monkeypatch):
+    cluster.wipe_disk(0)
+    with monkeypatch.context() as patch:
+        patch.setattr(Membership, "has_caught_up", mock.AsyncMock(return_value=False))
+        await cluster.start()
+        endpoint = cluster.stores[0].store.client.endpoints[0]
+        await wait_until(lambda: endpoint.status)
+        learner_id = endpoint.status.header.member_id
+        await cluster.stop(0)
+    await cluster.start(0)
+    assert await cluster.wait_for_voter(0) != learner_id
+
+
+async def test_a_member_does_not_join_while_a_cut_member_lists_its_former_id(tmp_path):
+    async with Cluster(tmp_path / "five", 5) as cluster:
+        await cluster.start()
+        await append_payloads(cluster, 1)
+        former_id, config = await cluster.wait_for_voter(4), cluster.configs[0]
+        await cluster.stop(0, 4)
+        cluster.wipe_disk(4)
+
+        async def list_members(request):
+            return web.json_response([{"id": former_id}])
+
+        application, context = web.Application(), ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        application.router.add_get("/members", list_members)
+        context.load_cert_chain(config.certificate_path, config.key_path)
+        await (runner := web.AppRunner(application)).setup()
+        try:
+            port = config.local_replica.etcd_peer_port
+            await web.TCPSite(runner, HOST, port, ssl_context=context).start()
+            await cluster.start(4)
+            supervisor = cluster.get_supervisor(4)
+            await wait_until(lambda: supervisor.process or "r0" in supervisor.outdated_names)
+            assert supervisor.process is None
+        finally:
+            await runner.cleanup()
+        assert await cluster.wait_for_voter(4) != former_id
+        await wait_until(lambda: not supervisor.outdated_names)
+
+
+async def test_an_outdated_member_stops_until_the_other_has_joined(cluster):
+    await cluster.start()
+    member_id, supervisor = await cluster.wait_for_voter(0), cluster.get_supervisor(0)
+    await cluster.wait_for_voter(1)
+    with mock.patch.object(cluster.get_supervisor(1).state_file, "get_member_with_data") as get:
+        get.return_value, cluster.get_supervisor(1).outdated_names = None, ["r0"]
+        await wait_until(lambda: "r1 is joining" in (supervisor.wait_reason or ""))
+        assert not supervisor.process.is_running
+    await wait_until(lambda: supervisor.process.is_running)
+    assert await cluster.wait_for_voter(0) == member_id

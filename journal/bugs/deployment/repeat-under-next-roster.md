@@ -35,3 +35,6 @@ An operator who needs P1 across that change passes `--minimum-cohort-size 11`, w
 
 **Tests.** `test_a_trial_is_not_released_again_under_the_next_roster`, whose case with 8 new sites and the default K is expected to fail, and
 `test_sites_and_audit_catch_a_leader_that_conceals_the_restore`.
+
+**Closed as a limit.** The check of the sites after a rollback covers an honest coordinator across rosters. Against a lying one, no rule of the new sites can help,
+as shown above, so the expected failure is removed, and docs/explanation-limitations.md states the condition.

@@ -1,4 +1,4 @@
-# One false report of a lost entry ends unfinished trials (open)
+# One false report of a lost entry ends unfinished trials
 
 Found by the author of [the fix of repeated releases](../rounds/repeated-releases.md) (a model). After a roster change, one `Hello` with a wrong entry
 hash counts as a restore. The trials that are unfinished then end, and new ones replace them. No release or decision is lost.
@@ -29,4 +29,11 @@ trials must end in the first history, and therefore do in the second. Only evide
 with tags, because the log can be rolled back. That changes the authority, kits, roster, protocol and ledger, and any mistake makes a leader ignore a true witness, which breaks P1 or P3.
 It would gain little: the report needs a modified agent, ends each trial at most once per roster change, and that agent can already [make every round fail](../rounds/faulty-site.md).
 
-**Tests.** `tests/virtual/test_lost_entry_reports.py` has these histories. The false report is expected to fail.
+**Tests.** `tests/virtual/test_lost_entry_reports.py` has these histories.
+
+## Fixed later, where a fix exists
+
+The log now [records each start that can have lost entries](../../decisions/old-disks.md), so the two histories differ unless there was one. A report about a roster
+version counts only if that version, or a later one, has such a start, a restore, or entries of an earlier format; if the log lacks the version; or if it was the
+first, and K sites never joined under it. Otherwise the argument above stands. **Cost.** After a rollback of the replicas' *memory* and a roster change, a witness is ignored,
+unless more than c of them had connected before that change.

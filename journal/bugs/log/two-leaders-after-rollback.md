@@ -26,3 +26,5 @@ whole rollback, which must then take under 5 s, can acknowledge until the next c
 ## Tests
 
 `tests/store/test_etcd_candidates.py`
+
+The comparison of etcd members, and its tests, were later [deleted](../../decisions/old-disks.md).

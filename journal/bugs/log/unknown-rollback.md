@@ -1,4 +1,4 @@
-# A rollback that no reachable replica can know of (open)
+# A rollback that no reachable replica can know of
 
 Found by the author of the log store (a model), in its design. B is down, A's disk is copied, and A and C commit entries. C goes down, and
 A restarts on the copy. A and B continue without those entries.
@@ -17,6 +17,7 @@ equal in both, so they must act alike. In the second, P4 requires that this majo
 
 What has changed is the detection: C [can no longer lead beside them](two-leaders-after-rollback.md), and exits with its log intact.
 
-## Test
+## Fixed later
 
-`test_a_majority_resumes_with_every_committed_entry` has both histories. The first is expected to fail.
+The argument shows that P4 must yield in the second history, not that the first must lose entries. See [old disks](../../decisions/old-disks.md), and
+`tests/store/test_old_disks.py`.

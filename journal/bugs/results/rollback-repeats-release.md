@@ -21,4 +21,6 @@ A site that has seen a lost commit, but no lost update, reports nothing. Nor doe
 
 **Cost.** After a detected rollback, the sites that saw no lost entry wait for the new roster too.
 
-**Tests.** `tests/virtual/test_rolled_back_log.py`. The case without a reporting site is expected to fail.
+**Tests.** `tests/virtual/test_rolled_back_log.py`.
+
+**Fixed later.** The leader now [waits for n - K + 1 sites](../../decisions/old-disks.md) if no majority of disks is verified, and compares their locks too.

@@ -10,3 +10,5 @@ awaited the paused one for 3 s, gave up its term, and slept for 1.2 s. That this
 If the repeated request hangs too, a claim is given up after at most 6 s instead of 3 s.
 
 Test: `test_a_failed_confirmation_is_retried_while_another_member_hangs`, with real etcd members and injected errors.
+
+The comparison of etcd members, and its tests, were later [deleted](../../decisions/old-disks.md).

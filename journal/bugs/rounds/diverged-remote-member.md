@@ -7,3 +7,5 @@ compared only its local member with the others.
 wrong exits only once a majority of the replicas contradicts it.
 
 **Test.** `test_a_replica_that_reads_through_a_diverged_remote_member_continues`.
+
+The comparison of etcd members, and its tests, were later [deleted](../../decisions/old-disks.md).

@@ -19,6 +19,7 @@ from blindtune.simulation.cluster.site_fleet import SiteFleet
 from blindtune.simulation.fault_injector import FaultInjector
 from blindtune.simulation.layout import RunLayout, get_replica_name, get_site_name
 from blindtune.simulation.scenario import Scenario
+from blindtune.store.restart_marker import get_marker_path
 
 
 class ProcessFaultInjector(FaultInjector):
@@ -89,6 +90,11 @@ class ProcessFaultInjector(FaultInjector):
                     await asyncio.sleep(0)
             case _:
                 self._replicas.begin_outage(replicas)
+                if isinstance(fault, faults.PowerLossReplicas):  # The hosts reboot.
+                    for name in map(get_replica_name, replicas):
+                        get_marker_path(self._layout.get_data_directory(name)).unlink(
+                            missing_ok=True
+                        )
                 if isinstance(fault, faults.RestartReplica):
                     await asyncio.to_thread(
                         self._replace_disk, fault, get_replica_name(replicas[0])

@@ -11,7 +11,7 @@ import grpc
 from blindtune.store.change_signal import ChangeSignal
 from blindtune.store.config import StoreConfig, format_address
 from blindtune.store.etcd.channels import TlsIdentity
-from blindtune.store.etcd.messages import MEMBER_LIST, RANGE, STATUS, Message, Method
+from blindtune.store.etcd.messages import RANGE, STATUS, Message, Method
 from blindtune.store.interface import StorageError
 
 REQUEST_TIMEOUT_SECONDS = 3.0
@@ -71,7 +71,7 @@ class Endpoint:
             method.path, method.request_class.SerializeToString, method.response_class.FromString
         )
         # With `hasleader`, a member without a Raft leader fails at once instead of blocking.
-        metadata = () if method in (STATUS, MEMBER_LIST) else (("hasleader", "true"),)
+        metadata = () if method is STATUS else (("hasleader", "true"),)
         try:
             return await call(request, timeout=timeout, metadata=metadata)
         except grpc.aio.AioRpcError as error:

@@ -1,33 +1,31 @@
 """Changes to etcd's member list: remove, add as learner, promote."""
 
+import asyncio
+import ssl
 import time
-from collections.abc import Sequence
 from contextlib import suppress
+from itertools import compress
 
-from blindtune.store.etcd.client import Endpoint, EtcdClient, EtcdRequestError
+import aiohttp
+
+from blindtune.store.config import StoreConfig, StoreReplica
+from blindtune.store.etcd.client import REQUEST_TIMEOUT_SECONDS, EtcdClient, EtcdRequestError
 from blindtune.store.etcd.messages import (
     MEMBER_ADD,
     MEMBER_LIST,
     MEMBER_PROMOTE,
     MEMBER_REMOVE,
     STATUS,
-    Message,
 )
+from blindtune.store.etcd.process import format_url
 
 _STALLED_LEARNER_TIMEOUT_SECONDS = 30.0
-_LIST_TIMEOUT_SECONDS = 1.0
+_LIST_TIMEOUT_SECONDS = 2.0
 
 
 async def count_voters(client: EtcdClient) -> int:
     members = (await client.send_request(MEMBER_LIST)).members
     return sum(not member.is_learner for member in members)
-
-
-async def fetch_local_members(endpoint: Endpoint) -> Sequence[Message]:
-    """Return the member list as far as the member at `endpoint` has applied its changes."""
-    request = MEMBER_LIST.request_class()
-    response = await endpoint.send_request(MEMBER_LIST, request, _LIST_TIMEOUT_SECONDS)
-    return list(response.members)
 
 
 async def is_voter_everywhere(client: EtcdClient, member_id: int) -> bool:
@@ -37,17 +35,33 @@ async def is_voter_everywhere(client: EtcdClient, member_id: int) -> bool:
     """
     for endpoint in client.endpoints:
         if endpoint.status is not None and endpoint.status.leader:
-            members = await fetch_local_members(endpoint)
-            if member_id not in [member.id for member in members if not member.is_learner]:
+            request = MEMBER_LIST.request_class()
+            response = await endpoint.send_request(MEMBER_LIST, request, REQUEST_TIMEOUT_SECONDS)
+            if member_id not in [member.id for member in response.members if not member.is_learner]:
                 return False
     return True
 
 
-async def lacks_member(endpoint: Endpoint, member_id: int) -> bool:
-    """Return whether the member at `endpoint` responds, and does not know `member_id`."""
-    with suppress(EtcdRequestError):
-        return member_id not in [member.id for member in await fetch_local_members(endpoint)]
-    return False
+async def list_outdated_replicas(config: StoreConfig, member_id: int) -> list[str]:
+    """Return the other replicas whose members answer, and do not know `member_id`.
+
+    This asks the peer ports, as a joining etcd does. They answer even before the client ports do.
+    """
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.load_verify_locations(config.ca_path)
+    context.load_cert_chain(config.certificate_path, config.key_path)
+    timeout = aiohttp.ClientTimeout(total=_LIST_TIMEOUT_SECONDS)
+
+    async def is_outdated(session: aiohttp.ClientSession, replica: StoreReplica) -> bool:
+        url = f"{format_url(replica.host, replica.etcd_peer_port)}/members"
+        with suppress(aiohttp.ClientError, TimeoutError):
+            async with session.get(url, ssl=context) as response:
+                return all(member["id"] != member_id for member in await response.json())
+        return False
+
+    async with aiohttp.ClientSession(timeout=timeout, raise_for_status=True) as session:
+        results = await asyncio.gather(*(is_outdated(session, r) for r in config.peer_replicas))
+    return [replica.name for replica in compress(config.peer_replicas, results)]
 
 
 class Membership:

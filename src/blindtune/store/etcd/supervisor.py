@@ -8,13 +8,12 @@ import shutil
 import time
 from collections.abc import Callable
 from contextlib import suppress
-from itertools import compress
 
 from blindtune.concurrency import run_until_first_exit
 from blindtune.store.config import ETCD_DIRECTORY_NAME, StoreConfig
 from blindtune.store.etcd.client import EtcdClient, EtcdRequestError
 from blindtune.store.etcd.member_state import MemberStateFile
-from blindtune.store.etcd.membership import Membership, is_voter_everywhere, lacks_member
+from blindtune.store.etcd.membership import Membership, is_voter_everywhere, list_outdated_replicas
 from blindtune.store.etcd.peers import Peer, ReplicaStatus, fetch_statuses
 from blindtune.store.etcd.process import (
     EtcdProcess,
@@ -203,7 +202,8 @@ class MemberSupervisor:
             except EtcdRequestError as error:
                 self.wait_reason = (
                     f"it must rejoin, which needs a quorum of the others{self._describe_absent()}: "
-                    f"{error}"
+                    f'{error}. If most disks are lost, see "Back up and restore" in '
+                    "docs/how-to-operate.md"
                 )
                 flags = None
             if flags is not None:
@@ -293,18 +293,15 @@ class MemberSupervisor:
 
         Such a member would supply the removed voter's ID, so its replica is asked to stop it.
         """
-        endpoints, end_time = self._client.endpoints[1:], time.monotonic() + _JOIN_TIMEOUT_SECONDS
-        while time.monotonic() < end_time:
-            results = await asyncio.gather(*(lacks_member(item, member_id) for item in endpoints))
-            lacking = list(compress(zip(self._peers, endpoints, strict=True), results))
-            if not lacking:
-                return
-            cut_names = {peer.name for peer, endpoint in lacking if endpoint.raft_term is None}
-            self.outdated_names = sorted(cut_names.union(self.outdated_names))
-            names = ", ".join(peer.name for peer, _ in lacking)
+        end_time = time.monotonic() + _JOIN_TIMEOUT_SECONDS
+        while names := await list_outdated_replicas(self._config, member_id):
+            if time.monotonic() > end_time:
+                self.outdated_names = []
+                raise EtcdRequestError(f"the etcd member list of {', '.join(names)} is outdated")
+            endpoints = zip(self._peers, self._client.endpoints[1:], strict=True)
+            cut_names = {peer.name for peer, endpoint in endpoints if endpoint.raft_term is None}
+            self.outdated_names = sorted(cut_names.intersection(names).union(self.outdated_names))
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-        self.outdated_names = []
-        raise EtcdRequestError(f"the etcd member list of {names} is outdated")
 
     async def _advance_generation(self) -> None:
         async with self._generation_lock:

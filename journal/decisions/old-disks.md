@@ -1,0 +1,74 @@
+# Old disks: who may vote, and who may release
+
+## Problem
+
+On real processes, a replica on an old disk formed a majority with a lagging one. 105 of 169 entries were lost, and an acknowledged `cancel`
+reverted. It was enough that the replica with the whole log started 2 s late. With K = 4 of 8, a rollback of all replicas changed 11 of 17
+releases. Both had been [called](../bugs/log/unknown-rollback.md) [unfixable](../bugs/results/rollback-repeats-release.md), because a rollback
+looks like a power cut, in which P4 demands progress. That argument only shows that one promise must yield. We chose P4.
+
+## The rules
+
+A disk is *verified* once its replica has caught up with a leader. A *restart marker* outside the data directory keeps that across a restart of the
+process: it has the boot id, the inode and change time of `log.lock`, and the last log index and generation.
+
+1. An unverified etcd member starts only (a) after a quorum without it has committed a write, or (b) when all replicas report, and none knows a later
+   generation of its disk. Under (b), the admitted members and then the longest archives form the first quorum. An old or empty one rejoins as a learner.
+2. A leader that sees no verified majority first logs `RollbackSuspected`. It then synchronizes no site until fewer than K active sites are unchecked,
+   in each roster since that record. A check compares the site's position and locks with the log. One contradiction makes the log a restored one.
+3. An unverified replica answers no stale read.
+
+## Safety argument
+
+*Assume* that no machine's memory is restored, and that a `log confirm` is true.
+
+**No committed entry is lost, if a minority of disks is.** Raft is safe if no entry depends on a voter that has forgotten it. A verified member has
+forgotten nothing: its marker is from this boot, and a copy changes the lock file or lowers a counter. Under 1a, the majority that committed the write
+has every earlier entry, and lacks this member, so what the member forgot no longer matters. Under 1b, each committed entry was on a majority, and so is on
+an intact disk X, which reports. X was running with the old disk's replica when that acknowledged the entry, so X knows a later generation, and the member rejoins.
+
+*The gap:* generations reach X within about a second, and only if it reaches that replica. Otherwise, as for a copy from the last second before the crash, the order of 1b takes over: the first quorum
+has the longest archive, and its leader needs every vote of that quorum. What remains is a host snapshot from about the last 0.1 s, whose later entries no other
+archive has, together with a lagging third replica. The order also ends after 10 s without a quorum.
+
+**No release repeats, however many disks are old.** A verified majority has every committed entry. Otherwise rule 2 applies. A lost release was
+confirmed by K sites, each of which had first synced a lock. Fewer than K are unchecked, so one of them is checked, and shows that lock or a later
+position. Either the log has that commit, and its total cannot change, or the leader logs a restore, after which trials have new numbers.
+This needs intact ledgers. An empty one counts only if the log has no release of its site.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Sites witness the head: n - K + 1 of them store each entry's hash before it is revealed, unless every replica has it | Not built. It keeps P4 after any reboot. But with one replica down, each message that follows a record waits a further round trip, 0.6 s on the brief's links, which includes every failover. No command could be acknowledged without sites. With all replicas up, each append would await the followers' archives, which poll every 0.1 s. And Raft elects before any site is heard, so the absent member's tail needs a second recovery path |
+| The same, with witnesses only for commands | Not built. A decision that few sites have seen can still be lost, against P3 |
+| Sites witness only the set of replicas in sync | Not built. A follower's death would stall appends for a timeout and a round trip |
+| Always wait for all replicas | Sound, but two crashed processes of which one returns would stop a cluster whose majority is intact. So would a service restart while one replica is down |
+| **Wait, unless a marker verifies the disk** | Chosen. P4 yields only after a reboot or a copy, while another replica is absent and the rest have no quorum |
+| A marker inside the directory (inode, change time) | A file system snapshot preserves both, and `rsync` skips an unchanged file |
+| Small K: confirmations from a fixed committee of 2K - c - 1 sites | Not built. P4 would need K *of the committee* at all times, not only after a reboot |
+| Small K: go on with K sites, end the unfinished trials, and number new ones from a fresh range | Not built. Without a new roster, only a clock can give a range that no lost history had. It would also end trials after an honest power cut |
+| **Small K: wait for n - K + 1 sites** | Chosen. At the default K that is fewer than K, so it delays nothing but the committed rounds, by one round trip |
+
+The ways forward are `log confirm` for a replica that is gone, and `log restore` for sites that are. A confirmed disk still counts as unverified for
+rule 2, so even a wrong confirmation repeats no release.
+
+A first start on empty disks skips rule 2: a consortium with K = 60 must be able to begin with 60 sites. After the loss of *all* disks, `log restore` remains the
+operator's duty, and only the sites' reports detect its omission.
+
+**Memory snapshots** restore the marker with the disk, and the process never restarts, so no start rule runs. The same holds for a container checkpoint. Only a
+counter on another machine could show them. The comparison of the logs, and the reports of more than c sites, therefore stay as detection. The comparison of
+etcd's *members* (a read-back of each claim, and the replacement of a diverged member) is deleted: it had caused [two](../bugs/rounds/diverged-remote-member.md)
+[bugs](../bugs/results/unconfirmed-term-delays-failover.md), and its case now needs a memory snapshot or a wrong confirmation.
+
+## Wrong guesses
+
+- The marker was first only in the temporary directory. The example unit's `PrivateTmp` empties that at each restart, so `$RUNTIME_DIRECTORY` comes first.
+- The first seeded test passed with rule 1 removed, because its one random cycle missed the dangerous order. Every third cycle is now that order, and the test
+  fails without the rule, with 3 and with 5 replicas.
+- Two reproduction scripts demanded the unsafe step in their setup: that the rolled-back majority serves, and that the four sites release again. No rule that waits can
+  pass them unchanged.
+
+## Measurements
+
+MEASUREMENTS
