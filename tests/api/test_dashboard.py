@@ -501,7 +501,7 @@ def test_sites_are_described_as_in_the_cli(cluster, campaign, page, monkeypatch)
     page.get_by_role("link", name="Consortium").click()
 
     expect(page.get_by_role("region", name="Sites")).to_contain_text("default (no group)")
-    cell = page.get_by_role("region", name="Trainers").locator("td").nth(3)
+    cell = page.get_by_role("region", name="Trainers").locator("[data-label^=Not]")
     expect(cell).to_have_text(join_names(SITE_NAMES[1:]))
     assert cell.locator("*").evaluate_all("all => all.every(e => e.scrollWidth <= e.clientWidth)")
 
@@ -553,7 +553,8 @@ def test_the_table_marks_waiting_and_queued_studies(cluster, campaign, page):
 
 
 def test_a_phone_clips_no_number(cluster, campaign, page):
-    space = {"rate": {"type": "float", "low": 1e-7, "high": 1e-5, "log": True}}
+    setting = {"type": "float", "low": 1e-7, "high": 1e-5, "log": True}
+    space = dict.fromkeys(("rate", "decay", "a_very_long_setting_name_" * 3), setting)
     campaign.add_study(build_spec("small", search_space=space), 1, 30)
     page.set_viewport_size({"width": 390, "height": 844})
     open_study(page, cluster, "small")
@@ -561,6 +562,9 @@ def test_a_phone_clips_no_number(cluster, campaign, page):
     cells = page.locator(".selectable td")
     expect(cells.last).to_contain_text("e-0")
     assert cells.evaluate_all("all => all.every(cell => cell.scrollWidth <= cell.clientWidth)")
+    assert cells.evaluate_all("all => all.every(cell => cell.getBoundingClientRect().right < 390)")
+    values = page.get_by_role("region", name="Recommended").locator("dd span")
+    assert values.evaluate_all("all => all.map(span => span.getClientRects().length)") == [1] * 3
     assert page.evaluate("document.documentElement.scrollWidth") == 390
 
 

@@ -49,6 +49,8 @@ def describe_result(study: Study, best: RecommendedTrial | None) -> str:
         sentences.append("No comparison with other settings is recorded.")
     elif has_ended and study.spec.baseline is not None:
         sentences.append("The gain over the baseline is unknown.")
+    if best.reasons is None:
+        sentences.append("An earlier release of blindtune chose it, and recorded no reasons.")
     if epochs := _find_saturated_epochs(study):
         sentences.append(
             f"The releases at {epochs} epochs are at the best bound of score_range = "
@@ -79,8 +81,6 @@ def _describe_status(best: RecommendedTrial, has_ended: bool) -> Iterator[str]:
         yield f"{'Provisional' if has_ended else 'Provisional so far'}: {causes}."
     if best.acceptance:
         yield f"User {best.acceptance.user} has accepted it."
-    if best.reasons is None:
-        yield "An earlier release of blindtune chose this result, and recorded no reasons."
 
 
 def _find_saturated_epochs(study: Study) -> int | None:

@@ -149,7 +149,7 @@ export function createTable(columns, rows, order = {}) {
     );
   };
   const createRow = (row) =>
-    createHtml("tr", {}, columns.map((column) => createHtml("td", { class: getClass(column) }, column.render(row))));
+    createHtml("tr", {}, columns.map((column) => createHtml("td", { class: getClass(column), "data-label": column.title }, column.render(row))));
   const table = createHtml(
     "div",
     { class: "table" },

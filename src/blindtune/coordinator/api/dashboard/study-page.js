@@ -62,7 +62,7 @@ function createFunnel(study) {
 }
 
 const formatImportance = ({ importance, lower_bound: lower, upper_bound: upper }) =>
-  importance ? `${formatPercent(importance)} (${formatPercent(lower)} – ${formatPercent(upper)})` : "not detected";
+  importance ? `${formatPercent(importance)} (${Math.round(100 * lower)}–${formatPercent(upper)})` : "not detected";
 
 function createImportance(analysis) {
   const settings = analysis.settings.toSorted((left, right) => right.importance - left.importance);

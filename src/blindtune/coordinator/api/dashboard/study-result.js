@@ -75,7 +75,9 @@ export function createSettingsCard({ recommendation, result_summary: summary }) 
   const title = "Recommended settings";
   if (!recommendation) return createCard(title, "", 4, createPlaceholder(summary));
   const note = [`trial ${recommendation.original_trial} · `, createCopyButton(recommendation)];
-  return createCard(title, note, 4, createProperties(formatParams(recommendation.params)));
+  const { params } = recommendation;
+  const keepNumberWhole = ([name, text]) => [name, typeof params[name] === "number" ? createHtml("span", { class: "number" }, text) : text];
+  return createCard(title, note, 4, createProperties(formatParams(params).map(keepNumberWhole)));
 }
 
 function createConfirmationTable({ study: { spec, recommendation }, confirmations, baseline_params: baselineParams }) {
