@@ -91,9 +91,7 @@ def test_a_large_profile_is_accepted_but_not_without_end():
 
 def test_reported_accounts_are_rate_limited():
     accounts = {"default": dict.fromkeys(range(50_000), 1.0)}
-    frame = encode_struct(
-        messages.Decline(messages.NO_IDS, messages.DeclineReason.BUDGET, accounts)
-    )
+    frame = encode_struct(messages.SpendingReport(accounts))
     limits = site_limits.SiteLimits()
     with pytest.raises(RemoteProtocolError, match="accounts per second"):
         for _ in range(20):

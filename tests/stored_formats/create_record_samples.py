@@ -38,6 +38,7 @@ OTHER_EVENTS = [
     records.SiteFailuresReported(np.array([8]), [[3]]),
     records.ResultAccepted(0, "alice"),
     records.FinalStageStarted(0),
+    records.ShareRaised(0, 0.25),
     records.TrainingsOverdue(0, 16, True),
     records.TotalsRejected(2**32),
     records.SiteExcluded(0, SiteFault.DISPUTES),

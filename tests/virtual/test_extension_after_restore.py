@@ -93,8 +93,8 @@ def test_an_extension_covers_the_lost_releases_of_a_small_site_that_reports_late
     assert small_site.spent_rho <= campaign.state.studies[0].spec.budget_fraction
 
 
-def compute_share_without_a_report(raised_indices=(), raise_phase=None, restore_count=1):
-    """Return an extension's share while site 0 is absent. Some sites triple their records."""
+def compute_share_after_a_late_report(raised_indices=(), raise_phase=None, restore_count=1):
+    """Return an extension's share once site 0 has reported. Some sites triple their records."""
     campaign = SteppedCampaign(4, 3)
 
     def start_phase(phase):
@@ -117,12 +117,19 @@ def compute_share_without_a_report(raised_indices=(), raise_phase=None, restore_
         backup = list(campaign.payloads)
     start_phase("extension")
     campaign.execute_command(ExtendStudy("study", trial_count=16))
-    return campaign.state.studies[0].spec.budget_fraction
+    (study,) = campaign.state.studies
+    provisional_share = study.spec.budget_fraction
+    campaign.restart_agent(campaign.sites[0])
+    campaign.run_to_end()
+    assert study.progress.state == "completed"
+    assert not any("exceed its budget_fraction" in notice for notice in campaign.sites[0].notices)
+    assert max(provisional_share, campaign.sites[0].spent_rho) <= study.spec.budget_fraction
+    return study.spec.budget_fraction
 
 
 @pytest.fixture(scope="module")
 def expected_share():
-    return pytest.approx(compute_share_without_a_report(), rel=1e-3)
+    return pytest.approx(compute_share_after_a_late_report(), rel=1e-3)
 
 
 @pytest.mark.parametrize(
@@ -133,20 +140,19 @@ def expected_share():
     ],
 )
 def test_raised_record_counts_do_not_inflate_a_share(raised_indices, raise_phase, expected_share):
-    assert compute_share_without_a_report(raised_indices, raise_phase) == expected_share
+    assert compute_share_after_a_late_report(raised_indices, raise_phase) == expected_share
 
 
 def test_a_share_covers_lost_releases_that_all_sites_paid_at_raised_record_counts(expected_share):
-    assert compute_share_without_a_report((1, 2, 3), "lost_releases") == expected_share
+    assert compute_share_after_a_late_report((1, 2, 3), "lost_releases") == expected_share
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a report has no record counts")
 def test_record_counts_that_all_reporting_sites_raised_do_not_inflate_a_share(expected_share):
-    assert compute_share_without_a_report((1, 2, 3), "restore") == expected_share
+    assert compute_share_after_a_late_report((1, 2, 3), "restore") == expected_share
 
 
 def test_a_second_restore_keeps_the_share_for_an_absent_site(expected_share):
-    assert compute_share_without_a_report(restore_count=2) == expected_share
+    assert compute_share_after_a_late_report(restore_count=2) == expected_share
 
 
 def compute_share_with_a_declining_site(record_count, has_spent=False, record_cap=RECORD_COUNT):
@@ -178,7 +184,6 @@ def test_a_site_that_declines_its_weight_raises_no_share(has_spent):
     assert compute_share_with_a_declining_site(10, has_spent) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the log has no site's policy")
 def test_an_absent_site_whose_policy_declines_a_study_raises_no_share():
     expected = compute_share_with_a_declining_site(RECORD_COUNT, record_cap=None)
     assert compute_share_with_a_declining_site(60, record_cap=None) == pytest.approx(expected, 1e-3)

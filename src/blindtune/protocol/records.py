@@ -99,7 +99,7 @@ class FailuresCharged(Event, frozen=True):
 
 
 class ChargesReported(Event, frozen=True):
-    """What a site's ledger has and the log lacked. See `Decline`, and `SitesJoined.salts`."""
+    """What a site's ledger has and the log lacked. See `SpendingReport`, `SitesJoined.salts`."""
 
     site_index: int
     rho_accounts: dict[str, dict[int, float]]
@@ -220,6 +220,13 @@ class StudyExtended(Event, frozen=True):
     command_digest: bytes = b""
     enqueued_codes: FloatArray = NO_FLOATS
     is_enqueued_only: bool = False
+
+
+class ShareRaised(Event, frozen=True):
+    """An extension's `budget_fraction` now covers lost releases that a site has reported since."""
+
+    study_index: int
+    budget_fraction: float
 
 
 class CommandAccepted(Event, frozen=True):
@@ -444,6 +451,7 @@ LogEvent: TypeAlias = (
     | ResultAccepted
     | TrialsEnqueued
     | StudyExtended
+    | ShareRaised
     | CommandAccepted
     | TrialsStarted
     | TrialsDecided

@@ -162,6 +162,9 @@ class ShareTable:
             self._spent[row] = state.rho.study_rho.get(study.index, 0)
             if study.definition.outlier_indices:
                 self._has_share[row] = ~select_outliers(study, state.roster)
+            if study.progress.is_share_provisional:  # A site's report precedes its share.
+                names = [site.name for site in state.roster.sites]
+                self._has_share[row] &= ~np.isin(names, state.unreported_site_names)
 
     def build_shares(self, site_index: int) -> StudyShares:
         rows = self._has_share[:, site_index]

@@ -5,7 +5,7 @@ from collections.abc import Iterator
 import numpy as np
 
 from blindtune.coordinator.state.campaign import CampaignState
-from blindtune.protocol.messages import NO_IDS, Decline, DeclineReason, Hello
+from blindtune.protocol.messages import Hello, SpendingReport
 from blindtune.protocol.records import ChargesReported
 
 
@@ -14,11 +14,10 @@ class ChargeReports:
 
     def __init__(self, state: CampaignState) -> None:
         self._state = state
-        self._reports: dict[int, list[Decline]] = {}
+        self._reports: dict[int, list[SpendingReport]] = {}
 
-    def add_report(self, site_index: int, report: Decline) -> None:
-        if report.rho_accounts or report.paid_rho or len(report.charged_ids):
-            self._reports.setdefault(site_index, []).append(report)
+    def add_report(self, site_index: int, report: SpendingReport) -> None:
+        self._reports.setdefault(site_index, []).append(report)
 
     def add_hello(self, site_index: int, hello: Hello) -> None:
         """Report the charges of a site whose `Sync`, and so its own report, is deferred."""
@@ -28,13 +27,13 @@ class ChargeReports:
                 for index, digest in enumerate(self._state.catalog.digests)
                 if digest in hello.study_rho
             }
-            report = Decline(NO_IDS, DeclineReason.TRAINER_FAILURE, accounts, study_rho=study_rho)
+            report = SpendingReport(accounts, study_rho=study_rho)
             self.add_report(site_index, report)
 
     def record_answer(self, site_index: int) -> None:
         """A site's reports precede its barrier answer, so it has nothing more to report."""
         if self._is_awaited(site_index):
-            self._reports.setdefault(site_index, [Decline(NO_IDS, DeclineReason.TRAINER_FAILURE)])
+            self._reports.setdefault(site_index, [SpendingReport()])
 
     def _is_awaited(self, site_index: int) -> bool:
         return self._state.roster.sites[site_index].name in self._state.unreported_site_names

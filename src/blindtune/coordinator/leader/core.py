@@ -11,6 +11,7 @@ from blindtune.coordinator.leader.announcements import ShareTable, SyncBuilder, 
 from blindtune.coordinator.leader.charge_reports import ChargeReports
 from blindtune.coordinator.leader.command_order import convert_to_events
 from blindtune.coordinator.leader.commands import Command
+from blindtune.coordinator.leader.free_budget import create_share_events
 from blindtune.coordinator.leader.outages import list_outage_events
 from blindtune.coordinator.leader.restoration import (
     abandon_restored_evaluations,
@@ -39,6 +40,7 @@ from blindtune.protocol.roster_changes import validate_successor
 from blindtune.schema.arrays import BoolArray, FloatArray, UInt64Array
 
 ACTIVE_STEP_SECONDS = 0.05
+_SHARE_EVENTS = (records.StudyExtended, records.ShareRaised)
 _URGENT_EVENTS = (records.EvaluationsAssigned, records.EvaluationsClosed, records.RoundsAborted)
 
 
@@ -65,7 +67,7 @@ class LeaderCore:
         self._announced_index, self._next_update_time = state.log_index, now
         self._roster, self._collectors, self._random_bytes = roster, collectors, random_bytes
         self._connected_indices: set[int] = set()
-        self._charge_reports = ChargeReports(state)
+        self._charge_reports, self._unreported_count = ChargeReports(state), -1
         self._outbox = Outbox(state)
         abandon_restored_evaluations(state, self._outbox, now)
         self._adoption: RosterAdoption | None = None
@@ -141,7 +143,7 @@ class LeaderCore:
                 and sites.end_handshake(site_index, message, now)
             ):
                 self._adoption.record_new_roster(site_index, message.held_round_ids)
-        elif not isinstance(message, messages.Ready | messages.Decline | messages.BarrierAnswer):
+        elif not isinstance(message, messages.SiteReport):
             self._engine.handle_response(site_index, message)
         if not sites.is_synchronized[site_index]:
             return
@@ -152,7 +154,7 @@ class LeaderCore:
             if message.requests_lease:
                 sites.lease_requests[site_index] = message.barrier_index
                 sites.request_times[site_index] = now
-        elif isinstance(message, messages.Decline):
+        elif isinstance(message, messages.SpendingReport):
             self._charge_reports.add_report(site_index, message)
 
     def handle_proposals(self, result: ProposalResult) -> None:
@@ -202,6 +204,10 @@ class LeaderCore:
             self._collect_witness_charges(now)
         for event in self._charge_reports.collect_events():
             self._outbox.log_event(replace(event, salts=[self._random_bytes(SALT_SIZE)]), now)
+        if self._unreported_count != (count := len(self.state.unreported_site_names)):
+            self._unreported_count = count
+            for share in create_share_events(self.state):
+                self._outbox.log_event(share, now)
         self.scheduler.close_evaluations(now)
         if not has_restored_trials:  # A study would promote them.
             self.scheduler.assign_evaluations(now)
@@ -327,7 +333,7 @@ class LeaderCore:
 
     def _announce_shares(self, events: list[records.LogEvent]) -> None:
         state = self.state
-        indices = {item.study_index for item in events if isinstance(item, records.StudyExtended)}
+        indices = {item.study_index for item in events if isinstance(item, _SHARE_EVENTS)}
         for declines in map(self.scheduler.progress.get_study_declines, indices):
             declines[declines == messages.DeclineReason.BUDGET] = 0  # The share may have risen.
         created_count = sum(isinstance(event, records.StudyCreated) for event in events)

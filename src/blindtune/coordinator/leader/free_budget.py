@@ -2,7 +2,7 @@
 
 import functools
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import numpy as np
 
@@ -22,6 +22,7 @@ from blindtune.privacy.planner import (
     count_regular_sites,
 )
 from blindtune.protocol.messages import SiteProfile
+from blindtune.protocol.records import ShareRaised
 from blindtune.protocol.roster_datasets import Dataset
 from blindtune.schema.api import StudyConflictError
 from blindtune.schema.arrays import BoolArray, FloatArray
@@ -31,14 +32,27 @@ _TOLERANCE = 1e-9
 
 def require_free_fraction(state: CampaignState, dataset: Dataset, fraction: float) -> None:
     """Raise `StudyConflictError` unless all shares sum to at most 1, and the sites can pay them."""
-    studies = _list_competing_studies(state, dataset)
-    free_fraction = 1 - sum(study.reserved_fraction for study in studies)
-    free_fraction = min(free_fraction, _compute_unclaimed_fraction(state, dataset, studies))
-    if fraction > max(free_fraction, 0) + _TOLERANCE:
+    if fraction > (free_fraction := _compute_free_fraction(state, dataset)) + _TOLERANCE:
         raise StudyConflictError(
             f"budget_fraction = {fraction:.10g} is more than the "
-            f"{max(free_fraction, 0):.10g} that other studies have left"
+            f"{free_fraction:.10g} that other studies have left"
         )
+
+
+def _compute_free_fraction(state: CampaignState, dataset: Dataset) -> float:
+    studies = _list_competing_studies(state, dataset)
+    unreserved = 1 - sum(study.reserved_fraction for study in studies)
+    return max(min(unreserved, _compute_unclaimed_fraction(state, dataset, studies)), 0.0)
+
+
+def create_share_events(state: CampaignState) -> Iterator[ShareRaised]:
+    """Fit provisional shares to the reported spending. Log each event before taking the next."""
+    for study in filter(_is_unfinished, state.studies):
+        if study.progress.is_share_provisional and study.spec.total_noise is None:
+            fraction = study.spec.budget_fraction
+            required = compute_extended_fraction(state, study, study.precision_budget)
+            limit = min(fraction + _compute_free_fraction(state, study.dataset), 1.0)
+            yield ShareRaised(study.index, max(fraction, min(required, limit)))
 
 
 def require_unreserved_cost(state: CampaignState, study: Study) -> None:
@@ -71,7 +85,7 @@ def compute_extended_fraction(state: CampaignState, study: Study, precision_budg
     # The charges of open evaluations may not be permanent yet.
     open_precision = sum_open_precision(state, study)
     rho = rates * (precision_budget - study.spent_precision + open_precision)
-    spent_rho = _estimate_spent_rho(state, study, rates)
+    spent_rho = state.rho.study_rho.get(study.index, 0.0)
     rho = (rho + spent_rho) * (spent_rho > 0)  # A site that declines the study raises no share.
     fractions = np.divide(rho, budgets, out=np.full(len(rho), np.inf), where=budgets > 0)
     fractions[select_outliers(study, state.roster) | _select_excessive_weights(state, study)] = 0
@@ -91,13 +105,6 @@ def _select_excessive_weights(state: CampaignState, study: Study) -> BoolArray:
             weight, count = study.population.weights[index], dataset.budget.validation_records
             is_excessive[index] = is_weight_excessive(float(weight), count, cap)
     return is_excessive
-
-
-def _estimate_spent_rho(state: CampaignState, study: Study, rates: FloatArray) -> FloatArray:
-    """A site that has not reported since a restore may have been in as many releases as any."""
-    is_unreported = [site.name in state.unreported_site_names for site in state.roster.sites]
-    precisions = state.lost_precision.estimate_unreported_precision(study) * is_unreported
-    return np.asarray(state.rho.study_rho.get(study.index, 0) + precisions * rates)
 
 
 def _is_unfinished(study: Study) -> bool:

@@ -17,7 +17,6 @@ import numpy as np
 from blindtune.coordinator.state.archive import Archive, ArchivedStudy, LocalStateError
 from blindtune.coordinator.state.campaign import CampaignState, LoggedRound
 from blindtune.coordinator.state.exposure import ExposureMirror
-from blindtune.coordinator.state.lost_precision import LostPrecision
 from blindtune.coordinator.state.rho import RhoMirror
 from blindtune.coordinator.state.rollback import SuspectedRoster
 from blindtune.coordinator.state.study import Study, StudyProgress
@@ -54,7 +53,6 @@ class _Header(msgspec.Struct, kw_only=True):
     rho: RhoMirror
     restored_version: int
     unreported_site_names: list[str] = []
-    lost_precision: LostPrecision = msgspec.field(default_factory=LostPrecision)
     spared_study_indices: list[int] = []
     awaits_new_roster: bool
     suspected_rosters: list[SuspectedRoster] = []

@@ -11,7 +11,6 @@ from blindtune.coordinator.state.archive import Archive, ArchivedStudy
 from blindtune.coordinator.state.clock_migration import apply_clock_correction
 from blindtune.coordinator.state.evaluations import EvaluationFold
 from blindtune.coordinator.state.exposure import ExposureMirror
-from blindtune.coordinator.state.lost_precision import LostPrecision
 from blindtune.coordinator.state.release import Release, decode_release
 from blindtune.coordinator.state.rho import RhoMirror
 from blindtune.coordinator.state.rollback import SuspectedRoster, count_required_sites
@@ -37,7 +36,7 @@ from blindtune.protocol.messages import (
 )
 from blindtune.protocol.plan import PlanCohorts, StudyCatalog
 from blindtune.protocol.profile_limits import trim_logged_profile
-from blindtune.protocol.rho_accounts import FORMER_FAILURE_ACCOUNT, RELATIVE_TOLERANCE
+from blindtune.protocol.rho_accounts import FORMER_FAILURE_ACCOUNT
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.site_faults import SiteFault
 from blindtune.protocol.trial_table import (
@@ -108,7 +107,6 @@ class CampaignState:
         self.suspected_rosters: list[SuspectedRoster] = []
         self.last_suspected_version = 0
         self.unreported_site_names: list[str] = []
-        self.lost_precision = LostPrecision()
         self.sessions: list[Session | None] = []
         self.profiles: list[SiteProfile | None] = []
         self.site_faults: dict[int, SiteFault] = {}
@@ -252,6 +250,8 @@ class CampaignState:
                 self.restored_version = self.last_suspected_version = self.roster.version
                 self.unreported_site_names = sorted({site.name for site in self.roster.sites})
                 self.spared_study_indices = event.spared_study_indices
+                for study in self.studies:
+                    study.progress.is_share_provisional = False
                 if self.awaits_new_roster:
                     self.suspected_rosters = []
             # Under its next roster, a restored log repeats nothing.
@@ -284,11 +284,14 @@ class CampaignState:
             case records.StudyExtended():
                 study = self._restore_study(event.study_index)
                 study.extend_limits(event)
+                study.progress.is_share_provisional = bool(self.unreported_site_names)
                 study.reset_attempts()
                 study.enqueue_codes(event.enqueued_codes)
                 trigger = Trigger.CONFIRM if event.repeat_request else Trigger.EXTEND
                 self._apply_trigger(study.index, trigger)
                 self._raise_revision(event.study_index, event.command_digest)
+            case records.ShareRaised():
+                self.studies[event.study_index].raise_share(event.budget_fraction)
             case records.ResultUpdated():
                 self._apply_trigger(event.study_index, Trigger.UPDATE_RESULT)
             case records.FinalStageStarted():
@@ -437,36 +440,24 @@ class CampaignState:
     def _charge_failures(self, event: records.FailuresCharged) -> None:
         for site_index, amounts in event.failure_rho.items():
             for name, amount in amounts.items():
-                self.rho.raise_account(site_index, name, FORMER_FAILURE_ACCOUNT, amount)
+                self.rho.merge_account(site_index, name, FORMER_FAILURE_ACCOUNT, amount)
 
     def _add_reported_charges(self, event: records.ChargesReported) -> None:
         if (site_name := self.roster.sites[event.site_index].name) in self.unreported_site_names:
             self.unreported_site_names.remove(site_name)
-            self._add_lost_charges(event.site_index, event.study_rho)
         for name, amounts in event.rho_accounts.items():
             for account, amount in amounts.items():
-                self.rho.raise_account(event.site_index, name, account, amount)
+                self.rho.merge_account(event.site_index, name, account, amount)
         rows = self.evaluations.find_open_rows(event.charged_ids)
         self._mark_charged(rows, self._encode_site(event.site_index))
         for study_index, amount in event.study_rho.items():
-            self.rho.raise_study_rho(event.site_index, study_index, amount)
-        self.rho.raise_paid_rho(event.site_index, event.paid_rho, self.evaluations)
-
-    def _add_lost_charges(self, site_index: int, study_rho: dict[int, float]) -> None:
-        for study_index, amount in study_rho.items():
-            study, logged_rho = self.studies[study_index], self.rho.study_rho.get(study_index)
-            rho = amount - (0.0 if logged_rho is None else float(logged_rho[site_index]))
-            if study.spec.total_noise is None and rho > amount * RELATIVE_TOLERANCE:
-                self.lost_precision.add_charge(study, site_index, self.profiles[site_index], rho)
-        self.lost_precision.former_profiles.pop(site_index, None)
+            self.rho.merge_study_rho(event.site_index, study_index, amount)
+        self.rho.merge_paid_rho(event.site_index, event.paid_rho, self.evaluations)
 
     def _replace_profile(self, site_index: int, profile: SiteProfile) -> None:
         """A charge at other record counts may not cover a plan, which then costs the difference."""
         evaluations, old_counts = self.evaluations, get_record_counts(self.profiles[site_index])
         if old_counts != (counts := get_record_counts(profile)):
-            if self.roster.sites[site_index].name in self.unreported_site_names:
-                former_profiles = self.lost_precision.former_profiles
-                former_profiles.setdefault(site_index, self.profiles[site_index])
             for name, rows in self.catalog.group_by_dataset(evaluations.study_indices):
                 if old_counts.get(name) == counts.get(name):
                     continue
@@ -475,7 +466,7 @@ class CampaignState:
                 if name in old_counts:
                     costs = self._compute_site_costs(rows, site_index).tolist()
                     amounts = zip(evaluations.evaluation_ids[rows].tolist(), costs, strict=True)
-                    self.rho.raise_paid_rho(site_index, dict(amounts), evaluations)
+                    self.rho.merge_paid_rho(site_index, dict(amounts), evaluations)
         self.profiles[site_index] = profile
 
     def _compute_site_costs(self, rows: IntArray, site_index: int) -> FloatArray:

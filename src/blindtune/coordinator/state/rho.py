@@ -69,7 +69,7 @@ class RhoMirror(msgspec.Struct, eq=False):
             if name in self.spent and len(amounts | known.get(name, {})) <= MAX_ACCOUNT_COUNT
         }
 
-    def raise_account(self, site_index: int, name: str, account: int, amount: float) -> None:
+    def merge_account(self, site_index: int, name: str, account: int, amount: float) -> None:
         if account == self.roster_version and name in self.planned:
             increase = max(amount - self.planned[name][site_index], 0.0)
             _add_amount(self.planned, name, site_index, increase)
@@ -79,7 +79,7 @@ class RhoMirror(msgspec.Struct, eq=False):
             amounts[account] = max(amount, amounts.get(account, 0.0))
         _add_amount(self.spent, name, site_index, sum_accounts({account: increase}))
 
-    def raise_study_rho(self, site_index: int, study_index: int, amount: float) -> None:
+    def merge_study_rho(self, site_index: int, study_index: int, amount: float) -> None:
         rho = np.zeros(len(self.other_accounts))
         rho[site_index] = amount
         self.study_rho[study_index] = np.maximum(rho, self.study_rho.get(study_index, 0))
@@ -96,7 +96,7 @@ class RhoMirror(msgspec.Struct, eq=False):
         higher = {key: amount for key, amount in amounts.items() if amount > known.get(key, 0.0)}
         return _filter_open_amounts(higher, evaluations)
 
-    def raise_paid_rho(
+    def merge_paid_rho(
         self, site_index: int, amounts: Mapping[int, float], evaluations: TrialTable
     ) -> None:
         if missing := self.find_missing_paid_rho(site_index, amounts, evaluations):

@@ -67,6 +67,7 @@ class StudyProgress(msgspec.Struct):
         paused_time: The start of a pause, or of a wait for other studies, that has not ended.
         outage_time: The start of a wait for absent sites that has not ended.
         stopped_seconds: How long it was paused, queued, ended or in an outage before it last ran.
+        is_share_provisional: It was extended after a restore, before all sites had reported.
         first_attempt_trial: The number of the first trial after the latest extension.
         population_index: `Population.log_index`.
         final_population: That with which the study ended, once a later roster is in force.
@@ -99,6 +100,7 @@ class StudyProgress(msgspec.Struct):
     paused_time: float | None = None
     outage_time: float | None = None
     stopped_seconds: float = 0.0
+    is_share_provisional: bool = False
     acceptance: Acceptance | None = None
     first_attempt_trial: int = 0
     population_index: int = 0
@@ -288,6 +290,12 @@ class Study:
         # Rounding can put a logged `budget_fraction` above the bound of `StudySpec`.
         fraction = min(extension.budget_fraction, 1.0)
         self.spec = replace(self.spec, budget_fraction=fraction, **limits)
+
+    def raise_share(self, budget_fraction: float) -> None:
+        """Replace the latest extension's share."""
+        if extension := self.progress.extension:
+            self.progress.extension = replace(extension, budget_fraction=budget_fraction)
+            self.spec = replace(self.spec, budget_fraction=budget_fraction)
 
     @property
     def spent_precision(self) -> float:

@@ -65,6 +65,7 @@ from blindtune.protocol.messages.updates import (
     Lease,
     LogPosition,
     Ready,
+    SpendingReport,
     StudyEnd,
     StudyShares,
     StudyTerms,
@@ -119,6 +120,8 @@ __all__ = [
     "Shares",
     "SiteMessage",
     "SiteProfile",
+    "SiteReport",
+    "SpendingReport",
     "StudyEnd",
     "StudyShares",
     "StudyTerms",
@@ -140,7 +143,8 @@ RoundResponse: TypeAlias = (
 CoordinatorMessage: TypeAlias = (
     Lead | Sync | StudyShares | Update | Barrier | Lease | Open | RoundRequest
 )
-SiteMessage: TypeAlias = Hello | HeldRounds | Ready | Decline | BarrierAnswer | RoundResponse
+SiteReport: TypeAlias = Ready | Decline | SpendingReport | BarrierAnswer
+SiteMessage: TypeAlias = Hello | HeldRounds | SiteReport | RoundResponse
 
 encode_message = encode_struct
 decode_coordinator_message = StructDecoder[CoordinatorMessage](

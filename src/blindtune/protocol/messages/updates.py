@@ -288,7 +288,14 @@ class Lease(Message, frozen=True):
 
 
 class Decline(Message, frozen=True):
-    """The site will not serve these evaluations.
+    """The site will not serve these evaluations."""
+
+    evaluation_ids: IntArray
+    reason: DeclineReason
+
+
+class SpendingReport(Message, frozen=True):
+    """Charges in the site's ledger that the log does not derive from its plans.
 
     Attributes:
         rho_accounts: Those of its accounts that have charges which the log lacks.
@@ -297,8 +304,6 @@ class Decline(Message, frozen=True):
         paid_rho: Those amounts of `Sync.paid_rho` that the log lacks.
     """
 
-    evaluation_ids: IntArray
-    reason: DeclineReason
     rho_accounts: RhoAccounts = msgspec.field(default_factory=dict)
     charged_ids: IntArray = NO_IDS
     study_rho: Annotated[dict[Index, Rho], Meta(max_length=MAX_STUDY_COUNT)] = msgspec.field(

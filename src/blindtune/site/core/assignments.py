@@ -14,6 +14,7 @@ from blindtune.protocol.messages import (
     Decline,
     DeclineReason,
     Ready,
+    SpendingReport,
     StudyTerms,
     Update,
 )
@@ -369,7 +370,7 @@ class Assignments:
         self._columns.is_reported[:] = False
         self._reported_running_ids = NO_IDS
 
-    def create_reports(self) -> list[Ready | Decline]:
+    def create_reports(self) -> list[Ready | Decline | SpendingReport]:
         """Return the reports that the leader has not received."""
         trials = self._ledger.trials
         status, is_reported = self._columns.status, self._columns.is_reported
@@ -381,17 +382,16 @@ class Assignments:
             for value in np.flatnonzero(np.bincount(status[rows])).tolist()
         }
         ready_ids, running_ids = ids_by_status.pop(_Status.READY, NO_IDS), self._list_running_ids()
-        failed_ids = ids_by_status.pop(DeclineReason.TRAINER_FAILURE, NO_IDS)
-        reports: list[Ready | Decline] = [
+        reports: list[Ready | Decline | SpendingReport] = [
             Decline(ids, DeclineReason(value)) for value, ids in ids_by_status.items()
         ]
         if not all(map(self._rules.is_suspended, self._suspended_studies.values())):
             self._suspended_studies.clear()
             reports.append(Decline(NO_IDS, DeclineReason.TRAINER_SUSPENDED))
-        accounts, charged_ids, study_rho, paid_rho = self._budgets.collect_unreported_charges()
-        if accounts or paid_rho or len(charged_ids) or len(failed_ids):
-            reason = DeclineReason.TRAINER_FAILURE
-            reports.append(Decline(failed_ids, reason, accounts, charged_ids, study_rho, paid_rho))
+        if spending := self._budgets.collect_spending_report():
+            reports.insert(
+                0, spending
+            )  # A failure's charge is logged before the leader acts on it.
         if len(ready_ids) or not np.array_equal(running_ids, self._reported_running_ids):
             self._reported_running_ids = running_ids
             reports.append(Ready(ready_ids, running_ids))

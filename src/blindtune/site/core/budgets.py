@@ -16,7 +16,7 @@ from blindtune.privacy.accounting import (
 )
 from blindtune.privacy.exposure import MAX_EXPOSURE_BUDGET
 from blindtune.protocol.costs import SURCHARGE_INDEX, compute_evaluation_costs
-from blindtune.protocol.messages import NO_IDS, SiteProfile, StudyTerms, Sync
+from blindtune.protocol.messages import NO_IDS, SiteProfile, SpendingReport, StudyTerms, Sync
 from blindtune.protocol.plan_values import compute_usual_weights
 from blindtune.protocol.rho_accounts import (
     MAX_ACCOUNT_COUNT,
@@ -313,16 +313,15 @@ class SiteBudgets:
             if amount := convert_units_to_amount(accounts[self._account]):
                 self._unreported_accounts.setdefault(name, {})[self._account] = amount
 
-    def collect_unreported_charges(
-        self,
-    ) -> tuple[dict[str, dict[int, float]], IntArray, dict[int, float], dict[int, float]]:
-        """Return the `rho_accounts`, `charged_ids`, `study_rho` and `paid_rho` of a `Decline`."""
+    def collect_spending_report(self) -> SpendingReport | None:
+        """Return the charges that the leader has not been sent, if there are any."""
         indices, self._unreported_study_indices = sorted(self._unreported_study_indices), set()
         study_rho = {index: self._ledger.study_rho[index] for index in indices}
         paid_rho, self._unreported_paid_rho = self._unreported_paid_rho, {}
-        charges = self._unreported_accounts, self._unreported_ids, study_rho, paid_rho
-        self._unreported_accounts, self._unreported_ids = {}, NO_IDS
-        return charges
+        accounts, self._unreported_accounts = self._unreported_accounts, {}
+        ids, self._unreported_ids = self._unreported_ids, NO_IDS
+        has_charges = accounts or paid_rho or len(ids)
+        return SpendingReport(accounts, ids, study_rho, paid_rho) if has_charges else None
 
     def charge_exposure(self, dataset_name: str, rows: IntArray, charges: FloatArray) -> IntArray:
         """Raise the exposure charges of all `rows`, or else return the ids that are too costly."""

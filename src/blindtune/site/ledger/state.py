@@ -158,7 +158,7 @@ class LedgerState:
                         self.study_rho[index] = self.study_rho.get(index, 0.0) + cost
             case entries.FailureChargesRestored():
                 for name, amount in entry.failure_rho.items():
-                    self._raise_accounts(name, {FORMER_FAILURE_ACCOUNT: amount})
+                    self._merge_accounts(name, {FORMER_FAILURE_ACCOUNT: amount})
             case entries.ScoresStored():
                 rows = trials.find_rows(entry.evaluation_ids)
                 trials.score[rows] = entry.scores
@@ -248,7 +248,7 @@ class LedgerState:
         trials.cost[rows] = costs
         self.rho_units += self._sum_charges(trials.cost, rows)
 
-    def _raise_accounts(self, name: str, amounts: Mapping[int, float]) -> int:
+    def _merge_accounts(self, name: str, amounts: Mapping[int, float]) -> int:
         """Take the maximum per account. Return the increase of the dataset's spending."""
         earlier_units = sum_accounts(self.accounts[name])
         self.accounts[name] |= _convert_amounts(amounts)
@@ -268,7 +268,7 @@ class LedgerState:
         trials.flags[rows] |= PLANNED
         due_units = self._sum_amounts(paid_costs, rows) - self._sum_amounts(kept_costs, rows)
         for name in sorted({*entry.accounts, *due_units}):
-            increase = self._raise_accounts(name, entry.accounts.get(name, {}))
+            increase = self._merge_accounts(name, entry.accounts.get(name, {}))
             # The accounts of an honest log have these costs. No others can lower the spending.
             shortfall = max(due_units[name] - increase, 0)
             self.accounts[name] += Counter({self.position.roster_version: shortfall})

@@ -58,7 +58,7 @@ class SiteLimits:
                 id_count += len(value) if value.dtype == np.int64 else 0
         self._reported_ids.take_tokens(id_count)
         self._array_bytes.take_tokens(array_bytes)
-        if isinstance(message, messages.Decline):
+        if isinstance(message, messages.SpendingReport):
             self._accounts.take_tokens(sum(map(len, message.rho_accounts.values())))
         elif isinstance(message, messages.Hello):
             try:

@@ -35,7 +35,7 @@ logger = logging.getLogger(__name__)
 HEARTBEAT_SECONDS = 30.0
 LISTEN_BACKLOG = 4096
 _KEPT_PLAN_COUNT = 256
-_UNSOLICITED_TYPES = (messages.Ready, messages.Decline)
+_UNSOLICITED_TYPES = (messages.Ready, messages.Decline, messages.SpendingReport)
 
 
 class _Worker:
