@@ -29,9 +29,13 @@ def run_study_with_added_sites(record_count, record_cap, **fields):
     return campaign
 
 
-@pytest.mark.parametrize("record_cap", [None, RECORD_COUNT])
 @pytest.mark.parametrize(
-    "record_count", [RECORD_COUNT, pytest.param(SMALL_RECORD_COUNT, marks=SMALL_SITES_XFAIL)]
+    ("record_count", "record_cap"),
+    [
+        (RECORD_COUNT, None),
+        (RECORD_COUNT, RECORD_COUNT),
+        pytest.param(SMALL_RECORD_COUNT, RECORD_COUNT, marks=SMALL_SITES_XFAIL),
+    ],
 )
 def test_a_study_finishes_after_smaller_sites_have_raised_k(record_count, record_cap):
     (study,) = run_study_with_added_sites(record_count, record_cap).state.studies

@@ -187,3 +187,23 @@ def test_a_site_that_declines_its_weight_raises_no_share(has_spent):
 def test_an_absent_site_whose_policy_declines_a_study_raises_no_share():
     expected = compute_share_with_a_declining_site(RECORD_COUNT, record_cap=None)
     assert compute_share_with_a_declining_site(60, record_cap=None) == pytest.approx(expected, 1e-3)
+
+
+def test_a_late_report_raises_a_share_only_by_what_other_studies_have_left():
+    campaign = SteppedCampaign(4, 3)
+    campaign.create_study(budget_fraction=0.02, trial_count=8, concurrent_trials=2, **PLANNED)
+    campaign.run_to_end()
+    backup = list(campaign.payloads)
+    campaign.restart_agent(campaign.sites[0], record_count=60)
+    campaign.execute_command(ExtendStudy("study", trial_count=20))
+    campaign.run_to_end()
+    campaign.disconnect_site(0)
+    campaign.restore_log(backup)
+    campaign.run_steps(15)
+    campaign.execute_command(ExtendStudy("study", trial_count=16))
+    (study,) = campaign.state.studies
+    limit = study.spec.budget_fraction + 0.001
+    campaign.create_study("other", budget_fraction=1 - limit, trial_count=8, **PLANNED)
+    campaign.restart_agent(campaign.sites[0])
+    campaign.run_until(lambda: not campaign.state.unreported_site_names)
+    assert study.spec.budget_fraction == pytest.approx(limit)

@@ -54,9 +54,11 @@ LIMITS = {"settings": SETTINGS, "metrics": [], "score_range": [0.0, 1.0], "max_e
 SUBSTITUTES = {
     messages.Decline: (
         messages.Ready,
-        lambda sent: messages.Decline(
-            sent.evaluation_ids,
-            messages.DeclineReason.TRAINER_FAILURE,
+        lambda sent: messages.Decline(sent.evaluation_ids, messages.DeclineReason.TRAINER_FAILURE),
+    ),
+    messages.SpendingReport: (
+        messages.Ready,
+        lambda sent: messages.SpendingReport(
             {"default": {-1: 0.1, 0: 0.1}},
             sent.evaluation_ids,
             {0: 0.1},

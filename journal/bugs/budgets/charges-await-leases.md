@@ -15,3 +15,5 @@ Charges are lost if the ledger is lost before the site's first `Hello` under the
 **Cost.** Two fields in that `Hello`, and one more `SitesJoined` per site and restore. Its session can be nil.
 
 **Tests.** `tests/virtual/test_charges_before_sync.py`. With real processes, a site lost its ledger 6 s after the restored replica's start. It kept 16% of its charges before the fix, and all after it.
+
+**Later.** A [new design](../../decisions/log-time.md) replaced this, and closed what was open.

@@ -14,3 +14,5 @@ Until it reports, the log is the same as for a site that took part in only the l
 [end the extension early](../results/extension-before-reports.md) for that one. `test_an_absent_site_whose_policy_declines_a_study_raises_no_share` is expected to fail.
 
 **Test.** `test_a_site_that_declines_its_weight_raises_no_share`.
+
+**Later.** A [new design](../../decisions/provisional-shares.md) replaced this, and closed what was open.

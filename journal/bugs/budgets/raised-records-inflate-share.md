@@ -18,3 +18,5 @@ The reports are the same for many releases at the new price and few at the old o
 
 **Tests.** `test_raised_record_counts_do_not_inflate_a_share`, `test_a_share_covers_lost_releases_that_all_sites_paid_at_raised_record_counts` and
 `test_a_second_restore_keeps_the_share_for_an_absent_site`.
+
+**Later.** A [new design](../../decisions/provisional-shares.md) replaced this, and closed what was open.

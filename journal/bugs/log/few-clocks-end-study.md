@@ -33,3 +33,5 @@ The tester's script once failed in its set-up, because a site did not connect wi
 Python's `time.sleep` raises `EINVAL`. A training then fails unless it needs no wait for its permission to start. Usually the whole first health check fails,
 and the site connects without the trainer. The late site was still starting and stopping runners, probably because one candidate had passed by chance, after
 which it probes each of 64 settings. A copy of the script that shifts only `clock_gettime` fails on 0.3.0, and passes with the fix.
+
+**Later.** A [new design](../../decisions/log-time.md) replaced this, and closed what was open.

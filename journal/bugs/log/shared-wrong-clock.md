@@ -38,3 +38,5 @@ believe either a minority of sites or its own clock.
 
 **Tests.** `test_progress_follows_the_log_time_instead_of_the_wall_clock`, `test_a_constant_error_of_the_replica_clock_hides_no_outage` and
 `test_a_deadline_expires_in_a_restart_only_if_the_sites_clocks_show_it`, whose two cases with an error of 55 s are expected to fail.
+
+**Later.** A [new design](../../decisions/log-time.md) replaced this, and closed what was open.

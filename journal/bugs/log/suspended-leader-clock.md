@@ -45,3 +45,5 @@ a site reads its clock before the handshake. A single replica that restarts with
 Tests: `test_a_new_leader_takes_the_replica_clock_that_most_machines_support`,
 `test_the_log_time_includes_a_suspension_of_the_machine`, `test_only_a_pause_of_the_machine_moves_the_log_time_with_the_wall_clock` and
 `test_a_site_that_reconnects_before_the_wall_clock_steps_confirms_the_pause`.
+
+**Later.** A [new design](../../decisions/log-time.md) replaced this, and closed what was open.

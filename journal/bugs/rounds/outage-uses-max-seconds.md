@@ -1,4 +1,4 @@
-# An outage uses up `max_seconds` (open)
+# An outage uses up `max_seconds`
 
 Found by an independent tester of the clients (a model). With fewer than K sites connected, a study with `max_seconds = 10` completed without an evaluation.
 
@@ -14,3 +14,5 @@ outlasts the limit. No behavior both gives the study its trials and keeps the li
 | End at the limit, as now | The outage has ended the study. `extend --max-seconds` continues it, and nothing is lost |
 
 **Test.** `test_a_study_with_max_seconds_outlasts_an_outage` is expected to fail with the longer outage.
+
+**Later.** A [new design](../../decisions/log-time.md) replaced this, and closed what was open.

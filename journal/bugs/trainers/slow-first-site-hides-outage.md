@@ -13,3 +13,5 @@ let a later step of the local clock abandon evaluations. On real processes, both
 **Cost.** None measured. As with [a longer outage](../log/few-clocks-end-study.md), the jump counts towards `max_seconds` only once most machines confirm it.
 
 **Test.** `test_a_slow_first_site_hides_no_outage`.
+
+**Later.** A [new design](../../decisions/log-time.md) replaced this, and closed what was open.

@@ -1,0 +1,57 @@
+# Deadlines use a monotonic log time
+
+**Problem.** A term's time came from a vote among the wall clocks of replicas and sites, with a tolerance of 60 s. Five fixes had added confirmed,
+provisional and backward times, a pause detector and a clock ping, in 330 lines. No simulator ran them. A step below 60 s still
+[moved deadlines](../bugs/log/shared-wrong-clock.md), and that entry argued that no rule on wall clocks can prevent it.
+
+**Decision.** Use other clocks. Every follower and site keeps a lower bound: the last log time that it saw, plus its own monotonic time since then.
+`compute_log_time` takes the bound that most of at least K reporting sites have reached. The log's time never decreases. `ClockRead` logs the wall
+clock's offset for display, and for the one case in which nobody has a bound. `ClockCorrected` is only replayed, by `state/clock_migration.py`.
+
+Real processes, with `faketime` on the replicas, four sites, deadlines of 35 s and trainings of 12 s. Each cell is one run, with two evaluations.
+
+| Replicas | Step at the restart | Outage | 0.4.0 | Now |
+|---|---|---|---|---|
+| 1 | +55 s | none | Abandoned after 8 s | Released |
+| 3 | +55 s | none | Abandoned after 17 s | Released |
+| 1 | -55 s | 40 s | Released after 53 s | Abandoned |
+
+**Cost.** Two records per failover, one per 30 s while a study runs, and 9 bytes in `Hello`, `Sync` and each heartbeat. A wrong wall clock of the leader now
+shows in the API's dates. With fewer than K sites after a restart of all replicas, an expired evaluation stays open for up to the outage's length.
+
+## Options that were not built
+
+| Option | Why not |
+|---|---|
+| Count no time between terms | Every outage would release evaluations late |
+| Expire all deadlines after an unmeasured gap | A reboot of a single replica would abandon hours of training |
+| Log the boot ID and the boot clock | It covers no reboot, and cloned machines share the ID |
+| Follow the highest bound of c + 1 sites | Two sites whose clocks were slewed would move the time for good |
+| Sites keep only recent samples | A term with fewer than K sites would erase their evidence of the outage |
+
+## What the simulator found
+
+| First version | Failure | Change |
+|---|---|---|
+| Sites took their bound from `Lease.request_time` | Seed 190: that time can precede the jump, so the next restart lost 1.2 s | A grant carries its own time, once that is confirmed |
+| Take the sites' bound as it is | Seed 135: it omits a round trip, and a release was late | Take the wall clock within 1 s above it, and otherwise add 1 s |
+| Show a deadline with the offset at its close | 11 of 200 seeds: it started before its offer | Use the offset at its start, which also shows the checker any lag |
+| Shift only the leases at a jump | Seed 82013302 passed by mistake: the jump used up a new roster's wait for share holders | That wait moves too |
+
+The longer messages shift schedules on links of 25 to 50 kbit/s. Seed 7001775 now meets the known issue of several partly cut leaders, and 20179804 no longer does.
+Over 20 link rates within 5%, the first failed 1 time before and 4 times after, and the second 12 and 10 times.
+
+## Outages and `max_seconds`
+
+The [earlier entry](../bugs/rounds/outage-uses-max-seconds.md) left two promises in conflict. `max_seconds` is now running time: `OutageChanged` stops it while the study awaits absent
+sites, and a jump adds none. Only studies with `max_seconds` log that. A program that waits for a study needs its own timeout.
+
+## A restore's wait for the leases
+
+The log's time, without its jumps, never runs faster than real time. So `restore_time` bounds the lost leader's last grant in every later term.
+
+## What no code can remove
+
+- If all but c sites restart while the leader changes, a step of the wall clock and an outage give the same readings (seed 39 with a step; the generator draws
+  no steps together with restarts of sites). A follower that saw the last term live could do better. It cannot tell live entries from a replay, so that was not built.
+- A pause after the last reading and before the commit [delays a release](../bugs/log/suspended-leader-clock.md). Sites' heartbeats shrink that interval from the whole deadline to the last shares.
