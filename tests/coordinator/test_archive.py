@@ -17,7 +17,7 @@ from blindtune.coordinator.runtime.snapshot import SnapshotError
 from blindtune.coordinator.runtime.snapshot_archive import FileArchive, capture_ended_studies
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.crypto.hash_chain import GENESIS_HASH
-from blindtune.protocol import messages, records
+from blindtune.protocol import array_format, messages, records
 from blindtune.protocol.codec import encode_struct
 from blindtune.protocol.roster_changes import change_roster
 from blindtune.schema.study import Recommendation, StudyState
@@ -82,6 +82,7 @@ def describe_state(state):
             build_study(Mock(get_time=lambda: state.time), state, study)
             for study in state.studies[:-1]
         ],
+        "recommendations": [study.read_recommendations() for study in state.studies],
         "syncs": [describe_sync(state, index) for index in range(0, state.log_index, 40)],
         "closed_count": state.count_closed_evaluations(),
     }
@@ -94,7 +95,7 @@ async def test_ended_studies_leave_memory_and_the_snapshot(log, load_state, tmp_
         assert set(state.history.study_index) == {4}
         assert len(state.entry_hashes) < 20 * len(GENESIS_HASH)
         np.testing.assert_equal(describe_state(state), describe_state(log[1]))
-    assert len(list(tmp_path.glob("ended-studies/*"))) == 2 * 4
+    assert len(list(tmp_path.glob("ended-studies/*"))) == 3 * 4
     with np.load(tmp_path / "snapshot.npz") as snapshot:
         assert [name for name in snapshot if name.endswith("/means")] == ["4/means"]
     assert caplog.text == ""
@@ -133,7 +134,6 @@ async def test_a_reload_rebuilds_a_damaged_archive(log, load_state, tmp_path, is
     np.testing.assert_equal(describe_state(await load_state(50)), describe_state(log[1]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="journal/bugs/log/resident-memory.md")
 def test_an_ended_study_keeps_about_17_kilobytes(tmp_path):
     campaign, state, study_count = ScriptedCampaign(), CampaignState(), 10
     space = {f"x{index}": {"type": "float", "low": 0.0, "high": 1.0} for index in range(12)}
@@ -157,10 +157,12 @@ def test_an_ended_study_keeps_about_17_kilobytes(tmp_path):
             dict(enumerate(map(archive.write_study, capture_ended_studies(state))))
         )
         state.archive_entry_hashes(state.log_index)
+        array_format._recently_decoded.clear()  # Its size does not depend on the studies.
         gc.collect()
         retained_bytes, _ = tracemalloc.get_traced_memory()
     finally:
         tracemalloc.stop()
     if not all(study.archived for study in state.studies):
         pytest.fail("a study was not archived")
+    assert [len(study.read_recommendations()) for study in state.studies] == [100] * study_count
     assert retained_bytes / study_count < 1.2 * 17_000

@@ -1,4 +1,4 @@
-# A replica's resident size grows by more than 17 kB per ended study (open)
+# A replica's resident size grows by more than 17 kB per ended study (partly fixed)
 
 Found by the author of [the archive of ended studies](../../decisions/ended-studies.md) (a model): 140 to 190 kB per study, probably from fragmentation.
 
@@ -37,3 +37,6 @@ showed the heap's used bytes going from 49 to 46 MB, and its free bytes from 9 t
 
 `tracemalloc` shows 16.5 kB of live objects for an archived study of 30 trials and 12 settings. Its history of recommendations stays in memory too, so a
 long study keeps more. `test_an_ended_study_keeps_about_17_kilobytes` shows that part, and is expected to fail. It does not show fragmentation.
+
+**Later.** The history of recommendations now moves to the archive with the study's tables, and memory keeps the last one. The test had also counted a cache of
+constant size, 6 kB for each of its 10 studies. Without that cache, it passes. Fragmentation is unchanged, was not measured again, and is stated as a limitation.

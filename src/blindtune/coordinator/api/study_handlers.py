@@ -150,7 +150,7 @@ async def list_recommendations(context: ApiContext, name: str) -> list[Recommend
     """List each recommended trial with the time of its recommendation and its last estimate."""
     async with _read_study(context, name) as (state, study):
         convert = capture_recommendations(
-            study, state.roster, study.progress.recommendations, state.wall_clock.convert_time
+            study, state.roster, study.read_recommendations(), state.wall_clock.convert_time
         )
     return await asyncio.to_thread(convert)
 
@@ -160,7 +160,7 @@ async def get_analysis(context: ApiContext, name: str, query: AnalysisQuery) -> 
     filters = parse_filters(query.filters)
     async with _read_study(context, name) as (state, study):
         summary = views.build_study(context.replica, state, study)
-        history = study.progress.recommendations
+        history = study.read_recommendations()
         sample = [history[i] for i in sample_indices(len(history), SAMPLED_RECOMMENDATION_COUNT)]
         build_recommendations = capture_recommendations(
             study, state.roster, sample, state.wall_clock.convert_time

@@ -6,16 +6,20 @@ from pathlib import Path
 import numpy as np
 
 from blindtune.coordinator.runtime.snapshot import SnapshotError, read_arrays, write_snapshot
-from blindtune.coordinator.state.archive import ArchivedStudy
+from blindtune.coordinator.state.archive import ArchivedStudy, RecommendationHistory
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
+from blindtune.protocol.codec import StructDecoder, encode_struct
 from blindtune.schema.arrays import AnyArray, FloatArray
 from blindtune.schema.errors import BlindtuneError
 from blindtune.schema.files import sync_path
 from blindtune.schema.study import Recommendation
 from blindtune.store.archive import find_entry_hash
 
-_TABLE_NAMES = ("trials", "history")
+_TABLE_NAMES = ("trials", "history", "recommendations")
+_decode_recommendations = StructDecoder[RecommendationHistory](
+    RecommendationHistory, SnapshotError, "archived recommendations"
+).decode
 
 
 @dataclass(frozen=True)
@@ -25,6 +29,7 @@ class EndedStudy:
     study: Study
     key: str
     recommendation: Recommendation | None
+    recommendations: RecommendationHistory
     winner_codes: FloatArray
     trials: dict[str, AnyArray]
     history: dict[str, AnyArray]
@@ -45,6 +50,7 @@ def capture_ended_studies(state: CampaignState) -> list[EndedStudy]:
             study,
             f"{study.index}-{version}",
             study.recommendation,
+            RecommendationHistory(study.progress.recommendations.copy()),
             study.create_end().winner_codes.copy(),
             study.trials.get_columns(),
             history,
@@ -78,6 +84,9 @@ class FileArchive:
             self.damaged_keys.add(key)
             raise
 
+    def read_recommendations(self, key: str) -> RecommendationHistory:
+        return _decode_recommendations(self.read_table(key, "recommendations")["encoded"].tobytes())
+
     def read_entry_hash(self, index: int) -> bytes:
         try:
             if (entry_hash := find_entry_hash(self._log_path, index)) is None:
@@ -96,7 +105,9 @@ class FileArchive:
         rows = np.flatnonzero(ended.history["study_index"] == ended.study.index)
         history = {name: column[rows] for name, column in ended.history.items()}
         self._directory.mkdir(exist_ok=True)
-        for name, columns in zip(_TABLE_NAMES, (ended.trials, history), strict=True):
+        encoded = np.frombuffer(encode_struct(ended.recommendations), np.uint8)
+        tables = ended.trials, history, {"encoded": encoded}
+        for name, columns in zip(_TABLE_NAMES, tables, strict=True):
             write_snapshot(self._get_path(ended.key, name), columns)
         sync_path(self._directory)
         self.damaged_keys.discard(ended.key)

@@ -6,6 +6,7 @@ import msgspec
 
 from blindtune.schema.arrays import AnyArray, FloatArray
 from blindtune.schema.errors import BlindtuneError
+from blindtune.schema.study import Recommendation
 
 
 class LocalStateError(BlindtuneError):
@@ -29,11 +30,20 @@ class ArchivedStudy(msgspec.Struct, frozen=True, eq=False, weakref=True):
     winner_codes: FloatArray
 
 
+class RecommendationHistory(msgspec.Struct, frozen=True):
+    """An ended study's whole `StudyProgress.recommendations`."""
+
+    entries: list[tuple[float, Recommendation]]
+
+
 class Archive(Protocol):
     """Immutable data. Any thread may read it. A failed read raises `LocalStateError`."""
 
     def read_table(self, key: str, name: Literal["trials", "history"]) -> dict[str, AnyArray]:
         """Return the columns of a study's `StudyTrials`, or of its rows of `History`."""
+
+    def read_recommendations(self, key: str) -> RecommendationHistory:
+        """Return all recommendations of a study, of which memory keeps only the last."""
 
     def read_entry_hash(self, index: int) -> bytes:
         """Return the hash of a committed log entry."""

@@ -176,7 +176,7 @@ class CampaignState:
             columns = self.history.get_columns().items()
             self.history.replace_rows({name: rows.compress(is_kept, 0) for name, rows in columns})
 
-    def _restore_study(self, index: int) -> Study:
+    def restore_study(self, index: int) -> Study:
         """Return a study that is about to change, with its tables in memory."""
         study = self.studies[index]
         if study.archived:
@@ -282,7 +282,7 @@ class CampaignState:
                 self._change_study_state(event)
                 self._raise_revision(event.study_index, event.command_digest)
             case records.StudyExtended():
-                study = self._restore_study(event.study_index)
+                study = self.restore_study(event.study_index)
                 study.extend_limits(event)
                 study.progress.is_share_provisional = bool(self.unreported_site_names)
                 study.reset_attempts()
@@ -297,7 +297,7 @@ class CampaignState:
             case records.FinalStageStarted():
                 self._apply_trigger(event.study_index, Trigger.START_FINAL_STAGE)
             case records.ResultAccepted():
-                progress = self._restore_study(event.study_index).progress
+                progress = self.restore_study(event.study_index).progress
                 progress.acceptance = Acceptance(event.user, self.time)
                 self._apply_trigger(event.study_index, Trigger.ACCEPT)
                 self._raise_revision(event.study_index, event.command_digest)
@@ -353,7 +353,7 @@ class CampaignState:
             case records.EvaluationsClosed():
                 self._create_fold().close_without_release(event)
             case records.RecommendationChanged():
-                self._restore_study(event.study_index).set_recommendation(
+                self.restore_study(event.study_index).set_recommendation(
                     self.time, event.recommendation
                 )
 

@@ -46,7 +46,10 @@ def _correct_times(state: "CampaignState", seconds: float) -> None:
     def correct_time(time: float) -> float:
         return time + seconds if time > state.time else time
 
-    for progress in (study.progress for study in state.studies):
+    for study in state.studies:
+        if any(time > state.time for time, _ in study.progress.recommendations):
+            state.restore_study(study.index)
+        progress = study.progress
         progress.created_time = correct_time(progress.created_time)
         progress.ended_time = progress.ended_time and correct_time(progress.ended_time)
         progress.paused_time = progress.paused_time and correct_time(progress.paused_time)

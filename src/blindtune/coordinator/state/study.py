@@ -177,6 +177,9 @@ class _ArchivedTrials:
         self._key = key
         self._reference: weakref.ref[StudyTrials] | None = None
 
+    def read_recommendations(self) -> list[tuple[float, Recommendation]]:
+        return self._archive.read_recommendations(self._key).entries
+
     def read_trials(self, spec: StudySpec, bitmap_size: int) -> StudyTrials:
         if self._reference is None or (trials := self._reference()) is None:
             trials = StudyTrials(spec)
@@ -241,10 +244,18 @@ class Study:
         progress = self.progress
         return progress.is_final and not progress.open_count + progress.waiting_count
 
+    def read_recommendations(self) -> list[tuple[float, Recommendation]]:
+        """Return them all. An archived study has only the last in `progress`."""
+        if isinstance(trials := self._trials, _ArchivedTrials):
+            return trials.read_recommendations()
+        return self.progress.recommendations
+
     def archive_trials(self, archive: Archive, archived: ArchivedStudy) -> None:
         self.archived, self._trials = archived, _ArchivedTrials(archive, archived.key)
+        self.progress.recommendations = self.progress.recommendations[-1:]
 
     def restore_trials(self) -> None:
+        self.progress.recommendations = self.read_recommendations()
         self.archived, self._trials = None, self.trials
 
     def record_site_changes(self, roster: Roster, log_index: int) -> None:
