@@ -10,12 +10,14 @@ from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.protocol.records import StudyExtended, StudyStateChanged
 from blindtune.schema.api import RevisionConflictError, StudyConflictError, UnavailableError
 from blindtune.schema.study import EndReason, StudyState
-from tests.api.campaign import build_spec
+from tests.api.campaign import CampaignWriter, build_spec
 
 REQUESTS = {
     "pause": lambda client: client.pause_study("chest"),
     "resume": lambda client: client.resume_study("chest"),
     "cancel": lambda client: client.cancel_study("chest"),
+    "accept": lambda client: client.accept_result("chest"),
+    "enqueue": lambda client: client.enqueue_trials("chest", [{}]),
     "600": lambda client: client.extend_study("chest", trial_count=600),
     "900": lambda client: client.extend_study("chest", trial_count=900),
 }
@@ -180,3 +182,20 @@ async def test_every_log_prefix_has_one_value_per_revision(cluster, client):
         if study := state.studies_by_name.get("chest"):
             values.add((study.progress.revision, study.progress.state, study.spec.trial_count))
     assert sorted(revision for revision, *_ in values) == list(range(6))
+
+
+@pytest.mark.parametrize(
+    ("first", "second"), [("accept", "900"), ("accept", "enqueue"), ("900", "accept")]
+)
+async def test_an_acceptance_is_neither_undone_nor_moved_to_a_later_result(cluster, first, second):
+    CampaignWriter(cluster).add_study(build_spec(), 1, 9)
+    async with AsyncClient(cluster.kits["researcher"]) as client:
+        send_copy = await capture_request(client, first, is_delivered=False)
+        if not (await REQUESTS[second](client)).state.is_terminal:
+            end_study(cluster)
+
+        with pytest.raises(RevisionConflictError):
+            await send_copy()
+
+        best = (await client.get_study("chest")).recommendation
+    assert (best.acceptance is not None) == (second == "accept")

@@ -97,6 +97,17 @@ def test_an_extension_lets_the_search_propose_again():
     assert (values[4:6], len(values)) == (VALUES, 9)
 
 
+def test_an_extension_continues_a_study_that_was_given_trials_after_its_plateau():
+    campaign = ScriptedCampaign()
+    study = campaign.create_study(trial_count=60, plateau_trials=2, sampler="random")
+    campaign.run_to_end()
+    for command in (EnqueueTrials("study", [{"x": 1.0, "y": 0.5}]), ExtendStudy("study", 60)):
+        assert study.progress.started_count < 60
+        campaign.execute_command(command)
+        campaign.run_to_end()
+    assert study.progress.started_count == 60
+
+
 @pytest.mark.parametrize("limit", [{"trial_count": 29}, {"max_epochs": 10**6}])
 def test_enqueueing_lowers_no_limit(limit):
     campaign = ScriptedCampaign()

@@ -124,9 +124,7 @@ def _convert_ordered_command(
         )
     if progress.state == StudyState.CANCELLED:  # Nothing can undo that.
         return events
-    if isinstance(command, AcceptResult):  # It changes nothing that another command concerns.
-        digest = bytes([0]) + digest[1:]
-    elif events and progress.state.is_terminal:  # The study runs again.
+    if events and progress.state.is_terminal:  # The study runs again, or its result is accepted.
         digest = bytes([digest[0] | _STATE]) + digest[1:]
     if not events:
         return [records.CommandAccepted(study.index, digest)]

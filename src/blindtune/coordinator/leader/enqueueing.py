@@ -22,7 +22,7 @@ from blindtune.protocol import records
 from blindtune.schema.api import StudyConflictError
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.errors import InputError
-from blindtune.schema.study import StudySpec
+from blindtune.schema.study import EndReason, StudySpec
 from blindtune.search.budget import LAST_STEP_TIME_FRACTION, plan_confirmations
 from blindtune.search.confirmation import match_codes
 
@@ -73,6 +73,8 @@ def enqueue_trials(
         return records.TrialsEnqueued(study.index, added.ravel())
     if is_enqueued_only:
         spec = replace(spec, trial_count=progress.started_count + start_count)
+    if progress.end_reason == EndReason.PLATEAU:  # As with `extend`.
+        spec = replace(spec, plateau_trials=None)
     extension = plan_extension(state, study, spec)
     _require_capacity(study, spec, extension.precision_budget, start_count, now)
     return replace(extension, enqueued_codes=added.ravel(), is_enqueued_only=is_enqueued_only)

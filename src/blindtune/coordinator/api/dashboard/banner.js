@@ -24,7 +24,8 @@ function describeConnection({ error, isStale, isOverdue }, { status, replicas = 
   const age = ageSeconds === null ? "" : ` The figures were last confirmed ${formatDuration(ageSeconds)} ago.`;
   if (error) {
     const others = replicas.filter((replica) => replica.status && replica.name !== localName);
-    return ["Offline", "bad", `This replica does not answer (${error.message}).${age}`, others.map(createReplicaLink)];
+    const note = others.length ? " Opening another one signs you out of this one." : "";
+    return ["Offline", "bad", `This replica does not answer (${error.message}).${age}`, note, others.map(createReplicaLink)];
   }
   if (isOverdue) return ["Stale", "warning", `Waiting for this replica to answer.${age}`];
   if (isStale) {
