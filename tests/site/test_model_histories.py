@@ -109,12 +109,15 @@ class History:
         self.train_model(training, directory)
         return Scores((0.5,), False)
 
+    def load_ledger(self):
+        previous, self.ledger = LedgerState(), LedgerState()
+        for entry in self.ledger_entries:
+            previous.apply_entry(entry)
+        self.ledger.apply_entry(previous.create_checkpoint())
+
     async def run_agent(self, deliver_event, write_count):
         """Return False after a crash, which happens at the write with index `write_count`."""
-        self.ledger = LedgerState()
-        for entry in self.ledger_entries:
-            self.ledger.apply_entry(entry)
-        self.ledger.apply_entry(self.ledger.create_checkpoint())
+        self.load_ledger()
         asyncio.get_running_loop().set_default_executor(executor := ThreadPoolExecutor(1))
         self.checkpoints = CheckpointStore(self.data)
         self.table = StudyTable(self.data)
@@ -182,20 +185,21 @@ class History:
             self.is_end_pending = False
 
     def restore_log(self):
-        """The backup is from the last extension, so it lacks the last end."""
-        if self.is_final and not self.is_end_pending:
-            if not self.logged_result or self.logged_result.behavior != self.result.behavior:
-                self.result = self.logged_result
-            self.is_final, self.may_lack_result = False, True
-            self.roster_version, self.log_index = self.roster_version + 1, 0
-            self.protected, self.is_end_pending = set(), True
+        """The backup is from the last extension, so it lacks an end that has followed."""
+        if self.is_end_pending:
+            return
+        behavior = self.logged_result.behavior if self.logged_result else None
+        if self.is_final and behavior != self.result.behavior:
+            self.result, self.may_lack_result, self.protected = self.logged_result, True, set()
+        self.roster_version, self.log_index = self.roster_version + 1, 0
+        self.is_final, self.is_end_pending = False, True
 
     # Events at a stopped agent.
 
     def toggle_mount(self):
         studies, volume = self.data / "studies", self.directory / "volume"
-        if not [*self.data.glob("study-table/*.json")]:
-            return  # Nothing would distinguish the site from a new one.
+        if not (studies.exists() and [*self.data.glob("study-table/*.json")]):
+            return  # Without a row, nothing would distinguish the site from a new one.
         if self.is_mounted:
             studies.rename(volume)
             studies.mkdir()
@@ -222,10 +226,21 @@ class History:
             if action in ("overwrite", "replace") and (path / name).exists():
                 shutil.copytree(path / name, self.data / name, dirs_exist_ok=True)
         if self.random.random() < 0.3:
-            self.ledger_entries = self.random.choice([[], list(self.backups[path])])
-            self.is_end_pending = True
-            self.may_lack_result |= not self.is_final
+            self.replace_ledger(path)
         self.protected &= set(self.list_intact_models())
+
+    def replace_ledger(self, backup_path):
+        self.ledger_entries = self.random.choice([[], list(self.backups[backup_path])])
+        self.load_ledger()
+        self.is_end_pending = True
+        self.may_lack_result |= not self.is_final
+
+    def restore_ledger(self):
+        """An older ledger changes no export, even before the site has synchronized."""
+        if self.backups and not self.disk.has_crashed:
+            expected = self.export_model()
+            self.replace_ledger(self.random.choice(list(self.backups)))
+            assert self.export_model() == expected
 
     def damage_file(self):
         patterns = ["studies/*/*/weights", "studies/*/*.json", "study-table/*.json"]
@@ -310,7 +325,7 @@ class History:
     async def run_steps(self):
         agent_events = [self.confirm_trial] * 5 + [self.end_study] * 3
         disk_events = [self.toggle_mount, self.back_up_site, self.restore_site, self.damage_file]
-        disk_events += [self.restore_log, self.repair_files]
+        disk_events += [self.restore_log, self.restore_ledger, self.repair_files]
         assert await self.run_agent(self.confirm_trial, None)
         for _ in range(STEP_COUNT):
             event = self.random.choice(agent_events + disk_events)
@@ -356,3 +371,13 @@ async def test_that_also_holds_after_a_crash_at_every_write(create_history):
         if not has_crashed:
             break
     assert write_count > 20 and not all(model.is_confirmation for model in history.models.values())
+
+
+async def test_the_ledger_keeps_a_winner_that_a_restored_log_still_has(create_history):
+    history = create_history(0)
+    for event in [history.confirm_trial] * 3 + [history.end_study, history.confirm_trial]:
+        await history.run_agent(event, None)
+    history.restore_log()
+    await history.run_agent(list, None)
+    shutil.rmtree(history.data / "study-table")
+    assert history.export_model() == history.list_winning_models()[0]
