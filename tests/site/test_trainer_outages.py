@@ -115,18 +115,7 @@ async def test_crash_that_causes_an_outage_blocks_its_region(open_backend, monke
     assert driver.health.is_blocked({"x": 0.75}, 1)
 
 
-@pytest.mark.parametrize(
-    "outage_count",
-    [
-        2,
-        pytest.param(
-            3, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="as a crash")
-        ),
-    ],
-)
-async def test_evaluation_outlasts_an_outage_in_each_attempt(
-    open_backend, tmp_path, monkeypatch, outage_count
-):
+async def test_evaluation_outlasts_an_outage_in_two_attempts(open_backend, tmp_path, monkeypatch):
     monkeypatch.setattr(trainer_health, "MIN_SUSPENSION_SECONDS", 0.02)
     driver = await open_backend("""
         from pathlib import Path
@@ -136,7 +125,7 @@ async def test_evaluation_outlasts_an_outage_in_each_attempt(
             assert not Path("outage").exists()
             return 0.5
     """)
-    for attempt in range(outage_count):
+    for attempt in range(2):
         (tmp_path / "next-outage").touch()
         assert await driver.train_trial(is_retry=attempt > 0) == INTERRUPTION
         await driver.wait_for_checks()

@@ -1,0 +1,29 @@
+# Outages and crashes that look alike
+
+Three known issues had one cause: a site cannot tell an outage from a crash that breaks the device. This entry looks for one rule that replaces their cases. None was adopted.
+
+| Design | Gain | Why not |
+|---|---|---|
+| `max_failed_trainings` per period, instead of in total (on paper) | Outages never add up to a block | The number of exact queries through failures becomes unlimited |
+| Failures that overlap in time count as one (on paper) | Deletes the pending counts and the outage flag | A coordinator gets `training_slots` times as many queries |
+| Block the failure's grid cell without probes (on paper) | Passes the test, which has one setting | With 12 settings a cell blocks nothing, and the 13th blocks the trainer |
+| Probe from the working side | See below | Blocks far too much where settings interact |
+
+Each failing probe of such a crash resets the device, which is why [waiting for each recovery](../bugs/rounds/outage-retry-count.md) lost.
+`experiments/working_side_diagnosis.py` instead moves the nearest success towards the failure. It has 12 settings, 300 random trials and 30 seeds; cells have today's mean, and then the new one.
+
+| Failing settings | Failing probes | All probes | Working settings lost |
+|---|---|---|---|
+| x > 0.73 | 35; 4 | 38; 9 | 6%; 6% |
+| 0.7 < x < 0.8 | 34; 3 | 38; 10 | 3%; 3% |
+| x > 0.8 or y < 0.2 | 70; 8 | 75; 21 | 10%; 10% |
+| x y > 0.4 | 164; 23 | 185; 68 | 6%; 28% |
+| x y z > 0.2 | 346; 39 | 419; 131 | 6%; 39% |
+
+A first version ignored earlier successes when it set the bounds, and lost 35% and 54% in the last two rows. The likely remaining cause is that the walk stops at the first
+sufficient set of causes, and so omits settings whose working value is already high. A memory limit is such a product, so this cannot replace today's diagnosis yet.
+Next: after the walk, test each other setting at both ends in two batched probes. The gain would also apply to timeouts, where each failing probe takes `timeout_seconds`.
+
+Two of the three issues are now listed as limits, and were not fixed. Their expected failures each had a passing test with the same observations at the site and the
+opposite requirement, which privacy decides: `test_each_outage_counts_as_one_failure_because_a_crash_can_cause_it` and
+`test_crash_that_causes_an_outage_has_one_retry_and_one_charged_retry`. A crash that blocks no region remains a known issue.

@@ -1,0 +1,58 @@
+# One version of a trainer per study
+
+Three of 12 running sites edited their trainer to invert its predictions. The study completed with their scores, and `status` showed 12 of 12.
+A trainer was only a name.
+
+## What the digest covers
+
+Only the chosen option was built. The others were rejected on these arguments.
+
+| Option | Problem |
+|---|---|
+| The entry's file | Misses the model, which is usually imported |
+| Every file of the directory | Sites differ in data, logs and unrelated scripts |
+| The modules that a training loads | Depends on the settings, so two equal sites differ. Misses commands. |
+| A version number in the policy | The mistake is precisely a forgotten update |
+| Running from a copy of the code | Breaks paths relative to `__file__`, and code that an administrator has withdrawn keeps running |
+| The static closure of imports and named scripts (chosen) | Misses what a library loads from a configuration. `code_files` adds those. |
+
+The scan runs in the trainer's interpreter, which has its import path and syntax; `ast.parse` is also not reentrant in the agent's Python 3.11.7.
+It takes 0.05 to 0.35 s for the examples, and 5 s for an installed package of 233 files (MONAI as the trainer). Python 3.9, 3.11 and 3.13 gave one
+version. It is repeated only if the status of a file or a searched directory changes, and that check takes 0.2 ms (3 ms for MONAI).
+
+Bytes are hashed, and not syntax trees, whose dumps differ between Python versions. So a comment changes the version.
+
+## Code that changes under a running agent
+
+| Hole | Measure |
+|---|---|
+| An edit between calls | A check before each call |
+| An edit during a call, before a late import | A check after it, before the checkpoint's commit. Checkpoints therefore need no new key. |
+| An edit that is reverted during the call | The files' ctimes must be unchanged too. That counts as a failure, so a trainer that rewrites its own code cannot loop. |
+| `preload` keeps the old module | The runner restarts after any write |
+| An edit within one second, of equal size, reuses the bytecode | The agent deletes the bytecode of written files |
+| The edited code crashes | The version is checked first, so no failure is charged or blocked |
+| The coordinator still lists the old version | The agent reconnects to the leader. A new message for profiles would have been a second path to `SitesJoined`. |
+
+The agent adopts the new version without a restart, so restoring a file ends the decline. A decline does not end a study, which waits as in a suspension.
+The new code does not repeat the first health check, as before.
+
+## Rollout
+
+An older version is a second entry, with `previous_version_of`, so it has its own bounds, command and blocked regions. A list of directories in one entry
+was rejected, because a diagnosis would probe the wrong code. Keys of checkpoints and models use the name that the study requested, and so survive the move.
+
+## On 12 agent processes
+
+`tests/end_to_end/test_trainer_versions.py` edits a module while the second rung runs.
+
+| Case | Result |
+|---|---|
+| 3 sites of one group edit it | The study completes. Every release is within 0.005 of the pinned code's score, `status` shows 9 and 3 of 12, and those 3 raise an alarm. |
+| 3 sites of three groups do (one run, not in the suite) | No group is whole, so the study waits, and names the three. That is the rule for three absent sites. |
+| All 12 do, and then add the previous version | The study waits, and then completes with the old code's scores, beside a new study with the new code's |
+
+## Open
+
+A study that is created before any site has declared a version pins none. That needs `total_noise`, or profiles of format 4 alone.
+Refusing it would break creation before the sites start. Terms never change, so a late pin needs a record and a message of its own.
