@@ -32,5 +32,5 @@ Before the patch can land:
 
 - The short exit uses two private functions, and skips C `atexit` handlers and the finalizers of objects that only a preloaded module holds, such as an unclosed HDF5 file. Test those.
 - A trainer that sets one of the two variables itself, before its imports, needs preloading off. Compare with the values that the library alone sets.
-- Check that Lightning and MONAI keep no random state from their import. MONAI's `Randomizable.R` is a class attribute, so each fork would need to reseed it.
+- MONAI's `Randomizable.R` is a generator that its import creates, so **with the patch all trials share its stream**. Each fork must reseed it, and Lightning needs the same review.
 - Nothing was measured with CUDA, whose context each call creates anew.

@@ -20,6 +20,9 @@ The scan runs in the trainer's interpreter, which has its import path and syntax
 It takes 0.05 to 0.35 s for the examples, and 5 s for an installed package of 233 files (MONAI as the trainer). Python 3.9, 3.11 and 3.13 gave one
 version. It is repeated only if the status of a file or a searched directory changes, and that check takes 0.2 ms (3 ms for MONAI).
 
+The first version covered every script of a command, so a site that launched the common trainer through `examples/slurm` was left out. Shell scripts now do not count
+if the command also names the trainer's script or module. What they run still does.
+
 Bytes are hashed, and not syntax trees, whose dumps differ between Python versions. So a comment changes the version.
 
 ## Code that changes under a running agent

@@ -1,7 +1,9 @@
 """Which files a trainer's version covers, and what it does not depend on."""
 
+import shutil
 import sys
 import venv
+from pathlib import Path
 
 import pytest
 
@@ -144,6 +146,23 @@ async def test_a_version_covers_the_function_and_the_names_of_modules(tmp_path):
         await scan_files(tmp_path, {"a.py": "x = 2", "b.py": "x = 1"}, **FUNCTION),
     ]
     assert len({snapshot.version for snapshot in snapshots}) == 3
+
+
+async def test_a_launcher_such_as_the_slurm_example_leaves_the_version_unchanged(tmp_path):
+    shutil.copytree(Path(__file__).parents[2] / "examples/slurm", tmp_path, dirs_exist_ok=True)
+    files = {"train.py": "run('prepare.sh')", "prepare.sh": ""}
+    direct = await scan_files(tmp_path, files, command=("python", "train.py"))
+    command = ("./submit.sh", "/shared", "job.sh", "python", "train.py")
+    assert len(direct.digests) == 2
+    assert (await scan_files(tmp_path, {}, command=command)).version == direct.version
+    listed = await scan_files(tmp_path, {}, command=command, code_files=("job.sh",))
+    assert listed.digests.keys() - direct.digests.keys() == {str(tmp_path / "job.sh")}
+
+
+async def test_what_a_launcher_runs_is_covered(tmp_path):
+    files = {"run.sh": 'python train.py "$1"', "train.py": "", "config.py": ""}
+    snapshot = await scan_files(tmp_path, files, command=("./run.sh", "config.py"))
+    assert set(snapshot.digests) == {str(tmp_path / "train.py"), str(tmp_path / "config.py")}
 
 
 async def test_site_files_are_omitted_but_their_imports_are_not(tmp_path):

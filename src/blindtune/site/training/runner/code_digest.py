@@ -24,7 +24,7 @@ def scan_code(trainer: dict[str, Any]) -> dict[str, Any]:
     else:
         finder.add_command(trainer["command"])
     finder.add_patterns(trainer["code_files"], trainer["code_directory"])
-    omitted_paths = {
+    omitted_paths = finder.launcher_paths | {
         path for pattern in trainer["site_files"] for path in finder.expand_pattern(pattern)
     }
     digests = {

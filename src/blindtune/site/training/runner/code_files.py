@@ -9,6 +9,7 @@ from __future__ import annotations
 import importlib.machinery
 import importlib.util
 import os
+import re
 import shutil
 import sys
 from collections.abc import Iterable, Sequence
@@ -17,9 +18,8 @@ from pathlib import Path
 from . import code_references
 
 _MODULE_SUFFIXES = (*importlib.machinery.EXTENSION_SUFFIXES, ".py", ".pyc")
-_SCRIPT_SUFFIXES = frozenset(
-    {".py", ".ipynb", ".sh", ".bash", ".sbatch", ".slurm", ".r", ".jl", ".m", ".pl", ".js", ".lua"}
-)
+_SHELL_SUFFIXES = frozenset({".sh", ".bash", ".sbatch", ".slurm"})
+_SCRIPT_SUFFIXES = _SHELL_SUFFIXES | {".py", ".ipynb", ".r", ".jl", ".m", ".pl", ".js", ".lua"}
 _STANDARD_LIBRARY = Path(os.__file__).parent
 _SYSTEM_DIRECTORIES = frozenset(
     map(Path, ["/bin", "/etc/profile.d", "/usr/bin", "/usr/lib", "/usr/local/bin", "/usr/share"])
@@ -43,12 +43,14 @@ class CodeFinder:
     Attributes:
         contents: By path, in the order of discovery.
         entry_paths: The files that the policy's `function` or `command` names.
+        launcher_paths: Shell scripts that only start what the command names too, as through Slurm.
         statuses: Of each file and each searched directory, from before it was read.
     """
 
     def __init__(self) -> None:
         self.contents: dict[Path, bytes] = {}
         self.entry_paths: set[Path] = set()
+        self.launcher_paths: set[Path] = set()
         self.statuses: dict[Path, list[int] | None] = {}
         self._working_directory = Path.cwd()
         self._added_roots: list[Path] = []
@@ -61,7 +63,13 @@ class CodeFinder:
 
     def add_command(self, command: Sequence[str]) -> None:
         references, directory = code_references.parse_command(command), self._working_directory
+        self._add_references(references, directory, [directory], skips_shell_scripts=True)
+        trainer_paths = set(self.contents)
         self.entry_paths.update(self._add_references(references, directory, [directory]))
+        if trainer_paths:
+            self.launcher_paths = set(
+                filter(_is_shell_script, self.contents.keys() - trainer_paths)
+            )
         if self.contents:
             return
         if not references.modules and (program := shutil.which(command[0])):
@@ -78,7 +86,7 @@ class CodeFinder:
         roots = [Path(code_directory).absolute(), self._working_directory]
         for pattern in patterns:
             for path in self.expand_pattern(pattern):
-                self._add_file(path, roots)
+                self.launcher_paths.discard(self._add_file(path, roots))
 
     def expand_pattern(self, pattern: str) -> list[Path]:
         """Return the files that match `pattern`, and those below the directories that do."""
@@ -112,7 +120,11 @@ class CodeFinder:
         return path
 
     def _add_references(
-        self, references: code_references.References, directory: Path, roots: list[Path]
+        self,
+        references: code_references.References,
+        directory: Path,
+        roots: list[Path],
+        skips_shell_scripts: bool = False,
     ) -> list[Path]:
         """Return the scripts that `references`, from a file in `directory`, name."""
         bases = [directory, self._working_directory]
@@ -128,6 +140,7 @@ class CodeFinder:
             self._add_file(path, [path.parent, *roots])
             for word in references.file_words
             if (path := self._find_script(word, bases + named_directories))
+            and not (skips_shell_scripts and _is_shell_script(path))
         ]
         for name in references.modules:
             relative_name = name.lstrip(".")
@@ -223,6 +236,12 @@ class CodeFinder:
             ):
                 return True
         return False
+
+
+def _is_shell_script(path: Path) -> bool:
+    with path.open("rb") as file:
+        has_shell = re.match(rb"#!.*[/ ](ba|da|k|z)?sh\b", file.readline(256))
+    return path.suffix.lower() in _SHELL_SUFFIXES or has_shell is not None
 
 
 def _find_editable_module(name: str) -> tuple[Path, list[Path]] | None:
