@@ -25,12 +25,11 @@ but is outside the measured time, and a diverged trial has nothing to verify.
 
 **Open:** A tester (a model) showed that the single call breaks the promise of one call per rung: with all 4 sites damaged, and a trainer that depends on its calls' boundaries, a release was 0.30 instead of 0.90.
 The rungs are chosen before the hash. Restarting them on a mismatch was not built: the discarded copy and hash would be outside every measured time too.
-`test_a_checkpoint_with_a_flipped_bit_gets_one_call_per_rung` is expected to fail.
+It [was built later](../../decisions/stored-models.md), and `test_a_checkpoint_with_a_flipped_bit_gets_one_call_per_rung` passes.
 
 **Cost:** Two reads of the checkpoint per rung, and an optional field. Times that 0.3.0 recorded omit the hashes, so delays can be short by that much until new times replace them.
 
-**No fix:** 0.3.0 stored no digest, so nothing shows damage to its checkpoints, or to its models before their first hash.
-`test_a_model_of_format_3_that_was_damaged_before_the_upgrade_is_not_exported` is expected to fail.
+**No fix:** 0.3.0 stored no digest, so nothing shows damage to its checkpoints, or to its models before their first hash. That is a stated limit.
 
 **Test:** `test_a_checkpoint_with_a_flipped_bit_is_trained_again`, `test_a_divergence_with_an_unreadable_checkpoint_is_no_failure`, and
 `test_the_delay_of_a_divergence_accounts_for_every_hash`, which replaces the test that a model's background hash delays no report.

@@ -1,4 +1,6 @@
-# A site trains no winner of a study without a `study.json` (open)
+# A site trains no winner of a study without a `study.json`
+
+Both open cases below were closed by [the study table](../../decisions/stored-models.md).
 
 **Found by:** an independent tester of the sites (a model).
 
