@@ -36,6 +36,7 @@ shows in the API's dates. With fewer than K sites after a restart of all replica
 | Sites took their bound from `Lease.request_time` | Seed 190: that time can precede the jump, so the next restart lost 1.2 s | A grant carries its own time, once that is confirmed |
 | Take the sites' bound as it is | Seed 135: it omits a round trip, and a release was late | Take the wall clock within 1 s above it, and otherwise add 1 s |
 | Show a deadline with the offset at its close | 11 of 200 seeds: it started before its offer | Use the offset at its start, which also shows the checker any lag |
+| Allow 1 s for the latency | Seed 91500258: delayed handshakes hid 4 s of an outage | Allow the median handshake if it is longer |
 | Shift only the leases at a jump | Seed 82013302 passed by mistake: the jump used up a new roster's wait for share holders | That wait moves too |
 
 The longer messages shift schedules on links of 25 to 50 kbit/s. Seed 7001775 now meets the known issue of several partly cut leaders, and 20179804 no longer does.
@@ -55,3 +56,9 @@ The log's time, without its jumps, never runs faster than real time. So `restore
 - If all but c sites restart while the leader changes, a step of the wall clock and an outage give the same readings (seed 39 with a step; the generator draws
   no steps together with restarts of sites). A follower that saw the last term live could do better. It cannot tell live entries from a replay, so that was not built.
 - A pause after the last reading and before the commit [delays a release](../bugs/log/suspended-leader-clock.md). Sites' heartbeats shrink that interval from the whole deadline to the last shares.
+
+## A sweep of 500 new seeds, from 91500000
+
+Five failed. Seed 91500258 is fixed above. Seeds 91500043, 91500153 and 91500440 abandon an evaluation after two or more cuts of leaders, like the known issue; the first two
+pass without this change, and the third was not compared. In seed 91500453, skewed wall clocks move the time by 1.5 s before the sites have bounds, and by 2.8 s back in the next term.
+Only `check_log_time` reports that, and no promise fails. The sweep was not repeated after the fix, nor run on the earlier code.

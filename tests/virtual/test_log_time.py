@@ -11,6 +11,7 @@ from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.faults import FreezeLeader, StepClocks
 from tests.deterministic.scenario import build_scenario, build_study_spec
+from tests.deterministic.seeds import run_seed
 from tests.virtual.support import create_study, list_events, run_without_failures
 
 FAULT_SECONDS, TRAINING_SECONDS, DEADLINE_SECONDS = 8.0, 20.0, 40.0
@@ -112,3 +113,7 @@ def test_a_restart_keeps_the_running_time_of_a_long_training():
     assert cluster.run_campaign()
     progress = cluster.replicas[0].load_state().studies[0].progress
     assert cluster.loop.now - START_TIME - progress.get_running_seconds(math.inf) < 40
+
+
+def test_delayed_handshakes_hide_no_outage():
+    assert run_seed(91500258).failures == []

@@ -15,6 +15,7 @@ from blindtune.protocol import messages
 from blindtune.protocol.log_time import LogTimeBound
 from blindtune.protocol.records import ClockRead
 from blindtune.protocol.roster import Roster
+from blindtune.schema.arrays import FloatArray
 
 # Smaller differences between two clocks are attributed to the latency of messages.
 CLOCK_TOLERANCE_SECONDS = 1.0
@@ -25,16 +26,21 @@ _MIN_TERM_GAP_SECONDS = 1e-5
 
 
 def compute_log_time(
-    local_time: float, wall_estimate: float, site_times: Sequence[float | None], roster: Roster
+    local_time: float,
+    wall_estimate: float,
+    site_times: Sequence[float | None],
+    roster: Roster,
+    latency_seconds: float = CLOCK_TOLERANCE_SECONDS,
 ) -> float | None:
     """Return the log's time, or None if fewer than K sites have reported.
 
     Args:
         local_time: The leader's lower bound.
         wall_estimate: The log's time according to the leader's wall clock. It is the result only
-            within the tolerance above the bounds, or if too few sites have a bound.
+            within `latency_seconds` above the bounds, or if too few sites have a bound.
         site_times: Each reporting site's lower bound, or None if it has restarted. A bound counts
             if most of them reach it, and more than the colluders or one faulty site.
+        latency_seconds: By how much the messages' delay can have lowered the sites' bounds.
     """
     if len(site_times) < roster.minimum_cohort_size:
         return None
@@ -43,10 +49,16 @@ def compute_log_time(
     if index >= len(bounds):
         return max(local_time, wall_estimate)
     bound = max(local_time, bounds[index])
-    if 0 <= wall_estimate - bound <= CLOCK_TOLERANCE_SECONDS:
+    if 0 <= wall_estimate - bound <= latency_seconds:
         return wall_estimate
-    # A site's bound omits a round trip. An early deadline is safe, and a late one is not (P4).
-    return bound + CLOCK_TOLERANCE_SECONDS if bound > local_time else local_time
+    # An early deadline is safe, and a late one is not (P4).
+    return bound + latency_seconds if bound > local_time else local_time
+
+
+def _estimate_latency(handshake_seconds: FloatArray) -> float:
+    """Return the median of the completed handshakes, and at least the tolerance."""
+    completed = handshake_seconds[np.isfinite(handshake_seconds)]
+    return max(float(np.median(completed)) if len(completed) else 0.0, CLOCK_TOLERANCE_SECONDS)
 
 
 class LogClock:
@@ -108,11 +120,12 @@ class LogClock:
         if not was_confirmed:
             wall_estimate = wall_time - state.wall_clock.confirmed_offset
             site_times = self._list_site_times(monotonic_time)
-            if result := compute_log_time(time, wall_estimate, site_times, state.roster):
+            latency = _estimate_latency(core.sites.barriers.handshake_seconds)
+            if result := compute_log_time(time, wall_estimate, site_times, state.roster, latency):
                 time, self.is_confirmed = result, True
         elif self._has_site_ahead:
-            indices = self._site_offsets.keys() & np.flatnonzero(core.sites.is_connected).tolist()
-            self._site_offsets = {index: self._site_offsets[index] for index in indices}
+            connected = self._site_offsets.keys() & np.flatnonzero(core.sites.is_connected).tolist()
+            self._site_offsets = {index: self._site_offsets[index] for index in connected}
             result = compute_log_time(
                 time, time, self._list_site_times(monotonic_time), state.roster
             )
