@@ -20,7 +20,7 @@ process: it has the boot id, the inode and change time of `log.lock`, and the la
 
 ## Safety argument
 
-*Assume* that no machine's memory is restored, and that a `log confirm` is true.
+*Assume* that no machine's memory is restored, that no copy of a directory has run elsewhere, and that a `log confirm` is true.
 
 **No committed entry is lost, if a minority of disks is.** Raft is safe if no entry depends on a voter that has forgotten it. A verified member has
 forgotten nothing: its marker is from this boot, and a copy changes the lock file or lowers a counter. Under 1a, the majority that committed the write

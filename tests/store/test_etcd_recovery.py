@@ -45,7 +45,7 @@ async def read_tail_entries(cluster, index, after_index):
 
 async def wait_until_blocked(cluster, index, reason):
     supervisor = cluster.get_supervisor(index)
-    await wait_until(lambda: supervisor.process or reason in (supervisor.wait_reason or ""))
+    await wait_until(lambda: supervisor.process or reason in (supervisor.starter.wait_reason or ""))
     assert supervisor.process is None
 
 

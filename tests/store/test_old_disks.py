@@ -137,12 +137,14 @@ async def test_a_member_does_not_join_while_a_cut_member_lists_its_former_id(tmp
             await web.TCPSite(runner, HOST, port, ssl_context=context).start()
             await cluster.start(4)
             supervisor = cluster.get_supervisor(4)
-            await wait_until(lambda: supervisor.process or "r0" in supervisor.outdated_names)
+            await wait_until(
+                lambda: supervisor.process or "r0" in supervisor.starter.outdated_names
+            )
             assert supervisor.process is None
         finally:
             await runner.cleanup()
         assert await cluster.wait_for_voter(4) != former_id
-        await wait_until(lambda: not supervisor.outdated_names)
+        await wait_until(lambda: not supervisor.starter.outdated_names)
 
 
 async def test_an_outdated_member_stops_until_the_other_has_joined(cluster):
@@ -150,8 +152,8 @@ async def test_an_outdated_member_stops_until_the_other_has_joined(cluster):
     member_id, supervisor = await cluster.wait_for_voter(0), cluster.get_supervisor(0)
     await cluster.wait_for_voter(1)
     with mock.patch.object(cluster.get_supervisor(1).state_file, "get_member_with_data") as get:
-        get.return_value, cluster.get_supervisor(1).outdated_names = None, ["r0"]
-        await wait_until(lambda: "r1 is joining" in (supervisor.wait_reason or ""))
+        get.return_value, cluster.get_supervisor(1).starter.outdated_names = None, ["r0"]
+        await wait_until(lambda: "r1 is joining" in (supervisor.starter.wait_reason or ""))
         assert not supervisor.process.is_running
     await wait_until(lambda: supervisor.process.is_running)
     assert await cluster.wait_for_voter(0) == member_id

@@ -40,7 +40,7 @@ def build_status_view(replicas: Sequence[ReplicaHealth]) -> RenderableType:
     notices = [f"{s.replica_name} is not ready: {s.problem}" for s in statuses if s.problem]
     if not status.is_leader:
         notices.append(
-            "No leader. A new cluster needs all its replicas to start, and later a majority."
+            "No leader. That takes a majority, or all replicas at a first start or after a reboot."
         )
     elif status.connected_site_count < status.minimum_cohort_size:
         notices.append(f"No trial starts until {status.minimum_cohort_size} sites are connected.")

@@ -244,6 +244,11 @@ def create_peers(config: StoreConfig, identity: TlsIdentity) -> list[Peer]:
     ]
 
 
+def get_statuses(peers: list[Peer]) -> dict[str, ReplicaStatus]:
+    """Return the last status of each peer that has responded, by name."""
+    return {peer.name: peer.status for peer in peers if peer.status}
+
+
 async def fetch_statuses(peers: list[Peer]) -> list[ReplicaStatus]:
     """Return a new status from each peer that responds."""
     statuses = await asyncio.gather(*(peer.fetch_status() for peer in peers))

@@ -235,7 +235,7 @@ class EtcdStore:
             is_disk_verified=self.log.archive.marker.verified_index is not None,
             has_checked=self.election.leading_term == self.verification.checked_term,
             is_member_admitted=bool(self.supervisor and self.supervisor.is_admitted),
-            outdated_names=self.supervisor.outdated_names if self.supervisor else [],
+            outdated_names=self.supervisor.starter.outdated_names if self.supervisor else [],
         )
 
     async def _answer_request(self, request: bytes) -> bytes:
