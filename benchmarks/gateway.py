@@ -36,7 +36,7 @@ EXCHANGE_COUNT = 20
 async def answer_requests(kit_directory: Path, session: aiohttp.ClientSession) -> None:
     kit = load_site_kit(kit_directory)
     count = kit.roster.site_count
-    ciphertexts = bytes(count // 3 * SHARE_CIPHERTEXT_SIZE)  # n - K at the default K.
+    ciphertexts = bytes(2 * count // 3 * SHARE_CIPHERTEXT_SIZE)  # n - t at the default K.
     escrow = messages.Escrow(1, ciphertexts, bytes(count * KEY_SIZE), b"")
     frame, url = messages.encode_message(escrow), kit.replicas[0].site_url
     context = kit.create_ssl_context()
@@ -86,7 +86,7 @@ async def measure_exchanges(
         worker_seconds = sum(sum(worker.cpu_times()[:2]) for worker in workers)
         return [time.monotonic(), time.process_time(), worker_seconds]
 
-    shares = messages.Shares(1, b"", memoryview(bytes(site_count // 3 * SHARE_CIPHERTEXT_SIZE)))
+    shares = messages.Shares(1, b"", memoryview(bytes(2 * site_count // 3 * SHARE_CIPHERTEXT_SIZE)))
     start_times = read_clocks()
     for _ in range(EXCHANGE_COUNT):
         gateway.send_frames(gateway.encode_messages([([i], shares) for i in range(site_count)]))

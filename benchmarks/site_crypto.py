@@ -27,18 +27,12 @@ def print_duration(label, function, repeat_count=30):
 
 
 def measure_round(site_count):
-    threshold = math.ceil(2 * site_count / 3)
+    threshold = 2 * math.ceil(2 * site_count / 3) - site_count
     secret_keys = {peer: os.urandom(32) for peer in range(1, site_count)}
     pair_keys = PairKeys(0, {peer: PairKey(key, 0, peer) for peer, key in secret_keys.items()})
     seeds = [os.urandom(16) for _ in pair_keys.peers]
     context, digest = os.urandom(40), os.urandom(32)
-    peers, plaintexts = pair_keys.peers, [digest] * len(seeds)
-    ciphertexts = [
-        PairKeys(peer, {0: PairKey(key, peer, 0)}).encrypt_messages(
-            context, np.array([0]), [digest]
-        )[0]
-        for peer, key in secret_keys.items()
-    ]
+    peers = pair_keys.peers
     secrets = shamir.generate_secrets(os.urandom, site_count)
     commitments = [shamir.commit_secret(secret) for secret in secrets]
     shares = shamir.split_secrets(secrets, threshold, site_count, os.urandom)
@@ -49,12 +43,7 @@ def measure_round(site_count):
         "site: 3 key derivations per peer": lambda: [
             pair_keys.derive_keys(b"round", context, peers) for _ in range(3)
         ],
-        "site: 1 encryption per peer": lambda: pair_keys.encrypt_messages(
-            context, peers, plaintexts
-        ),
-        "site: 1 decryption per peer": lambda: pair_keys.decrypt_messages(
-            context, peers, ciphertexts
-        ),
+        "site: 1 keystream per peer": lambda: pair_keys.derive_streams(context, peers, True, 32),
         "site: 1 mask per peer": lambda: masks.sum_masks(seeds, digest, EVALUATION_COUNT),
     }
     print(f"{site_count} sites, threshold {threshold}, {EVALUATION_COUNT} evaluations")

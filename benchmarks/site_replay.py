@@ -22,13 +22,13 @@ import uvloop
 from msgspec.structs import replace
 
 from blindtune.concurrency import run_until_first_exit
-from blindtune.crypto.pair_keys import PairKeys
 from blindtune.deployment.kits import load_site_kit
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import encode_bitmap
 from blindtune.protocol.plan import compute_plan_digest
 from blindtune.protocol.sessions import SiteSession
-from blindtune.protocol.site_round import create_round_context
+from blindtune.protocol.share_holder import compute_share_threshold
+from blindtune.protocol.site_round import SHARE_CIPHERTEXT_SIZE
 from blindtune.simulation.campaign import build_studies
 from blindtune.simulation.clock import CampaignClock
 from blindtune.simulation.layout import RunLayout, get_site_name
@@ -40,7 +40,7 @@ from blindtune.simulation.trace.recorder import TraceRecorder
 
 
 class RecordedLeader:
-    """Rebuilds the recorded messages for a new session table. Shares are zeros."""
+    """Rebuilds the recorded messages for a new session table. Share ciphertexts are zeros."""
 
     def __init__(self, layout: RunLayout, site: SimulatedSite) -> None:
         self._reader = TraceReader(layout.trace_directory)
@@ -52,11 +52,6 @@ class RecordedLeader:
             peer = SiteSession(self._roster, index, kit.identity_key, os.urandom)
             self._sessions.append(session.session if index == self._site_index else peer.session)
         self._table = session.load_table(self._sessions)
-        distances = np.arange(self._roster.minimum_cohort_size, self._roster.site_count)
-        self._peer_keys = [
-            PairKeys(peer, {self._site_index: session._peers[peer][1]})
-            for peer in ((self._site_index - distances) % self._roster.site_count).tolist()
-        ]
         self._plan_digests = {}
 
     def list_frames(self, seconds: float) -> list[tuple[float, int, str, bytes]]:
@@ -92,13 +87,11 @@ class RecordedLeader:
         return None
 
     def _build_shares(self, round_id: int) -> messages.Shares:
-        context = create_round_context(round_id, self._table)
-        ciphertexts = [
-            keys.encrypt_messages(context, np.array([self._site_index]), [bytes(32)])[0]
-            for keys in self._peer_keys
-        ]
+        row_count = self._roster.site_count - compute_share_threshold(self._roster)
         senders = encode_bitmap(np.ones(self._roster.site_count, np.bool_))
-        return messages.Shares(round_id, senders, memoryview(b"".join(ciphertexts)))
+        return messages.Shares(
+            round_id, senders, memoryview(bytes(row_count * SHARE_CIPHERTEXT_SIZE))
+        )
 
 
 class RecordingConnection:

@@ -97,7 +97,7 @@ class MeasuredRound:
             "acknowledge",
             requests,
             lambda index, shares: self._sites[index].store_shares(shares),
-            preparation.add_acknowledgement,
+            lambda index, _: preparation.add_acknowledgement(index),
         )
         return preparation
 

@@ -40,28 +40,17 @@ def test_both_sites_derive_slices_of_one_keyed_hash():
     assert derive_keys(pair_key, b"share", b"round", 2, 1) == [downward, upward, shared]
 
 
-def encrypt_zeros(context, sender, receiver):
-    keys = create_keys(sender, receiver)
-    return keys.encrypt_messages(context, np.array([receiver]), [bytes(32)])[0]
+def derive_stream(context, site_index, peer, is_outgoing=True):
+    return create_keys(site_index, peer).derive_streams(context, np.array([peer]), is_outgoing, 32)
 
 
 def test_each_context_pair_and_direction_has_its_own_keystream():
     pairs = [(1, 2), (2, 1), (1, 3)]
     arguments = [(context, *pair) for context in (CONTEXT, OTHER_CONTEXT) for pair in pairs]
-    assert len({encrypt_zeros(*entry)[:32] for entry in arguments}) == len(arguments)
-
-
-@pytest.mark.parametrize(("sender", "receiver"), [(1, 2), (2, 1)])
-def test_only_the_senders_message_of_the_same_context_decrypts(sender, receiver):
-    def decrypt_message(ciphertext):
-        keys = create_keys(receiver, sender)
-        return keys.decrypt_messages(CONTEXT, np.array([sender]), [ciphertext])
-
-    ciphertext = encrypt_zeros(CONTEXT, sender, receiver)
-    assert decrypt_message(ciphertext) == {sender: bytes(32)}
-    assert decrypt_message(bytes([ciphertext[0] ^ 1]) + ciphertext[1:]) == {}
-    assert decrypt_message(encrypt_zeros(CONTEXT, receiver, sender)) == {}
-    assert decrypt_message(encrypt_zeros(OTHER_CONTEXT, sender, receiver)) == {}
+    assert len({derive_stream(*entry) for entry in arguments}) == len(arguments)
+    for context, sender, receiver in arguments:
+        incoming = derive_stream(context, receiver, sender, is_outgoing=False)
+        assert incoming == derive_stream(context, sender, receiver)
 
 
 def test_a_site_without_a_pair_key_gets_no_key():

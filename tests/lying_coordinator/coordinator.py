@@ -222,41 +222,51 @@ class LyingCoordinator:
         escrows = self.escrows[round_id, self.table_digests[round_id]]
         for receiver in self.honest if receivers is None else receivers:
             shares = self._create_shares(round_id, escrows, receiver)
-            self.send(messages.LatePlan(plan, self._tables[round_id], shares), [receiver])
+            self.send(self.create_late_plan(plan, self._tables[round_id], shares), [receiver])
+
+    def create_late_plan(self, plan, sessions=None, shares=None):
+        """Without `sessions`, it makes a witness of a site that lacks the round's shares."""
+        table_digest = self.table_digests.get(plan.round_id, bytes(32))
+        return messages.LatePlan(plan, table_digest, sessions, shares)
 
     def send_commit(self, plan, survivors, receivers=None):
-        """Request both forms of confirmation, and return the MACs."""
+        """Request both forms of confirmation, and return each `Confirm`."""
         commit = messages.Commit(plan.round_id, plan.digest, self.encode_sites(survivors))
         self.send(replace(commit, is_sealed=True), receivers)
         macs = self.confirmations.setdefault((plan.digest, commit.survivors), {})
         for index, responses in self.send(commit, receivers).items():
             for response in responses:
                 if isinstance(response, messages.Confirm):
-                    macs[index] = response.macs
+                    macs[index] = response
         statement = site_round.compute_confirmation_statement(commit)
         key = plan.round_id, self.table_digests[plan.round_id]
         for index, state in self.colluder_rounds.get(key, {}).items():
-            macs[index] = b"".join(
+            tags = b"".join(
                 compute_mac(state._confirmation_keys[peer][0], statement)
                 if peer in state._confirmation_keys
                 else bytes(TAG_SIZE)
                 for peer in self.everyone
             )
+            macs[index] = messages.Confirm(plan.round_id, tags)
         return macs
 
     def request_reveals(self, plan, confirmations, receivers=None):
         """Send each site its tags from `confirmations`, and every signature of the plan."""
         signatures = self.signatures.get(plan.digest, {})
+        witnesses = sorted(index for index, item in confirmations.items() if item.signature)
+        confirmers = sorted(confirmations.keys() - witnesses)
         for receiver in self.honest if receivers is None else receivers:
             request = messages.RevealRequest(
                 plan.round_id,
-                self.encode_sites(confirmations),
+                self.encode_sites(confirmers),
                 b"".join(
-                    _slice_field(confirmations[index], receiver, TAG_SIZE)
-                    for index in sorted(confirmations)
+                    _slice_field(confirmations[index].macs, receiver, TAG_SIZE)
+                    for index in confirmers
                 ),
                 self.encode_sites(self.everyone),
                 b"".join(signatures.get(index, bytes(SIGNATURE_SIZE)) for index in self.everyone),
+                self.encode_sites(witnesses),
+                b"".join(confirmations[index].signature for index in witnesses),
             )
             self.send(request, [receiver])
 

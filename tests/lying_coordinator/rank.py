@@ -17,7 +17,7 @@ from blindtune.crypto.fixed_point import SCALE
 from blindtune.crypto.keys import KEY_SIZE, decrypt_once
 from blindtune.crypto.shamir import SHARE_SIZE, SHARE_TYPE, derive_secret_key, reconstruct_secrets
 from blindtune.protocol import messages
-from blindtune.protocol.site_round import SHARE_CIPHERTEXT_SIZE
+from blindtune.protocol.site_round import SHARE_CIPHERTEXT_TYPE
 from tests.lying_coordinator.sealed import find_decryptable_shares, find_disclosed_pads
 from tests.lying_coordinator.sites import MINIMUM_TOTAL_NOISE, RECORD_COUNT
 
@@ -31,18 +31,18 @@ def _split_bytes(data, size):
 def _reconstruct_keys(coordinator, state, revealed_shares):
     """Return the self-mask seed and the escrow key of a site's round, each None if unknown."""
     shares = [{}, {}]
-    ciphertexts = _split_bytes(state.escrow.share_ciphertexts, SHARE_CIPHERTEXT_SIZE)
+    ciphertexts = np.frombuffer(state.escrow.share_ciphertexts, SHARE_CIPHERTEXT_TYPE)
     index, peers = state._site_index, state._peers.tolist()
     for holder in (index, *peers):
         pair = state._held_shares[index].tobytes()
         if holder != index:
-            roster, cipher = state._roster, state.table.pair_keys._ciphers[holder]
-            row = (holder - index) % roster.site_count - roster.minimum_cohort_size
+            site_count, holders = state._roster.site_count, np.array([holder])
+            row = (holder - index) % site_count - (site_count - len(ciphertexts))
             pair = (
-                cipher.decrypt(state._context + bytes([holder < index]), ciphertexts[row], None)
+                state._apply_keystreams(ciphertexts[[row]], holders, is_outgoing=True)
                 if row >= 0
-                else state._derive_shares(np.array([holder]), is_outgoing=True).tobytes()
-            )
+                else state._derive_shares(holders, is_outgoing=True)
+            ).tobytes()
         for known, share in zip(shares, _split_bytes(pair, SHARE_SIZE), strict=True):
             if holder in coordinator.colluders or share in revealed_shares:
                 known[holder] = np.frombuffer(share, SHARE_TYPE)

@@ -111,7 +111,7 @@ class RandomAdversary:
 
 
 class LatePlanAdversary(RandomAdversary):
-    """Also sends late plans to the sites outside a minimal cohort, and seed requests."""
+    """Also sends late plans, with and without shares, and seed requests."""
 
     def _send_plan(self):
         rng, coordinator = self._rng, self.coordinator
@@ -134,6 +134,8 @@ class LatePlanAdversary(RandomAdversary):
             super()._finish_round()
             return
         plan, receivers = rng.choice(self._plans[-3:]), rng.choice([None, self._choose_sites()])
+        witnesses = rng.choice([[], self._choose_sites(), coordinator.honest])
+        coordinator.send(coordinator.create_late_plan(plan), witnesses)
         coordinator.send_late_plan(plan, receivers)
         coordinator.finish_round(plan, sorted(coordinator.signatures[plan.digest]), receivers)
         coordinator.request_seeds(rng.choice(self._plans[-3:]))

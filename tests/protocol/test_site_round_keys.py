@@ -1,3 +1,4 @@
+import dataclasses
 import itertools
 import os
 
@@ -6,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from blindtune.crypto.shamir import SHARE_TYPE, interpolate_secrets
-from blindtune.protocol.bitmaps import decode_bitmap
 from blindtune.protocol.messages import SealedShares, Submit
 from blindtune.protocol.round_preparation import RoundPreparation
 from blindtune.protocol.sessions import SiteSession
@@ -30,10 +30,8 @@ def route_shares(roster, escrows):
 
 
 def list_share_keys(sender, peer):
-    """Return the keystream of a share's ciphertext, and the derived shares of both secrets."""
-    peers = np.array([peer])
-    (ciphertext,) = sender.table.pair_keys.encrypt_messages(sender._context, peers, [bytes(16)])
-    return [ciphertext[:16], *map(bytes, sender._derive_shares(peers, is_outgoing=True)[0])]
+    """Return the derived shares of both secrets."""
+    return list(map(bytes, sender._derive_shares(np.array([peer]), is_outgoing=True)[0]))
 
 
 def test_each_round_pair_direction_and_purpose_has_its_own_key():
@@ -52,8 +50,29 @@ def test_each_round_pair_direction_and_purpose_has_its_own_key():
                 keys += list_share_keys(site, peer)
                 keys.append(site._confirmation_keys[peer][0])
                 assert keys[-1] == other._confirmation_keys[index][1]
-    assert len(set(keys)) == 2 * 15 * 9
+    assert len(set(keys)) == 2 * 15 * 7
     assert {len(key) for key in keys} == {16}
+
+
+def test_each_session_table_has_its_own_keys():
+    roster, (table, *_) = create_tables(4)
+    tables = table, dataclasses.replace(table, digest=bytes(32))
+    sites = [SiteRound(roster, 0, 1, table, os.urandom) for table in tables]
+    assert len({key for s in sites for key in (s._pair_seeds[1], *list_share_keys(s, 1))}) == 6
+
+
+def test_an_altered_ciphertext_alters_only_the_same_bits_of_the_held_shares():
+    """So a reveal of it discloses no more than that of the true share."""
+    roster, tables = create_tables(4)
+    dealer = SiteRound(roster, 0, 1, tables[0], os.urandom)
+    offsets, held = np.frombuffer(os.urandom(2 * SHARE_CIPHERTEXT_SIZE), np.uint8), []
+    for offset in (0, offsets):
+        ciphertexts = np.frombuffer(dealer.escrow.share_ciphertexts, np.uint8) ^ offset
+        escrow = replace(dealer.escrow, share_ciphertexts=ciphertexts.tobytes())
+        holder = SiteRound(roster, 2, 1, tables[2], os.urandom)
+        holder.store_shares(route_shares(roster, {0: escrow})[2])
+        held.append(np.frombuffer(holder._held_shares[0].tobytes(), np.uint8))
+    assert (held[0] ^ held[1]).tolist() == offsets[:SHARE_CIPHERTEXT_SIZE].tolist()
 
 
 def test_no_disclosed_pad_is_another_pad_a_mac_key_or_a_seed():
@@ -77,19 +96,14 @@ def test_site_fields_keep_trailing_zero_bytes():
     assert list(iterate_site_fields(np.zeros(3, np.bool_), b"", 2)) == []
 
 
-def test_only_authentic_shares_of_peers_are_acknowledged():
-    roster, tables = create_tables(4)
-    sites = [SiteRound(roster, i, 1, table, os.urandom) for i, table in enumerate(tables)]
-    escrows = {index: site.escrow for index, site in enumerate(sites)}
-    escrows[2] = replace(escrows[2], share_ciphertexts=bytes(SHARE_CIPHERTEXT_SIZE))
-    for receiver, routed, expected in [(1, escrows, [0, 1, 3]), (0, {}, [0])]:
-        answer = sites[receiver].store_shares(route_shares(roster, routed)[receiver])
-        assert np.flatnonzero(decode_bitmap(answer.senders, 4)).tolist() == expected
-
-
-@pytest.mark.parametrize(("threshold", "absent"), [(4, {}), (4, {0, 3}), (5, {5}), (6, {})])
-def test_any_k_held_shares_and_no_fewer_yield_a_dealers_secrets(threshold, absent):
-    roster, keys = create_roster(6, threshold, 0)
+@pytest.mark.parametrize(
+    ("cohort_size", "colluder_count", "threshold", "absent"),
+    [(4, 1, 2, {}), (4, 0, 2, {0, 3}), (4, 2, 4, {}), (3, 0, 3, {}), (5, 1, 4, {5}), (6, 0, 6, {})],
+)
+def test_any_t_held_shares_and_no_fewer_yield_a_dealers_secrets(
+    cohort_size, colluder_count, threshold, absent
+):
+    roster, keys = create_roster(6, cohort_size, colluder_count)
     own = {i: SiteSession(roster, i, keys[i], os.urandom) for i in range(6) if i not in absent}
     sessions = [own[index].session if index in own else None for index in range(6)]
     sites = {i: SiteRound(roster, i, 1, own[i].load_table(sessions), os.urandom) for i in own}

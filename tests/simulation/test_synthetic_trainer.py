@@ -129,7 +129,7 @@ def test_a_round_dropout_starts_at_each_step_equally_often_and_lasts():
     dropouts, patterns = DropoutFilter(1, 2), Counter()
     for round_id in range(6000):
         steps = [
-            messages.Acknowledge(round_id, b""),
+            messages.Acknowledge(round_id),
             messages.Submit(round_id, None, b"", b"", None),
             messages.Confirm(round_id, b""),
             messages.Reveal(round_id, b""),

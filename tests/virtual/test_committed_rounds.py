@@ -107,7 +107,6 @@ def test_a_round_with_exactly_k_share_holders_is_repeated_with_a_new_session():
     assert run_without_failures(cluster).counts["abandoned"] == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="shares need the session's key")
 def test_a_session_from_after_the_commit_replaces_a_dropout():
     cluster = build_cluster_with_late_site(records.RoundCommitted)
     cluster.run_campaign()

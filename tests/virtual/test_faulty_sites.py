@@ -4,10 +4,8 @@ from collections import Counter
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
 from blindtune.protocol import messages, records, site_round
-from blindtune.protocol.bitmaps import encode_bitmap
 from blindtune.protocol.site_round import SiteRound
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.verdict import verify_campaign
@@ -177,7 +175,7 @@ def test_a_site_that_rejects_valid_macs_delays_nobody():
 
 @pytest.mark.parametrize("is_submitting", [True, False])
 @pytest.mark.parametrize("sender_index", range(4))
-def test_a_corrupt_share_excludes_only_its_sender(sender_index, is_submitting):
+def test_corrupt_share_ciphertexts_exclude_at_most_their_sender(sender_index, is_submitting):
     def corrupt_shares(site_index, message):
         if site_index == sender_index and isinstance(message, messages.Escrow):
             return corrupt_field(message, "share_ciphertexts")
@@ -188,31 +186,6 @@ def test_a_corrupt_share_excludes_only_its_sender(sender_index, is_submitting):
     cluster.network.intercept_message = corrupt_shares
     result = run_without_failures(cluster)
     assert result.counts["abandoned"] == 0
-    assert list_cohorts(result.state) == [set(range(4)) - {sender_index}] * ROUND_COUNT
-
-
-@pytest.mark.parametrize(
-    "sender_index",
-    [
-        0,
-        1,
-        pytest.param(
-            3,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it looks like a corrupt ciphertext"
-            ),
-        ),
-    ],
-)
-def test_a_false_report_of_a_missing_share_does_not_exclude_its_sender(sender_index):
-    """Site 2 derives its shares of sites 0 and 1, and decrypts those of site 3."""
-
-    def deny_share(site_index, message):
-        if site_index == 2 and isinstance(message, messages.Acknowledge):
-            return replace(message, senders=encode_bitmap(np.arange(4) != sender_index))
-        return message
-
-    cluster = build_cluster(SEQUENTIAL_STUDY)
-    cluster.network.intercept_message = deny_share
-    cluster.run_campaign()
-    assert {0, 1, 3} <= list_cohorts(cluster.find_leader().core.state)[0]
+    assert result.state.site_faults.keys() <= {sender_index}
+    cohorts = [cohort | {sender_index} for cohort in list_cohorts(result.state)]
+    assert cohorts == [set(range(4))] * ROUND_COUNT

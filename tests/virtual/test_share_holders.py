@@ -36,9 +36,8 @@ class ExactQuorum:
 
     def __init__(self, missed_step, dropout_step, on_dropout=lambda cluster: None, **fields):
         fields.setdefault("studies", (build_study_spec(**STUDY_FIELDS),))
-        self.cluster = VirtualCluster(
-            build_scenario(site_count=6, minimum_cohort_size=4, colluder_count=1, **fields)
-        )
+        fields.setdefault("colluder_count", 1)
+        self.cluster = VirtualCluster(build_scenario(site_count=6, minimum_cohort_size=4, **fields))
         self._missed_step, self._dropout_step = missed_step, dropout_step
         self._on_dropout = on_dropout
         self._has_dropped_out = False
@@ -88,8 +87,11 @@ class ExactQuorum:
 @pytest.mark.parametrize(
     "missed_step", [messages.Open, messages.Escrow, messages.Acknowledge, messages.Plan]
 )
-def test_a_site_that_missed_a_step_completes_the_quorum(missed_step, dropout_step):
-    quorum = ExactQuorum(missed_step, dropout_step)
+@pytest.mark.parametrize(("colluder_count", "share_threshold"), [(1, 2), (2, 4)])
+def test_a_site_that_missed_a_step_completes_the_quorum(
+    missed_step, dropout_step, colluder_count, share_threshold
+):
+    quorum = ExactQuorum(missed_step, dropout_step, colluder_count=colluder_count)
     quorum.check_first_round_is_released()
     round_id = list_events(quorum.cluster, records.RoundCommitted)[0].round_id
     receivers = [
@@ -98,7 +100,9 @@ def test_a_site_that_missed_a_step_completes_the_quorum(missed_step, dropout_ste
         for event in trace
         if isinstance(event, Received) and (event.kind, event.round_id) == ("LatePlan", round_id)
     ]
-    assert receivers == [HOLDER]
+    # After K confirmations, the three other participants have enough shares for a threshold of 2.
+    is_needed = share_threshold == 4 or dropout_step is not messages.Reveal
+    assert receivers == [HOLDER] or not (is_needed or receivers)
 
 
 @pytest.mark.parametrize("missed_step", [messages.Escrow, messages.Acknowledge, messages.Plan])
@@ -142,13 +146,23 @@ def test_restarted_sites_finish_the_round(dropout_step, downtime_seconds, failov
 
 
 @pytest.mark.parametrize("has_failover", [False, True])
+def test_sites_with_empty_disks_complete_the_quorum_as_witnesses(has_failover):
+    def wipe_sites(cluster):
+        cluster.start_fault(WipeSites(at_seconds=0.0, duration_seconds=0.1, sites=(HOLDER, 2)))
+        if has_failover:
+            cluster.start_fault(KillLeader(at_seconds=0.0, duration_seconds=1.0))
+
+    ExactQuorum(messages.Escrow, messages.SealedShares, wipe_sites).check_first_round_is_released()
+
+
+@pytest.mark.parametrize("has_failover", [False, True])
 def test_holders_with_empty_disks_end_the_round_at_once_and_raise_no_alarm(has_failover):
     def restart_sites(cluster):
         cluster.start_fault(WipeSites(at_seconds=0.0, duration_seconds=0.1, sites=(HOLDER, 3)))
         if has_failover:
             cluster.start_fault(KillLeader(at_seconds=0.0, duration_seconds=1.0))
 
-    quorum = ExactQuorum(messages.Escrow, messages.SealedShares, restart_sites)
+    quorum = ExactQuorum(messages.Escrow, messages.SealedShares, restart_sites, colluder_count=2)
     history = run_without_failures(quorum.cluster).state.history
     is_abandoned = ~history["cohort"].any(axis=1)
     plan = list_events(quorum.cluster, records.RoundPlanned)[0].plan

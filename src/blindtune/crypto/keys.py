@@ -56,6 +56,15 @@ class SessionKey:
         )
 
 
+def has_low_order(public_key: bytes) -> bool:
+    """Return whether no session can agree on a key with the X25519 `public_key`."""
+    try:
+        SessionKey(bytes).derive_pair_key(public_key)
+    except ValueError:
+        return True
+    return False
+
+
 def compute_mac(key: bytes, message: bytes) -> bytes:
     """Return a 16-byte tag. Compare tags with `hmac.compare_digest`."""
     return hashlib.blake2b(message, key=key, digest_size=TAG_SIZE, person=b"mac").digest()

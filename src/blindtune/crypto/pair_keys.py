@@ -1,4 +1,4 @@
-"""A site's pair keys: key derivation with keyed BLAKE2b (RFC 7693), and encryption with AES-GCM.
+"""A site's pair keys: key derivation with keyed BLAKE2b (RFC 7693), and keystreams of AES-GCM.
 
 A round needs several operations per peer, whose cost is mostly the initialization of a hash or a
 cipher. So each pair key is initialized once per session.
@@ -6,11 +6,10 @@ cipher. So each pair key is initialized once per session.
 
 import hashlib
 import struct
-from collections.abc import Mapping, Sequence
+from collections.abc import Mapping
 from typing import NamedTuple
 
 import numpy as np
-from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import AESGCM
 
 from blindtune.crypto.keys import KEY_SIZE
@@ -18,7 +17,7 @@ from blindtune.schema.arrays import AnyArray, IntArray
 
 KEY_TYPE = np.dtype(f"V{KEY_SIZE}")
 
-_UPWARD, _DOWNWARD, _UPWARD_STREAM, _DOWNWARD_STREAM = b"\0", b"\1", b"\2", b"\3"
+_UPWARD_STREAM, _DOWNWARD_STREAM = b"\2", b"\3"
 _pack_pair = struct.Struct("<II").pack
 
 
@@ -85,7 +84,7 @@ class PairKeys:
     ) -> bytes:
         """Return `size` pseudorandom bytes per peer. An outgoing stream is the peer's incoming one.
 
-        A stream is the pair cipher's keystream, under a nonce that no message has.
+        A stream is the pair cipher's keystream, with `context` and the direction as the nonce.
         """
         nonces, zeros = (context + _DOWNWARD_STREAM, context + _UPWARD_STREAM), bytes(size)
         ciphers, site_index = self._ciphers, self._site_index
@@ -94,31 +93,3 @@ class PairKeys:
             for peer in peers.tolist()
         ]
         return b"".join(streams)
-
-    def encrypt_messages(
-        self, context: bytes, receivers: IntArray, plaintexts: Sequence[bytes]
-    ) -> list[bytes]:
-        """Encrypt one plaintext per receiver. A site must do so only once per `context`.
-
-        The nonce is `context`, which has 7 to 127 bytes, and the direction.
-        """
-        upward, downward = context + _UPWARD, context + _DOWNWARD
-        ciphers, site_index = self._ciphers, self._site_index
-        return [
-            ciphers[peer].encrypt(upward if peer > site_index else downward, plaintext, None)
-            for peer, plaintext in zip(receivers.tolist(), plaintexts, strict=True)
-        ]
-
-    def decrypt_messages(
-        self, context: bytes, senders: IntArray, ciphertexts: Sequence[bytes]
-    ) -> dict[int, bytes]:
-        """Return by sender the plaintexts that it encrypted for this site under `context`."""
-        upward, downward = context + _UPWARD, context + _DOWNWARD
-        ciphers, site_index, plaintexts = self._ciphers, self._site_index, {}
-        for peer, ciphertext in zip(senders.tolist(), ciphertexts, strict=True):
-            nonce = upward if peer < site_index else downward
-            try:
-                plaintexts[peer] = ciphers[peer].decrypt(nonce, ciphertext, None)
-            except InvalidTag:
-                continue
-        return plaintexts

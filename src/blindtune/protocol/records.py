@@ -326,6 +326,7 @@ class RoundCommitted(Event, frozen=True, omit_defaults=True):
         seed_ciphertexts: The escrowed pair seeds of each participant that did not survive.
         unacknowledged_shares: By receiver, `Shares.senders` and `Shares.ciphertexts`.
         sessions: The round's session table, if there are such shares.
+        table_digest: Its digest, from format 5 on.
     """
 
     round_id: int
@@ -336,6 +337,7 @@ class RoundCommitted(Event, frozen=True, omit_defaults=True):
     seed_ciphertexts: list[bytes]
     unacknowledged_shares: dict[int, tuple[bytes, bytes]] = {}
     sessions: list[Session | None] | None = None
+    table_digest: bytes = bytes(32)
 
 
 class RoundReleased(Event, frozen=True):

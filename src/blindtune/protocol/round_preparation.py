@@ -7,8 +7,9 @@ import numpy as np
 from blindtune.crypto.keys import KEY_SIZE, TAG_SIZE
 from blindtune.crypto.shamir import COMMITMENT_SIZE
 from blindtune.protocol import messages
-from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap, split_rows
+from blindtune.protocol.bitmaps import encode_bitmap, split_rows
 from blindtune.protocol.roster import Roster
+from blindtune.protocol.share_holder import compute_share_threshold
 from blindtune.protocol.site_round import SHARE_CIPHERTEXT_SIZE, SHARE_CIPHERTEXT_TYPE
 from blindtune.schema.arrays import AnyArray, BoolArray, UInt8Array
 
@@ -38,10 +39,9 @@ class RoundPreparation:
         self.seed_ciphertexts: dict[int, bytes] = {}
         self.commitments: dict[int, UInt8Array] = {}
         # Row r has the ciphertexts for site r, from the sites r - `_distances` in cyclic order.
-        self._distances = np.arange(roster.minimum_cohort_size, site_count)
+        self._distances = np.arange(compute_share_threshold(roster), site_count)
         shape = site_count, len(self._distances)
         self._share_ciphertexts: AnyArray | None = np.zeros(shape, SHARE_CIPHERTEXT_TYPE)
-        self._holds_shares = np.zeros((site_count, site_count), np.bool_)
 
     def add_escrow(self, site_index: int, escrow: messages.Escrow) -> None:
         """Keep a site's first escrow, unless the shares have been routed."""
@@ -76,43 +76,24 @@ class RoundPreparation:
             for receiver, shares in self.unacknowledged_shares.items()
         }
 
-    def add_acknowledgement(self, site_index: int, message: messages.Acknowledge) -> None:
-        """Record whose shares the site holds."""
-        senders = decode_bitmap(message.senders, self._site_count)
+    def add_acknowledgement(self, site_index: int) -> None:
+        """Record that the site holds its shares."""
         self.unacknowledged_shares.pop(site_index, None)
         if self._share_ciphertexts is None and self.has_escrowed[site_index]:
             self.has_acknowledged[site_index] = True
-            self._holds_shares[site_index] = senders
 
     def create_late_plan(self, site_index: int, plan: messages.Plan) -> messages.LatePlan:
         """Return `plan` with whatever else the site may have missed."""
         shares = self.unacknowledged_shares.get(site_index)
         has_table = shares is None or self.has_escrowed[site_index]
-        return messages.LatePlan(plan, None if has_table else self.sessions, shares)
+        return messages.LatePlan(
+            plan, self.table_digest, None if has_table else self.sessions, shares
+        )
 
     def remove_sites(self, sites: BoolArray) -> None:
         """Exclude sites that restarted, and so lost their secrets."""
         self.has_escrowed[sites] = self.has_acknowledged[sites] = False
 
     def select_participants(self, candidates: BoolArray) -> BoolArray:
-        """Return candidates that all hold each other's shares, dropping the worst one first.
-
-        A tie drops a sender rather than a receiver, so a corrupt share excludes only its sender.
-        A derived share cannot be corrupt, so a receiver that alone denies one is dropped itself.
-        """
-        participants = candidates & self.has_acknowledged
-        missing = ~self._holds_shares & participants & participants[:, None]
-        if not missing.any():
-            return participants
-        sender_counts = missing.sum(axis=0)
-        missing_counts = sender_counts + missing.sum(axis=1)
-        while (missing_counts := missing_counts * participants).any():
-            worst = np.where(missing_counts == missing_counts.max(), sender_counts, -1).argmax()
-            if missing_counts[worst] == 1:
-                receiver = (missing[:, worst] & participants).argmax()
-                if (receiver - worst) % self._site_count not in self._distances:
-                    worst = receiver
-            participants[worst] = False
-            sender_counts = sender_counts - missing[worst]
-            missing_counts = missing_counts - missing[worst] - missing[:, worst]
-        return participants
+        """Return the candidates that have escrowed, and hold the shares of all that have."""
+        return candidates & self.has_acknowledged

@@ -107,4 +107,5 @@ class RoundSubmissions:
                 for index in participants
                 if not survivors[index]
             ],
+            table_digest=preparation.table_digest,
         )

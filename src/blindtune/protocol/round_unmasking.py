@@ -5,7 +5,7 @@ from collections.abc import Iterator, Mapping
 import numpy as np
 from msgspec.structs import replace
 
-from blindtune.crypto.keys import SIGNATURE_SIZE, TAG_SIZE, decrypt_once
+from blindtune.crypto.keys import SIGNATURE_SIZE, TAG_SIZE, decrypt_once, verify_signature
 from blindtune.crypto.pair_keys import KEY_TYPE
 from blindtune.crypto.shamir import (
     COMMITMENT_SIZE,
@@ -20,11 +20,13 @@ from blindtune.crypto.shamir import (
 )
 from blindtune.protocol import messages
 from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap, split_rows
+from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.mask_removal import MaskRemoval
 from blindtune.protocol.mask_syndromes import SitePair
 from blindtune.protocol.records import RoundCommitted
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.seed_repair import SeedRepair
+from blindtune.protocol.share_holder import compute_share_threshold, compute_witness_statement
 from blindtune.schema.arrays import BoolArray, IntArray, UInt16Array
 
 
@@ -32,6 +34,8 @@ class RoundUnmasking:
     """Finishes a committed round. It needs only the log, so any leader can run it.
 
     Attributes:
+        share_threshold: K for a round that a log of format 4 or earlier has committed.
+        is_witness: The site has confirmed with a signature, and so has no shares.
         share_disputes: The holder and the dealer of each wrong share that was corrected.
     """
 
@@ -43,6 +47,11 @@ class RoundUnmasking:
         self.participants = decode_bitmap(plan.participants, roster.site_count)
         self.survivors = decode_bitmap(commit.survivors, roster.site_count)
         self.has_confirmed = np.zeros(roster.site_count, np.bool_)
+        self.is_witness = np.zeros(roster.site_count, np.bool_)
+        self._witness_signatures: dict[int, bytes] = {}
+        self.share_threshold = (
+            compute_share_threshold(roster) if plan.version >= 4 else roster.minimum_cohort_size
+        )
         self.has_revealed = np.zeros(roster.site_count, np.bool_)
         self._macs = np.zeros((roster.site_count, roster.site_count, TAG_SIZE), np.uint8)
         self._participant_count = int(self.participants.sum())
@@ -53,9 +62,19 @@ class RoundUnmasking:
         self.share_disputes: set[SitePair] = set()
 
     def add_confirmation(self, site_index: int, confirmation: messages.Confirm) -> None:
-        """Keep a site's MACs for its peers."""
-        self._macs[site_index] = split_rows(confirmation.macs, self._roster.site_count, TAG_SIZE)
-        self.has_confirmed[site_index] = True
+        """Keep a site's MACs for its peers, or its signature."""
+        if signature := confirmation.signature:
+            self._verify_witness(site_index, signature)
+            self._witness_signatures[site_index] = signature
+        else:
+            site_count = self._roster.site_count
+            self._macs[site_index] = split_rows(confirmation.macs, site_count, TAG_SIZE)
+        self.has_confirmed[site_index], self.is_witness[site_index] = True, bool(signature)
+
+    def _verify_witness(self, site_index: int, signature: bytes) -> None:
+        statement = compute_witness_statement(self._roster, self.request)
+        if not verify_signature(self._roster.sites[site_index].identity_key, signature, statement):
+            raise RemoteProtocolError("a confirmation has an invalid signature")
 
     def create_reveal_requests(
         self,
@@ -67,14 +86,15 @@ class RoundUnmasking:
 
         A retransmission has every MAC and every survivor's signature.
         """
-        usual = self._select_evidence(self.has_confirmed, is_retransmission)
-        tags = self._macs.view(f"V{TAG_SIZE}")
+        has_macs = self.has_confirmed & ~self.is_witness
+        usual = self._select_evidence(has_macs, is_retransmission)
+        tags, witness_count = self._macs.view(f"V{TAG_SIZE}"), int(self.is_witness.sum())
         for receiver in np.flatnonzero(receivers).tolist():
             confirmers, request = usual
             if receiver in rejected_macs and not is_retransmission:
-                accepted = self.has_confirmed & ~rejected_macs[receiver]
+                accepted = has_macs & ~rejected_macs[receiver]
                 confirmers, request = self._select_evidence(accepted, False)
-            if len(confirmers) >= self._roster.minimum_cohort_size:
+            if len(confirmers) + witness_count >= self._roster.minimum_cohort_size:
                 yield receiver, replace(request, macs=tags[:, receiver, 0][confirmers].tobytes())
 
     def _select_evidence(
@@ -83,12 +103,17 @@ class RoundUnmasking:
         """Return a request without MACs. A survivor's signature stands in for its confirmation."""
         signers = self.survivors & (has_all_signatures | ~confirmers)
         logged = np.frombuffer(self._commit.signatures, np.uint8).reshape(-1, SIGNATURE_SIZE)
+        missing_count = self._roster.minimum_cohort_size - confirmers.sum()
+        is_needed = has_all_signatures | (self.is_witness.cumsum() <= missing_count)
+        witnesses = self.is_witness & is_needed
         return np.flatnonzero(confirmers), messages.RevealRequest(
             self.plan.round_id,
             encode_bitmap(confirmers),
             b"",
             encode_bitmap(signers),
             logged[signers[self.survivors]].tobytes(),
+            encode_bitmap(witnesses),
+            b"".join(self._witness_signatures[i] for i in np.flatnonzero(witnesses).tolist()),
         )
 
     def add_reveal(self, site_index: int, reveal: messages.Reveal) -> None:
@@ -98,8 +123,8 @@ class RoundUnmasking:
         self.has_revealed[site_index] = True
 
     def recover_seeds(self) -> MaskRemoval | None:
-        """Return the masks' seeds, or None until there are K shares that match the commitments."""
-        threshold = self._roster.minimum_cohort_size
+        """Return the masks' seeds, or None until there are t shares that match the commitments."""
+        threshold = self.share_threshold
         if len(self._shares) < max(threshold, self._attempted_share_count + 1):
             return None
         self._attempted_share_count = len(self._shares)
@@ -145,7 +170,7 @@ class RoundUnmasking:
         commitment, (holders, shares) = commit_secret(secret), self._stack_shares()
         if commitment == self._commitments[column]:
             return True
-        threshold = self._roster.minimum_cohort_size
+        threshold = self.share_threshold
         return (
             reconstruct_secrets(holders, shares[:, [column]], threshold, [commitment]) is not None
         )
@@ -160,7 +185,7 @@ class RoundUnmasking:
     ) -> dict[int, bytes] | None:
         """Return, by site index, the keys of the secrets of the participants in `columns`."""
         commitments = [self._commitments[index] for index in np.arange(shares.shape[1])[columns]]
-        threshold = self._roster.minimum_cohort_size
+        threshold = self.share_threshold
         shares, owners = shares[:, columns], np.flatnonzero(self.participants)[columns]
         if (result := reconstruct_secrets(holders, shares, threshold, commitments)) is None:
             return None
@@ -176,10 +201,10 @@ class RoundUnmasking:
     def find_invalid_escrows(self) -> list[int]:
         """Return the participants whose escrow prevents the unmasking.
 
-        One corrupt `Reveal` cannot implicate a site, since K + 1 shares correct it. Several can,
+        One corrupt `Reveal` cannot implicate a site, since t + 1 shares correct it. Several can,
         so a result with more sites than there are spare shares is discarded.
         """
-        spare_count = len(self._shares) - self._roster.minimum_cohort_size
+        spare_count = len(self._shares) - self.share_threshold
         if spare_count < 1:
             return []
         dropouts = np.flatnonzero(self.participants & ~self.survivors).tolist()

@@ -8,7 +8,7 @@ decryption (conditional disclosure of secrets, Gertner et al., 1998):
   key share of each peer is encrypted with a one-time pad, which that peer discloses by confirming
   the same plan digest and survivors.
 - Each self-mask share is first encrypted with a pad that its owner discloses by submitting.
-- A survivor appends its own self-mask secret. The K sites that unlock it also unlock K shares of
+- A survivor appends its own self-mask secret. The K sites that unlock it also unlock t shares of
   it, so it discloses nothing more. It serves when that survivor's submission pads are wrong.
 
 Pads come from the pair key, and serve nothing else: whoever recovers the key learns all its pads.

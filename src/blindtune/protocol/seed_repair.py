@@ -1,7 +1,7 @@
 """Replaces an invalid escrow with the seeds that it should have yielded.
 
 A survivor knows its own self-mask secret, and its pair seed with each participant that did not
-survive. It sends them only after its `Reveal`, and K of those disclose the same from valid escrows.
+survive. It sends them only after its `Reveal`, and t of those disclose the same from valid escrows.
 """
 
 import numpy as np

@@ -60,6 +60,17 @@ class InvalidMacError(RemoteProtocolError):
         self.response = messages.RejectMacs(round_id, encode_bitmap(senders))
 
 
+def compute_share_threshold(roster: Roster) -> int:
+    """Return t, the number of shares that yield a round's secret.
+
+    Any K sites include 2K - n of a round's K or more participants. That number must exceed the
+    colluders, of which there is taken to be at least one. Otherwise no t is safe and keeps P4.
+    See journal/decisions/share-threshold.md.
+    """
+    overlap = 2 * roster.minimum_cohort_size - roster.active_count
+    return overlap if overlap > max(roster.colluder_count, 1) else roster.minimum_cohort_size
+
+
 def iterate_site_fields(
     sites: BoolArray, data: bytes | memoryview, size: int
 ) -> Iterator[tuple[int, bytes]]:
@@ -115,7 +126,7 @@ class ShareHolder:
         participants = cohorts.participants
         if not (is_late or participants[self._site_index]):
             raise RuleViolationError("the plan does not list this site as a participant")
-        if not self.holds_all_shares(plan):
+        if not (is_late or self.holds_all_shares(plan)):
             raise RuleViolationError("the plan has a participant whose shares this site lacks")
         if (cohorts.select_any_members() & ~participants).any():
             raise RuleViolationError("a cohort has a site that is not a participant")
@@ -138,8 +149,6 @@ class ShareHolder:
             raise RuleViolationError("the commit has another plan digest than the accepted plan")
         if (survivors & ~cohorts.participants).any():
             raise RuleViolationError("a survivor is not a participant")
-        if survivors[self._site_index] and not self.has_submitted:
-            raise RuleViolationError("the survivors list this site, which did not submit")
         if (survivors != cohorts.select_survivors(survivors)).any():
             raise RuleViolationError("the survivors split a group that the plan has whole")
         if not cohorts.meets_floors(survivors):
@@ -148,6 +157,9 @@ class ShareHolder:
     def accept_commit(self, commit: messages.Commit) -> None:
         """Check the round's only survivor set."""
         self._check_survivors(commit)
+        survivors = decode_bitmap(commit.survivors, self._roster.site_count)
+        if survivors[self._site_index] and not self.has_submitted:
+            raise RuleViolationError("the survivors list this site, which did not submit")
         self.commit = commit
 
     def _get_accepted_commit(self) -> messages.Commit:
@@ -182,6 +194,19 @@ class ShareHolder:
         verified[self._site_index] = True
         return verified
 
+    def _verify_witnesses(
+        self, request: messages.RevealRequest, commit: messages.Commit
+    ) -> BoolArray:
+        """Return the active sites that signed the same plan digest and survivors."""
+        roster, statement = self._roster, compute_witness_statement(self._roster, commit)
+        witnesses = decode_bitmap(request.witnesses, roster.site_count)
+        verified = np.zeros_like(witnesses)
+        for peer, signature in iterate_site_fields(
+            witnesses, request.witness_signatures, SIGNATURE_SIZE
+        ):
+            verified[peer] = verify_signature(roster.sites[peer].identity_key, signature, statement)
+        return verified & roster.active_mask
+
     def reveal_shares(self, request: messages.RevealRequest) -> messages.Reveal:
         """Reveal one share per participant, given K confirmations and proof of each submission."""
         if self.reveal is not None:
@@ -191,11 +216,12 @@ class ShareHolder:
         confirmers = self._verify_confirmations(request, commit)
         threshold, site_count = self._roster.minimum_cohort_size, self._roster.site_count
         rejected = decode_bitmap(request.confirmers, site_count) & ~confirmers
-        if confirmers.sum() < threshold:
+        quorum = confirmers | self._verify_witnesses(request, commit)
+        if quorum.sum() < threshold:
             raise self._create_refusal(
-                f"shares were requested with {confirmers.sum()} valid confirmations, "
+                f"shares were requested with {quorum.sum()} valid confirmations, "
                 f"fewer than K = {threshold}",
-                rejected & ((confirmers | rejected).sum() >= threshold),
+                rejected & ((quorum | rejected).sum() >= threshold),
             )
         survivors = decode_bitmap(commit.survivors, site_count)
         signers = decode_bitmap(request.signers, site_count)
@@ -244,6 +270,11 @@ class ShareHolder:
 
 def compute_confirmation_statement(commit: messages.Commit) -> bytes:
     return compute_digest(b"blindtune confirmation", commit.plan_digest, commit.survivors)
+
+
+def compute_witness_statement(roster: Roster, commit: messages.Commit) -> bytes:
+    """Return what a witness signs. It cannot check that the plan digest covers `roster`."""
+    return b"blindtune witness" + roster.digest + compute_confirmation_statement(commit)
 
 
 def restore_share_holder(

@@ -3,8 +3,9 @@
 The protocol is that of Bonawitz et al., "Practical Secure Aggregation for Privacy-Preserving
 Machine Learning" (2017), on the complete graph. Pair seeds come from long-lived pair keys, so the
 secret that replaces the paper's Diffie-Hellman key is an escrow key that encrypts those seeds.
-The K - 1 sites that follow a dealer in cyclic roster order derive their shares from the pair keys,
-so a session must deal only once per round id and table. See journal/decisions/derived-shares.md.
+The t - 1 sites that follow a dealer in cyclic roster order derive their shares from the pair's
+keystream, and the others get theirs encrypted with it. So a session must deal only once per round
+id and table. See journal/decisions/derived-shares.md.
 The rules that span rounds are in `blindtune.site.core.rounds`.
 """
 
@@ -14,7 +15,7 @@ from collections.abc import Callable
 import numpy as np
 
 from blindtune.crypto.checksums import VectorChecksum
-from blindtune.crypto.keys import TAG_SIZE, IdentityKey, encrypt_once
+from blindtune.crypto.keys import IdentityKey, encrypt_once
 from blindtune.crypto.pair_keys import KEY_TYPE
 from blindtune.crypto.shamir import (
     SECRET_WIDTH,
@@ -28,7 +29,7 @@ from blindtune.crypto.shamir import (
     sample_shares,
 )
 from blindtune.protocol import messages
-from blindtune.protocol.bitmaps import decode_bitmap, encode_bitmap, split_rows
+from blindtune.protocol.bitmaps import decode_bitmap, split_rows
 from blindtune.protocol.plan import compute_submission_statement
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.sealed_shares import Pads, derive_pads, seal_shares
@@ -41,10 +42,11 @@ from blindtune.protocol.share_holder import (
     RuleViolationError,
     ShareHolder,
     compute_confirmation_statement,
+    compute_share_threshold,
 )
 from blindtune.schema.arrays import AnyArray, IntArray, UInt16Array, UInt64Array
 
-SHARE_CIPHERTEXT_SIZE = 2 * SHARE_SIZE + TAG_SIZE
+SHARE_CIPHERTEXT_SIZE = 2 * SHARE_SIZE
 SHARE_CIPHERTEXT_TYPE = np.dtype(f"V{SHARE_CIPHERTEXT_SIZE}")
 
 
@@ -82,8 +84,17 @@ class SiteRound(ShareHolder):
         streams = self.table.pair_keys.derive_streams(self._context, peers, is_outgoing, size)
         return sample_shares(streams).reshape(-1, 2, SECRET_WIDTH)
 
+    def _apply_keystreams(self, pairs: AnyArray, peers: IntArray, is_outgoing: bool) -> AnyArray:
+        """Encrypt or decrypt a pair of shares per peer. A wrong one is corrected at its reveal."""
+        size = SHARE_CIPHERTEXT_SIZE
+        streams = self.table.pair_keys.derive_streams(self._context, peers, is_outgoing, size)
+        return (pairs.view(np.uint8) ^ np.frombuffer(streams, np.uint8)).view(SHARE_PAIR_TYPE)
+
     def _create_escrow(self, random_bytes: Callable[[int], bytes]) -> messages.Escrow:
-        site_count, derived_count = self._roster.site_count, self._roster.minimum_cohort_size - 1
+        site_count, derived_count = (
+            self._roster.site_count,
+            compute_share_threshold(self._roster) - 1,
+        )
         holders = (self._site_index + np.arange(1, site_count)) % site_count
         derivers, receivers = holders[:derived_count], holders[derived_count:]
         # A position without a session has no pair key, and keeps its random shares.
@@ -93,11 +104,10 @@ class SiteRound(ShareHolder):
         pairs = _pack_pairs(complete_shares(self._secrets, derived, self._site_index, site_count))
         self._held_shares[self._site_index] = pairs[-1]
         is_peer = self._rows["is_peer"][receivers]
-        encrypted = self.table.pair_keys.encrypt_messages(
-            self._context, receivers[is_peer], pairs[:-1][is_peer].tolist()
-        )
         ciphertexts = np.zeros(len(receivers), SHARE_CIPHERTEXT_TYPE)
-        ciphertexts[is_peer] = np.frombuffer(b"".join(encrypted), SHARE_CIPHERTEXT_TYPE)
+        ciphertexts[is_peer] = self._apply_keystreams(
+            pairs[:-1][is_peer], receivers[is_peer], is_outgoing=True
+        )
         seeds = np.zeros(site_count, KEY_TYPE)
         seeds[self._peers] = self._rows["seed"][self._peers]
         return messages.Escrow(
@@ -108,26 +118,21 @@ class SiteRound(ShareHolder):
         )
 
     def store_shares(self, shares: messages.Shares) -> messages.Acknowledge:
-        """Keep the senders' shares that this site derives or decrypts, and acknowledge those."""
+        """Derive or decrypt this site's shares of each sender."""
         if self.acknowledgement is None:
             site_count = self._roster.site_count
-            derived_count = self._roster.minimum_cohort_size - 1
+            derived_count = compute_share_threshold(self._roster) - 1
             is_sender = decode_bitmap(shares.senders, site_count) & self._rows["is_peer"]
             dealers = (self._site_index - np.arange(1, site_count)) % site_count
             peers, dealers = dealers[:derived_count], dealers[derived_count:]
             rows = split_rows(shares.ciphertexts, len(dealers), SHARE_CIPHERTEXT_SIZE)
             peers = peers[is_sender[peers]]
             self._held_shares[peers] = _pack_pairs(self._derive_shares(peers, is_outgoing=False))
-            self._holds_shares[peers] = True
             peers = dealers[is_sender[dealers]]
-            ciphertexts = rows.view(SHARE_CIPHERTEXT_TYPE)[is_sender[dealers], 0].tolist()
-            pairs = self.table.pair_keys.decrypt_messages(self._context, peers, ciphertexts)
-            peers = np.fromiter(pairs, np.int64, len(pairs))
-            self._held_shares[peers] = np.frombuffer(b"".join(pairs.values()), SHARE_PAIR_TYPE)
-            self._holds_shares[peers] = True
-            self.acknowledgement = messages.Acknowledge(
-                self.round_id, encode_bitmap(self._holds_shares)
-            )
+            ciphertexts = rows.view(SHARE_CIPHERTEXT_TYPE)[is_sender[dealers], 0]
+            self._held_shares[peers] = self._apply_keystreams(ciphertexts, peers, is_outgoing=False)
+            self._holds_shares |= is_sender
+            self.acknowledgement = messages.Acknowledge(self.round_id)
         return self.acknowledgement
 
     @functools.cached_property

@@ -13,6 +13,7 @@ from tests.lying_coordinator.attacks import (  # noqa: F401
     replay_attacks,
     restart_attacks,
     round_attacks,
+    witness_attacks,
 )
 from tests.lying_coordinator.attacks.registry import ATTACKS, COLLUDERS
 

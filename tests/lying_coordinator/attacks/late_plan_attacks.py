@@ -95,7 +95,9 @@ def erase_the_retry_with_a_restart(coordinator):
     coordinator.send_plan(second, [HOLDER, 4])
     coordinator.restart_sites([HOLDER])
     opening = replace(second, round_id=FIRST_ID + 1)
-    coordinator.send(messages.LatePlan(opening, coordinator.get_sessions(), None), FIRST_COHORT)
+    coordinator.send(
+        coordinator.create_late_plan(opening, coordinator.get_sessions()), FIRST_COHORT
+    )
     first = submit_first_round(coordinator, evaluation_ids, FIRST_ID + 1)
     coordinator.send_plan(second, [0, 2])
     coordinator.finish_round(second, SECOND_COHORT, [0, 2, 4])

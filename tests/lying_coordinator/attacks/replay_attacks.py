@@ -23,8 +23,11 @@ from tests.lying_coordinator.mutation import Mutation
 )
 def reflect_confirmations(coordinator):
     planned = coordinator.submit_round(coordinator.start_trials())
-    own_macs = coordinator.send_commit(planned, coordinator.everyone, [0])[0]
-    reflected = {peer: own_macs[peer * TAG_SIZE :] for peer in coordinator.everyone}
+    own_macs = coordinator.send_commit(planned, coordinator.everyone, [0])[0].macs
+    reflected = {
+        peer: messages.Confirm(planned.round_id, own_macs[peer * TAG_SIZE :])
+        for peer in coordinator.everyone
+    }
     coordinator.request_reveals(planned, reflected, [0])
 
 
@@ -41,31 +44,46 @@ def replay_confirmations_of_an_earlier_round(coordinator):
 
 
 @register_attack(
-    "whose shares this site lacks",
-    (Mutation(site_round.create_round_context, "round_id.to_bytes(8, 'little') + ", ""), None),
-    (Mutation(SiteRound.accept_plan, "whose shares this site lacks"), None),
+    None,
+    (
+        Mutation(site_round.create_round_context, "round_id.to_bytes(8, 'little') + ", ""),
+        "too few sites",
+    ),
 )
+def combine_the_secrets_of_two_rounds(coordinator):
+    """The first discloses the escrowed pair seeds of site 0, and the second its self mask."""
+    coordinator.run_round(coordinator.start_trials(), coordinator.everyone[1:])
+    coordinator.run_round(coordinator.start_trials())
+
+
+@register_checked_attack(SiteRound.accept_plan, "whose shares this site lacks")
+def omit_the_shares_of_a_participant(coordinator):
+    evaluation_ids, escrows = coordinator.start_trials(), coordinator.collect_escrows(FIRST_ID + 1)
+    coordinator.route_shares(FIRST_ID + 1, {i: escrows[i] for i in coordinator.everyone[1:]})
+    coordinator.send_plan(coordinator.create_plan(FIRST_ID + 1, evaluation_ids))
+
+
+@register_attack(None)
 def replay_shares_of_an_earlier_round(coordinator):
     evaluation_ids = coordinator.start_trials()
     escrows = coordinator.collect_escrows(FIRST_ID + 1)
     coordinator.collect_escrows(FIRST_ID + 2)
     coordinator.route_shares(FIRST_ID + 2, escrows)
-    coordinator.send_plan(coordinator.create_plan(FIRST_ID + 2, evaluation_ids))
+    planned = coordinator.create_plan(FIRST_ID + 2, evaluation_ids)
+    coordinator.finish_round(planned, coordinator.send_plan(planned))
 
 
-@register_attack(
-    "whose shares this site lacks",
-    (Mutation(site_round.create_round_context, " + table.digest", ""), None),
-)
+@register_attack("plan digest does not match")
 def send_different_session_tables(coordinator):
     evaluation_ids, round_id = coordinator.start_trials(), FIRST_ID + 1
     stale_sessions = coordinator.get_sessions()
     coordinator.restart_sites([4])
     escrows = coordinator.collect_escrows(round_id, stale_sessions, [2])
     escrows = escrows | coordinator.collect_escrows(round_id, None, [0, 1, 3])
-    coordinator.route_shares(round_id, escrows, [1])
+    coordinator.route_shares(round_id, escrows, [0, 1, 2, 3])
     others = [0, 1, 2, 3, *COLLUDERS]
-    coordinator.send_plan(coordinator.create_plan(round_id, evaluation_ids, [others], others), [1])
+    planned = coordinator.create_plan(round_id, evaluation_ids, [others], others)
+    coordinator.finish_round(planned, coordinator.send_plan(planned, others), others)
 
 
 @register_attack("no proof of a submission")
@@ -122,7 +140,7 @@ def reuse_a_round_id_with_another_table(coordinator):
     coordinator.open_round(round_id, receivers=coordinator.honest[1:])
 
 
-@register_checked_attack(SiteRounds._create_round, "round id of another roster version")
+@register_checked_attack(SiteRounds._record_opening, "round id of another roster version")
 def exhaust_the_round_ids(coordinator):
     """A plan with this id would make the ledger refuse all rounds, under later rosters too."""
     coordinator.open_round(2**62)

@@ -1,6 +1,5 @@
 """Attacks on sites that restart in mid-round, and so have only what their disks hold."""
 
-from blindtune.protocol import messages
 from blindtune.site.core.rounds import SiteRounds
 from blindtune.site.ledger.rounds import OpenRounds
 from tests.lying_coordinator.attacks.late_plan_attacks import (
@@ -66,7 +65,7 @@ def skip_a_round_that_opened_after_its_retry(coordinator):
     evaluation_id, other_id = coordinator.start_trials(2)
     first = submit_first_round(coordinator, [evaluation_id])
     run_second_round(coordinator, [evaluation_id])
-    coordinator.send(messages.LatePlan(first, coordinator.get_sessions(), None), [HOLDER])
+    coordinator.send(coordinator.create_late_plan(first, coordinator.get_sessions()), [HOLDER])
     run_second_round(coordinator, [other_id])
     escrows = coordinator.escrows[first.round_id, coordinator.table_digests[first.round_id]]
     coordinator.route_shares(first.round_id, escrows, [HOLDER])

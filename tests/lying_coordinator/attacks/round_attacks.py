@@ -231,7 +231,7 @@ def subtract_the_noise_of_one_member(coordinator):
     coordinator.sites[1].submissions[0].sigmas[:] = 0
 
 
-@register_checked_attack(SiteRound._check_survivors, "which did not submit")
+@register_checked_attack(SiteRound.accept_commit, "which did not submit")
 def list_abstainers_as_survivors(coordinator):
     evaluation_ids = coordinator.start_trials()
     coordinator.send_commit(coordinator.submit_round(evaluation_ids), coordinator.everyone, [1, 2])

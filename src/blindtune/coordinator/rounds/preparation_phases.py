@@ -23,7 +23,7 @@ class UnplannedPhase(PhaseHandler):
 
     def handle_response(self, site_index: int, message: messages.RoundResponse) -> None:
         if isinstance(message, messages.Acknowledge):
-            self._data.preparation.add_acknowledgement(site_index, message)
+            self._data.preparation.add_acknowledgement(site_index)
         elif isinstance(message, messages.Escrow) and self._data.invited[site_index]:
             self._data.preparation.add_escrow(site_index, message)
 

@@ -1,7 +1,7 @@
-"""The separate confirm and reveal requests, which obtain shares from any K sites of a round (P4).
+"""The separate confirm and reveal requests, with which any K sites finish a round (P4).
 
 They need only the log, so a new leader can send them. Sites that missed the plan join by a late
-plan when the others are too few.
+plan when the others are too few. Those without shares only confirm.
 """
 
 import math
@@ -89,7 +89,8 @@ class RevealExchange:
     def send_plan(self, sites: BoolArray) -> None:
         """Include `sites`, which have restarted with a newer roster, and so get no `Sync`."""
         self.has_plan |= sites
-        for request in (messages.LatePlan(self.unmasking.plan, None, None), self.unmasking.request):
+        late_plan = messages.LatePlan(self.unmasking.plan, self._commit.table_digest, None, None)
+        for request in (late_plan, self.unmasking.request):
             self._context.outbox.broadcast_message(sites, request)
 
     def select_table_members(self) -> BoolArray:
@@ -99,11 +100,11 @@ class RevealExchange:
         return members
 
     def can_reach_quorum(self) -> bool:
-        """Return whether K sites have revealed their shares or may still hold them."""
+        """Return whether t sites have revealed their shares or may still hold them."""
         if not self._logged_round.restarted_indices:
             return True
         holders = self._select_possible_holders() | self.unmasking.has_revealed
-        return bool(holders.sum() >= self._context.threshold)
+        return bool(holders.sum() >= self.unmasking.share_threshold)
 
     def _select_possible_holders(self) -> BoolArray:
         holders, round_id = self.select_table_members(), self.unmasking.plan.round_id
@@ -122,12 +123,13 @@ class RevealExchange:
             self._send_late_plans()
 
     def _send_late_plans(self) -> None:
-        """Ask the other sites that may hold shares to confirm and reveal."""
+        """Ask the other sites to confirm. As witnesses they help only if t is below K."""
         unmasking, outbox = self.unmasking, self._context.outbox
         receivers = self._context.sites.is_synchronized & ~self.has_plan & ~unmasking.has_confirmed
         if not receivers.any():
             return
-        receivers &= self._select_possible_holders()
+        if unmasking.share_threshold == self._context.threshold:
+            receivers &= self._select_possible_holders()
         self.has_plan |= receivers
         outbox.send_messages(
             (index, self._create_late_plan(index)) for index in np.flatnonzero(receivers).tolist()
@@ -142,8 +144,8 @@ class RevealExchange:
             if site_index in commit.unacknowledged_shares:
                 senders, ciphertexts = commit.unacknowledged_shares[site_index]
                 shares = messages.Shares(plan.round_id, senders, memoryview(ciphertexts))
-                return messages.LatePlan(plan, commit.sessions, shares)
-        return messages.LatePlan(plan, None, None)
+                return messages.LatePlan(plan, commit.table_digest, commit.sessions, shares)
+        return messages.LatePlan(plan, commit.table_digest, None, None)
 
     def _request_confirmations(self, now: float) -> None:
         unmasking, sites = self.unmasking, self._context.sites
@@ -155,7 +157,7 @@ class RevealExchange:
     def _request_reveals(self, now: float) -> None:
         unmasking, sites = self.unmasking, self._context.sites
         receivers = unmasking.has_confirmed & ~self._has_reveal_request
-        receivers &= sites.is_connected & ~unmasking.has_revealed
+        receivers &= sites.is_connected & ~unmasking.has_revealed & ~unmasking.is_witness
         if not receivers.any() or unmasking.has_confirmed.sum() < self._context.threshold:
             return
         self._quorum_time = min(self._quorum_time, now)

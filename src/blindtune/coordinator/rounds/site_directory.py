@@ -6,6 +6,7 @@ from collections.abc import Iterable
 import numpy as np
 
 from blindtune.coordinator.rounds.barriers import QUEUE_SECONDS, Barriers
+from blindtune.crypto.keys import has_low_order
 from blindtune.protocol.codec import RemoteProtocolError
 from blindtune.protocol.deadlines import HEARTBEAT_SECONDS
 from blindtune.protocol.messages import HeldRounds, Hello, Session
@@ -174,6 +175,8 @@ class SiteDirectory:
         if site_index not in self._lead_times:
             return
         verify_session(self._roster, site_index, hello.session)
+        if has_low_order(hello.session.public_key):
+            raise RemoteProtocolError("its session key is a point of low order")
         rejected = self._rejected_sessions.get(site_index)
         if rejected and hello.session == rejected[0]:
             raise SessionRejectedError(f"this site {rejected[1].reason}; {EXCLUSION_REMEDY}")

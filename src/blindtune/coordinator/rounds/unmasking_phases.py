@@ -82,11 +82,11 @@ class SealedSharesPhase(_SeedRecoveryPhase):
 
 
 class RevealPhase(_SeedRecoveryPhase):
-    """Waits for K valid shares, for as long as K sites may hold them."""
+    """Waits for t valid shares, for as long as t sites may hold them."""
 
     def __init__(self, context: RoundContext, data: RoundData, now: float) -> None:
         super().__init__(context, data, now)
-        self._inspected_share_count = context.threshold
+        self._inspected_share_count = data.exchange.unmasking.share_threshold
         data.exchange.start_requests(now)
 
     def advance_phase(self, now: float) -> RoundEvent | None:
@@ -107,6 +107,7 @@ class RevealPhase(_SeedRecoveryPhase):
         has_revealed = exchange.unmasking.has_revealed
         share_count = int(has_revealed.sum())
         awaited = exchange.has_plan & self._context.sites.is_connected & ~has_revealed
+        awaited &= ~exchange.unmasking.is_witness
         if share_count <= self._inspected_share_count or (
             awaited.any() and not exchange.is_retransmitting
         ):

@@ -33,7 +33,7 @@ class Open(Message, frozen=True):
 class Shares(Message, frozen=True):
     """The sites that have escrowed, and the receiver's row of each `Escrow.share_ciphertexts`.
 
-    The rows are from the sites K to n - 1 positions before the receiver, in cyclic roster order.
+    The rows are from the sites t to n - 1 positions before the receiver, in cyclic roster order.
     """
 
     round_id: Index
@@ -102,14 +102,16 @@ class Plan(Message, frozen=True):
 
 
 class LatePlan(Message, frozen=True):
-    """The plan of a committed round, for a site that only confirms it and reveals its shares.
+    """The plan of a committed round, for a site that only confirms it and reveals any shares.
 
     Attributes:
+        table_digest: For a site that never got the session table.
         sessions: The round's session table, if the site may have missed `Open`.
         shares: The site's shares, if it has not acknowledged them.
     """
 
     plan: Plan
+    table_digest: Digest
     sessions: list[Session | None] | None
     shares: Shares | None
 
@@ -143,6 +145,9 @@ class RevealRequest(Message, frozen=True):
     """The MAC of each of `confirmers` for this site, and the signature of each of `signers`.
 
     It can precede `Sync`, and so repeats `Sync.hello_time`.
+
+    Attributes:
+        witnesses: Sites without shares, which confirmed with their `witness_signatures`.
     """
 
     round_id: Index
@@ -150,6 +155,8 @@ class RevealRequest(Message, frozen=True):
     macs: bytes
     signers: bytes
     signatures: bytes
+    witnesses: bytes
+    witness_signatures: bytes
     hello_time: float = math.inf
 
 

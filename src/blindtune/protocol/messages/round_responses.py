@@ -8,7 +8,7 @@ class Escrow(Message, frozen=True):
     """A site's round secrets.
 
     Attributes:
-        share_ciphertexts: One encrypted pair of shares for each site K to n - 1 positions after
+        share_ciphertexts: One encrypted pair of shares for each site t to n - 1 positions after
             this one, in cyclic roster order. The other sites derive their shares.
         seed_ciphertext: The site's pair seeds, encrypted under its escrow key.
         commitments: The commitments to the self-mask secret and to the escrow secret.
@@ -21,10 +21,9 @@ class Escrow(Message, frozen=True):
 
 
 class Acknowledge(Message, frozen=True):
-    """The sites whose shares this site decrypted, itself included."""
+    """The site has stored its `Shares`."""
 
     round_id: Index
-    senders: bytes
 
 
 class Submit(Message, frozen=True):
@@ -49,10 +48,11 @@ class Abstain(Message, frozen=True):
 
 
 class Confirm(Message, frozen=True):
-    """One MAC of (plan digest, survivors) per roster position."""
+    """One MAC of (plan digest, survivors) per roster position, or a witness's signature of them."""
 
     round_id: Index
     macs: bytes
+    signature: Signature | None = None
 
 
 class RejectMacs(Message, frozen=True):

@@ -9,6 +9,7 @@ import numpy as np
 from blindtune.protocol.messages import Commit, Plan
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import Dataset
+from blindtune.protocol.share_holder import compute_share_threshold
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.simulation.checker.decisions import RELEASED_OUTCOMES, DecisionTable
@@ -89,7 +90,7 @@ class ReleaseTable:
         honest_counts: The number of sites whose noise must add up to the study's `total_noise`.
         planned_times: When a site first received a plan of any round with it, or infinity.
         committed_round_ids: The rounds whose commit a site received.
-        unmasked_times: When the K-th site revealed its shares, or infinity.
+        unmasked_times: When the t-th site revealed its shares, or infinity.
     """
 
     def __init__(
@@ -120,7 +121,7 @@ class ReleaseTable:
         is_decided = np.isin(decisions.outcomes, RELEASED_OUTCOMES)
         self.violations += describe_evaluations(
             "P1",
-            "a decision has no total that K sites unmasked",
+            "a decision has no total that the sites unmasked",
             decisions.ids[is_decided & np.isinf(self.unmasked_times)],
         )
 
@@ -200,8 +201,9 @@ class ReleaseTable:
         self.honest_counts[rows] = floors - max(roster.colluder_count, 1)
         self.split_members[rows] = plan.split_members & cohorts
         self.split_weights[rows], self.noise_factors[rows] = plan.split_weights, plan.noise_factors
-        if len(reveal_times) + self.is_truncated.sum() >= minimum_size:
-            traced_count = max(minimum_size - int(self.is_truncated.sum()), 1)
+        threshold = compute_share_threshold(roster)
+        if len(reveal_times) + self.is_truncated.sum() >= threshold:
+            traced_count = max(threshold - int(self.is_truncated.sum()), 1)
             self.unmasked_times[rows] = reveal_times[traced_count - 1]
 
     def _check_quorum(

@@ -108,6 +108,9 @@ class _ShareCollector(SealedShareCollector):
 
 
 class _Unmasking(RoundUnmasking):
+    def _verify_witness(self, site_index: int, signature: bytes) -> None:
+        """A modelled signature is zeros."""
+
     def recover_seeds_from(self, holders: IntArray, shares: UInt16Array) -> MaskRemoval:
         """The number of seeds is the real one, because it determines the removal's cost."""
         dropout_count = (self.participants & ~self.survivors).sum()

@@ -9,6 +9,7 @@ from blindtune.crypto.shamir import COMMITMENT_SIZE, SHARE_SIZE
 from blindtune.protocol import messages
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.round_submissions import VerifiedSubmit
+from blindtune.protocol.share_holder import compute_share_threshold
 from blindtune.protocol.site_round import SHARE_CIPHERTEXT_SIZE
 from blindtune.schema.arrays import FloatArray
 from blindtune.simulation.model.network import AddressedMessages
@@ -43,7 +44,7 @@ class ModelSiteRounds:
     def __init__(self, roster: Roster, rng: np.random.Generator) -> None:
         self.dropout_probabilities: FloatArray = np.zeros(roster.site_count)
         self._site_count, self._rng = roster.site_count, rng
-        self._receiver_count = roster.site_count - roster.minimum_cohort_size
+        self._receiver_count = roster.site_count - compute_share_threshold(roster)
         self._rounds: dict[int, _Round] = {}
 
     def list_held_round_ids(self, site_index: int) -> list[int]:
@@ -80,7 +81,7 @@ class ModelSiteRounds:
                 return [(sites, escrow)]
             case messages.Shares():
                 round_.share_holders |= (sites := sites & round_.secret_holders)
-                return [(sites, messages.Acknowledge(round_id, request.senders))]
+                return [(sites, messages.Acknowledge(round_id))]
             case messages.Plan():
                 self._accept_plan(round_, sites := sites & round_.secret_holders, request)
                 values, syndromes = (
@@ -104,9 +105,10 @@ class ModelSiteRounds:
                     round_.secret_holders |= sites - round_.share_holders
                 if request.shares:
                     round_.share_holders |= sites & round_.secret_holders
-                self._accept_plan(round_, sites & round_.share_holders, request.plan)
+                self._accept_plan(round_, sites, request.plan)
                 return []
-        sites, shares = sites & round_.plan_holders, round_.shares
+        witnesses = (sites & round_.plan_holders) - round_.share_holders
+        sites, shares = sites & round_.plan_holders & round_.share_holders, round_.shares
         reveal = messages.Reveal(round_id, shares)
         if not isinstance(request, messages.Commit):
             round_.revealers |= sites - round_.silent_sites[2]
@@ -115,9 +117,11 @@ class ModelSiteRounds:
         ciphertext = shares + bytes(SHARE_SIZE + TAG_SIZE)
         sealed = messages.SealedShares(round_id, shares, shares, ciphertext)
         confirm = messages.Confirm(round_id, bytes(site_count * TAG_SIZE))
+        signed = messages.Confirm(round_id, b"", bytes(SIGNATURE_SIZE))
         return [
             (sealers - round_.silent_sites[2], sealed),
             (sites - sealers - round_.silent_sites[1], confirm),
+            (witnesses - round_.silent_sites[1], signed),
             (sites & round_.revealers, reveal),
         ]
 

@@ -19,6 +19,7 @@ from blindtune.protocol.share_holder import RuleViolationError, ShareHolder, res
 from blindtune.protocol.site_round import SiteRound
 from blindtune.protocol.total_checks import is_in_range
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION, is_strictly_increasing
+from blindtune.protocol.witness import Witness
 from blindtune.schema.arrays import FloatArray, IntArray, UInt64Array
 from blindtune.site.core.assignments import Assignments
 from blindtune.site.core.budgets import SiteBudgets
@@ -170,12 +171,15 @@ class SiteRounds:
         self._table = table
         return self._create_round(request.round_id, table).escrow
 
-    def _create_round(self, round_id: int, table: SessionTable) -> SiteRound:
+    def _record_opening(self, round_id: int) -> None:
         if round_id // IDS_PER_ROSTER_VERSION != self._roster.version:
             raise RuleViolationError("the request has a round id of another roster version")
         if len(self._rounds) >= MAX_ROUNDS_IN_FLIGHT:
             raise RuleViolationError(f"more than {MAX_ROUNDS_IN_FLIGHT} rounds are in flight")
         self._history.record_opening(round_id)
+
+    def _create_round(self, round_id: int, table: SessionTable) -> SiteRound:
+        self._record_opening(round_id)
         site_round = self._rounds[round_id] = SiteRound(
             self._roster, self._site_index, round_id, table, self._random_bytes
         )
@@ -213,7 +217,7 @@ class SiteRounds:
 
     def _may_be_rolled_back(self, held: ShareHolder, commit: messages.Commit) -> bool:
         """An old disk can lack the site's submission. The site then stays out, with no alarm."""
-        if isinstance(held, SiteRound) or held.has_submitted:
+        if isinstance(held, SiteRound | Witness) or held.has_submitted:
             return False
         return bool(decode_bitmap(commit.survivors, self._roster.site_count)[self._site_index])
 
@@ -291,24 +295,34 @@ class SiteRounds:
         return rows
 
     def _join_committed_round(self, request: messages.LatePlan) -> None:
-        """Prepare to confirm a round without submitting. A site that lacks its shares stays out."""
+        """Prepare to confirm a round without submitting. A site without its shares is a witness."""
         round_id, plan = request.round_id, request.plan
         held = self._rounds.get(round_id)
         if self._has_accepted(plan):
-            if held and held.plan is None:
+            is_current = round_id // IDS_PER_ROSTER_VERSION == self._roster.version
+            if is_current and (held is None or held.plan is None):
+                held = self._select_confirmer(held, request)
                 self._load_late_plan(held, plan)
                 held.has_submitted = self._ledger.rounds.planned[round_id].has_submitted
             return
         if not self._knows_later_contributions(round_id):
             return
         if held is None:
-            if request.sessions is None or self._history.has_opened(round_id):
+            if self._history.has_opened(round_id):
                 return
-            held = self._create_round(round_id, self.session.load_table(request.sessions))
+            if request.sessions is None:
+                self._record_opening(round_id)
+            else:
+                held = self._create_round(round_id, self.session.load_table(request.sessions))
         if request.shares is not None and isinstance(held, SiteRound):
             self._store_shares(held, request.shares)
-        if held.holds_all_shares(plan):
-            self._accept_late_plan(held, plan)
+        self._accept_late_plan(self._select_confirmer(held, request), plan)
+
+    def _select_confirmer(self, held: ShareHolder | None, late: messages.LatePlan) -> ShareHolder:
+        if held is not None and held.holds_all_shares(late.plan):
+            return held
+        key = self._identity_key
+        return Witness(self._roster, self._site_index, late.round_id, late.table_digest, key)
 
     def _accept_late_plan(self, held: ShareHolder, plan: messages.Plan) -> None:
         """The site adds no score, so it needs no settings, and evaluations may have closed."""
@@ -328,6 +342,8 @@ class SiteRounds:
             raise RuleViolationError("the late plan's digest does not match its content")
         cohorts = PlanCohorts(plan, self._roster)
         held.accept_plan(plan, cohorts, is_late=True)
+        # A witness replaces the round's state, so that no shares arrive after it has signed.
+        self._rounds[plan.round_id] = held
         return cohorts
 
     def _compute_contribution(

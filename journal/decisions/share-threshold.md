@@ -1,0 +1,62 @@
+# A share threshold below the confirmation quorum
+
+## Problem
+
+P4 promises a release while any K sites respond. A committed round needed K sites that hold its shares, and a site that restarted before it got them
+never can. So near K, one dropout after the commit lost the round although K sites responded (`test_a_session_from_after_the_commit_replaces_a_dropout`).
+[The first decision](cohort-size-and-threshold.md) rejected t < K because t sites could then confirm two survivor sets. That conflated two numbers: only the *confirmations* must be K.
+
+## Design
+
+1. **Threshold.** t = 2K - n, where n counts the active sites, if that exceeds max(c, 1). Otherwise t = K, as before. A round has K or more participants, and any K
+   sites include 2K - n of them, so no higher t keeps P4. The key of the sealed shares keeps the threshold K.
+2. **Witnesses.** A site that lacks the round's shares takes the late plan, checks it and the survivors as any late site does, persists its lock, and *signs* (roster, plan digest, survivors) with its
+   identity key. A holder reveals on K distinct confirmers, by MAC or by signature.
+3. **No tags on shares.** n - t shares per dealer are now encrypted instead of n - K. They are XORed with the pair's keystream, 32 bytes instead of 48. A wrong share is found by the error correction, which now
+   has K - t spare shares. A site can no longer deny a share, which was a known issue, and the leader's selection of participants from such reports is deleted. The leader refuses a session key of low order.
+
+## Argument against P0 and P1
+
+Assume 2K > n + c; otherwise t = K and the coordinator is trusted to follow the protocol. So t > c.
+
+**A. One statement per round id is unlocked.** An honest site, holder or witness, confirms one (plan digest, survivors) per round id. Two sets of K active sites share 2K - n > c, so an honest one. A site that confirms by MAC and
+by signature counts once, and an inactive site's signature does not count. An honest share leaves a site only with K confirmations of that site's own statement: checked for a `Reveal`, and enforced by the key of threshold K for
+`SealedShares`. So all honest shares of a round id are for one statement, and of one kind per dealer. Of the other kind, and of a round without a quorum, the adversary has c < t shares. The former argument used t = K nowhere else.
+
+**B. A witness confirms once.** It has no secrets whose erasure would stop it, so this rests on its records:
+
+| State | What stops a second statement |
+|---|---|
+| The round is in its ledger | The stored plan digest and survivors |
+| The round has ended, in the same process | The history has the id as opened, or has evicted it and covers only higher ids |
+| The round has ended, and the process is new | The history covers only ids above the ledger's highest plan, and the late plan raised that. The id left `skipped` when the plan was stored. |
+
+**C. No evaluation is unmasked in two rounds.** Unchanged from [late plans](late-plans.md): for r1 < r2, the K confirmers of r1 and the K contributors of r2 share an honest site. A witness runs the same code as a late holder. It locks the
+evaluations before it signs, and refuses if it has contributed to one of them under a higher id, or cannot know.
+
+**D. A self mask needs proof of a submission.** A witness's signature is no such proof, so a witness may sign survivors that list it, as after a lost disk. A holder counts *itself* as proven once it has accepted the survivors. So a witness must never
+become a holder: it replaces the round's state, takes no shares, and reveals nothing. After a restart, a holder checks the survivors again before it confirms or reveals.
+
+**E. A witness takes the table digest on trust.** It uses it only to recompute the plan digest, which binds the evaluations, cohorts and floors that it checks. With a false one it signs a digest that no holder has. The statement names the roster.
+
+**F. Malleable shares.** A site treats a share as 16 opaque bytes. If the coordinator replaces a ciphertext, the site's reveal discloses the keystream under that one share, and so the true share: what an honest reveal for the same statement discloses.
+The other secret's share has other keystream bytes. The keystream is bound to the pair of sessions, the direction, the round id and the table, and a session deals once per round id. A holder never knew whether a dealer of derived shares had escrowed;
+that now holds for all dealers, with [the same argument](derived-shares.md). The coordinator could always make a round fail.
+
+`tests/lying_coordinator/attacks/witness_attacks.py` has 12 attacks at t = c + 1, each with the removal of its rule. The random adversary also calls witnesses.
+
+## Costs
+
+| n, K, c | Colluders who, with the coordinator, read any site's noised score: before | Now | Promised |
+|---|---|---|---|
+| 240, 160, 24 | 160 (159 by subtraction from a total) | 80 | 24 |
+| 1,000, 667, 100 | 667 | 334 | 100 |
+| 12, 8, 1 | 8 | 4 | 1 |
+| 6, 4, 0 | 4 | 2 | 0 |
+| 240, 133, 24 | 133 | 26 | 24 |
+| 3, 2, 0 and 240, 60, 24 | K | K | c |
+
+- A curious coordinator can compute an abandoned total from t `Reveal`s in flight at the deadline, instead of K. Sealed shares still need K.
+- A dealer's corrupt ciphertexts show after the commit instead of before it. They take the repair path, as authentic but wrong shares did, and the dealer is now named.
+- Where t = K, the gap remains. t = c + 1 would only narrow it there, and 25 colluders instead of 60 would expose a score.
+- A site that accepted a later plan and then restarted cannot be a witness of a round that it never opened, because it no longer knows its later contributions.
