@@ -31,7 +31,8 @@ class ClosingRule:
 
     def select_closing(self, rows: IntArray, now: float) -> BoolArray:
         """Return which evaluations are in their closing window."""
-        seconds = np.minimum(self._progress.base_seconds[rows], self._context.closing_seconds)
+        window_seconds = self._context.closing_seconds + self._context.min_round_interval
+        seconds = np.minimum(self._progress.base_seconds[rows], window_seconds)
         long_seconds = _LONG_WINDOW_FRACTION * self._progress.deadline_seconds[rows]
         long_seconds *= 1 + self._progress.is_inherited[rows]
         seconds = long_seconds.clip(seconds, _MAX_FAILOVER_COUNT * self._context.closing_seconds)

@@ -35,7 +35,7 @@ class RoundPlanner:
         context, evaluations = self._context, self._context.state.evaluations
         barriers = context.sites.barriers
         # A plan would only wait behind the unanswered requests, while its cohorts go stale.
-        if now < self.next_plan_time or barriers.is_congested(now):
+        if now < self._compute_plan_time() or barriers.is_congested(now):
             return False
         self.attempt_time, self.next_plan_time = now, now + SCAN_SECONDS
         # Congestion can pass at any time, so only the shortest round trip rules an attempt out.
@@ -55,6 +55,16 @@ class RoundPlanner:
             interval = max(context.round_interval, 2 * link_seconds, barriers.round_trip / 2)
             self.next_plan_time = self._retry_time if self.lacks_round else now + interval
         return round_count > 0
+
+    def _compute_plan_time(self) -> float:
+        """The interval yields to a deadline that it would leave no time for a retry (P4)."""
+        state, seconds = self._context.state, self._context.sites.barriers.retry_seconds
+        if self.next_plan_time - self._retry_time < seconds / 2:
+            return self.next_plan_time
+        is_ready = self._progress.ready_count >= state.roster.minimum_cohort_size
+        is_ready &= state.evaluations.round_id == 0
+        deadline_time = float(state.evaluations.deadline_time[is_ready].min(initial=np.inf))
+        return min(self.next_plan_time, max(deadline_time - 2 * seconds, self._retry_time))
 
     def expedite_retry(self) -> None:
         """Plan the evaluations of an aborted round once the links have sent the last plans."""
