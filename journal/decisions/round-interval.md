@@ -1,0 +1,19 @@
+# The interval of rounds yields to deadlines
+
+## Problem
+
+The interval grows with the square of the sites, to leave the leader's link room: 29 s at 3,000 sites, and 54 s at 4,096. The default deadline is about 23 s. With no fault, 50 of 119
+evaluations at 3,000 sites expired between two plans.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Add the interval to the closing window | Needed, so that a long deadline keeps its room for a failover. Alone it changes nothing here: no plan falls inside the deadline. |
+| Lengthen deadlines with the roster | Changes what a study's `deadline_base_seconds` means. |
+| Cap the interval at a third of the deadline | Six times the rounds at 3,000 sites, also while no evaluation needs them. |
+| **Plan early when a ready evaluation has time for just two attempts left** | At most four times the rounds, and only while deadlines need them. It applies from an interval of about 3.5 s, or 1,000 sites. |
+
+The change affects only when the leader plans, which a lying coordinator always chose freely, so P0 and P1 are not involved. The checker's closing window is unchanged.
+
+The model has no limit on the leader's link. Where that link cannot carry the extra rounds, the barriers are late and plans wait, as before; such a roster needs longer deadlines.
