@@ -300,6 +300,8 @@ def test_a_returned_site_that_the_leader_left_without_shares_is_reported(monkeyp
     monkeypatch.setattr(SubmissionPhase, "_send_missed_shares", lambda self, sites: None)
     monkeypatch.setattr(SubmissionPhase, "_add_unacknowledged_shares", lambda self, commit: commit)
     assert UNEXCUSED in find_violations(build_returning_site_cluster(absence_kind, True))
+    # With a share threshold below K, the site needs no shares.
+    assert not find_violations(build_returning_site_cluster(absence_kind, True, colluder_count=1))
 
 
 def test_a_roster_change_is_no_excuse(monkeypatch):

@@ -24,7 +24,7 @@ async def test_shares_are_sent_only_if_the_write_ends_before_the_deadline(
     commit = messages.Commit(plan.round_id, plan.digest, plan.participants, is_sealed, 110.0)
     requests = [commit]
     if not is_sealed:
-        confirmations = {index: items[0].macs for index, items in coordinator.send(commit).items()}
+        confirmations = {index: items[0] for index, items in coordinator.send(commit).items()}
         coordinator.request_reveals(plan, confirmations)
         roster = coordinator.roster
         requests.insert(0, messages.Lead(2, coordinator.log_index, roster.version, roster.digest))

@@ -37,11 +37,15 @@ DROPOUTS = range(8, 12)
 STUDY_FIELDS = {"trial_count": 1, "rung_epochs": (1,)}
 
 
-def build_returning_site_cluster(absence_kind, has_failover, base_seconds=10.0):
-    """Site 0 is back for the only trial. One of 12 sites is too few to make a round stale."""
+def build_returning_site_cluster(absence_kind, has_failover, base_seconds=10.0, colluder_count=4):
+    """Site 0 is back for the only trial. One of 12 sites is too few to make a round stale.
+
+    With 4 colluders the share threshold is K, so the site must get the round's shares.
+    """
     scenario = build_scenario(
         site_count=12,
         minimum_cohort_size=8,
+        colluder_count=colluder_count,
         # With 10 s, the closing window begins at once, and the leader awaits no later round.
         studies=(build_study_spec(**STUDY_FIELDS, deadline_base_seconds=base_seconds),),
         faults=(absence_kind(at_seconds=0.85, duration_seconds=0.2, sites=(0, 1)),),

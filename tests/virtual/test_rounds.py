@@ -67,9 +67,11 @@ def test_low_k_survives_the_loss_of_most_sites(step):
 
 @pytest.mark.parametrize("step", STEPS[1:])
 def test_k_minus_one_sites_release_nothing_until_the_others_return(step):
-    reconnection = ResetConnections(at_seconds=40.0, duration_seconds=0.1, sites=(0, 2))
+    """Once K = 3 sites have confirmed, t = 2 reveals suffice."""
+    silent_count = 3 if step is messages.Reveal else 2
+    reconnection = ResetConnections(at_seconds=40.0, duration_seconds=0.1, sites=(0, silent_count))
     cluster = build_cluster(faults=(reconnection,))
-    silence_sites(cluster, {0, 1}, step, end_seconds=40.0)
+    silence_sites(cluster, set(range(silent_count)), step, end_seconds=40.0)
     verdict = run_without_failures(cluster)
     history, progress = verdict.state.history, verdict.state.studies[0].progress
     assert history["closed_time"][history["cohort"].any(axis=1)].min() > START_TIME + 40

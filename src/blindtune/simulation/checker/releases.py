@@ -121,7 +121,7 @@ class ReleaseTable:
         is_decided = np.isin(decisions.outcomes, RELEASED_OUTCOMES)
         self.violations += describe_evaluations(
             "P1",
-            "a decision has no total that the sites unmasked",
+            "a decision has no total that K sites unmasked",
             decisions.ids[is_decided & np.isinf(self.unmasked_times)],
         )
 
