@@ -65,3 +65,21 @@ syndrome per pair can still cover all parts, because it is a sum of uniform word
 The factors are public, so a site can submit any values with a right checksum. It shifts a total anywhere within its range, or beyond it, which loses that round without naming the site.
 Zero-input rounds would not name it either, since it would behave in those. It can dispute one peer's mask, and so keep that peer out of every other round. A flip of a low bit before the checksum is
 a wrong score, which no protocol can see.
+
+## Cost
+
+At 240 sites and 1,000 evaluations, three alternating runs of `benchmarks.aggregation` on a loaded machine:
+
+| | Before | After |
+|---|---|---|
+| Fixed upload per round, bytes | 24,937 | 26,869 |
+| A site's submission, ms | 3.12, 2.56, 3.14 | 3.43, 3.48, 3.22 |
+| The leader's receipt of all submissions, ms | 51, 37, 54 | 57, 59, 78 |
+
+No round trip is added. By itself, a mask's syndrome takes 8 to 16% of the time of its generation. In virtual time, together with the share threshold, the median latency
+of `short_deadline_cuts` went from 2.41 and 2.43 s to 2.44 and 2.41 s.
+
+## Wrong guesses
+
+- Omitting the same side of every persistent dispute in one round left fewer than K sites, and no plan ever consumed that round. Only the test on real processes hit it.
+- An excluded site that kept reconnecting counted as expected, so each confirmation waited for it until its closing window.

@@ -15,5 +15,8 @@ evaluations at 3,000 sites expired between two plans.
 | **Plan early when a ready evaluation has time for just two attempts left** | At most four times the rounds, and only while deadlines need them. It applies from an interval of about 3.5 s, or 1,000 sites. |
 
 The change affects only when the leader plans, which a lying coordinator always chose freely, so P0 and P1 are not involved. The checker's closing window is unchanged.
+The longer window lets the leader split groups earlier, so it can spend more exposure, within the sites' budgets.
+
+In virtual time, over 300 s, the abandoned evaluations went from 50 of 119 to 0 of 193 at 3,000 sites, and to 0 of 100 at 4,096 (one seed each).
 
 The model has no limit on the leader's link. Where that link cannot carry the extra rounds, the barriers are late and plans wait, as before; such a roster needs longer deadlines.

@@ -60,3 +60,14 @@ that now holds for all dealers, with [the same argument](derived-shares.md). The
 - A dealer's corrupt ciphertexts show after the commit instead of before it. They take the repair path, as authentic but wrong shares did, and the dealer is now named.
 - Where t = K, the gap remains. t = c + 1 would only narrow it there, and 25 colluders instead of 60 would expose a score.
 - A site that accepted a later plan and then restarted cannot be a witness of a round that it never opened, because it no longer knows its later contributions.
+- A site that has lost its ledger can sign a second survivor set as a witness, so against a lying coordinator it counts towards c for P0 too.
+
+## Measurements
+
+At 240 sites, `Escrow` and `Shares` each grow by 1,280 bytes, which is 5% of a round's fixed upload. With tags they would have grown by 7,680. CPU time is unchanged within the noise.
+
+The gain shows only where a holder vanishes near K after a commit. The scripted cases now pass, including two lost disks, and the returning-site schedules pass with all three
+of the leader's former remedies removed. The scenarios do not show it: `near_k_with_dropouts` abandons 83, 106 and 103 evaluations in virtual time before, and 100, 135 and 101 after, none of them in a committed round.
+None of the six failing seeds that were traced on 0.4.0 had a committed round either. They all met leader faults within a deadline of 5 s, so the guess that this gap explains them was wrong.
+
+An independent review found no counterexample, by reading and in 4,500 random walks of a site's core. It found that the rank test overlooked a share revealed from an altered ciphertext, which is fixed.

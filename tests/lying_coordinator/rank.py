@@ -28,6 +28,16 @@ def _split_bytes(data, size):
     return [data[start : start + size] for start in range(0, len(data), size)]
 
 
+def _select_revealed(coordinator, dealer, holder, revealed_shares):
+    """Return whether `holder` revealed each kind of share, even from an altered ciphertext."""
+    held_pairs = [
+        _split_bytes(state._held_shares[dealer._site_index].tobytes(), SHARE_SIZE)
+        for state in coordinator.sites[holder].rounds
+        if state._context == dealer._context and state._holds_shares[dealer._site_index]
+    ]
+    return [any(pair[kind] in revealed_shares for pair in held_pairs) for kind in range(2)]
+
+
 def _reconstruct_keys(coordinator, state, revealed_shares):
     """Return the self-mask seed and the escrow key of a site's round, each None if unknown."""
     shares = [{}, {}]
@@ -43,8 +53,10 @@ def _reconstruct_keys(coordinator, state, revealed_shares):
                 if row >= 0
                 else state._derive_shares(holders, is_outgoing=True)
             ).tobytes()
-        for known, share in zip(shares, _split_bytes(pair, SHARE_SIZE), strict=True):
-            if holder in coordinator.colluders or share in revealed_shares:
+        is_colluder = holder not in coordinator.sites
+        is_known = [True] * 2 if is_colluder else _select_revealed(coordinator, state, holder, revealed_shares)
+        for kind, (known, share) in enumerate(zip(shares, _split_bytes(pair, SHARE_SIZE), strict=True)):
+            if is_known[kind] or share in revealed_shares:
                 known[holder] = np.frombuffer(share, SHARE_TYPE)
     keys = []
     for known, commitment in zip(shares, _split_bytes(state.escrow.commitments, 16), strict=True):

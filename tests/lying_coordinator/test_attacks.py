@@ -56,6 +56,11 @@ def test_honest_late_plan_yields_exactly_the_cohort_total():
     assert "only a participant can seal" in alarm
 
 
+def test_altered_share_ciphertexts_yield_exactly_the_cohort_total():
+    (terms,) = find_computable_sums(ATTACKS["replay_shares_of_an_earlier_round"].run())
+    assert [submission.site_index for submission, _ in terms] == [0, 1, 2, 3, 4]
+
+
 @pytest.mark.parametrize("name", ATTACKS)
 def test_sites_withstand_attack(name):
     attack = ATTACKS[name]

@@ -88,7 +88,7 @@ def test_shares_in_flight_at_the_deadline_do_not_unmask_an_abandoned_total():
     cluster = build_cluster(create_study(1))
     delay_first_shares(cluster, 1.0)
     cluster.run_campaign()
-    assert not list_events(cluster, records.EvaluationsClosed) or count_revealing_sites(cluster) < 3
+    assert not list_events(cluster, records.EvaluationsClosed) or count_revealing_sites(cluster) < 2
 
 
 def build_cluster_with_late_site(start_event_type):

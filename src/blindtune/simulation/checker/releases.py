@@ -9,7 +9,6 @@ import numpy as np
 from blindtune.protocol.messages import Commit, Plan
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import Dataset
-from blindtune.protocol.share_holder import compute_share_threshold
 from blindtune.protocol.trial_table import IDS_PER_ROSTER_VERSION
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.simulation.checker.decisions import RELEASED_OUTCOMES, DecisionTable
@@ -201,7 +200,9 @@ class ReleaseTable:
         self.honest_counts[rows] = floors - max(roster.colluder_count, 1)
         self.split_members[rows] = plan.split_members & cohorts
         self.split_weights[rows], self.noise_factors[rows] = plan.split_weights, plan.noise_factors
-        threshold = compute_share_threshold(roster)
+        threshold = 2 * minimum_size - roster.active_count
+        if threshold <= max(roster.colluder_count, 1):
+            threshold = minimum_size
         if len(reveal_times) + self.is_truncated.sum() >= threshold:
             traced_count = max(threshold - int(self.is_truncated.sum()), 1)
             self.unmasked_times[rows] = reveal_times[traced_count - 1]
