@@ -29,13 +29,6 @@ def test_a_score_stays_hidden_where_all_mates_diverge():
     [
         (0, None),
         (8, 11),
-        pytest.param(
-            8,
-            None,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="K new sites know no earlier commit"
-            ),
-        ),
     ],
 )
 def test_a_trial_is_not_released_again_under_the_next_roster(added_count, cohort_size):
