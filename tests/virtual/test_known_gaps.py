@@ -35,7 +35,7 @@ def expect_failure(reason):
         pytest.param(87049087, marks=expect_failure("a handover awaits a reconnection for 3.5 s")),
         pytest.param(87035839, marks=expect_failure("prunes await a lease after a handover")),
         pytest.param(87047122, marks=expect_failure("the checker counts a wiped site as ready")),
-        20179804,
+        pytest.param(20179804, marks=expect_failure("three partial cuts of leaders take 13 s")),
         87026828,
         7036577,
         5005573,

@@ -1,0 +1,38 @@
+# An evaluation that expires before its round's commit
+
+## Problem
+
+A round's secrets unmask all of its evaluations. So one expiry before the commit aborted the round, to keep that total uncomputable, and thousands of
+others needed a retry for which they had no time. In `short_deadline_cuts`, in virtual time, 78 to 96% of the abandoned evaluations had been in such a round.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Pack rounds by deadline | Done already where an expiry is foreseeable. These rounds were planned 8 s before their first deadline, just before an outage. |
+| Commit anyway, if a retry may be too late for another evaluation | Built, as `experiments/commit_despite_expiry.patch`, and rejected in review. It bounds what the next two can gain. |
+| Four partitions by deadline, each with its own self-mask secret | Not built. Each dealer shares 5 secrets instead of 2, which at 240 sites adds 7.7 kB each way to every round, and up to 11.5 kB of sealed shares, to a fixed upload of 28 kB. Locks and supersession become per partition. The evaluations that most need the round share a partition with the expired one, and are lost with it. |
+| One survivor withholds its self mask, and discloses its words for the open evaluations only | Not built. It costs no bytes in other rounds, and discloses a subset of what a round usually does. But if that site drops out, the whole committed round is lost, also the majority whose retry would have been in time. Against c colluders it takes c + 1 such sites, which all answer in under half of the rounds at 240 sites. |
+
+**The round is still aborted.**
+
+## Measurements
+
+`short_deadline_cuts`, stopped at 68 s, in virtual time. The checker's excuses are not applied.
+
+| Abandoned evaluations | Seed 102 | Seed 103 |
+|---|---|---|
+| 0.4.0 | 1,543 | 862 |
+| With checksums and the share threshold | 1,733 | 949 |
+| Also committing despite an expiry | 887 | 935 |
+| Of these, in a committed round | 772 | 830 |
+
+So the best case of any partition scheme was 49% and 1%. About 750 of the rest expire together, 2.1 s after the sites return from their cut. A handshake and a round take three round trips
+plus queues, and released them 0.1 to 0.2 s too late. The lever is the 2.5 s between the end of the cut and the sites' return.
+
+## Why the patch was rejected
+
+Sites do nothing new in it, so their guarantees of P0 and P1 hold. But the review found two faults in the leader:
+
+- The honest leader would log an abandonment, and then unmask that total. P4 says that no release follows an abandonment. That it can happen after a commit is a known bug, and the patch made it a policy.
+- A restore closes evaluations because the lost entries may have released them. A round that went on would unmask such an evaluation a second time, and with 2K <= n no site prevents that.
