@@ -54,8 +54,14 @@ def _reconstruct_keys(coordinator, state, revealed_shares):
                 else state._derive_shares(holders, is_outgoing=True)
             ).tobytes()
         is_colluder = holder not in coordinator.sites
-        is_known = [True] * 2 if is_colluder else _select_revealed(coordinator, state, holder, revealed_shares)
-        for kind, (known, share) in enumerate(zip(shares, _split_bytes(pair, SHARE_SIZE), strict=True)):
+        is_known = (
+            [True] * 2
+            if is_colluder
+            else _select_revealed(coordinator, state, holder, revealed_shares)
+        )
+        for kind, (known, share) in enumerate(
+            zip(shares, _split_bytes(pair, SHARE_SIZE), strict=True)
+        ):
             if is_known[kind] or share in revealed_shares:
                 known[holder] = np.frombuffer(share, SHARE_TYPE)
     keys = []
