@@ -82,3 +82,14 @@ def test_the_fold_refuses_a_record_that_the_phase_does_not_permit():
         campaign.state.apply_payload(
             records.encode_record(campaign.now, records.StudyStateChanged(0, StudyState.RUNNING))
         )
+
+
+def test_a_study_that_runs_again_does_not_count_its_time_as_ended_as_a_wait():
+    campaign, study = create_study_in_phase("ended")
+    campaign.now += 1000
+    campaign.execute_command(COMMANDS["extend"])
+    assert campaign.get_notice(study) is None
+
+    campaign.now += 11
+    campaign.execute_command(COMMANDS["enqueue"])
+    assert campaign.get_notice(study) == "Waiting for the search to choose the next trials."

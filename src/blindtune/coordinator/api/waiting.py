@@ -101,7 +101,8 @@ def _find_idle_wait(state: CampaignState, study: Study, now: float) -> Wait | No
         return None
     history, start = state.history, max(len(state.history) - WINDOW_ROW_COUNT, 0)
     closed_times = history.closed_time[start:][history.study_index[start:] == study.index]
-    if now < closed_times.max(initial=study.progress.created_time) + MIN_IDLE_SECONDS:
+    start_time = study.progress.resumed_time or study.progress.created_time
+    if now < closed_times.max(initial=start_time) + MIN_IDLE_SECONDS:
         return None
     if names := [repr(state.studies[index].spec.name) for index in indices[np.argsort(-counts)]]:
         return Wait(

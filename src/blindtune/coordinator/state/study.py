@@ -65,6 +65,7 @@ class StudyProgress(msgspec.Struct):
         reported: By confirmation trial, each reported metric's mean and its noise.
         first_rows: By `EvaluationTable.number_offset`, the row of the first trial that has it.
         paused_time: The start of a pause, or of a wait for other studies, that has not ended.
+        resumed_time: When the study last ran again after it was queued, paused or ended.
         outage_time: The start of a wait for absent sites that has not ended.
         stopped_seconds: How long it was paused, queued, ended or in an outage before it last ran.
         is_share_provisional: It was extended after a restore, before all sites had reported.
@@ -98,6 +99,7 @@ class StudyProgress(msgspec.Struct):
     reported: dict[int, list[tuple[float, float]]] = {}
     first_rows: dict[int, int] = {}
     paused_time: float | None = None
+    resumed_time: float | None = None
     outage_time: float | None = None
     stopped_seconds: float = 0.0
     is_share_provisional: bool = False
@@ -166,7 +168,7 @@ class StudyProgress(msgspec.Struct):
                 self.paused_time = self.paused_time or time
         elif not was_active:
             self.stopped_seconds += time - (self.paused_time or self.ended_time or time)
-            self.paused_time = self.ended_time = None
+            self.paused_time, self.ended_time, self.resumed_time = None, None, time
             self.end_reason, self.end_detail = None, ""
             self.final_population = self.acceptance = None
 

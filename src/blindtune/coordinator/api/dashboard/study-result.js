@@ -98,7 +98,7 @@ function createConfirmationTable({ study: { spec, recommendation }, confirmation
 }
 
 function formatEstimate(value, spec = UNIT_RANGE) {
-  return [formatScore(value.estimate, spec), createHtml("p", { class: "muted" }, ` (90%: ${formatInterval(value, spec)})`)];
+  return [formatScore(value.estimate, spec), createHtml("p", { class: "muted number" }, ` (90%: ${formatInterval(value, spec)})`)];
 }
 
 function listMetrics(best) {
