@@ -113,3 +113,45 @@ An independent tester (a model) checked them, and proposed both additions.
 | `run_with_suspension` gains `healthy_count` | As strict | Its default suspends every site, as before. |
 | `test_more_epochs_are_refused_exactly_if_they_cannot_change_the_result` also expects a refusal if no confirmation would follow | Looser for refusals, as that fix intends | 12 of 45 refused cases would train 1 to 4 epochs, and most ranges had no accepted limit. Each range is now wider, and must end in one. |
 | `test_a_roster_change_keeps_a_baseline_that_is_not_confirmed_again` expects 3 confirmations after a new key | As strict | In a run, the third is the candidate's. The test now also counts the baseline's. |
+
+## Second check of the tests that 0.5.0 replaced
+
+A reviewer (a model) that wrote none of the changes compared them with 24c7cdb. A script listed every test that was deleted, lost an assertion or gained an xfail, and the list was compared with the authors' own.
+
+### Fault tests and checkers
+
+No file of `scenarios/faults/` and no stored sample of formats 1 to 4 changed.
+
+| Change | Verdict |
+|---|---|
+| The virtual replicas run the production clock, with steps of the wall clocks, and results are checked in true time | Stricter. A `ClockRead` has no crash point before it, which loses no state |
+| The checker counts a total as unmasked at the t-th reveal | As strict, now that it computes t itself. The check of K confirmations is unchanged |
+| Tests of share holders that moved to a roster with t = K, and of share tags | As strict, after the [fixes to the rank test](protocol-review.md) |
+| `power_loss_replicas` deletes the restart markers | Stricter |
+| Two reproduction scripts accept waiting | As strict: they then require the recovery, with no lost study and no changed release |
+| Four tests of the comparison of etcd members | Deleted with it. [One case](protocol-review.md) is now detected, but not repaired |
+| About 20 enumerated histories of stored models became one property test | Accepted. Its oracle follows models by content. The author's 17 mutations were not repeated |
+| Assertions on the sentences of notices | Accepted with `tests/studies/test_result_notices.py`, which runs the suggested commands |
+
+### Seed 7001775
+
+It passed at 24c7cdb, and is now an expected failure. The cause was thought to be 9 more bytes per heartbeat. It is not: the seed passes or fails by the network's random draws.
+
+| Variation | 24c7cdb | With the log's time and checksums | And the share threshold |
+|---|---|---|---|
+| 21 link rates within 5%, which share most draws: failures | 0 | 4 | 13 |
+| The same, with the added heartbeat bytes not counted | | 7, including the seed itself | 13, including the seed itself |
+| 40 other sequences of the network's draws | 4 | 7 | 3 |
+
+Three leaders are cut in a row. The third keeps its term only if its sites reconnect before its delay of 1 s ends. Not doubling that delay for a leader that K sites had accepted
+changed nothing: 115 of 136 known seeds with leader faults failed either way, this one included. No fix was found, so the xfail stays. Seeds 20179804 and 87026828 lost their marks by the same chance, and nothing fixed them.
+
+### Known issues that became limitations
+
+| Limitation | Verdict |
+|---|---|
+| Three trainer outages count as failures | Accepted: a passing privacy test has the same input and requires that |
+| Models of format 3 have no digest; a quarter of the trials; smaller added sites | Accepted |
+| A lying coordinator repeats a release when 4 sites grow to 12 | Accepted. New sites could refuse old trial numbers, but it can always repeat settings under a new number |
+| A committed round is lost near K where t = K | Accepted up to 64 sites. Above that, logging the shares would remove one case, at 330 kB per commit, so that is a choice and no limit |
+| The allocator holds up to 170 kB per ended study | Not a limit: a fixed `MALLOC_MMAP_THRESHOLD_` [cut the growth](../bugs/log/resident-memory.md) from 140 to 85 kB. It has no test, because only the resident size shows it |
