@@ -85,7 +85,12 @@ def test_only_an_unreachable_site_with_a_lease_delays_prunes(
         at_seconds=start_seconds, duration_seconds=duration_seconds, sites=(0, 1)
     )
     cluster = build_cluster(
-        {"trial_count": 3, "concurrent_trials": 3, "deadline_base_seconds": 60.0},
+        {
+            "trial_count": 3,
+            "concurrent_trials": 3,
+            "deadline_base_seconds": 60.0,
+            "max_seconds": 40,
+        },
         training_seconds=(0.5, 20.0, 20.0, 20.0),
         faults=(fault,),
     )

@@ -8,7 +8,7 @@ import pytest
 
 from blindtune.coordinator.leader.commands import ConfirmStudy
 from blindtune.schema.study import Outcome
-from blindtune.search.confirmation import encode_baseline, match_codes
+from blindtune.search.codes import encode_baseline, match_codes
 from blindtune.simulation.scenario_faults import KillLeader
 from tests.deterministic import site
 from tests.deterministic.scenario import VirtualScenario
@@ -90,7 +90,7 @@ def test_repeats_outlast_a_suspension_with_failovers(monkeypatch):
 )
 def test_a_requested_trial_outlasts_a_suspension_with_failovers(monkeypatch, fields):
     study = run_with_suspension(monkeypatch, create_study(2, **fields), lambda study: True)
-    codes = study.trials.codes[select_released(study) & ~study.trials.is_confirmation]
+    codes = study.trials.codes[select_released(study)]
     assert match_codes(codes, study.space.encode_params([PARAMS])).any()
 
 

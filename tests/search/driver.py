@@ -120,7 +120,6 @@ class DrivenStudy:
             confirmation_precision=self._noise_sds[-1] ** -2,
             epochs=(spec.max_epochs or np.inf) - self.epochs,
             time_fraction=self.now / (spec.max_seconds or np.inf),
-            recommendation=self.advice and self.advice.recommendation,
         )
 
     def _follow_advice(self) -> None:
@@ -156,10 +155,11 @@ class DrivenStudy:
             columns["outcomes"][trial, rung - 1] = Outcome.PROMOTED
             epochs -= self.spec.rung_epochs[rung - 1]
         columns["outcomes"][trial, rung] = Outcome.OPEN
-        columns["is_complete"][trial, rung] = steps.is_complete[index]
+        is_complete = steps.is_complete[index] or steps.is_confirmation[index]
+        columns["is_complete"][trial, rung] = is_complete
         self.epochs += epochs
         self.precision -= self._noise_sds[rung] ** -2
-        cost = self.objective.site_costs[self._members[int(steps.is_complete[index])]].max()
+        cost = self.objective.site_costs[self._members[int(is_complete)]].max()
         heapq.heappush(self._events, (self.now + ROUND_SECONDS + round(epochs * cost), trial, rung))
 
     def _release_evaluations(self, trials: IntArray, rungs: IntArray) -> None:

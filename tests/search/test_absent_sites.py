@@ -17,21 +17,22 @@ def select_crashing_trials(results):
 def test_worse_settings_do_not_win_by_crashing_a_low_group(sampler, direction, concurrent_trials):
     objective = TwoLevels(-0.01, -0.15, direction)
     fields = {"sampler": sampler, "concurrent_trials": concurrent_trials}
-    study = AbsentGroupStudy(objective, select_crashing_trials, **fields).run_study()
+    study = AbsentGroupStudy(objective, select_crashing_trials, is_late=True, **fields).run_study()
     assert study.get_recommended_x() == STABLE_X
-    assert study.get_results().is_confirmation.sum() <= 3
+    assert study.get_results().is_confirmation.sum() <= 5
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the offset exceeds the margin")
 def test_worse_settings_do_not_win_if_a_much_lower_group_is_always_late():
     objective = TwoLevels(-0.01, -0.3, "maximize")
-    study = AbsentGroupStudy(objective, select_crashing_trials, sampler="random").run_study()
+    study = AbsentGroupStudy(
+        objective, select_crashing_trials, is_late=True, sampler="random"
+    ).run_study()
     assert study.get_recommended_x() == STABLE_X
 
 
 @pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
 @pytest.mark.parametrize("offset", [-0.2, 0.0])
-@pytest.mark.parametrize(("missed_count", "max_count"), [(1, 3), (2, 2), (99, 2)])
+@pytest.mark.parametrize(("missed_count", "max_count"), [(1, 3), (2, 4), (99, 5)])
 def test_a_long_outage_does_not_replace_better_settings(missed_count, max_count, offset, sampler):
     def select_trials(results):
         is_during_outage = results.is_confirmation.cumsum() <= missed_count

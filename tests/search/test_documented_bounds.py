@@ -11,9 +11,6 @@ from tests.search.driver import DrivenStudy, build_spec
 EXCEEDS_EPOCHS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="confirmations replace only last-rung promotions"
 )
-HAS_FIXED_RESERVES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the plan's reserves do not shrink with trial_count"
-)
 
 
 @pytest.mark.parametrize("trial_count", [300, pytest.param(25, marks=EXCEEDS_EPOCHS)])
@@ -38,8 +35,13 @@ def plan_noise(epsilon=3.0, records=2000, trial_count=100, budget_fraction=0.025
         {"budget_fraction": 0.1},
         {"records": 4000},
         {"epsilon": 6.6},
-        pytest.param({"trial_count": 25}, marks=HAS_FIXED_RESERVES),
     ],
 )
 def test_a_documented_change_halves_the_noise(change):
     assert plan_noise(**change) / plan_noise() == pytest.approx(0.5, abs=0.02)
+
+
+@pytest.mark.parametrize(("trial_count", "ratio"), [(1000, 0.5), (100, 0.58)])
+def test_a_quarter_of_the_trials_has_the_documented_noise(trial_count, ratio):
+    ratios = plan_noise(trial_count=trial_count // 4) / plan_noise(trial_count=trial_count)
+    assert ratios == pytest.approx(ratio, abs=0.05)

@@ -6,11 +6,8 @@ import msgspec
 import numpy as np
 import pytest
 
-from blindtune.search.confirmation import recommend_confirmed
 from tests.search.test_absent_sites import STABLE_X, select_crashing_trials
-from tests.search.test_confirmation import build_predictor, build_results, build_spec
 from tests.search.test_unequal_cohorts import (
-    GROUP_INDICES,
     OPTIMUM_X,
     AbsentGroupStudy,
     NarrowOptimum,
@@ -19,7 +16,7 @@ from tests.search.test_unequal_cohorts import (
 
 
 class FailingSiteStudy(AbsentGroupStudy):
-    """The last site reports a failure of each confirmation that lacks its group."""
+    """The last site reports a failure of each training that lacks its group."""
 
     def __init__(self, *args, **fields):
         super().__init__(*args, **fields)
@@ -34,7 +31,13 @@ class FailingSiteStudy(AbsentGroupStudy):
         results = super().get_results()
         trials = np.flatnonzero(results.is_confirmation & self._select_trials(results))
         trials = trials[~np.isnan(results.means[trials, -1])]
-        return replace(results, failed_sites={trial: [11] for trial in trials.tolist()})
+        sites = {trial: [11] for trial in trials.tolist()}
+        unfinished_sites = {trial: sites.get(trial, []) for trial in results.unfinished_sites}
+        has_failed = self._select_trials(results) & ~np.isnan(results.means[:, 0])
+        bitmaps = np.packbits(np.outer(has_failed, np.arange(12) == 11), 1, bitorder="little")
+        return replace(
+            results, unfinished_sites=unfinished_sites, failed_sites=sites, failure_bitmaps=bitmaps
+        )
 
 
 @pytest.mark.parametrize("baseline", [None, {"x": STABLE_X}, {"x": 0.5}])
@@ -44,7 +47,7 @@ def test_worse_settings_do_not_win_by_crashing_a_much_lower_group(sampler, direc
     objective = TwoLevels(-0.01, -0.3, direction)
     study = FailingSiteStudy(objective, select_crashing_trials, sampler=sampler, baseline=baseline)
     assert study.run_study().get_recommended_x() == STABLE_X
-    assert study.get_results().is_confirmation.sum() <= 6
+    assert study.get_results().is_confirmation.sum() <= 11
 
 
 def run_small_extension(objective, select_trials, added_epochs):
@@ -54,14 +57,7 @@ def run_small_extension(objective, select_trials, added_epochs):
     return study.run_study()
 
 
-_LACKS_REPEAT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="under two further confirmations fit"
-)
-
-
-@pytest.mark.parametrize(
-    "added_epochs", [*(pytest.param(epochs, marks=_LACKS_REPEAT) for epochs in (18, 26)), 35, 44]
-)
+@pytest.mark.parametrize("added_epochs", [18, 26, 35, 44])
 def test_crashing_settings_do_not_win_an_extension_with_a_small_max_epochs(added_epochs):
     study = run_small_extension(
         NarrowOptimum(-0.01, -0.2, "maximize"),
@@ -140,15 +136,6 @@ def test_a_site_that_fails_at_all_settings_suppresses_no_challenger(sampler):
     assert study.run_study().get_recommended_x() == OPTIMUM_X
 
 
-@pytest.mark.parametrize(("rival_score", "expected_trial"), [(0.59, 1), (0.61, 2)])
-def test_failing_settings_win_only_at_any_score_of_the_failed_group(rival_score, expected_trial):
-    cohorts, sites = [count > GROUP_INDICES for count in (2, 3, 2)], {1: [11], 3: [11]}
-    results = build_results([1, 2, 1], [0.9, rival_score, 0.9], 1e-4, cohorts)
-    results = replace(results, unfinished_sites=sites, failed_sites=sites)
-    assert recommend_confirmed(build_spec(), results, build_predictor()).trial == expected_trial
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no rival has a confirmation")
 def test_crashing_settings_do_not_win_with_the_only_affordable_confirmation():
     objective = TwoLevels(-0.01, -0.3, "maximize")
     study = FailingSiteStudy(objective, select_crashing_trials, sampler="random", max_epochs=30)
@@ -206,7 +193,6 @@ def test_failures_that_start_between_concurrent_confirmations_leave_the_optimum(
     assert study.run_study().get_recommended_x() == OPTIMUM_X
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like crashing settings")
 def test_intermittent_failures_leave_the_optimum():
     def select_trials(results):
         return results.is_confirmation & np.isin(results.is_confirmation.cumsum(), (1, 3, 5))

@@ -5,10 +5,9 @@ import pytest
 
 from blindtune.schema.arrays import FloatArray
 from blindtune.schema.study import Outcome
-from blindtune.search.search import Search
 from blindtune.simulation.objectives import Params
 from tests.search.driver import DrivenStudy, build_spec
-from tests.search.test_search import SITE_COUNT, Hill, run_study
+from tests.search.test_search import SAMPLERS, SITE_COUNT, Hill, run_study
 
 
 class LateOverfitting(Hill):
@@ -26,7 +25,7 @@ class LateOverfitting(Hill):
 def test_contradicted_result_leads_to_the_confirmation_of_another_trial() -> None:
     study = run_study(LateOverfitting(), trial_count=12, rung_epochs=(1, 27))
     result = study.advice.recommendation
-    assert result.confirmation_count == 1
+    assert result.confirmation_count >= 1
     assert result.estimate > 0.8
 
 
@@ -57,9 +56,10 @@ def test_unconfirmed_interval_allows_for_divergence_at_sites_that_never_ran_the_
     assert result.lower_bound <= study.compute_final_score() < result.estimate - 0.5 / SITE_COUNT
 
 
+@pytest.mark.parametrize("sampler", SAMPLERS)
 @pytest.mark.parametrize("has_budget", [True, False])
-def test_a_better_last_rung_release_during_the_confirmation_decides_the_result(has_budget):
-    study = run_study(Hill(), sampler="random", trial_count=90, rung_epochs=(1, 3))
+def test_a_better_last_rung_release_during_the_confirmation_decides_the_result(has_budget, sampler):
+    study = run_study(Hill(), sampler=sampler, trial_count=90, rung_epochs=(1, 3))
     results, confirmed = study.get_results(), study.advice.recommendation
     is_other = (results.codes != results.codes[confirmed.trial]).any(axis=1)
     is_partial = ~np.isnan(results.means[:, -1]) & ~results.is_complete[:, -1]
@@ -70,7 +70,7 @@ def test_a_better_last_rung_release_during_the_confirmation_decides_the_result(h
     study.run_step()
 
     if has_budget:
-        np.testing.assert_equal(study.advice.steps.codes, results.codes[[trial]])
+        np.testing.assert_equal(study.advice.steps.codes[0], results.codes[trial])
     else:
         assert study.advice.recommendation.trial == trial
 
@@ -79,20 +79,10 @@ def test_confirmations_that_agree_with_the_search_take_one_stage() -> None:
     assert run_study(Hill(), trial_count=100).get_results().is_confirmation.sum() == 2
 
 
-@pytest.mark.parametrize(("lead", "is_replaced"), [(0.0002, False), (0.001, True)])
-def test_a_new_search_replaces_the_logged_recommendation_only_on_a_lead(lead, is_replaced):
-    spec = build_spec(Hill(), sampler="random", rung_epochs=(1,))
-    study = DrivenStudy(Hill(), spec, noise_sds=0.002)
-    study.run_step()
-    study.run_step()
-    means, current = study.get_results().means, study.advice.recommendation.trial
-    other = np.setdiff1d(np.flatnonzero(~np.isnan(means)), current)[0]
-    means[[current, other], 0] = 0.9, 0.9 + lead
-    study.search = Search(spec)
-
-    study.run_step()
-
-    assert study.advice.recommendation.trial == (other if is_replaced else current)
+def test_negligible_leads_do_not_change_a_running_study_s_recommendation():
+    study = run_study(Hill(), trial_count=300, concurrent_trials=4)
+    trials = [trial for _, trial in study.recommended_trials]
+    assert np.count_nonzero(np.diff(trials)) < len(trials) / 8
 
 
 def test_a_large_study_keeps_the_epochs_to_confirm_a_challenger() -> None:
@@ -115,11 +105,13 @@ def test_a_release_that_is_only_lucky_in_its_cohort_causes_no_further_stage() ->
     assert len(study.advice.steps) == 0
 
 
-@pytest.mark.parametrize(("shortfall", "step_count"), [(0.015, 0), (0.045, 1)])
-def test_only_a_large_shortfall_of_the_winner_causes_a_further_stage(shortfall, step_count):
+@pytest.mark.parametrize("shortfall", [0.015, 0.045])
+def test_a_shortfall_of_the_winner_leaves_a_confirmed_rival_and_no_further_stage(shortfall):
     study = run_study(Hill(), trial_count=60, rung_epochs=(1,))
-    study.get_results().means[study.advice.recommendation.trial] -= shortfall
+    trial = study.advice.recommendation.trial
+    study.get_results().means[trial] -= shortfall
 
     study.run_step()
 
-    assert len(study.advice.steps) == step_count
+    result = study.advice.recommendation
+    assert (len(study.advice.steps), result.reasons) == (0, ()) and result.trial != trial

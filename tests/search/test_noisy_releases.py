@@ -5,11 +5,8 @@ from dataclasses import replace
 import numpy as np
 import pytest
 
-from blindtune.schema.study import EndReason, Outcome, Recommendation
-from blindtune.search.former_result import compute_baseline_leads, estimate_former_lead
-from blindtune.search.history import History
+from blindtune.schema.study import EndReason, Outcome, ProvisionalReason
 from blindtune.search.search import Search
-from blindtune.search.stability import select_unstable, select_unverified
 from tests.search.driver import DrivenStudy, build_spec
 from tests.search.test_search import SAMPLERS, Hill
 
@@ -35,7 +32,6 @@ class FinishedStudy(DrivenStudy):
                     results.outcomes[trial, rung] = Outcome.COMPLETED if rung else Outcome.PRUNED
                     results.cohorts[trial, rung] = np.packbits(self._members[1], bitorder="little")
                     results.is_complete[trial, rung] = True
-        self.history = History(spec, results)
 
     def compute_result(self):
         advice = Search(self.spec).compute_advice(self.get_results(), self.build_limits())
@@ -62,7 +58,7 @@ def test_noise_does_not_replace_a_confirmed_baseline(sampler):
 def test_noise_does_not_hide_a_clearly_better_trial(last_releases, sampler):
     rows = [(0.1, 0.5, last_releases[0]), (0.6, 0.9, last_releases[1]), (0.1, None, 0.5)]
     result = FinishedStudy(rows, sampler=sampler).compute_result()
-    assert (result.trial, result.estimate) == (1, 0.9)
+    assert result.trial == 1 and result.lower_bound <= 0.9 <= result.upper_bound
 
 
 @parametrize_samplers
@@ -81,32 +77,17 @@ def test_confirmations_of_pure_noise_do_not_decide_the_result(sampler):
     assert (result.trial, result.confirmation_count, result.gain) == (1, 0, None)
 
 
+@parametrize_samplers
 @pytest.mark.parametrize("releases", [(HIGH_NOISE, 0.8), (0.8, LOW_NOISE)])
-def test_noise_is_no_collapse(releases):
-    assert not FinishedStudy([(0.1, 0.5), (0.6, *releases)]).history.has_collapsed.any()
+def test_noise_is_no_collapse(releases, sampler):
+    result = FinishedStudy([(0.1, 0.5), (0.6, *releases)], sampler=sampler).compute_result()
+    assert result.trial == 1 and ProvisionalReason.LOW_SCORE not in result.reasons
 
 
-def test_a_last_rung_of_pure_noise_does_not_show_stability():
+@parametrize_samplers
+def test_a_last_rung_of_pure_noise_does_not_show_stability(sampler):
     rows = [(0.1, 0.5), (0.9, 0.8, 0.0), (0.92, 0.8, 0.0), (0.91, 0.8, HIGH_NOISE)]
-    study = FinishedStudy(rows)
-    assert select_unstable(study.space, study.history)[3]
-    assert select_unverified(study.history)[3]
-
-
-def test_noise_does_not_scale_the_distances_to_a_divergence():
-    study = FinishedStudy([(0.89, 0.5), (0.9, 0.8, 0.0), (0.1, HIGH_NOISE)])
-    assert not select_unstable(study.space, study.history)[0]
-
-
-def test_noise_does_not_change_the_leads_at_the_former_sites():
-    rows = [(0.6, 0.6, HIGH_NOISE), (0.6, None, 0.6), (0.1, None, 0.8), (0.1, None, LOW_NOISE)]
-    study = FinishedStudy([*rows, (0.6, None, HIGH_NOISE), (0.6, None, 0.6)], baseline={"x": 0.1})
-    periods = np.array([[0, 0]] * 5 + [[0, 1]])
-    results = replace(study.get_results(), outdated_trials={1, 2, 3, 4}, population_indices=periods)
-    history = History(study.spec, results)
-    assert compute_baseline_leads(study.spec, history)[1] == pytest.approx([0.2])
-    former, winner = Recommendation(2, 0.8, 0.79, 0.81), Recommendation(5, 0.6, 0.59, 0.61)
-    assert estimate_former_lead(study.spec, history, former, winner) == pytest.approx(0.195)
+    assert FinishedStudy(rows, sampler=sampler).compute_result().trial == 0
 
 
 @pytest.mark.parametrize(("release", "is_plateau"), [(0.5, True), (LOW_NOISE, False)])

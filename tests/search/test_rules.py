@@ -86,7 +86,7 @@ def test_first_evaluation_of_each_rung_is_complete() -> None:
 
 def test_instance_without_deferred_steps_fits_its_model_eventually(study: DrivenStudy) -> None:
     search = Search(build_spec(study.objective, trial_count=TRIAL_COUNT, concurrent_trials=100))
-    limits = replace(study.build_limits(), step_count=0, recommendation=None)
+    limits = replace(study.build_limits(), step_count=0)
     advices = [
         search.compute_advice(build_history(study, count).results, limits)
         for count in (450, 500, 550)

@@ -116,11 +116,12 @@ def test_plateau_does_not_end_a_study_that_improves(concurrent_trials: int, seed
     assert study.compute_final_score() > study.compute_true_scores(range(13)).max()
 
 
-@pytest.mark.parametrize("max_epochs", [1, 20, 27, 28, 60])
-def test_tiny_epoch_budget_goes_mostly_to_trials(max_epochs: int) -> None:
+@pytest.mark.parametrize("max_epochs", [1, 20, 27, 28, 60, 120])
+def test_further_confirmations_get_at_most_half_of_a_small_epoch_budget(max_epochs: int) -> None:
     study = run_study(Hill(), max_epochs=max_epochs)
     assert study.advice.recommendation is not None
-    assert 27 * study.get_results().is_confirmation.sum() <= max_epochs / 2
+    expected_count = max(max_epochs // 54, max_epochs > 27)
+    assert study.get_results().is_confirmation.sum() == expected_count
 
 
 @pytest.mark.parametrize("sampler", SAMPLERS)
@@ -221,7 +222,7 @@ def test_new_instance_continues_a_study_at_any_step() -> None:
     study = DrivenStudy(objective, build_spec(objective, trial_count=60))
     while study.run_step():
         study.search = Search(study.spec)
-    assert study.get_results().is_confirmation.tolist() == [False] * 60 + [True]
+    assert study.get_results().is_confirmation.tolist() == [False] * 60 + [True] * 2
 
 
 def test_search_discards_results_that_a_new_leader_lacks() -> None:

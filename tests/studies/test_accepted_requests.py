@@ -67,9 +67,9 @@ def test_a_failed_configuration_is_named_and_runs_after_an_extension():
     assert campaign.get_notice(study) is None
 
 
-def test_repeats_wait_for_slots_after_max_seconds():
+def test_repeats_wait_for_slots_within_a_raised_max_seconds():
     campaign, study = complete_study(trial_count=60, max_seconds=12, seconds_per_epoch=0.01)
-    campaign.execute_command(ConfirmStudy("study", 2))
+    campaign.execute_command(ConfirmStudy("study", 2, max_seconds=100))
     for _ in range(60):
         campaign.open_evaluations(step_limit=0)
     campaign.run_to_end()
@@ -97,10 +97,12 @@ def test_missing_repeats_are_named_and_the_same_request_runs_them():
 
 @pytest.mark.parametrize("repeat_count", range(2, 8))
 def test_repeats_of_an_unconfirmed_study_confirm_its_baseline_as_often(repeat_count):
-    campaign, study = complete_study(max_epochs=8, budget_fraction=0.07)
-    campaign.execute_command(ConfirmStudy("study", repeat_count))
+    campaign, study = complete_study(max_seconds=3, budget_fraction=0.07)
+    assert not study.trials.is_confirmation.any()
+    campaign.execute_command(ConfirmStudy("study", repeat_count, max_seconds=100))
     campaign.run_to_end()
-    assert study.trials.is_confirmation.sum() == 2 * (1 + repeat_count)
+    is_baseline = study.trials.codes[study.trials.is_confirmation, 0] == 1
+    assert is_baseline.sum() == study.recommendation.confirmation_count == 1 + repeat_count
 
 
 @pytest.mark.parametrize("has_failover", [False, True])
@@ -149,7 +151,7 @@ def test_abandoned_confirmations_repeat_no_trial():
         campaign.abandon_evaluations(campaign.state.evaluations.is_confirmation)
         campaign.release_evaluations()
     assert study.progress.end_reason == EndReason.SPACE_EXHAUSTED
-    assert (study.progress.started_count, study.trials.is_confirmation.sum()) == (3, 3)
+    assert (study.progress.started_count, study.trials.is_confirmation.sum()) == (3, 5)
     assert "The result is provisional" in campaign.get_notice(study)
 
 

@@ -152,11 +152,11 @@ def test_a_trial_of_the_former_sites_does_not_replace_the_baseline_that_beat_it(
     campaign.run_to_end()
     roster = change_roster(campaign.state.roster, revoked_indices=range(12, 20))
     campaign.log_event(records.RosterAdopted(roster))
-    max_epochs = study.progress.assigned_epochs + 9
+    max_epochs = study.progress.assigned_epochs + 10
     campaign.execute_command(ExtendStudy("study", 31, max_epochs=max_epochs))
     campaign.run_to_end()
 
-    assert study.trials.is_confirmation.sum() == 3
+    assert study.trials.is_confirmation.sum() == 4
     assert study.recommendation.is_baseline
 
 
@@ -215,7 +215,9 @@ def test_a_large_change_of_the_baseline_is_not_added_to_a_former_winner(
     campaign.run_to_end()
     roster = change_roster(campaign.state.roster, revoked_indices=range(12, 20))
     campaign.log_event(records.RosterAdopted(roster))
-    campaign.execute_command(ExtendStudy("study", 3, max_epochs=120))
+    campaign.execute_command(
+        ExtendStudy("study", 3, max_epochs=study.progress.assigned_epochs + 64)
+    )
     campaign.execute_command(EnqueueTrials("study", [{"x": 0.9}]))
     campaign.run_to_end()
 

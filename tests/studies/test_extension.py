@@ -4,7 +4,12 @@ from blindtune.coordinator.leader.commands import ExtendStudy
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import EndReason
 from tests.studies.support import ScriptedCampaign
-from tests.studies.test_final_result import get_recommended_x, run_default_study
+from tests.studies.test_final_result import (
+    LINE,
+    create_campaign,
+    get_recommended_x,
+    run_default_study,
+)
 
 
 def test_extension_after_a_plateau_runs_the_remaining_trials():
@@ -36,14 +41,17 @@ def test_an_extension_that_could_not_confirm_its_trials_is_refused():
 
 
 def run_study_without_a_confirmed_baseline():
-    return run_default_study(
-        lambda x, rungs: 0.2 + 0.2 * x + 0.15 * rungs,
+    campaign = create_campaign(lambda x, rungs: 0.2 + 0.2 * x + 0.15 * rungs)
+    study = campaign.create_study(
+        search_space=LINE,
         trial_count=5,
-        rung_epochs=(1, 3, 9),
         max_epochs=22,
         baseline={"x": 0.001},
         enqueued=tuple({"x": index / 50} for index in range(1, 5)),
+        total_noise=0.01,
     )
+    campaign.run_to_end(lambda trials: trials.codes[:, 0] == 0.001)
+    return campaign, study
 
 
 def test_an_extension_needs_the_epochs_to_confirm_the_baseline_and_a_candidate():

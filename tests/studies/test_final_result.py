@@ -3,11 +3,16 @@
 import numpy as np
 import pytest
 
-from blindtune.coordinator.leader.commands import ConfirmStudy, ExtendStudy, SetStudyState
+from blindtune.coordinator.leader.commands import (
+    ConfirmStudy,
+    EnqueueTrials,
+    ExtendStudy,
+    SetStudyState,
+)
 from blindtune.protocol import records
 from blindtune.protocol.roster_changes import change_roster
 from blindtune.protocol.trial_table import get_rungs
-from blindtune.schema.study import Outcome, StudyState
+from blindtune.schema.study import EndReason, Outcome, ProvisionalReason, ResultStatus, StudyState
 from tests.studies.support import SPACE, ScriptedCampaign
 from tests.studies.test_lifecycle import cancel_study
 
@@ -57,15 +62,13 @@ def test_repeats_that_diverge_replace_an_unconfirmed_result():
     campaign = create_campaign(lambda x, rungs: (0.4 + 0.5 * x) * ((rungs < 2) | (x < 0.9)))
     enqueued = ({"x": 1.0}, {"x": 0.5})
     study = campaign.create_study(
-        search_space=LINE, trial_count=2, enqueued=enqueued, max_epochs=6, total_noise=0.01
+        search_space=LINE, trial_count=2, enqueued=enqueued, max_seconds=2, total_noise=0.01
     )
     campaign.run_to_end()
-    assert get_recommended_x(study) == 1
-    for expected_count in (0, 3):
-        assert campaign.execute_command(ConfirmStudy("study", 2))
-        campaign.run_to_end()
-        assert get_recommended_x(study) == 0.5
-        assert study.recommendation.confirmation_count == expected_count
+    assert (get_recommended_x(study), study.recommendation.confirmation_count) == (1, 0)
+    assert campaign.execute_command(ConfirmStudy("study", 2, max_seconds=100))
+    campaign.run_to_end()
+    assert (get_recommended_x(study), study.recommendation.confirmation_count) == (0.5, 3)
 
 
 def test_an_extension_that_finds_better_settings_ends_with_them():
@@ -122,7 +125,7 @@ def test_a_baseline_without_a_confirmed_rival_has_no_gain(baseline_score):
     result = study.recommendation
     assert (result.is_baseline, result.gain) == (baseline_score > 0.9, None)
     assert result.estimate > 0.85
-    assert study.trials.has_failed.sum() == 3
+    assert result.status == ResultStatus.PROVISIONAL
 
 
 @pytest.mark.parametrize("trial_count", [11, 14, 23])
@@ -163,7 +166,8 @@ def test_an_extension_uses_only_the_confirmations_of_the_present_sites(sampler):
     result = study.recommendation
     score, baseline_score = compute_scores(np.array([[get_recommended_x(study)], [0.9]]))
     assert abs(get_recommended_x(study) - 0.3) < 0.2
-    assert result.lower_bound < score < result.upper_bound < score + 0.01
+    assert result.lower_bound < score < result.upper_bound < score + 0.02
+    assert result.model_score.upper_bound < score + 0.01
     assert result.gain.lower_bound < score - baseline_score < result.gain.upper_bound
 
 
@@ -224,19 +228,16 @@ def test_a_study_finds_the_stable_minority_of_the_settings(last_score, sampler):
     assert get_recommended_x(study) <= 0.4 and study.recommendation.confirmation_count
 
 
-def run_study_with_few_stable_settings():
-    return run_default_study(lambda x, rungs: np.where((rungs == 3) & (x > 0.1), 0.5, 0.6 + x / 3))
-
-
-def test_a_result_that_collapsed_has_its_measured_score():
-    _, study = run_study_with_few_stable_settings()
+def test_settings_at_chance_level_win_only_provisionally_while_no_trial_is_stable():
+    campaign, study = run_default_study(
+        lambda x, rungs: np.where((rungs == 3) & (x > 0.1), 0.5, 0.6 + x / 3)
+    )
+    assert study.trials.codes.min() > 0.1
+    assert ProvisionalReason.LOW_SCORE in study.recommendation.reasons
     assert study.recommendation.estimate == pytest.approx(0.5, abs=0.01)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="chance level looks like overfitting")
-def test_settings_at_chance_level_do_not_win_where_few_are_stable():
-    _, study = run_study_with_few_stable_settings()
-    assert study.recommendation is None or get_recommended_x(study) <= 0.1
+    campaign.execute_command(EnqueueTrials("study", [{"x": 0.05}]))
+    campaign.run_to_end()
+    assert (get_recommended_x(study), study.recommendation.reasons) == (0.05, ())
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -260,7 +261,9 @@ def test_a_running_study_withdraws_a_diverged_recommendation():
         campaign.release_evaluations()
         campaign.open_evaluations()
     campaign.request_advice()
-    assert (study.progress.state, study.recommendation) == (StudyState.RUNNING, None)
+    assert study.progress.state == StudyState.RUNNING
+    assert get_recommended_x(study) not in study.trials.codes[study.trials.means[:, -1] == 0]
+    assert study.recommendation.status == ResultStatus.PROVISIONAL
 
 
 @pytest.mark.parametrize(("slope", "loss"), [(0.08, 0.2), (0.4, 0.3)])
@@ -288,11 +291,11 @@ def test_another_confirmed_candidate_replaces_a_winner_whose_repeats_diverge():
     study = campaign.create_study(search_space=space, trial_count=100, total_noise=0.01)
     campaign.run_to_end()
     winner_x = get_recommended_x(study)
-    campaign.compute_scores = lambda codes: np.zeros(len(codes))
+    campaign.compute_scores = lambda codes: (0.6 + 0.03 * codes[:, 0]) * (codes[:, 0] != winner_x)
     campaign.execute_command(ConfirmStudy("study", 2))
     campaign.run_to_end()
     assert get_recommended_x(study) != winner_x
-    assert study.recommendation.confirmation_count == 1
+    assert study.recommendation.confirmation_count >= 3
 
 
 def test_a_pause_that_an_earlier_release_logged_gets_its_result():
@@ -323,7 +326,6 @@ def test_a_roster_change_keeps_a_baseline_that_is_not_confirmed_again(changes):
     adopt_roster_change(campaign, **changes)
     campaign.execute_command(ExtendStudy("study", None, max_epochs=72))
     campaign.run_to_end()
-    assert study.trials.is_confirmation.sum() == 3
     baseline_count = (study.trials.codes[study.trials.is_confirmation, 0] == 0).sum()
     assert baseline_count == (1 if changes is KEY_REPLACEMENT else 2)
     assert study.recommendation.is_baseline
@@ -355,10 +357,15 @@ def test_a_roster_change_keeps_a_winner_that_is_clearly_better(changes, later_sc
     campaign.run_to_end()
     assert study.trials.is_confirmation.sum() == 2
     result = study.recommendation
+    if is_step:  # The first rungs contradict the confirmations, and only more of those decide.
+        assert (result.status, result.blocking_limit) == ("provisional", EndReason.MAX_EPOCHS)
+        campaign.execute_command(ExtendStudy("study", max_epochs=200))
+        campaign.run_to_end()
+        result = study.recommendation
     assert get_recommended_x(study) == 0
-    is_confirmed_again = not study.trials.codes[study.trials.is_confirmation].any()
-    assert is_confirmed_again == (is_step and changes is REVOCATION)
-    assert (result.lower_bound > 0.93) == (changes is KEY_REPLACEMENT or is_confirmed_again)
+    is_confirmed_again = (study.trials.codes[study.trials.is_confirmation] == 0).sum() > 1
+    is_current = changes is KEY_REPLACEMENT or is_confirmed_again
+    assert (ProvisionalReason.TOO_FEW_RELEASES not in result.reasons) == is_current
 
 
 def test_confirmations_whose_noise_reaches_the_worst_score_leave_a_result():
@@ -379,18 +386,24 @@ def run_study_with_a_late_loss(radius):
         trial_count=24,
         concurrent_trials=4,
         max_epochs=90,
-    )[1]
+    )
 
 
 def test_a_local_collapse_has_the_releases_of_a_common_overfit_and_does_not_win():
-    study, overfitting_study = map(run_study_with_a_late_loss, (0.1, 1))
+    (_, study), (_, overfitting_study) = map(run_study_with_a_late_loss, (0.1, 1))
     np.testing.assert_equal(study.trials.means, overfitting_study.trials.means)
     assert abs(get_recommended_x(study) - 0.3) >= 0.1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a local collapse")
-def test_a_large_common_overfit_leaves_the_confirmed_optimum():
-    assert run_study_with_a_late_loss(1).recommendation.confirmation_count
+def test_a_large_common_overfit_leaves_the_optimum_once_the_limits_allow_the_evidence():
+    """Within `max_epochs` = 90, the releases are those of a local collapse."""
+    campaign, study = run_study_with_a_late_loss(1)
+    assert study.recommendation.status == ResultStatus.PROVISIONAL
+    assert study.recommendation.blocking_limit == EndReason.MAX_EPOCHS
+    campaign.execute_command(ExtendStudy("study", max_epochs=300))
+    campaign.run_to_end()
+    assert study.recommendation.status == ResultStatus.CONFIRMED
+    assert abs(get_recommended_x(study) - 0.3) < 0.15
 
 
 @pytest.mark.parametrize("last_score", [0, 0.16])
@@ -416,12 +429,11 @@ def run_study_with_low_confirmations(scores, **fields):
 
 def test_repeats_distinguish_a_low_score_from_a_divergence():
     result = run_study_with_low_confirmations([0.09, 0.09]).recommendation
-    assert (result.confirmation_count, result.estimate) == (2, pytest.approx(0.09, abs=0.001))
+    assert (result.confirmation_count, result.estimate) == (2, pytest.approx(0.09, abs=0.01))
     study = run_study_with_low_confirmations([0.09, 0.0])
     assert study.recommendation is None and study.trials.is_confirmation.sum() == 2
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no repeat fits")
 def test_a_score_near_the_worst_is_a_result_with_a_small_max_epochs():
     assert run_study_with_low_confirmations([0.09, 0.09], max_epochs=54).recommendation
 
@@ -437,14 +449,14 @@ def test_a_noisy_result_pools_its_low_confirmations_too():
     campaign.execute_command(ConfirmStudy("study", 2))
     campaign.run_to_end()
     result = study.recommendation
-    assert (result.confirmation_count, result.estimate) == (3, pytest.approx(0.08, abs=0.001))
+    assert result.confirmation_count == 3 and result.estimate < 0.09 < result.upper_bound < 0.2
 
 
 def test_the_results_show_which_confirmations_were_concurrent():
     _, study = run_default_study(lambda x, rungs: 0.5 + 0.2 * x, baseline={"x": 0.0})
     results = study.get_results()
-    first_trial, second_trial = np.flatnonzero(results.is_confirmation)
-    assert results.next_trials[first_trial] == second_trial + 1
+    first_trial, *_, last_trial = np.flatnonzero(results.is_confirmation)
+    assert results.next_trials[first_trial] == last_trial + 1
 
 
 @pytest.mark.parametrize("step_count", [0, 1])
@@ -468,9 +480,10 @@ def test_an_unconfirmed_interval_allows_for_the_gain_of_unreleased_rungs(sampler
         return scores if direction == "maximize" else 1 - scores
 
     _, study = run_default_study(
-        compute_scores, max_epochs=20, sampler=sampler, direction=direction
+        compute_scores, max_seconds=3, sampler=sampler, direction=direction
     )
     result = study.recommendation
+    assert result.confirmation_count == 0
     assert result.lower_bound <= compute_scores(get_recommended_x(study), 3) <= result.upper_bound
 
 
@@ -491,4 +504,4 @@ def test_repeats_retry_the_best_candidate_after_all_confirmations_failed(
     assert (get_recommended_x(study) == 1) == has_fault_passed
     assert study.recommendation.confirmation_count == 3
     assert study.progress.state == StudyState.COMPLETED
-    assert study.trials.has_failed.sum() == failure_count + (not has_fault_passed)
+    assert (study.trials.has_failed.sum() == failure_count) == has_fault_passed

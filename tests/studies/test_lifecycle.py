@@ -12,7 +12,7 @@ from blindtune.coordinator.leader.study_creation import plan_extension
 from blindtune.protocol import records
 from blindtune.schema.api import StudyConflictError
 from blindtune.schema.errors import InputError
-from blindtune.schema.study import EndReason, Outcome, StudyState
+from blindtune.schema.study import EndReason, Outcome, ResultStatus, StudyState
 from tests.studies.support import ScriptedCampaign
 
 CANCEL = SetStudyState("study", StudyState.CANCELLED)
@@ -46,10 +46,11 @@ def test_a_cancelled_extension_keeps_the_confirmed_result_and_its_gain(step_coun
 
     campaign.execute_command(ExtendStudy("study", 60))
     campaign.run_steps(step_count)
-    assert study.recommendation == result
+    assert study.recommendation.trial == result.trial
     end = cancel_study(campaign)
 
-    assert (study.recommendation, end.winner_number) == (result, result.trial)
+    assert (study.recommendation.status, end.winner_number) == (result.status, result.trial)
+    assert study.recommendation.gain.estimate == pytest.approx(result.gain.estimate, abs=0.001)
 
 
 def test_a_cancellation_at_any_step_names_the_final_recommendation_as_the_winner():
@@ -150,7 +151,7 @@ def test_a_configuration_enqueued_at_any_step_runs_or_is_refused(limit, expected
 
 
 @pytest.mark.parametrize("rung_epochs", [(1, 3, 9), (2, 4), (5,)])
-@pytest.mark.parametrize("max_epochs", [5, 20, 90])
+@pytest.mark.parametrize("max_epochs", [10, 20, 90])
 def test_more_epochs_are_refused_exactly_if_they_cannot_change_the_result(rung_epochs, max_epochs):
     for limit in range(max_epochs + 1, max_epochs + 12):
         campaign = ScriptedCampaign()
@@ -158,7 +159,7 @@ def test_more_epochs_are_refused_exactly_if_they_cannot_change_the_result(rung_e
             trial_count=90, max_epochs=max_epochs, rung_epochs=rung_epochs, sampler="random"
         )
         campaign.run_to_end()
-        used_epochs, is_accepted = study.progress.assigned_epochs, True
+        started_count, is_accepted = study.progress.started_count, True
         confirmation_count = study.trials.is_confirmation.sum()
         try:
             campaign.execute_command(ExtendStudy("study", max_epochs=limit))
@@ -167,9 +168,11 @@ def test_more_epochs_are_refused_exactly_if_they_cannot_change_the_result(rung_e
             campaign.log_event(plan_extension(campaign.state, study, spec))
         campaign.run_to_end()
         lacks_confirmation = 0 < confirmation_count == study.trials.is_confirmation.sum()
-        assert (
-            study.progress.assigned_epochs > used_epochs and not lacks_confirmation
-        ) == is_accepted
+        lacks_confirmation &= not (
+            is_accepted and study.recommendation.status == ResultStatus.CONFIRMED
+        )
+        has_new_trial = study.progress.started_count > started_count
+        assert (has_new_trial and not lacks_confirmation) == is_accepted
     assert is_accepted
 
 
@@ -180,7 +183,7 @@ def test_more_seconds_that_would_run_nothing_are_refused_with_a_sufficient_limit
     campaign.now += 950
     campaign.run_to_end()
     started_count = study.progress.started_count
-    with pytest.raises(InputError, match="max_seconds = 1050 allows no further trial") as error:
+    with pytest.raises(InputError, match="max_seconds = 1050 leaves no room") as error:
         campaign.execute_command(ExtendStudy("study", max_seconds=1050))
 
     (limit,) = re.findall(r"at least (\d+)", str(error.value))

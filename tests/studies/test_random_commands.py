@@ -15,7 +15,7 @@ from blindtune.protocol.roster_changes import change_roster
 from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema.api import StudyConflictError
 from blindtune.schema.errors import InputError
-from blindtune.schema.study import EndReason, Outcome, StudyState
+from blindtune.schema.study import EndReason, Outcome, ResultStatus, StudyState
 from tests.studies.support import SPACE, ScriptedCampaign
 
 BASELINE_X = 0.03125
@@ -66,12 +66,11 @@ class RandomRun(ScriptedCampaign):
         if self.study.progress.assigned_epochs > epochs:
             assert not self.is_stopped
             assert self.study.progress.open_count <= self.study.spec.concurrent_trials
-            if not self.repeat_count:
-                assert self.study.progress.assigned_epochs <= (self.limits["max_epochs"] or np.inf)
+            assert self.study.progress.assigned_epochs <= (self.limits["max_epochs"] or np.inf)
+            assert self.running_seconds <= (self.limits["max_seconds"] or np.inf)
         if not trials.is_confirmation[trial_count:].all():
             is_lost = np.isin(trials.outcomes, [Outcome.ABANDONED, Outcome.CANCELLED]).any(axis=1)
             assert (~is_lost & ~trials.is_confirmation).sum() <= self.limits["trial_count"]
-            assert self.running_seconds <= (self.limits["max_seconds"] or np.inf)
             assert not self.repeat_count
 
     def try_command(self, command):
@@ -158,10 +157,11 @@ def test_each_acknowledged_request_is_carried_out_or_named(seed):
     assert len(set(export.codes[kept_trials, 0].tolist())) == len(kept_trials)
     if study.progress.finished_count < run.limits["trial_count"]:
         assert notice or study.progress.end_reason == EndReason.CANCELLED
-    if run.repeat_count and "missing from repeats" not in notice:
-        repeated = [export.codes[study.repeat_request.trial, 0]]
-        for value in repeated + [BASELINE_X] * bool(study.spec.baseline):
+    if run.repeat_count and result and result.status == ResultStatus.CONFIRMED:
+        for value in [export.codes[result.trial, 0]] + [BASELINE_X] * bool(study.spec.baseline):
             assert (values[is_confirmed] == value).sum() > run.repeat_count
+    if result and result.status == ResultStatus.PROVISIONAL:
+        assert "provisional" in notice
 
     diverged = values[export.means < 0.01]
     has_last_rung_success = (export.means[export.rungs == 2] > 0.01).any()
@@ -169,12 +169,12 @@ def test_each_acknowledged_request_is_carried_out_or_named(seed):
     if result is None:
         assert np.isin(values[is_released], diverged).all() or has_only_divergences
         return
-    assert not has_only_divergences
+    assert not has_only_divergences or result.status == ResultStatus.PROVISIONAL
     value = export.codes[result.trial, 0]
     assert value not in diverged and value in values[is_released]
     assert result.confirmation_count <= (values[is_confirmed] == value).sum()
     if result.gain:
-        assert {BASELINE_X} < set(values[is_confirmed & (export.means > 0.01)].tolist())
+        assert {BASELINE_X} < set(values[is_confirmed].tolist())
     is_current = np.bitwise_count(export.cohorts).sum(axis=1) == run.state.roster.active_count
     margins = 3 * export.noise_sds
     assert not (export.means - margins > result.upper_bound)[is_confirmed & is_current].any()

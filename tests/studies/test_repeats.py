@@ -17,7 +17,7 @@ from blindtune.protocol import records
 from blindtune.protocol.roster_changes import change_roster
 from blindtune.schema.api import StudyConflictError
 from blindtune.schema.errors import InputError
-from blindtune.schema.study import Outcome, StudyState
+from blindtune.schema.study import Outcome, ProvisionalReason, StudyState
 from tests.studies.support import ScriptedCampaign
 
 BASELINE = {"x": 1.0, "y": 0.5}
@@ -54,16 +54,18 @@ def test_repeats_narrow_both_intervals_and_start_no_other_trial(fields):
         study.progress.end_reason,
     )
 
-    assert campaign.execute_command(ConfirmStudy("study", 3))
+    limits = {name: 200 for name in ("max_seconds", "max_epochs") if name in fields}
+    command = ConfirmStudy("study", 3, **limits)
+    assert campaign.execute_command(command)
     assert estimate_progress(study, campaign.now) == 0
-    assert not campaign.execute_command(ConfirmStudy("study", 3))
+    assert not campaign.execute_command(command)
     campaign.run_to_end()
 
     result = study.recommendation
     assert study.trials.is_confirmation[trial_count:].tolist() == [True] * 6
     assert (result.trial, result.confirmation_count) == (first.trial, 4)
-    assert get_width(result) == pytest.approx(get_width(first) / 2)
-    assert get_width(result.gain) == pytest.approx(get_width(first.gain) / 2)
+    assert get_width(result) < 0.55 * get_width(first)
+    assert get_width(result.gain) < 0.55 * get_width(first.gain)
     assert study.progress.end_reason == end_reason
     assert study.spent_precision <= study.precision_budget
 
@@ -96,8 +98,8 @@ def test_repeats_overturn_a_lucky_confirmation_of_the_baseline():
     campaign.run_to_end()
 
     gain = study.recommendation.gain
-    assert 0 < gain.lower_bound < gain.estimate == pytest.approx(0.085, abs=1e-4)
-    assert study.create_end().winner_number == study.repeat_request.trial
+    assert 0 < gain.lower_bound < gain.estimate == pytest.approx(0.085, abs=0.015)
+    assert study.create_end().winner_number == study.recommendation.trial
     numbers = study.create_end().confirmation_numbers
     assert len(set(numbers)) == study.recommendation.confirmation_count == 10
     assert (study.trials.codes[numbers] == study.create_end().winner_codes).all()
@@ -118,7 +120,9 @@ def test_the_result_stays_if_every_repeat_fails():
     result = study.recommendation
     campaign.execute_command(ConfirmStudy("study", 2))
     campaign.run_to_end(lambda trials: trials.is_confirmation)
-    assert study.recommendation == result
+    assert study.recommendation.trial == result.trial
+    assert study.recommendation.estimate == pytest.approx(result.estimate, abs=0.001)
+    assert ProvisionalReason.TOO_FEW_RELEASES in study.recommendation.reasons
 
 
 def test_repeats_are_refused_beyond_the_budget_that_other_studies_leave():
@@ -145,7 +149,7 @@ def test_reported_metrics_keep_an_interval_and_include_the_seeds():
     campaign.execute_command(ConfirmStudy("study", 2))
     campaign.run_to_end()
     study.spec = replace(study.spec, metric="accuracy", reported_metrics=("dice",))
-    trials = np.flatnonzero(study.trials.is_confirmation).tolist()
+    trials = study.progress.winner_confirmation_rows
 
     def pool_releases(releases):
         study.progress.reported = {trials[row]: [release] for row, release in enumerate(releases)}

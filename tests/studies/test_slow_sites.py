@@ -33,6 +33,6 @@ def test_result_includes_the_slow_sites_that_partial_evaluations_lack():
     campaign = ModelCampaign(scenario, [study], tick_seconds=1.0).run_campaign()
     result, columns = campaign.state.studies[0].recommendation, campaign.evaluations["study"]
     is_partial = ~unpack_rows(columns.cohorts, 12)[:, 9:].any(axis=1)
-    assert is_partial.mean() > 0.5 and columns.means[is_partial].mean() > 0.86
+    assert is_partial[columns.rungs < 3].mean() > 0.5 and columns.means[is_partial].mean() > 0.86
     assert (result.confirmation_count, result.missing_site_indices) == (1, ())
     assert abs(result.estimate - 0.825) < 0.05

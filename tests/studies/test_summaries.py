@@ -49,4 +49,4 @@ def test_progress_rises_steadily_while_trials_wait(limit):
         campaign.run_steps(1)
         fractions.append(estimate_progress(study, campaign.now))
     assert fractions[-2] < fractions[-1] == 1
-    assert 0 <= np.diff(fractions).min() <= np.diff(fractions).max() < 0.4
+    assert 0 <= np.diff(fractions).min() <= np.diff(fractions).max() < 0.5

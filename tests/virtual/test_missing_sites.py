@@ -25,7 +25,8 @@ def test_a_late_site_widens_the_interval_by_its_group():
     assert study.progress.unfinished_sites[result.trial] == [11]
     assert not study.progress.failed_sites
     assert len(result.missing_site_indices) == 4
-    assert result.upper_bound - result.lower_bound > 0.33
+    assert result.upper_bound - result.lower_bound > 0.3  # Its mates keep a little weight.
+    assert result.missing_sites.late == (11,)
 
 
 def test_a_reported_failure_of_a_confirmation_is_logged():

@@ -311,7 +311,7 @@ def test_an_outlier_has_no_share_in_an_earlier_format_or_with_a_new_key(campaign
 
 
 @pytest.mark.parametrize(
-    "command", [ExtendStudy("manual", max_epochs=100), ConfirmStudy("manual", 60)]
+    "command", [ExtendStudy("manual", max_epochs=100), ConfirmStudy("manual", 60, max_epochs=100)]
 )
 def test_a_study_with_total_noise_does_not_run_again_on_a_reserved_share(campaign, command):
     campaign.create_study("manual", total_noise=0.07, trial_count=70, max_epochs=5)
@@ -319,7 +319,7 @@ def test_a_study_with_total_noise_does_not_run_again_on_a_reserved_share(campaig
     campaign.create_study("planned", budget_fraction=0.8, **PLANNED)
     with pytest.raises(StudyConflictError, match="such as 'planned' have left"):
         campaign.execute_command(command)
-    campaign.execute_command(ConfirmStudy("manual", 2))
+    campaign.execute_command(ConfirmStudy("manual", 2, max_epochs=100))
 
 
 def test_an_outlier_with_a_new_key_does_not_raise_an_extensions_share():

@@ -5,7 +5,7 @@ from dataclasses import dataclass, fields
 import numpy as np
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
-from blindtune.schema.study import EndReason, Recommendation, RepeatRequest
+from blindtune.schema.study import EndReason, Recommendation
 
 NEW_TRIAL = -1
 
@@ -18,8 +18,9 @@ class Steps:
         trials: The number of a waiting trial to promote, or `NEW_TRIAL`.
         rungs: The rung that opens. A new trial opens the first, and a confirmation the last.
         codes: Shape (steps, settings): the configurations, those of promoted trials too.
-        is_complete: The evaluation waits for every group that can meet its deadline.
-        is_confirmation: A new, complete trial that does not count against `trial_count`.
+        is_complete: The evaluation waits for every group that can meet its deadline. A confirmation
+            without it is a rival's, for which K sites suffice where slots are scarce.
+        is_confirmation: A new trial that does not count against `trial_count`.
     """
 
     trials: IntArray
@@ -62,9 +63,10 @@ class SearchLimits:
             confirmation `confirmation_precision`. It is infinite if the planner was bypassed.
         epochs: What is left of `spec.max_epochs`, confirmations included, or infinity.
         time_fraction: The part of `spec.max_seconds` that has passed, or 0. From 1 on, the leader
-            opens only confirmations, so they should start earlier.
-        recommendation: The study's logged one.
-        repeat_request: If set, the search has ended, and only these repeats run.
+            opens nothing.
+        repeat_count: The highest that `study confirm` has requested.
+        is_repeating: That was the latest request, so the search has ended.
+        absent_sites: Those that would not train a confirmation now.
         is_extended: The user has raised the study's limits.
         first_attempt_trial: Earlier trials preceded the latest extension or repeat request, and
             do not count as its attempts.
@@ -80,8 +82,9 @@ class SearchLimits:
     confirmation_precision: float
     epochs: float = np.inf
     time_fraction: float = 0.0
-    recommendation: Recommendation | None = None
-    repeat_request: RepeatRequest | None = None
+    repeat_count: int = 0
+    is_repeating: bool = False
+    absent_sites: tuple[int, ...] = ()
     is_extended: bool = False
     first_attempt_trial: int = 0
     needs_result: bool = False

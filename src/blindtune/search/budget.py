@@ -16,41 +16,48 @@ from blindtune.privacy.planner import compute_evaluation_counts, count_confirmat
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.study import EndReason, Outcome, StudySpec
 from blindtune.search.advice import SearchLimits
-from blindtune.search.confirmation import encode_baseline, match_codes
 from blindtune.search.results import StudyResults
 
 # This many trials start before the first promotion, but at most half of all.
 INITIAL_TRIAL_COUNT = 10
 # The last trial starts when this fraction of the promotions' budget is spent.
 LAST_START_FRACTION = 0.9
-# Confirmations start at this fraction of `max_seconds` at the latest.
+# The search stops at this fraction of `max_seconds`, and confirmations start then at the latest.
 LAST_STEP_TIME_FRACTION = 0.9
+# They need a free slot, so from this fraction on they start once so few mean durations of an
+# evaluation are left.
+EARLIEST_TIME_FRACTION, MIN_DURATION_COUNT = 0.75, 1.5
+# One training cannot show that its settings diverge sporadically, or that a rival is better.
+# In a smaller study, a second one would cost as much as its search.
+MIN_CANDIDATE_COUNT, MIN_TRIAL_COUNT = 2, 20
 # Confirmations start while the unreleased steps have up to this share of the search's epochs,
 # or before up to this share of a large study's trials.
 OVERLAP_SHARE = 0.15
 
 
-def plan_confirmations(spec: StudySpec, extra_count: int = 0) -> int:
-    """Return the number of confirmations, which get at most half of `max_epochs`."""
-    limit = (spec.max_epochs or math.inf) / (2 * spec.rung_epochs[-1])
-    return int(min(count_confirmations(spec) + extra_count, limit))
+def plan_confirmations(spec: StudySpec, earlier_count: int = 0, has_baseline: bool = False) -> int:
+    """Return the confirmations that a study reserves, or an extension after `earlier_count`.
+
+    A candidate gets one, and so does the baseline unless the study `has_baseline` confirmed.
+    Further candidates get one while all confirmations have at most half of `max_epochs`.
+    """
+    baseline_count = int(spec.baseline is not None)
+    min_count = MIN_CANDIDATE_COUNT if spec.trial_count >= MIN_TRIAL_COUNT else 1
+    candidate_count = max(count_confirmations(spec) - baseline_count, min_count)
+    baseline_count *= not has_baseline
+    limit = (spec.max_epochs or math.inf) / (2 * spec.rung_epochs[-1]) - earlier_count
+    return baseline_count + int(max(min(candidate_count, limit - baseline_count), 1))
 
 
-def needs_baseline_trial(spec: StudySpec) -> bool:
-    """Return whether the baseline runs as a trial, for lack of a planned confirmation."""
-    return spec.baseline is not None and plan_confirmations(spec) < 2
-
-
-def count_extension_confirmations(spec: StudySpec, confirmed_codes: FloatArray) -> int:
-    """Return the confirmations that an extension needs: a candidate's, and a missing baseline's."""
-    is_baseline_missing = not match_codes(encode_baseline(spec), confirmed_codes).all()
-    return 1 + (is_baseline_missing and not needs_baseline_trial(spec))
+def count_required_confirmations(spec: StudySpec, has_baseline: bool = False) -> int:
+    """Return those of `plan_confirmations` for which any limit must have room."""
+    return 1 + (spec.baseline is not None and not has_baseline)
 
 
 def count_overlapping_trials(spec: StudySpec, is_extended: bool) -> int:
     """Return how many of a study's last trials may start after its confirmations.
 
-    Such a trial can win only as a challenger, for which only a large study keeps the epochs.
+    Such a trial needs a further confirmation, for which only a large study keeps the epochs.
     """
     if is_extended or plan_confirmations(spec) - (spec.baseline is not None) <= 2:
         return 0
@@ -72,6 +79,7 @@ class Budget:
     Attributes:
         counts: The evaluations so far at each rung, without confirmations.
         search_epochs: The epochs that the whole study plans for them.
+        is_time_short: `max_seconds` requires the confirmations to start now.
     """
 
     def __init__(
@@ -101,7 +109,7 @@ class Budget:
         # Promotions leave the precision to repeat a confirmation and one outage's open trials.
         retry_count = min(spec.concurrent_trials, spec.trial_count)
         self._retry_cost = (confirmation_cost + retry_count * self._costs[0]) * [0, 1, 0]
-        # Where it is a small share of `max_epochs`, they leave the epochs of a challenger too.
+        # Where it is a small share of `max_epochs`, they leave the epochs of a further one too.
         self._retry_cost[0] = confirmation_cost[0] * (plan_confirmations(spec) > 2)
 
         scale = min((spec.max_epochs or math.inf) / nominal_epochs, 1.0)
@@ -115,6 +123,10 @@ class Budget:
         overlap_share = count_overlapping_trials(spec, limits.is_extended) / spec.trial_count
         self._last_start_fraction = LAST_START_FRACTION + 2 * overlap_share
         self._is_late = limits.time_fraction >= LAST_STEP_TIME_FRACTION
+        # Little's law gives the duration.
+        duration = limits.time_fraction * retry_count / max(self.counts.sum(), 1)
+        due_fraction = max(1 - MIN_DURATION_COUNT * duration, EARLIEST_TIME_FRACTION)
+        self.is_time_short = self._is_late or bool(limits.time_fraction >= due_fraction)
 
     def charge_steps(
         self, gains: Sequence[FloatArray], step_count: int, start_limit: int
@@ -174,10 +186,6 @@ class Budget:
         self._start_count -= rung == 0
         self._enqueued_count -= rung == 0
         self._trial_count -= rung == 0
-
-    def can_start_trial(self) -> bool:
-        """Return whether the limits allow a further new trial."""
-        return self._trial_count > 0 and self.find_end_reason() is None
 
     def find_end_reason(self) -> EndReason | None:
         """Return the limit that prevents one of `trial_count` trials from starting, if any."""

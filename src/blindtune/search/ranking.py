@@ -81,8 +81,8 @@ class Ranker:
 
 
 def select_failed(history: History) -> BoolArray:
-    """Return the trials that failed or diverged, or whose confirmations diverged."""
-    return np.asarray((history.has_failed | history.has_diverged).any(axis=1) | history.is_refuted)
+    """Return the trials that failed or diverged."""
+    return np.asarray((history.has_failed | history.has_diverged).any(axis=1))
 
 
 def build_ranking(

@@ -1,11 +1,15 @@
 """The input of every search algorithm: one study's trials and releases."""
 
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 
 import numpy as np
 
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.schema.study import Outcome
+
+# A release with this multiple of its study's lowest noise had an outage.
+OUTAGE_NOISE_RATIO = 4.0
 
 
 def select_attempts(outcomes: UInt8Array) -> BoolArray:
@@ -58,8 +62,7 @@ class StudyResults:
         has_failed: Shape (trials, rungs): it was abandoned because the sites' trainers failed.
         is_confirmation: Shape (trials,): the trial is a confirmation, and has only the last rung.
         next_trials: Shape (trials,): the first trial that started after the trial's first release.
-            Without it, `concurrent_trials` are assumed to have been open, and confirmations to
-            have run in sequence.
+            Without it, `concurrent_trials` are assumed to have been open.
         unfinished_sites: By confirmation, the sites that were still training it, had failed or
             had declined when its cohort was chosen. Without an entry, any site may have.
         failed_sites: By confirmation, those of `unfinished_sites` whose trainer had failed.
@@ -89,9 +92,17 @@ class StudyResults:
     outdated_trials: frozenset[int] = frozenset()
     population_indices: IntArray | None = None
 
-    def select_confirmation_attempts(self) -> BoolArray:
-        """Return, by trial, the confirmations among `select_attempts`."""
-        return self.is_confirmation & select_attempts(self.outcomes)
+    def select_outage_releases(self, min_noise_sd: float) -> BoolArray:
+        """Return, by trial and rung, the releases that an outage made noisier than this."""
+        lowest_noise = np.fmin.reduce(self.noise_sds, axis=None, initial=np.inf)
+        return np.asarray(self.noise_sds > max(min_noise_sd, OUTAGE_NOISE_RATIO * lowest_noise))
+
+    def mark_sites(self, indices: Mapping[int, list[int]], trials: IntArray) -> BoolArray:
+        """Return the site `indices` of each of `trials`, with shape (`trials`, sites)."""
+        sites = np.zeros((len(trials), len(self.population.weights)), np.bool_)
+        for row, trial in zip(sites, trials.tolist(), strict=True):
+            row[indices.get(trial, [])] = True
+        return self.population.move_replaced_sites(sites)
 
     def unpack_cohorts(self, trials: IntArray, rungs: IntArray | int) -> BoolArray:
         """Return the sites in each of these releases, with shape (releases, sites)."""

@@ -9,19 +9,12 @@ import numpy as np
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import EndReason, Outcome, StudySpec
 from blindtune.search.advice import NEW_TRIAL, Advice, SearchLimits, Steps
-from blindtune.search.budget import (
-    Budget,
-    count_extension_confirmations,
-    needs_baseline_trial,
-    plan_confirmations,
-)
+from blindtune.search.budget import Budget, plan_confirmations
 from blindtune.search.completeness import select_complete
-from blindtune.search.confirmation import encode_baseline, match_codes
-from blindtune.search.finalists import (
-    ATTEMPTS_PER_CONFIRMATION,
-    Finalists,
-    plan_repeats,
-    select_valid_confirmations,
+from blindtune.search.final_stage.stage import (
+    FinalStage,
+    count_early_confirmations,
+    count_planned_confirmations,
 )
 from blindtune.search.history import History
 from blindtune.search.model.extrapolation import Extrapolation
@@ -30,8 +23,7 @@ from blindtune.search.model.forecast import TrialModel
 from blindtune.search.model.surrogate import Surrogate
 from blindtune.search.proposals import MIN_MODELED_TRIAL_COUNT, Proposer
 from blindtune.search.ranking import Promotions, Ranker, Ranking, queue_promotions
-from blindtune.search.recommendation import rank_candidates
-from blindtune.search.results import StudyResults, select_attempts
+from blindtune.search.results import StudyResults
 from blindtune.search.tournaments import MIN_TRIAL_COUNT
 from blindtune.search.warm_start import Source, derive_search_seed, fit_predictors
 
@@ -65,19 +57,19 @@ class Search:
         if (steps := self._plan_cold_steps(history, limits)) is not None:
             return Advice(steps, steps.trials[:0], None, has_result=False)
         ranking = self._ranker.rank_trials(history)
-        candidates = ranking and rank_candidates(self._spec, history, self._model, ranking)
-        if (request := limits.repeat_request) and candidates:
-            return plan_repeats(self._spec, history, self._model, candidates, limits, request)
         waiting = np.setdiff1d(history.find_trials(Outcome.WAITING), limits.queued.trials)
         promotions = queue_promotions(history, ranking, waiting, self._spec.concurrent_trials)
-        finalists = Finalists(self._spec, history, limits)
-        budget = Budget(self._spec, results, limits, finalists.missing_count)
+        planned_count = count_planned_confirmations(self._spec, history, limits)
+        budget = Budget(self._spec, results, limits, planned_count)
 
         end_reason: EndReason | None
         is_undecided = self._retests_plateau or not self._has_plateaued
         if ranking is not None and limits.trial_count and is_undecided:
             self._has_plateaued = self._detect_plateau(history, ranking)
-        if self._has_plateaued:
+        if limits.is_repeating:
+            steps = limits.queued[:0]
+            end_reason = EndReason.PLATEAU if self._has_plateaued else budget.find_end_reason()
+        elif self._has_plateaued:
             # Only enqueued configurations start, and their results can end the plateau.
             self._retests_plateau |= len(limits.enqueued) > 0
             codes = limits.enqueued[: limits.step_count]
@@ -86,21 +78,13 @@ class Search:
             steps = Steps(trials, rungs, codes[: len(rungs)], is_complete, ~is_complete)
             end_reason = EndReason.PLATEAU
         else:
-            reserved_count = finalists.count_early_confirmations(budget, candidates)
+            reserved_count = count_early_confirmations(self._spec, history, limits, budget)
             others = replace(limits, step_count=limits.step_count - reserved_count)
-            step_budget = budget
-            is_first_step = limits.is_extended and limits.first_attempt_trial == len(results.codes)
-            if is_first_step and results.is_confirmation.any():
-                # The earlier confirmations stop being current only once a new trial has started.
-                confirmed_codes = results.codes[select_valid_confirmations(self._spec, results)]
-                count = count_extension_confirmations(self._spec, confirmed_codes)
-                if count > finalists.missing_count:
-                    step_budget = Budget(self._spec, results, limits, count)
-            steps, end_reason = self._plan_steps(history, ranking, others, step_budget, promotions)
-        if candidates is None:
+            steps, end_reason = self._plan_steps(history, ranking, others, budget, promotions)
+        if ranking is None:
             return Advice(steps, waiting, None, end_reason)
 
-        steps, result = finalists.add_confirmations(steps, budget, self._model, candidates)
+        steps, result = self._final_stage.add_confirmations(history, ranking, limits, budget, steps)
         pruned_trials = np.setdiff1d(waiting, np.concatenate(promotions.trials))
         # The deferred refit expects the releases of these promotions too.
         history.open_trials = np.r_[history.open_trials, steps.trials[steps.trials != NEW_TRIAL]]
@@ -122,7 +106,7 @@ class Search:
 
         A new instance of a large study does so until `concurrent_trials` further releases.
         """
-        is_confirming = limits.repeat_request or history.results.is_confirmation[-1:].any()
+        is_confirming = limits.is_repeating or history.results.is_confirmation[-1:].any()
         needs_model = is_confirming or limits.needs_result
         if self._surrogate is None or self._surrogate.version or needs_model:
             return None
@@ -151,8 +135,6 @@ class Search:
         start_count = int(np.count_nonzero(rungs == 0))
         seed = derive_search_seed(self._spec)
         rng = np.random.default_rng([seed, len(history.codes), len(limits.queued)])
-        if budget.counts[0] > 1 or budget.can_start_trial():  # The only trial is a candidate's.
-            limits = self._enqueue_baseline(history, limits)
         new_codes = self._proposer.propose_codes(history, ranking, limits, start_count, rng)
         if is_exhausted := len(new_codes) < start_count:
             budget, start_count = initial_budget, len(new_codes)
@@ -166,20 +148,6 @@ class Search:
         is_complete = select_complete(rungs, ordinals, self._spec.rung_epochs)
         steps = Steps(trials, rungs, codes, is_complete, np.zeros(len(rungs), dtype=np.bool_))
         return steps, EndReason.SPACE_EXHAUSTED if is_exhausted else budget.find_end_reason()
-
-    def _enqueue_baseline(self, history: History, limits: SearchLimits) -> SearchLimits:
-        """Append the baseline to `limits.enqueued` if it needs a trial, and has none."""
-        if not needs_baseline_trial(self._spec):
-            return limits
-        baseline = encode_baseline(self._spec)
-        is_attempt = match_codes(history.codes, baseline)
-        is_lost = np.isin(history.results.outcomes[:, 0], [Outcome.ABANDONED, Outcome.CANCELLED])
-        has_trial = (is_attempt & (~is_lost | history.has_failed[:, 0])).any()
-        is_planned = match_codes(baseline, np.vstack([limits.queued.codes, limits.enqueued]))[0]
-        is_attempt &= select_attempts(history.results.outcomes)
-        if has_trial or is_planned or is_attempt.sum() >= ATTEMPTS_PER_CONFIRMATION:
-            return limits
-        return replace(limits, enqueued=np.vstack([limits.enqueued, baseline]))
 
     def _detect_plateau(self, history: History, ranking: Ranking) -> bool:
         """Return whether `plateau_trials` released trials were proposed after the best results.
@@ -207,7 +175,7 @@ class Search:
             surrogate = Surrogate(encoder, self._spec.rung_epochs)
         self._surrogate, self._model = surrogate, surrogate or Extrapolation(encoder)
         self._deferred, self._first_release_count = None, np.inf
-        self._ranker = Ranker(self._model)
+        self._ranker, self._final_stage = Ranker(self._model), FinalStage(self._spec, self._model)
         self._proposer = Proposer(self._space, surrogate, self._predictors)
         self._has_plateaued = self._retests_plateau = False
         self._seen_means = np.zeros((0, len(self._spec.rung_epochs)))

@@ -11,7 +11,6 @@ from blindtune.protocol.trial_table import get_rungs
 from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.study import StudyState
 from blindtune.search.budget import plan_confirmations
-from blindtune.search.finalists import find_current_confirmations
 
 # The campaign's latest evaluations. A bound keeps the cost independent of the campaign's size.
 WINDOW_ROW_COUNT = 50_000
@@ -78,8 +77,9 @@ def estimate_end_time(study: Study, history: History, now: float) -> float | Non
 
 
 def _find_confirmations(study: Study) -> IntArray:
-    is_extended = bool(study.progress.extension and not study.repeat_request)
-    return find_current_confirmations(study.spec, study.trials.is_confirmation, is_extended)
+    """Return those since the latest extension, or all during repeats."""
+    trials = np.flatnonzero(study.trials.is_confirmation)
+    return trials if study.repeat_request else trials[trials >= study.progress.first_attempt_trial]
 
 
 def _fit_overhead(epochs: IntArray, seconds: FloatArray, declared_epoch_seconds: float) -> float:

@@ -7,21 +7,10 @@ import numpy as np
 from msgspec.structs import replace
 
 from blindtune.coordinator.state.study import Study
-from blindtune.metrics.catalog import parse_metric
 from blindtune.protocol.roster import Roster
 from blindtune.schema.api import RecommendedTrial
-from blindtune.schema.arrays import FloatArray, IntArray
-from blindtune.schema.study import Estimate, Recommendation
-from blindtune.search.confirmation import list_candidates
-from blindtune.search.coverage import (
-    UNKNOWN_GROUP_SD,
-    compute_weight_factors,
-    convert_to_shares,
-    measure_coverage,
-    select_dropouts,
-)
-from blindtune.search.intervals import build_estimate, estimate_seed_variance
-from blindtune.search.results import StudyResults
+from blindtune.schema.study import Recommendation
+from blindtune.search.final_stage.metrics import estimate_metrics
 
 
 def capture_recommendations(
@@ -38,7 +27,7 @@ def capture_recommendations(
     baseline, current = study.spec.baseline, study.recommendation
     if acceptance := study.progress.acceptance:
         acceptance = replace(acceptance, time=convert_time(acceptance.time))
-    reported = _estimate_metrics(study) if study.progress.reported else {}
+    reported = estimate_metrics(study.spec, study.get_reported_results(), study.progress.reported)
 
     def find_original_trial(trial: int | None) -> int | None:
         if trial is None:
@@ -97,41 +86,3 @@ def capture_recommendations(
         ]
 
     return build_recommendations
-
-
-def _estimate_metrics(study: Study) -> dict[bytes, dict[str, Estimate]]:
-    """Return the reported metrics by configuration, from the confirmations behind its score."""
-    results, reported = study.get_reported_results(), study.progress.reported
-    is_reported = np.isin(np.arange(len(results.codes)), list(reported))
-    return {
-        results.codes[trials[0]].tobytes(): _pool_metrics(
-            study.spec.reported_metrics,
-            np.array([reported[trial] for trial in trials]),
-            results,
-            trials,
-        )
-        for trials in list_candidates(study.spec, results, is_reported)
-    }
-
-
-def _pool_metrics(
-    names: Sequence[str], releases: FloatArray, results: StudyResults, trials: IntArray
-) -> dict[str, Estimate]:
-    """Average `releases`, of shape (`trials`, metrics, 2): means and their privacy noise.
-
-    No model knows how a group differs in these metrics, so a dropout has `UNKNOWN_GROUP_SD`.
-    """
-    factors = compute_weight_factors(results, trials)
-    shares = convert_to_shares(results, np.maximum(factors, select_dropouts(results, trials)))
-    excess = convert_to_shares(results, factors) - shares
-    estimates = {}
-    for name, (means, noise_sds) in zip(names, releases.transpose(1, 2, 0), strict=True):
-        score_range = parse_metric(name).score_range
-        variances = noise_sds**2 + estimate_seed_variance(means, np.diag(noise_sds**2))
-        variance = 1 / (1 / variances).sum()
-        weights = variance / variances
-        group_excess = np.bincount(results.population.group_indices, weights @ excess)
-        variance += group_excess @ group_excess * (UNKNOWN_GROUP_SD * np.ptp(score_range)) ** 2
-        coverage = measure_coverage(results, weights @ shares)
-        estimates[name] = build_estimate(weights @ means, variance, score_range, coverage)
-    return estimates

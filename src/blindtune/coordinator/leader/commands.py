@@ -7,18 +7,18 @@ from typing import TypeAlias
 import numpy as np
 from msgspec.structs import replace
 
-from blindtune.coordinator.leader.enqueueing import EnqueueTrials, enqueue_trials
+from blindtune.coordinator.leader.enqueueing import EnqueueTrials, enqueue_trials, raise_limits
 from blindtune.coordinator.leader.study_creation import create_study, plan_extension
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.coordinator.state.study import Study
 from blindtune.coordinator.studies.enqueued import find_missing_indices, find_pending_indices
 from blindtune.protocol import records
 from blindtune.schema.api import NotFoundError, StudyConflictError, UnavailableError
+from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.life_cycle import TRANSITIONS, StudyPhase, Trigger, get_state_trigger
 from blindtune.schema.study import (
     EndReason,
-    Outcome,
     Recommendation,
     RepeatRequest,
     ResultStatus,
@@ -28,16 +28,10 @@ from blindtune.schema.study import (
 from blindtune.search.budget import (
     LAST_STEP_TIME_FRACTION,
     compute_required_epochs,
-    count_extension_confirmations,
-    plan_confirmations,
 )
-from blindtune.search.confirmation import match_codes
-from blindtune.search.finalists import (
-    ATTEMPTS_PER_CONFIRMATION,
-    count_missing_repeats,
-    count_replacement_confirmations,
-    select_valid_confirmations,
-)
+from blindtune.search.codes import encode_baseline, match_codes
+from blindtune.search.final_stage.coverage import select_counted_confirmations
+from blindtune.search.final_stage.stage import count_allowed_attempts
 
 # Repeats are refused unless the budget can replace this many abandoned ones.
 _MIN_SPARE_COUNT = 2
@@ -113,7 +107,7 @@ def convert_command(state: CampaignState, command: Command, now: float) -> recor
     if isinstance(command, ExtendStudy):
         return _extend_study(state, study, command, now)
     if isinstance(command, ConfirmStudy):
-        return _confirm_study(state, study, command.repeat_count)
+        return _confirm_study(state, study, command, now)
     if isinstance(command, AcceptResult):
         return _accept_result(study, command.user)
     if isinstance(command, SetStudyState):
@@ -178,7 +172,11 @@ def _extend_study(
         )
     # Unless a limit has ended the study, one that the command keeps may be used up.
     is_at_limit = progress.state.is_terminal and not _was_cut_short(study)
-    needs_trials = is_at_limit and progress.end_reason != EndReason.MAX_SECONDS
+    # The limit that left a result provisional can rise by itself.
+    blocking_limit = study.recommendation.blocking_limit if study.recommendation else None
+    is_unblocked = is_at_limit and blocking_limit in (EndReason.MAX_EPOCHS, EndReason.MAX_SECONDS)
+    is_unblocked &= spec.trial_count == old.trial_count
+    needs_trials = is_at_limit and progress.end_reason != EndReason.MAX_SECONDS and not is_unblocked
     for name, limit, used, needs_room in (
         ("trial_count", spec.trial_count, _count_used_trials(study), needs_trials),
         ("max_seconds", spec.max_seconds, progress.get_running_seconds(now), True),
@@ -188,47 +186,34 @@ def _extend_study(
             raise InputError(
                 f"{name} = {limit:.10g} must be above the {used:.0f} that the study has used"
             )
-    _require_confirmation_epochs(study, spec)
-    if is_at_limit:
-        _require_further_step(study, spec, now)
+    has_new_trials = progress.state.is_terminal or spec.trial_count > old.trial_count
+    if is_unblocked:
+        _require_room(study, spec, progress.assigned_epochs + spec.rung_epochs[-1], now)
+    elif has_new_trials and spec.trial_count > progress.started_count:
+        epochs = study.compute_min_epochs(1)
+        if is_at_limit and not len(find_missing_indices(study)):
+            epochs = max(epochs, compute_required_epochs(spec, progress.started_count))
+        _require_room(study, spec, epochs, now)
     return plan_extension(state, study, spec)
 
 
-def _require_confirmation_epochs(study: Study, spec: StudySpec) -> None:
-    """Refuse further trials that could not be compared with the study's earlier confirmations."""
-    progress, trials = study.progress, study.trials
-    has_new_trials = progress.state.is_terminal or spec.trial_count > study.spec.trial_count
-    has_new_trials &= spec.trial_count > progress.started_count
-    is_released_or_open = ~np.isnan(trials.means[:, -1]) | (trials.outcomes[:, -1] == Outcome.OPEN)
-    required = progress.assigned_epochs + spec.rung_epochs[-1]
-    confirmed_codes = trials.codes[select_valid_confirmations(spec, study.get_results())]
-    if len(confirmed_codes):  # None is due without a trial.
-        required += spec.rung_epochs[0]
-        sufficient_spec = replace(spec, max_epochs=max(spec.max_epochs or 0, required))
-        baseline_count = count_extension_confirmations(sufficient_spec, confirmed_codes) - 1
-        required += baseline_count * spec.rung_epochs[-1]
-    is_too_low = spec.max_epochs is not None and spec.max_epochs < required
-    if has_new_trials and is_too_low and (trials.is_confirmation & is_released_or_open).any():
-        raise InputError(
-            f"max_epochs = {spec.max_epochs} allows no confirmation of further trials; "
-            f"it must be at least {required}"
-        )
-
-
-def _require_further_step(study: Study, spec: StudySpec, now: float) -> None:
-    """Refuse limits under which an ended study would start neither a trial nor a confirmation."""
-    progress = study.progress
-    seconds = (progress.get_running_seconds(now) + _MIN_EXTENSION_SECONDS) / LAST_STEP_TIME_FRACTION
-    epochs = progress.assigned_epochs + spec.rung_epochs[0]
-    if not len(find_missing_indices(study)):
-        epochs = max(epochs, compute_required_epochs(spec, progress.started_count))
-    if plan_confirmations(spec):
-        epochs = min(epochs, progress.assigned_epochs + spec.rung_epochs[-1])
-    for name, required in (("max_seconds", int(seconds) + 1), ("max_epochs", epochs)):
+def _require_room(study: Study, spec: StudySpec, epochs: int, now: float) -> None:
+    """Refuse limits under which the study could not start a request that needs `epochs` in all."""
+    seconds = study.progress.get_running_seconds(now) + _MIN_EXTENSION_SECONDS
+    seconds = int(seconds / LAST_STEP_TIME_FRACTION) + 1
+    for name, required in (("max_seconds", seconds), ("max_epochs", epochs)):
         if (limit := getattr(spec, name)) is not None and limit < required:
             raise InputError(
-                f"{name} = {limit:.10g} allows no further trial; it must be at least {required}"
+                f"{name} = {limit:.10g} leaves no room for the requested trainings; it must be at "
+                f"least {required}, which --{name.replace('_', '-')} sets"
             )
+
+
+def _count_confirmations(study: Study, codes: FloatArray) -> IntArray:
+    """Return, per row of `codes`, the confirmations that count towards a result."""
+    results = study.get_results()
+    counted_codes = results.codes[select_counted_confirmations(study.spec, results)]
+    return np.array([match_codes(counted_codes, row).sum() for row in codes[:, None]], np.int64)
 
 
 def _was_cut_short(study: Study) -> bool:
@@ -242,53 +227,50 @@ def _was_cut_short(study: Study) -> bool:
 
 
 def _confirm_study(
-    state: CampaignState, study: Study, repeat_count: int
+    state: CampaignState, study: Study, command: ConfirmStudy, now: float
 ) -> records.StudyExtended | None:
-    name, progress, previous = study.spec.name, study.progress, study.repeat_request
-    is_repeated = previous is not None and repeat_count == previous.count
+    name, progress, count = study.spec.name, study.progress, command.repeat_count
+    spec = raise_limits(study.spec, max_seconds=command.max_seconds, max_epochs=command.max_epochs)
+    previous = study.repeat_request
+    is_repeated = previous is not None and count == previous.count and spec == study.spec
     if is_repeated and (not progress.state.is_terminal or progress.state == StudyState.CANCELLED):
         return None
-    if previous and repeat_count < previous.count:
+    if count < study.repeat_count:
         raise InputError(
-            f"repeats = {repeat_count} is a total, and must be above the {previous.count} that "
+            f"repeats = {count} is a total, and must be above the {study.repeat_count} that "
             f"study {name!r} has"
         )
     _require_transition(study, Trigger.CONFIRM)
     if (result := study.recommendation) is None:
         raise StudyConflictError(f"study {name!r} has no recommendation to confirm")
-    trial = _find_best_candidate(study, result)
-    request = RepeatRequest(trial, repeat_count, progress.end_reason, progress.end_detail)
-    if previous:
-        request = replace(
-            previous, trial=previous.trial if result.is_baseline else trial, count=repeat_count
-        )
-    missing_count = int(count_missing_repeats(study.spec, study.get_results(), request)[1].sum())
-    if is_repeated and not missing_count:
+    missing_count = _count_missing_repeats(study, result, count)
+    if is_repeated and not missing_count and result.status == ResultStatus.CONFIRMED:
         return None
+    _require_room(
+        study, spec, progress.assigned_epochs + max(missing_count, 1) * spec.rung_epochs[-1], now
+    )
+    request = RepeatRequest(result.trial, count, progress.end_reason, progress.end_detail)
     # One outage can abandon all repeats at once. An ended study returns what it has not used.
-    attempt_count = ATTEMPTS_PER_CONFIRMATION * missing_count
-    preferred_count = max(attempt_count, missing_count + count_replacement_confirmations(request))
-    for count in (preferred_count, attempt_count):
+    for attempt_count in (
+        count_allowed_attempts(spec, count),
+        2 * missing_count + _MIN_SPARE_COUNT,
+    ):
         with contextlib.suppress(StudyConflictError):
-            return plan_extension(state, study, study.spec, request, count)
+            return plan_extension(state, study, spec, request, attempt_count)
     try:
-        return plan_extension(state, study, study.spec, request, missing_count + _MIN_SPARE_COUNT)
+        return plan_extension(state, study, spec, request, missing_count + _MIN_SPARE_COUNT)
     except StudyConflictError as error:
-        raise StudyConflictError(f"repeats = {repeat_count} is not affordable: {error}") from error
+        raise StudyConflictError(f"repeats = {count} is not affordable: {error}") from error
 
 
-def _find_best_candidate(study: Study, result: Recommendation) -> int:
-    """Return the recommended trial or, for the baseline, the best other confirmation or trial."""
-    trials, is_released = study.trials, ~np.isnan(study.trials.means)
-    is_other = ~match_codes(trials.codes, trials.codes[[result.trial]]) & is_released.any(axis=1)
-    if (is_other & trials.is_confirmation).any():
-        is_other &= trials.is_confirmation
-    else:
-        is_other &= ~match_codes(trials.codes, trials.codes[trials.has_failed.any(axis=1)])
-    if not result.is_baseline or not len(others := np.flatnonzero(is_other)):
-        return result.trial
-    means = trials.means[others, is_released[others].cumsum(axis=1).argmax(axis=1)]
-    return int(others[means.argmax() if study.spec.direction == "maximize" else means.argmin()])
+def _count_missing_repeats(study: Study, result: Recommendation, repeat_count: int) -> int:
+    """Return what the result and the other side of its gain lack."""
+    other_codes = encode_baseline(study.spec)
+    if result.is_baseline:
+        other_codes = study.trials.codes[[] if result.gain_trial is None else [result.gain_trial]]
+    counts = _count_confirmations(study, np.vstack([study.trials.codes[result.trial], other_codes]))
+    required_count = (1 + repeat_count) * (1 + (study.spec.baseline is not None))
+    return required_count - int(counts.clip(max=1 + repeat_count).sum())
 
 
 def _count_used_trials(study: Study) -> int:

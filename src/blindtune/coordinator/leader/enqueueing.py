@@ -24,7 +24,7 @@ from blindtune.schema.arrays import FloatArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import EndReason, StudySpec
 from blindtune.search.budget import LAST_STEP_TIME_FRACTION, plan_confirmations
-from blindtune.search.confirmation import match_codes
+from blindtune.search.codes import match_codes
 
 
 @dataclass(frozen=True)
@@ -45,7 +45,15 @@ def enqueue_trials(
     state: CampaignState, study: Study, command: EnqueueTrials, now: float
 ) -> records.TrialsEnqueued | records.StudyExtended | None:
     """Return the event to log, if the command changes anything."""
-    progress, spec = study.progress, _raise_limits(study.spec, command)
+    progress, spec = (
+        study.progress,
+        raise_limits(
+            study.spec,
+            trial_count=command.trial_count,
+            max_seconds=command.max_seconds,
+            max_epochs=command.max_epochs,
+        ),
+    )
     requested = study.space.complete_params(command.params, spec.seed)
     added = _select_new_codes(study, requested)
     is_enqueued_only = command.trial_count is None and (
@@ -80,10 +88,10 @@ def enqueue_trials(
     return replace(extension, enqueued_codes=added.ravel(), is_enqueued_only=is_enqueued_only)
 
 
-def _raise_limits(spec: StudySpec, command: EnqueueTrials) -> StudySpec:
+def raise_limits(spec: StudySpec, **limits: float | None) -> StudySpec:
     """A delayed copy of the command must not lower a limit that a later extension has raised."""
-    for name in ("trial_count", "max_seconds", "max_epochs"):
-        if (limit := getattr(command, name)) is None:
+    for name, limit in limits.items():
+        if limit is None:
             continue
         if (current := getattr(spec, name)) is None or limit < current:
             raise InputError(
@@ -108,8 +116,7 @@ def _require_capacity(
     """Each of `start_count` trials needs its first rung, and then the study needs a final stage."""
     progress, confirmation_count = study.progress, plan_confirmations(spec)
     trial_count = progress.started_count + start_count
-    epochs = progress.assigned_epochs + start_count * spec.rung_epochs[0]
-    epochs += confirmation_count * spec.rung_epochs[-1]
+    epochs = study.compute_min_epochs(start_count)
     precision = study.spent_precision + start_count * study.rung_precisions[0]
     precision += confirmation_count * study.confirmation_precision
     if progress.get_running_seconds(now) >= LAST_STEP_TIME_FRACTION * (spec.max_seconds or np.inf):

@@ -27,6 +27,7 @@ from blindtune.schema.api import StudyConflictError, UnavailableError
 from blindtune.schema.errors import InputError
 from blindtune.schema.life_cycle import StudyPhase
 from blindtune.schema.study import ANY_TRAINER_VERSION, MAX_STUDY_COUNT, RepeatRequest, StudySpec
+from blindtune.search.budget import count_required_confirmations
 
 
 def create_study(
@@ -40,6 +41,13 @@ def create_study(
     if len(state.studies) >= MAX_STUDY_COUNT:
         raise StudyConflictError(f"the campaign has reached its limit of {MAX_STUDY_COUNT} studies")
     check_score_ranges(spec.score_range, (spec.metric, *spec.reported_metrics))
+    epochs = spec.rung_epochs[0] + count_required_confirmations(spec) * spec.rung_epochs[-1]
+    if spec.max_epochs is not None and spec.max_epochs < epochs:
+        trainings = "it" if spec.baseline is None else "it and of the baseline"
+        raise InputError(
+            f"max_epochs = {spec.max_epochs} must be at least {epochs}: one trial, and a "
+            f"confirmation of {trainings} with rung_epochs = {list(spec.rung_epochs)}"
+        )
     for name in spec.warm_start_names:
         if (source := state.studies_by_name.get(name)) is None:
             raise InputError(f"warm_start = {name!r} is not the name of a study")
@@ -226,6 +234,11 @@ def plan_extension(
         else:
             remaining_count = max(spec.trial_count - study.progress.started_count, 1)
             counts = count_planned_values(replace(spec, trial_count=remaining_count, enqueued=()))
+            counts[-1] += (
+                study.repeat_count
+                * count_required_confirmations(spec)
+                * (1 + len(spec.reported_metrics))
+            )
             precision = max(
                 0 if study.repeat_request else precision,
                 study.spent_precision + float(study.rung_precisions @ counts),

@@ -37,6 +37,8 @@ from blindtune.schema.study import (
     StudySpec,
     StudyState,
 )
+from blindtune.search.budget import count_required_confirmations
+from blindtune.search.codes import encode_baseline, match_codes
 from blindtune.search.results import Population, StudyResults
 
 _ACTIVE_PHASES = (StudyPhase.SEARCHING, StudyPhase.FINAL_STAGE)
@@ -199,6 +201,7 @@ class Study:
         precision_budget: The sum of 1 / noise**2 over the values that the study may release.
         search_error: Why the leader's latest request to the search failed. It is not replicated.
         suspended_sites: Those that have suspended its trainer. Only the leader knows them.
+        absent_sites: Likewise, those that do not respond, or decline the study.
         awaits_refunds: The sites' budgets are reserved for open evaluations. Also not replicated.
         archived: Set while the study's tables are in the archive. It differs between replicas.
     """
@@ -213,6 +216,7 @@ class Study:
         self.search_error: str | None = None
         self.awaits_refunds = False
         self.suspended_sites: list[int] = []
+        self.absent_sites: IntArray = np.zeros(0, np.int64)
         self.space = SearchSpace(spec.search_space)
         self.terms = definition.create_terms(index)
         self.enqueued_codes = self.space.complete_params(spec.enqueued, spec.seed)
@@ -342,6 +346,21 @@ class Study:
     @property
     def repeat_request(self) -> RepeatRequest | None:
         return self.progress.extension.repeat_request if self.progress.extension else None
+
+    @property
+    def repeat_count(self) -> int:
+        """The highest that `study confirm` has requested. It applies after an extension too."""
+        return max((request.count for request in self.progress.repeat_requests), default=0)
+
+    def compute_min_epochs(self, trial_count: int) -> int:
+        """Return the `max_epochs` for further first rungs, and the confirmations that they need."""
+        spec, trials = self.spec, self.trials
+        codes = trials.codes[trials.is_confirmation & ~np.isnan(trials.means[:, -1])]
+        count = count_required_confirmations(
+            spec, bool(match_codes(encode_baseline(spec), codes).any())
+        )
+        epochs = trial_count * spec.rung_epochs[0] + count * spec.rung_epochs[-1]
+        return self.progress.assigned_epochs + epochs
 
     def get_results(self) -> StudyResults:
         """Return views that change with the state."""

@@ -5,7 +5,7 @@ import numpy as np
 from blindtune.coordinator.state.study import Study
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
 from blindtune.schema.study import Outcome
-from blindtune.search.confirmation import match_codes
+from blindtune.search.codes import match_codes
 from blindtune.search.results import select_attempts
 
 # A configuration that is too slow for its deadline is abandoned at every attempt.

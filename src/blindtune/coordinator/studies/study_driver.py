@@ -15,6 +15,7 @@ from blindtune.coordinator.studies.study_end import Ending, find_short_deadline,
 from blindtune.protocol import records
 from blindtune.protocol.messages import NO_IDS
 from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.life_cycle import StudyPhase
 from blindtune.schema.study import EndReason, StudyState
 from blindtune.search.advice import NEW_TRIAL, Advice, SearchLimits, Steps
 
@@ -84,7 +85,7 @@ class StudyDriver:
         """Return the queued steps that may open now, best first."""
         self._discard_outdated_steps()
         if self._get_time_fraction(now) >= 1:
-            self._keep_steps(self._queue.is_confirmation)
+            self._keep_steps(np.zeros(len(self._queue), np.bool_))
         return self._queue[: self.count_demand()]
 
     def _get_commands(self) -> tuple[records.StudyExtended | None, int]:
@@ -202,6 +203,7 @@ class StudyDriver:
         if study.progress.state != StudyState.RUNNING:
             self._update_result(now)
             return
+        self._log_final_stage(now)
         self._blocking_ending = (
             site_shortage or find_trainer_fault(study) or find_short_deadline(study)
         )
@@ -218,6 +220,12 @@ class StudyDriver:
             self._outbox.log_event(event, now)
         elif not self.is_requesting and now >= self._retry_time:
             self._request_advice(demand, is_current, now)
+
+    def _log_final_stage(self, now: float) -> None:
+        trials, progress = self.study.trials, self.study.progress
+        is_confirming = trials.is_confirmation[progress.first_attempt_trial :].any()
+        if progress.phase == StudyPhase.SEARCHING and is_confirming:
+            self._outbox.log_event(records.FinalStageStarted(self.study.index), now)
 
     def _update_result(self, now: float) -> None:
         """Let the result of a paused or cancelled study use the releases that the search lacks."""
@@ -240,24 +248,18 @@ class StudyDriver:
         if self._blocking_ending or study.search_error:
             return self._blocking_ending
         if len(self._queue) or not self._has_all_steps:
-            # Confirmations that cannot open get the time that one may take, after `max_seconds`.
-            seconds = float(study.compute_deadline_seconds(np.array(study.spec.rung_epochs))[-1])
-            is_late = self._get_time_fraction(now - seconds) >= 1 and not study.repeat_request
-            is_blocked = now >= self._request_time + seconds
-            return Ending(EndReason.MAX_SECONDS) if is_late and is_blocked else None
+            return None
         missing_count = study.spec.trial_count - study.progress.started_count
         if study.is_enqueued_only:
             missing_count = min(missing_count, len(find_pending_indices(study)))
+        reason = self._search_end_reason
         if (request := study.repeat_request) and request.end_reason:
             # Released repeats complete a study that lacked only its confirmations.
-            may_be_complete = (
-                request.end_reason == EndReason.TRAINER_FAILURES and missing_count <= 0
-            )
-            if not may_be_complete:
+            has_ended = missing_count <= 0 or reason not in (None, EndReason.STUDY_BUDGET)
+            if request.end_reason != EndReason.TRAINER_FAILURES or not has_ended:
                 return Ending(request.end_reason, request.end_detail)
         if fault := find_trainer_fault(study, is_final=True):
             return fault
-        reason = self._search_end_reason
         if missing_count > 0 and self._get_time_fraction(now) >= 1:
             return Ending(EndReason.MAX_SECONDS)
         if reason == EndReason.STUDY_BUDGET:
@@ -324,8 +326,9 @@ class StudyDriver:
             confirmation_precision=study.confirmation_precision,
             epochs=(study.spec.max_epochs or math.inf) - progress.assigned_epochs - queued_epochs,
             time_fraction=self._get_time_fraction(now),
-            recommendation=study.recommendation,
-            repeat_request=study.repeat_request,
+            repeat_count=study.repeat_count,
+            is_repeating=study.repeat_request is not None,
+            absent_sites=tuple(study.absent_sites.tolist()),
             is_extended=progress.extension is not None,
             first_attempt_trial=progress.first_attempt_trial,
             needs_result=self._needs_result(),

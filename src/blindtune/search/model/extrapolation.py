@@ -25,6 +25,7 @@ class Extrapolation:
         self._history = history
         self.group_offsets: FloatArray = np.zeros(len(history.population_shares))
         self.group_sds: FloatArray = self.group_offsets + np.sqrt(MEDIAN_OFFSET_VARIANCE)
+        self.period_shifts: FloatArray = np.zeros(history.scores.shape)
         self._scores = np.where(history.is_precise, history.scores, np.nan)
         if self._encoder is not None:
             self._remove_site_effects(history, self._encoder)
@@ -40,7 +41,10 @@ class Extrapolation:
 
     def _remove_site_effects(self, history: History, encoder: FeatureEncoder) -> None:
         if len(np.unique(history.release_periods[history.is_precise[:, 0], 0])) > 1:
-            self._scores -= estimate_period_shifts(history, encoder.encode_codes(history.codes))
+            self.period_shifts = estimate_period_shifts(
+                history, encoder.encode_codes(history.codes)
+            )
+            self._scores -= self.period_shifts
         elif (offsets := history.estimate_group_offsets()).any():
             releases = np.nonzero(history.is_precise)
             self._scores[releases] -= history.compute_cohort_shares(*releases) @ offsets

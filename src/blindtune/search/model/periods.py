@@ -4,8 +4,8 @@ import numpy as np
 from scipy.spatial.distance import cdist
 
 from blindtune.schema.arrays import FloatArray
-from blindtune.search.coverage import UNKNOWN_GROUP_SD
 from blindtune.search.history import History
+from blindtune.search.model.offsets import UNKNOWN_GROUP_SD
 
 # The estimate uses about this many first-rung releases: the first and the last of each period.
 RELEASE_COUNT = 200

@@ -1,0 +1,42 @@
+"""Usage: python -m benchmarks.result_rule [--first-seed N] [--count N] [--output FILE]"""
+
+import argparse
+from collections.abc import Callable
+from concurrent.futures import ProcessPoolExecutor
+from pathlib import Path
+
+import msgspec
+from threadpoolctl import threadpool_limits
+
+from benchmarks.result_rule.campaign import MixtureCampaign
+from benchmarks.result_rule.mixture import Mixture
+from benchmarks.result_rule.report import Judgement, format_table, judge_study
+
+
+def run_mixture(seed: int) -> Judgement:
+    campaign = MixtureCampaign(Mixture(seed))
+    try:
+        campaign.run_study()
+    except Exception as error:
+        error.add_note(f"seed = {seed}")
+        raise
+    return judge_study(campaign)
+
+
+def run_benchmark(run_seed: Callable[[int], Judgement]) -> None:
+    parser = argparse.ArgumentParser(description="Judge the results of studies with random faults.")
+    parser.add_argument("--first-seed", type=int, default=1_000_000)
+    parser.add_argument("--count", type=int, default=2000)
+    parser.add_argument("--processes", type=int)
+    parser.add_argument("--output", type=Path, help="a file for one JSON line per study")
+    arguments = parser.parse_args()
+    seeds = range(arguments.first_seed, arguments.first_seed + arguments.count)
+    with ProcessPoolExecutor(arguments.processes, None, threadpool_limits, (1,)) as pool:
+        judgements = list(pool.map(run_seed, seeds))
+    if arguments.output:
+        arguments.output.write_bytes(msgspec.json.Encoder().encode_lines(judgements))
+    print(format_table(judgements))
+
+
+if __name__ == "__main__":
+    run_benchmark(run_mixture)

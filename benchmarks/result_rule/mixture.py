@@ -1,0 +1,145 @@
+"""A random mixture of faults on a two-setting objective, and the true scores."""
+
+import enum
+from collections.abc import Iterable
+
+import numpy as np
+
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+
+# The probability of each fault. Every eighth seed has none.
+FAULT_PROBABILITIES = {
+    "divergence": 0.2,
+    "crash": 0.2,
+    "random_failure": 0.2,
+    "late_group": 0.2,
+    "outage": 0.2,
+    "early_peak": 0.2,
+    "overfit": 0.2,
+    "seed_variance": 0.2,
+    "sporadic_divergence": 0.2,
+    "tight_budget": 0.2,
+    "roster_change": 0.2,
+    "failover": 0.2,
+    "scarce_slots": 0.2,
+    "time_limit": 0.1,
+    "cancel": 0.02,
+}
+GROUP_SIZE = 4
+RUNG_EPOCHS = (1, 3, 9, 27)
+LAST_EPOCHS = RUNG_EPOCHS[-1]
+SPORADIC_DIVERGENCE_RATE = 0.3
+# Per site: of a failure in a whole training, and of a dropout after a finished one.
+BACKGROUND_FAILURE_RATE, DROPOUT_RATE = 0.001, 0.05
+
+
+class SiteStatus(enum.IntEnum):
+    FINISHED = 0
+    FAILED = 1
+    LATE = 2
+    OFFLINE = 3
+
+
+class Mixture:
+    """Everything about one study that follows from its seed.
+
+    Attributes:
+        added_sites: With the fault `roster_change`, those that the first roster lacks.
+    """
+
+    def __init__(self, seed: int) -> None:
+        rng = np.random.default_rng([seed, 0])
+        self.seed = seed
+        self.faults = {
+            name for name, rate in FAULT_PROBABILITIES.items() if rng.random() < rate and seed % 8
+        }
+        self.site_count = count = int(rng.choice([12, 40, 240]))
+        self.trial_count = int(rng.choice([30, 30, 100]))
+        self.sampler = str(rng.choice(["gaussian_process", "random"]))
+        self.total_noise = rng.choice([0.2, 0.3, None, None])
+        self.groups: IntArray = np.arange(count) // GROUP_SIZE
+        group_count = count // GROUP_SIZE
+        self.site_costs = np.exp(0.4 * rng.standard_normal(group_count))[self.groups]
+        self._optimum, self._curvature = rng.uniform(0.2, 0.8, 2), rng.uniform(0.15, 0.5)
+        self._regions = {
+            name: (self._optimum + rng.normal(0, 0.08, 2), rng.uniform(0.15, 0.45))
+            for name in ("divergence", "crash", "sporadic_divergence")
+        }
+        self._regions["early_peak"] = 1.0 * (self._optimum < 0.5), rng.uniform(0.3, 0.5)
+        self._diverged_score = rng.choice([0.0, 0.5])
+        site_limit = GROUP_SIZE if count == 12 else count
+        self._crashing_sites = rng.choice(site_limit, rng.integers(1, 4), replace=False)
+        self._crash_epochs = rng.choice([1, LAST_EPOCHS])
+        self._crash_status = rng.choice([SiteStatus.FAILED, SiteStatus.FAILED, SiteStatus.LATE])
+        self._unreliable_site = rng.integers(count)
+        affected_count = max(1, group_count // 20)
+        self._late_sites, self._outage_sites = (
+            np.isin(self.groups, rng.choice(group_count, affected_count, replace=False))
+            & (name in self.faults)
+            for name in ("late_group", "outage")
+        )
+        self.added_sites: BoolArray = self.groups >= group_count - affected_count
+        self.added_sites &= "roster_change" in self.faults
+        self._offsets = rng.normal(0, 0.04, group_count)[self.groups]
+        self._slopes = rng.normal(0, 0.04, (group_count, 2))[self.groups]
+        is_crashing = np.isin(self.groups, self.groups[self._crashing_sites])
+        is_crashing &= "crash" in self.faults
+        for sites in (self._late_sites, self._outage_sites, self.added_sites, is_crashing):
+            self._offsets[sites] = rng.uniform(-0.3, 0.1)
+            self._slopes[sites] = rng.normal(0, 0.12, 2)
+        self._seed_sd = rng.uniform(0.01, 0.03) * ("seed_variance" in self.faults)
+        max_epochs, max_seconds = int(LAST_EPOCHS * rng.uniform(2.5, 5)), rng.uniform(40, 200)
+        self.max_epochs = max_epochs if "tight_budget" in self.faults else None
+        self.max_seconds = max_seconds if "time_limit" in self.faults else None
+        baseline = (self._optimum + rng.normal(0, 0.3, 2)).clip(0, 1).round(3)
+        self.baseline = baseline if rng.random() < 0.5 else None
+        self._baseline_bonus = rng.choice([0, 0, 0, 0.1])  # Only the last rung shows it.
+
+    def _is_in_region(self, name: str, point: FloatArray) -> bool:
+        center, radius = self._regions[name]
+        return name in self.faults and bool(np.linalg.norm(point - center) < radius)
+
+    def _compute_site_scores(self, point: FloatArray, epochs: int) -> FloatArray:
+        is_last, progress = epochs == LAST_EPOCHS, np.log(epochs) / np.log(LAST_EPOCHS)
+        score = 0.65 + 0.15 * progress - self._curvature * ((point - self._optimum) ** 2).sum()
+        if self._is_in_region("early_peak", point):
+            score = 0.88 if epochs == 1 else score - 0.05
+        if is_last and self.baseline is not None and (point == self.baseline).all():
+            score += self._baseline_bonus
+        score -= 0.2 * (is_last and "overfit" in self.faults)
+        if is_last and self._is_in_region("divergence", point):
+            return np.full(self.site_count, self._diverged_score)
+        return np.asarray(score + self._offsets + self._slopes @ (point - 0.5)).clip(0, 1)
+
+    def compute_true_score(self, point: FloatArray, sites: BoolArray) -> float:
+        """Return the last rung's mean over `sites` and over all training seeds."""
+        rate = SPORADIC_DIVERGENCE_RATE * self._is_in_region("sporadic_divergence", point)
+        return float((1 - rate) * self._compute_site_scores(point, LAST_EPOCHS)[sites].mean())
+
+    def find_untrainable_sites(self, point: FloatArray, sites: BoolArray) -> set[int]:
+        """Return those of `sites` that never finish these settings, but finish others."""
+        indices = self._crashing_sites[sites[self._crashing_sites]]
+        return set(indices.tolist()) if self._is_in_region("crash", point) else set()
+
+    def compute_best_score(self, points: Iterable[FloatArray], sites: BoolArray) -> float:
+        """Return the best true score among those of `points` that all `sites` can train."""
+        trainable = (point for point in points if not self.find_untrainable_sites(point, sites))
+        return max((self.compute_true_score(point, sites) for point in trainable), default=0.0)
+
+    def run_training(
+        self, point: FloatArray, epochs: int, key: int, is_confirmation: bool
+    ) -> tuple[FloatArray, IntArray, BoolArray]:
+        """Return each site's score, its `SiteStatus`, and whether it stays for the round."""
+        seed_rng = np.random.default_rng([self.seed, 1 + is_confirmation, key])
+        scores = self._compute_site_scores(point, epochs) + self._seed_sd * seed_rng.normal()
+        has_diverged = seed_rng.random() < SPORADIC_DIVERGENCE_RATE and epochs == LAST_EPOCHS
+        scores *= not (has_diverged and self._is_in_region("sporadic_divergence", point))
+        rng = np.random.default_rng([self.seed, 3 + is_confirmation, key, epochs])
+        failure_rates = np.full(self.site_count, BACKGROUND_FAILURE_RATE * epochs / LAST_EPOCHS)
+        failure_rates[self._unreliable_site] += 0.3 * ("random_failure" in self.faults)
+        statuses = SiteStatus.FAILED * (rng.random(self.site_count) < failure_rates)
+        if self._is_in_region("crash", point) and epochs >= self._crash_epochs:
+            statuses[self._crashing_sites] = self._crash_status
+        statuses[self._late_sites & (epochs >= 9)] = SiteStatus.LATE
+        statuses[self._outage_sites & (rng.random() < 0.5) & is_confirmation] = SiteStatus.OFFLINE
+        return scores.clip(0, 1), statuses, rng.random(self.site_count) >= DROPOUT_RATE

@@ -1,0 +1,45 @@
+# One rule for a study's result
+
+## The problem
+
+`search/` chose the winner with 1,900 lines of special cases: finalists, challengers, replacements, failure checks, outage checks and former results.
+About 22 known issues were wrong results, and each fix had caused another. On 1,200 random mixtures of faults (`benchmarks/result_rule`, seeds from 0),
+24c7cdb presented a wrong result as confirmed in 21.1% of the studies, and 91 confirmed results had settings that a site cannot train.
+Its files are in that commit. `confirmation-interval.md`, `recommendation.md` and `baseline.md` describe them.
+
+## The decision
+
+`final_stage/rule.py` is a pure function of a `CandidateTable`. `stage.py` decides only when to apply it, and cuts its batch to the limits.
+docs/explanation-search.md states the rule. It follows a 205-line prototype, with these changes:
+
+| Change | Why | Effect, on 800 tuning seeds unless stated |
+|---|---|---|
+| A grid of Gaussian models and explicit sets of collapsed releases, instead of 4,000 particles | A particle needed its own inverse over all releases, and 100 repeats are legal. A Gaussian also fits "0 in 30% of the trainings" badly | The first version: 5.1% wrong and confirmed, 20.2% wrong. The prototype reported 7.5% on its own mixtures |
+| Failures in the search are logged, and a fault starts at some rung | The first version counted early failures in a hypothesis that ignored early successes, so a flaky site looked like a region | With a penalty of 0.3 instead of 0.2, a lower prior of a large common shift and fewer global regions (not measured apart): wrong 20.2% to 17.2%, with a crash 47% to 32% |
+| A fault of all settings from some time on | A site that broke during an extension made its better result lose to the former one | Fixed `test_a_site_that_starts_to_fail_all_settings_leaves_the_optimum` |
+| Two candidates even below 100 trials | One training misses a sporadic divergence 70% of the time, so the goal of 5% needs two to three | 11% more epochs without faults, at the same duration. Not ablated |
+| Up to 15% of the weight may be offline | The prototype's 2% would make nearly every result of 240 hospitals provisional, and a repeat costs hours | The result names the sites. One that failed similar settings still prevents a confirmation |
+| A search release that lacks sites has an error of 0.15 times their share | See the first wrong guess | The mean loss of a running study's recommendation against the search's incumbent: 0.0010 at 0, 0.0003 at 0.07, 0.0000 at 0.15 (27 studies of 5,000 trials) |
+| `confirm` is refused beyond `max_epochs` or `max_seconds`, and can raise them | Raising them silently would make every limit hold only by definition. `extend` cannot do it, since the search would spend the epochs | |
+| A cancelled evaluation is refunded only if every assigned site declined it | Refunding confirmations let healthy sites exceed `max_epochs`, and refunding nothing let an outage use it up | |
+
+## Wrong guesses
+
+- **The search's last-rung releases are plain observations.** Partial ones lack the slow sites. The search's model corrects that and the posterior did not, so in the
+  gate's campaign the time to target of the slow-site objectives rose from 17 to 30 s, and from 29 to 45 s. The two-setting benchmark did not show it.
+- **A baseline's low score is never a collapse.** Three releases of exactly 0.5, one of them the baseline's, then looked like common overfitting, and were confirmed.
+  A baseline now joins a collapse that other candidates show.
+- **No result once the best candidate has probably diverged.** That discarded untested candidates with a 40% chance, at the full regret.
+- **A former roster adds an independent error to each candidate.** It fixed one test, and made former winners lose three others. A common shift and slope fit all.
+
+## Rejected
+
+- A failing site submits the worst score. Failures are public, so totals on both sides of a crash threshold reveal its score to 0.009.
+- One cohort for a whole batch. With 5% dropouts, three candidates share fewer than K sites in whole groups 61% of the time.
+- Repeating the winner whenever an offline site returns. In a week of hospital time, a further serial batch costs about 10 hours.
+- Running the baseline as an ordinary trial under a small `max_epochs`. It could be pruned although it was better. Such a limit is now refused.
+
+## What remains
+
+A sporadic divergence that no confirmation meets is invisible, and causes most wrong confirmed results. Only more trainings help.
+The priors were set by hand on seeds 0 to 1,199 and on the scripted tests. docs/reference-performance.md reports seeds that were not used for that.

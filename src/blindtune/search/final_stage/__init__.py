@@ -1,0 +1,1 @@
+"""Chooses a study's confirmations and its result. docs/explanation-search.md states the rule."""

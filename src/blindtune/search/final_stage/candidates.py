@@ -1,0 +1,282 @@
+"""Builds the candidate table from a study's results and the search's forecasts."""
+
+from dataclasses import replace
+
+import numpy as np
+from scipy.spatial.distance import cdist
+
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.space import SearchSpace
+from blindtune.schema.study import Outcome, StudySpec
+from blindtune.search.advice import SearchLimits
+from blindtune.search.codes import encode_baseline, match_codes
+from blindtune.search.final_stage.coverage import (
+    compute_weight_factors,
+    convert_to_shares,
+    select_counted_confirmations,
+    select_dropouts,
+)
+from blindtune.search.final_stage.table import CandidateTable, SiteStatus, Trainings
+from blindtune.search.history import History
+from blindtune.search.model.extrapolation import Extrapolation
+from blindtune.search.model.features import UNIFORM_SD, FeatureEncoder
+from blindtune.search.model.forecast import TrialModel
+from blindtune.search.ranking import LOWER_BOUND_SDS, Ranking, select_failed
+from blindtune.search.results import StudyResults, select_attempts
+
+# Of a Gaussian kernel, relative to the mean distance between uniformly random configurations.
+LENGTH_SCALES = (0.5, 1.0)
+# No forecast is less certain than this, and no group differs by more.
+MAX_SD = 0.3
+# A forecast is uncertain by at least this fraction of the loss that it expects.
+LOSS_SD_FACTOR = 0.8
+# The sites that a release of the search lacks are often the slow ones, which can differ together by
+# this much. The search's model corrects for that, and a single release does not.
+MISSING_SITES_SD = 0.15
+
+
+def build_table(
+    spec: StudySpec,
+    history: History,
+    model: TrialModel,
+    ranking: Ranking,
+    limits: SearchLimits,
+    leader_count: int,
+) -> CandidateTable:
+    """Tabulate the `leader_count` best trials, about as many others, and all confirmed settings."""
+    results, encoder = history.results, FeatureEncoder(SearchSpace(spec.search_space))
+    # The last rung's releases enter the posterior directly, so this model must not have them.
+    is_lower = np.arange(history.rung_count) < max(history.rung_count - 1, 1)
+    lower_history = History(spec, replace(results, means=np.where(is_lower, results.means, np.nan)))
+    lower_model = Extrapolation(encoder)
+    lower_model.update_model(lower_history)
+    queued_codes = limits.queued.codes[limits.queued.is_confirmation]
+    baseline = encode_baseline(spec)
+    required_codes = np.vstack([history.codes[results.is_confirmation], queued_codes, baseline])
+    trials = _select_trials(history, lower_model, ranking, required_codes, leader_count)
+    unit, rungs = _compute_unit(history), lower_history.release_counts[trials] - 1
+    forecast_model = lower_model if spec.sampler == "random" else model
+    means, sds, risks = _forecast_trials(lower_history, forecast_model, lower_model, trials, unit)
+    means += _bound_last_rung_leads(spec, history, trials, means, unit)
+    codes = history.codes[trials]
+    codes = np.vstack([codes, baseline[~match_codes(baseline, codes)]])
+
+    def append_baseline(values: np.ndarray, value: float) -> np.ndarray:
+        shape = len(codes) - len(trials), *values.shape[1:]
+        return np.concatenate([values, np.full(shape, value, values.dtype)])
+
+    first_scores = np.where(history.is_precise[trials, 0], history.scores[trials, 0], means)
+    first_scores = append_baseline(first_scores, np.median(first_scores))
+    cohorts, weights = results.unpack_cohorts(trials, rungs), results.population.weights
+    periods = _label_periods(history)[trials, rungs]
+    is_awaited = results.is_complete[trials, rungs] & (periods == 0)
+    groups = results.population.group_indices
+    return CandidateTable(
+        codes=codes,
+        trials=append_baseline(trials, -1),
+        is_baseline=match_codes(codes, baseline),
+        correlations=_compute_correlations(encoder.encode_codes(codes), first_scores, spec),
+        forecasts=append_baseline(means, np.median(means)) / unit,
+        forecast_sds=append_baseline(sds, 0) / unit,
+        forecast_risks=append_baseline(np.fmax(risks, select_failed(history)[trials]), 0),
+        early_rungs=append_baseline(rungs, -1),
+        early_periods=append_baseline(periods, 0),
+        early_finishes=append_baseline(cohorts, False),
+        early_absences=append_baseline(~cohorts & is_awaited[:, None], False),
+        early_failures=append_baseline(results.unpack_failures(trials), False),
+        trainings=_tabulate_trainings(
+            spec, history, codes, queued_codes, limits, lower_model.period_shifts, unit
+        ),
+        site_weights=weights / weights.sum(),
+        site_groups=np.where(weights > 0, groups, groups.max() + 1),
+        group_offsets=model.group_offsets / unit,
+        group_sds=(np.hypot(model.group_sds, model.group_offsets) / unit).clip(max=MAX_SD),
+        max_score=1 / unit,
+    )
+
+
+def _forecast_trials(
+    history: History, model: TrialModel, lower_model: TrialModel, trials: IntArray, unit: float
+) -> tuple[FloatArray, FloatArray, FloatArray]:
+    """Return the means, deviations and risks of `model`, at the level of `lower_model`."""
+    forecast, own_means = model.forecast_trials(trials), lower_model.forecast_trials(trials).means
+    lows, means, highs = model.convert_to_scores(
+        forecast.means + np.outer([-1, 0, 1], forecast.sds)
+    )
+    means, sds = means + np.median(own_means - means), ((highs - lows) / 2).clip(max=MAX_SD * unit)
+    noise_sds = np.fmin.reduce(
+        np.where(history.is_pure_noise, np.inf, history.noise_sds)[trials], 1
+    )
+    # A smooth model can mistake a narrow optimum for noise. A higher rung is better evidence of it.
+    rungs = history.release_counts[trials] - 1
+    cohort_sds = unit * _compute_cohort_sds(history, trials, rungs)
+    excesses = (own_means - 2 * np.hypot(noise_sds, cohort_sds) - means).clip(0)
+    means += excesses * rungs / max(history.rung_count - 1, 1)
+    # The random sampler's forecasts are single releases, so they shrink by their noise.
+    variance = (MAX_SD * unit) ** 2
+    if model is lower_model:
+        first_scores = history.scores[history.is_precise[:, 0], 0]
+        noise_variance = np.nanmin(history.noise_sds[:, 0]) ** 2
+        variance = max(first_scores.var() - noise_variance, noise_variance / 4, 1e-30)
+    precisions = variance / (variance + noise_sds**2)
+    center = np.average(
+        np.r_[means, means.min().clip(0, 1) - MAX_SD * unit], weights=np.r_[precisions, 1e-9]
+    )
+    means = center + precisions * (means - center)
+    # A forecast of a loss may rest on a few dissimilar trials that peaked early.
+    losses = (
+        history.scores[trials, rungs]
+        - 2 * history.noise_sds[trials, rungs]
+        - 2 * cohort_sds
+        - means
+    )
+    means -= LOWER_BOUND_SDS * sds
+    return (
+        means.clip(0, 1),
+        np.hypot(np.maximum(sds, LOSS_SD_FACTOR * losses), excesses).clip(max=MAX_SD * unit),
+        forecast.risks,
+    )
+
+
+def _bound_last_rung_leads(
+    spec: StudySpec, history: History, trials: IntArray, means: FloatArray, unit: float
+) -> FloatArray:
+    """A Gaussian posterior would take one trial's lead for noise if many others agree."""
+    residuals = np.where(history.is_precise[trials, -1], history.scores[trials, -1], np.nan) - means
+    if history.rung_count == 1 or np.isnan(residuals).all():
+        return np.zeros(len(trials))
+    sds = np.hypot(
+        history.noise_sds[trials, -1], unit * _compute_last_cohort_sds(spec, history, trials)
+    )
+    return np.asarray(np.fmax(residuals - np.nanmedian(residuals) - 3 * sds, 0))
+
+
+def _compute_last_cohort_sds(spec: StudySpec, history: History, trials: IntArray) -> FloatArray:
+    """The random sampler's forecasts lack the last rung, whose releases then need more weight."""
+    return _compute_cohort_sds(history, trials, -1) / (4 if spec.sampler == "random" else 1)
+
+
+def _compute_cohort_sds(history: History, trials: IntArray, rungs: IntArray | int) -> FloatArray:
+    weights = history.results.population.weights
+    missing_shares = ~history.results.unpack_cohorts(trials, rungs) @ weights / weights.sum()
+    return np.asarray(MISSING_SITES_SD * missing_shares)
+
+
+def _compute_unit(history: History) -> float:
+    """Return twice the magnitude of the scores as a fraction of the range, at most 1."""
+    is_used = history.is_precise & ~history.has_diverged
+    is_used = is_used if is_used.any() else history.is_precise
+    scores = np.where(history.is_pure_noise, np.nan, history.all_scores)
+    is_used = is_used | (scores == np.fmax.reduce(scores, axis=None))
+    magnitudes = np.abs(history.results.means[is_used]) + 3 * history.results.noise_sds[is_used]
+    return float(np.clip(2 * magnitudes.max(initial=0) / abs(history.score_span), 1e-12, 1))
+
+
+def _label_periods(history: History) -> IntArray:
+    periods = history.release_periods
+    return np.asarray((periods + 1) * (periods != history.results.population.log_index))
+
+
+def _select_trials(
+    history: History, model: TrialModel, ranking: Ranking, required_codes: FloatArray, count: int
+) -> IntArray:
+    """Return one released trial per candidate. The gaps between the others' ranks grow."""
+    released = np.flatnonzero(history.release_counts > 0)
+    released = released[np.argsort(-ranking.scores[released], kind="stable")]
+    has_diverged = history.has_diverged[released]
+    order = released[~has_diverged.any(axis=1)]
+    ranks = np.geomspace(count + 1, max(len(order), 2 * count), count).round().astype(int) - 1
+    ranks = np.r_[:count, ranks, count : 2 * count * (len(order) <= 2 * count)]
+    hashes, required_hashes = (
+        codes.view(np.uint64).sum(axis=1) for codes in (history.codes[released], required_codes)
+    )
+    required = released[np.isin(hashes, required_hashes)]
+    parts = [
+        order[ranks[ranks < len(order)]],
+        order[np.argsort(-model.forecast_trials(order).means)[: count // 8]],
+        released[has_diverged[:, -1]][: count // 2],
+        required[match_codes(history.codes[required], required_codes)],
+        released[:1],
+    ]
+    trials = np.concatenate(parts)
+    first_trials = {history.codes[trial].tobytes(): trial for trial in trials[::-1].tolist()}
+    return np.array(sorted(first_trials.values()))
+
+
+def _compute_correlations(
+    features: FloatArray, first_scores: FloatArray, spec: StudySpec
+) -> FloatArray:
+    """Most settings may be irrelevant, so the first rung's score is a third of the distance."""
+    scores = (first_scores - first_scores.mean()) / max(first_scores.std(), 1e-15)
+    points = features / (UNIFORM_SD * np.sqrt(len(spec.search_space)))
+    points = np.column_stack([points, scores / np.sqrt(2)])
+    distances = cdist(points, points, "sqeuclidean") / 3
+    return np.asarray(np.mean([np.exp(-distances / (2 * size**2)) for size in LENGTH_SCALES], 0))
+
+
+def _tabulate_trainings(
+    spec: StudySpec,
+    history: History,
+    codes: FloatArray,
+    queued_codes: FloatArray,
+    limits: SearchLimits,
+    period_shifts: FloatArray,
+    unit: float,
+) -> Trainings:
+    results = history.results
+    is_trained = ~np.isnan(results.means[:, -1]) & (history.rung_count > 1)
+    trials = np.flatnonzero(results.is_confirmation | is_trained)
+    trials = trials[match_codes(history.codes[trials], codes)]
+    indices = {row.tobytes(): index for index, row in enumerate(codes)}
+    trained_codes = np.vstack([history.codes[trials], queued_codes])
+    is_confirmation = results.is_confirmation[trials]
+    scores = np.where(history.is_pure_noise[trials, -1], np.nan, history.all_scores[trials, -1])
+    next_trials = trials if results.next_trials is None else results.next_trials[trials]
+    is_released = ~np.isnan(scores)
+    is_attempt = select_attempts(results.outcomes[trials]) & (trials >= limits.first_attempt_trial)
+    factors = compute_weight_factors(results, trials) * is_released[:, None]
+    dropouts = select_dropouts(results, trials) & is_released[:, None]
+
+    def append_queued(values: np.ndarray, value: float) -> np.ndarray:
+        shape = len(queued_codes), *values.shape[1:]
+        return np.concatenate([values, np.full(shape, value, values.dtype)])
+
+    return Trainings(
+        candidates=np.array([indices[row.tobytes()] for row in trained_codes], np.int64),
+        trials=append_queued(trials, -1),
+        next_trials=append_queued(np.maximum(next_trials, trials + 1), 0),
+        is_confirmation=append_queued(is_confirmation, True),
+        is_pending=append_queued(results.outcomes[trials, -1] == Outcome.OPEN, True),
+        is_attempt=append_queued(is_confirmation & is_attempt, True),
+        is_counted=append_queued(select_counted_confirmations(spec, results)[trials], False),
+        has_failed=append_queued(results.has_failed[trials, -1], False),
+        scores=append_queued(scores / unit, np.nan),
+        noise_sds=append_queued(history.noise_sds[trials, -1] / unit + 0 * scores, np.nan),
+        cohort_sds=append_queued(
+            _compute_last_cohort_sds(spec, history, trials) * ~is_confirmation, 0
+        ),
+        periods=append_queued(_label_periods(history)[trials, -1], 0),
+        period_shifts=append_queued(period_shifts[trials, -1] / unit, 0),
+        site_shares=append_queued(convert_to_shares(results, factors), 0),
+        site_statuses=append_queued(
+            _tabulate_statuses(results, trials, is_released), SiteStatus.OFFLINE
+        ),
+        site_coverage=append_queued(np.maximum(factors, dropouts), 0),
+    )
+
+
+def _tabulate_statuses(
+    results: StudyResults, trials: IntArray, is_released: BoolArray
+) -> np.ndarray:
+    """Formats 1 to 3 lack the reports, so any site outside a confirmation may have been late."""
+    is_reported = np.isin(trials, list(results.unfinished_sites))[:, None]
+    is_current = ~np.isin(trials, list(results.outdated_trials))[:, None]
+    is_finished = is_reported & is_current & ~results.mark_sites(results.unfinished_sites, trials)
+    is_late = ~is_reported & is_current & results.is_confirmation[trials, None]
+    conditions = {
+        SiteStatus.FINISHED: is_finished | results.unpack_cohorts(trials, -1),
+        SiteStatus.FAILED: results.mark_sites(results.failed_sites, trials),
+        SiteStatus.LATE: is_late | results.mark_sites(results.late_sites, trials),
+    }
+    masks = [mask & is_released[:, None] for mask in conditions.values()]
+    return np.select(masks, list(conditions), SiteStatus.OFFLINE).astype(np.uint8)

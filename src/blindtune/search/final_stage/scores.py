@@ -1,0 +1,238 @@
+"""The posterior of the candidates' true scores: a mixture of Gaussian models.
+
+    true score = forecast + common shift + smooth residual + the forecast's own error
+    release = true score + cohort effect + seed effect + noise
+
+The search's releases have a further common bias, since they have selected the candidates. Each
+former roster has a shift. A release may instead have *collapsed* to a level that does not depend on
+the settings. The mixture weighs each variance of the grid, with each plausible set of collapses.
+"""
+
+import itertools
+from typing import NamedTuple
+
+import numpy as np
+from scipy.special import logsumexp, softmax
+
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.search.final_stage.regions import (
+    PERSISTENT_RATE,
+    SAMPLE_COUNT,
+    SPORADIC_RATE,
+    Fault,
+    infer_fault,
+)
+from blindtune.search.final_stage.table import CandidateTable
+
+# By term of `ScorePosterior._compute_terms`, each standard deviation or factor and its probability.
+SCALE_PRIORS = (
+    {0.04: 0.82, 0.1: 0.13, 0.3: 0.05},
+    {0.005: 0.6, 0.02: 0.33, 0.06: 0.06, 0.25: 0.01},
+    {0.1: 0.35, 0.3: 0.45, 1.0: 0.2},
+    {0.001: 0.55, 0.008: 0.18, 0.02: 0.14, 0.045: 0.12, 0.12: 0.01},
+    {1.0: 0.75, 4.0: 0.25},
+)
+# Of a group's deviation at one candidate, a former roster's shift and the baseline's own error.
+INTERACTION_SD, PERIOD_SD, BASELINE_SD = 0.015, 0.05, 0.15
+# A former roster also scales the differences between candidates, by this fraction.
+PERIOD_SLOPE_SD = 0.2
+# A forecast's deviation beyond this applies at any scale.
+MAX_SCALED_SD = 0.1
+# The part of the residual, and of a forecast's error, that similar candidates do not share.
+OWN_SHARES = 0.1, 0.4
+# The probabilities that some region always collapses, and that one does so sporadically.
+COLLAPSE_PROBABILITIES = 0.2, 0.15
+ISOLATED_COLLAPSE_RATE = 0.0002
+# A collapse loses at least this much. Its level is the worst score, or any other as given here.
+# The collapses are equal, or differ by the spread.
+MIN_COLLAPSE, LEVEL_DEPTH, LEVEL_SD, LEVEL_SPREAD = 0.1, 0.4, 0.3, 0.02
+MAX_COLLAPSE_SET_COUNT = 3
+# The samples have this many hypotheses, at equal steps of their cumulative probability.
+STRATUM_COUNT = 125
+
+
+class Quantities(NamedTuple):
+    """Means of candidates' scores over some sites.
+
+    Attributes:
+        site_shares: Shape (quantities, sites).
+        trainings: The training whose seed it has, or -1 for the mean over all seeds.
+        periods: As in `Trainings`.
+    """
+
+    candidates: IntArray
+    site_shares: FloatArray
+    trainings: IntArray
+    periods: IntArray
+
+
+def _compute_log_densities(residuals: FloatArray, covariances: FloatArray) -> FloatArray:
+    """Omit the constant, which is equal for all hypotheses."""
+    squares = np.linalg.solve(covariances, residuals) @ residuals
+    return np.asarray(-(squares + np.linalg.slogdet(covariances)[1]) / 2)
+
+
+class ScorePosterior:
+    """Holds samples of the hypothesis, given which it samples any `Quantities`.
+
+    Attributes:
+        has_collapsed: By training, whether its release has probably collapsed.
+    """
+
+    def __init__(
+        self, table: CandidateTable, regions: FloatArray, rng: np.random.Generator
+    ) -> None:
+        self._table, self._rng, trainings = table, rng, table.trainings
+        rows = np.flatnonzero(trainings.is_released)
+        self._releases = Quantities(
+            trainings.candidates[rows], trainings.site_shares[rows], rows, trainings.periods[rows]
+        )
+        self._scores, noise_variances = trainings.scores[rows], trainings.noise_sds[rows] ** 2
+        means, terms = self._compute_terms(self._releases)
+        is_search = ~trainings.is_confirmation[rows]
+        terms[0] += np.outer(is_search, is_search) / 4
+        periods = trainings.periods[rows]
+        is_former = (periods[:, None] == periods) & (periods > 0)
+        spreads = self._scores - is_former @ self._scores / is_former.sum(axis=1).clip(1)
+        terms[-1] += PERIOD_SLOPE_SD**2 * is_former * np.outer(spreads, spreads)
+        terms[-1] += np.diag(noise_variances + trainings.cohort_sds[rows] ** 2 + 1e-12)
+        self._residuals, self._terms = self._scores - trainings.period_shifts[rows] - means, terms
+        grid = np.array(list(itertools.product(*(prior.items() for prior in SCALE_PRIORS))))
+        self._variances = np.column_stack([grid[..., 0] ** 2, np.ones(len(grid))])
+
+        self._collapse_sets = self._list_collapse_sets()
+        log_weights, losses = [], []
+        for is_collapsed in self._collapse_sets:
+            block = terms[:, ~is_collapsed][:, :, ~is_collapsed]
+            covariances = np.tensordot(self._variances, block, 1)
+            densities = _compute_log_densities(self._residuals[~is_collapsed], covariances)
+            log_evidence, *loss = self._sample_collapses(regions, is_collapsed)
+            log_weights.append(densities + log_evidence + np.log(grid[..., 1]).sum(axis=1))
+            losses.append(loss)
+        weights = softmax(log_weights)
+        quantiles = (np.arange(STRATUM_COUNT) + 0.5) / STRATUM_COUNT
+        self._hypotheses = weights.cumsum().searchsorted(quantiles)
+        self._set_indices = np.repeat(self._hypotheses // len(grid), SAMPLE_COUNT // STRATUM_COUNT)
+        self._rates, self._mean_rates, self._levels = (
+            np.array(values)[self._set_indices, np.arange(SAMPLE_COUNT)]
+            for values in zip(*losses, strict=True)
+        )
+        self._is_collapsed = np.zeros((SAMPLE_COUNT, len(trainings.scores) + 1), np.bool_)
+        self._is_collapsed[:, rows] = self._collapse_sets[self._set_indices]
+        self.has_collapsed: BoolArray = self._is_collapsed[:, :-1].mean(axis=0) > 0.5
+
+    def _compute_terms(self, quantities: Quantities) -> tuple[FloatArray, FloatArray]:
+        """Return the prior means, and a covariance matrix per scale. The last has no scale."""
+        table, (candidates, site_shares, trainings, periods) = self._table, quantities
+        memberships = table.site_groups[:, None] == np.arange(len(table.group_offsets))
+        imbalances = (site_shares - table.site_weights) @ memberships
+        is_same, sds = candidates[:, None] == candidates, table.forecast_sds[candidates]
+        correlations = table.correlations[np.ix_(candidates, candidates)]
+        residual_term, error_term = (
+            correlations + share * (is_same - correlations) for share in OWN_SHARES
+        )
+        cohort_term = (imbalances * table.group_sds**2) @ imbalances.T
+        # An error of a period's shift affects both its releases and the forecasts from them.
+        labels = np.setdiff1d(np.r_[periods, table.early_periods], 0)
+        loadings = 1.0 * (periods[:, None] == labels) - (
+            table.early_periods[candidates, None] == labels
+        )
+        excess_sds = (sds - MAX_SCALED_SD).clip(0)
+        terms = [
+            np.ones(is_same.shape),
+            residual_term,
+            error_term * np.outer(sds, sds),
+            (trainings[:, None] == trainings) & (trainings >= 0),
+            cohort_term + is_same * INTERACTION_SD**2 * (imbalances @ imbalances.T),
+            is_same * BASELINE_SD**2 * table.is_baseline[candidates]
+            + PERIOD_SD**2 * loadings @ loadings.T
+            + correlations * np.outer(excess_sds, excess_sds),
+        ]
+        return table.forecasts[candidates] + imbalances @ table.group_offsets, np.array(terms)
+
+    def _list_collapse_sets(self) -> BoolArray:
+        """Return shape (sets, releases): no release, and the lowest of those far too low."""
+        table, candidates, scores = self._table, self._releases.candidates, self._scores
+        margins = 2 * table.trainings.noise_sds[self._releases.trainings]
+        has_forecast = table.trials[candidates] >= 0
+        shift = (self._residuals - margins).max(where=has_forecast, initial=0)
+        own_shortfalls = np.where(candidates[:, None] == candidates, scores - margins, 0)
+        shortfalls = own_shortfalls.max(axis=1, initial=0) - scores
+        shortfalls = np.fmax(shortfalls, np.where(has_forecast, shift - self._residuals, 0))
+        is_low = shortfalls > MIN_COLLAPSE + margins
+        values = np.sort(scores[is_low])
+        limits = values[np.argsort(-np.diff(values, append=np.inf))[:MAX_COLLAPSE_SET_COUNT]]
+        limits = np.r_[-np.inf, limits][:, None]
+        # A baseline can have any score, so only the level of the others shows its collapse.
+        is_level = ~has_forecast & (np.abs(scores - limits) <= margins + LEVEL_SPREAD)
+        is_level |= ~has_forecast & (scores <= margins) & (limits > -np.inf)
+        return np.asarray(is_low & (scores <= limits) | is_level)
+
+    def _sample_collapses(
+        self, regions: FloatArray, is_collapsed: BoolArray
+    ) -> tuple[float, FloatArray, FloatArray, FloatArray]:
+        """Return the log evidence, the candidates' collapse rates, their means, and levels."""
+        table, rng, count = self._table, self._rng, int(is_collapsed.sum())
+        candidates, rows = self._releases.candidates, self._releases.trainings[is_collapsed]
+        failures = np.bincount(candidates[is_collapsed], minlength=len(table.codes))
+        successes = np.bincount(candidates[~is_collapsed], minlength=len(table.codes))
+        priors = np.array([PERSISTENT_RATE, SPORADIC_RATE, SPORADIC_RATE])
+        pairs = zip(COLLAPSE_PROBABILITIES, (PERSISTENT_RATE, SPORADIC_RATE), strict=True)
+        log_evidence, indices, memberships = infer_fault(
+            [Fault(*pair, regions, successes, failures) for pair in pairs],
+            ISOLATED_COLLAPSE_RATE,
+            rng,
+        )
+        if not count:
+            return log_evidence, 0 * memberships, 0 * memberships, np.zeros(SAMPLE_COUNT)
+        alphas, betas = priors[indices, :1] + failures, priors[indices, 1:] + successes
+        rates = (rng.random(memberships.shape) < memberships) * rng.beta(alphas, betas)
+        scores, variances = self._scores[is_collapsed], table.trainings.noise_sds[rows] ** 2
+        variances += (LEVEL_SPREAD / 10) ** 2
+        residuals, noise = scores - (np.median(table.forecasts) - LEVEL_DEPTH), np.diag(variances)
+        spreads = np.multiply.outer([0, LEVEL_SPREAD**2], np.eye(count))
+        densities = np.r_[
+            _compute_log_densities(scores, noise),
+            _compute_log_densities(residuals, LEVEL_SD**2 + noise + spreads),
+        ]
+        level, level_sd = np.average(scores, weights=1 / variances), (1 / variances).sum() ** -0.5
+        levels = rng.normal(level, level_sd, SAMPLE_COUNT)
+        levels *= rng.random(SAMPLE_COUNT) > softmax(densities)[0]
+        log_evidence += logsumexp(densities) - np.log(3) + count * np.log(ISOLATED_COLLAPSE_RATE)
+        return log_evidence, rates, memberships * alphas / (alphas + betas), levels
+
+    def sample_true_scores(self) -> tuple[FloatArray, FloatArray]:
+        """Return `sample_scores` of each candidate, over all sites and seeds."""
+        count, weights = len(self._table.codes), self._table.site_weights
+        shares = np.tile(weights, (count, 1))
+        return self.sample_scores(
+            Quantities(np.arange(count), shares, np.full(count, -1), np.zeros(count, np.int64))
+        )
+
+    def sample_scores(self, quantities: Quantities) -> tuple[FloatArray, FloatArray]:
+        """Return shape (samples, quantities), and the means with less sampling error."""
+        count, candidates = len(quantities.candidates), quantities.candidates
+        joint = Quantities._make(map(np.concatenate, zip(quantities, self._releases, strict=True)))
+        prior_means, terms = self._compute_terms(joint)
+        terms[:, count:, count:] = self._terms
+        hypotheses, strata = np.unique(self._hypotheses, return_inverse=True)
+        set_indices, grid_indices = np.divmod(hypotheses, len(self._variances))
+        covariances = np.tensordot(self._variances[grid_indices], terms, 1)
+        # A collapsed release says nothing about these scores.
+        rows = np.arange(count, len(prior_means))
+        covariances[:, rows, rows] += 1e9 * self._collapse_sets[set_indices]
+        cross = covariances[:, count:, :count]
+        gains = np.linalg.solve(covariances[:, count:, count:], cross).mT
+        remainders = covariances[:, :count, :count] - gains @ cross + 1e-10 * np.eye(count)
+        normals = self._rng.standard_normal((STRATUM_COUNT, SAMPLE_COUNT // STRATUM_COUNT, count))
+        samples = (normals @ np.linalg.cholesky(remainders).mT[strata]).reshape(-1, count)
+        means = (prior_means[:count] + gains @ self._residuals)[strata].repeat(normals.shape[1], 0)
+        samples += means
+        has_seed, is_collapsed = (
+            quantities.trainings >= 0,
+            self._is_collapsed[:, quantities.trainings],
+        )
+        for values, rates in ((samples, self._rates), (means, self._mean_rates)):
+            own_rates = np.where(has_seed, is_collapsed, rates[:, candidates])
+            values -= own_rates * (values - self._levels[:, None]).clip(0)
+        return samples.clip(0, self._table.max_score), means.mean(axis=0)

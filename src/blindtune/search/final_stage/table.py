@@ -1,0 +1,110 @@
+"""The candidate table: all that the result rule knows about a study."""
+
+import enum
+from dataclasses import dataclass
+
+import numpy as np
+
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array
+
+
+class SiteStatus(enum.IntEnum):
+    """How a training ended at a site. Of several trainings, the lowest value counts."""
+
+    FINISHED = 0
+    FAILED = 1
+    LATE = 2
+    OFFLINE = 3
+
+
+@dataclass(frozen=True)
+class Trainings:
+    """One row per training through the last rung: a confirmation, or a release of the search.
+
+    Attributes:
+        trials: -1 for a confirmation that has not opened yet.
+        next_trials: The first trial that started after its release.
+        is_pending: It is open, or has not opened yet.
+        is_attempt: It is a confirmation that counts towards the limits of the latest request.
+        is_counted: It is a confirmation with a release of the present sites and ordinary noise.
+        has_failed: It has no release because too many trainers failed.
+        scores: NaN without a release, or if that is pure noise, like `noise_sds`.
+        cohort_sds: A further error, for a release of the search that lacks sites.
+        periods: 0 for the present sites. Otherwise, equal for equal rosters.
+        period_shifts: What the search expects that period to add to a score.
+        site_shares: Shape (trainings, sites): each site's share of the release.
+        site_statuses: Shape (trainings, sites): `SiteStatus` values. `OFFLINE` without a release.
+        site_coverage: Shape (trainings, sites): 1 if the release has measured the site, or lacks
+            it only through a dropout. Otherwise its weight, as a fraction of the usual one.
+    """
+
+    candidates: IntArray
+    trials: IntArray
+    next_trials: IntArray
+    is_confirmation: BoolArray
+    is_pending: BoolArray
+    is_attempt: BoolArray
+    is_counted: BoolArray
+    has_failed: BoolArray
+    scores: FloatArray
+    noise_sds: FloatArray
+    cohort_sds: FloatArray
+    periods: IntArray
+    period_shifts: FloatArray
+    site_shares: FloatArray
+    site_statuses: UInt8Array
+    site_coverage: FloatArray
+
+    @property
+    def is_released(self) -> BoolArray:
+        return ~np.isnan(self.scores)
+
+    @property
+    def is_confirmed(self) -> BoolArray:
+        return self.is_confirmation & self.is_released
+
+
+@dataclass(frozen=True)
+class CandidateTable:
+    """One row per configuration. Scores are higher when better, from 0 to `max_score`.
+
+    Their unit is the score range, or twice the magnitude of the study's scores if that is less.
+
+    Attributes:
+        trials: The search's trial of the configuration, or -1 for a baseline without one.
+        correlations: Shape (candidates, candidates): the similarity of their settings.
+        forecasts: The search's differences between them, at the level of their lower rungs.
+        forecast_risks: The search's probability that the training fails or diverges.
+        early_rungs: The latest released rung below the last, or -1.
+        early_periods: That release's, as in `Trainings`.
+        early_finishes: Shape (candidates, sites): that release has the site.
+        early_absences: Likewise, that rung waited for the site and lacks it.
+        early_failures: Likewise, the site's trainer failed in the search's trial.
+        site_weights: Each site's share of the true score.
+        site_groups: Indices of `group_offsets`. The sites that have left are in the last group.
+        group_offsets: Each group's expected score minus the true score.
+    """
+
+    codes: FloatArray
+    trials: IntArray
+    is_baseline: BoolArray
+    correlations: FloatArray
+    forecasts: FloatArray
+    forecast_sds: FloatArray
+    forecast_risks: FloatArray
+    early_rungs: IntArray
+    early_periods: IntArray
+    early_finishes: BoolArray
+    early_absences: BoolArray
+    early_failures: BoolArray
+    trainings: Trainings
+    site_weights: FloatArray
+    site_groups: IntArray
+    group_offsets: FloatArray
+    group_sds: FloatArray
+    max_score: float
+
+    def sum_trainings(self, values: BoolArray | FloatArray) -> FloatArray:
+        """Sum `values`, which has a row per training, by candidate."""
+        indicators = np.arange(len(self.codes))[:, None] == self.trainings.candidates
+        return np.asarray(indicators.astype(np.float64) @ values)
