@@ -72,6 +72,18 @@ COVERED_FILES = {
         FUNCTION,
         {"train.py": "run(['Rscript', 'fit.R'])", "fit.R": "source('a.R')", "a.R": ""},
     ),
+    "module in a subprocess": (
+        FUNCTION,
+        {"train.py": "run([sys.executable, '-m', 'tools.fit'])", "tools/fit.py": ""},
+    ),
+    "joined paths": (
+        FUNCTION,
+        {
+            "train.py": "load(ROOT / 'lib' / 'a.py')\nrun(os.path.join(ROOT, 'bin', 'b.sh'))",
+            "lib/a.py": "",
+            "bin/b.sh": "",
+        },
+    ),
     "docstring and comment": (FUNCTION, {"train.py": "'''See notes.py'''\n# import notes"}),
     "syntax error": (FUNCTION, {"train.py": "def"}),
     "code_files": (

@@ -10,6 +10,7 @@ from typing import NamedTuple
 _WORD = re.compile(r"[\w.~/+@${}-]{1,255}")
 _MODULE_NAME = re.compile(r"\.*\w+(\.\w+)*")
 _IMPORT_FUNCTIONS = ("import_module", "__import__")
+_PATH_FUNCTIONS = ("join", "joinpath", "Path")
 
 
 class References(NamedTuple):
@@ -63,7 +64,10 @@ def parse_python(content: bytes) -> References:
         if isinstance(node, ast.Constant) and isinstance(node.value, str) and node not in docstrings
     ]
     strings = [text for text in strings if len(text) < 256 and text.isprintable()]
+    # The arguments of a subprocess, such as `"-m", "tools.fit"`, are adjacent in `strings`.
+    modules += parse_script("\n".join(strings).encode()).modules
     words = [word for text in strings for word in (text, *_WORD.findall(text))]
+    words += [path for path in map(_get_path, nodes) if "/" in path and path.isprintable()]
     edits_import_path = re.search(rb"\bsys\.path\b|\baddsitedir\b", content)
     return References(modules, words, [*strings, "."] if edits_import_path else [])
 
@@ -76,7 +80,7 @@ def _list_imported_modules(node: ast.AST) -> list[str]:
         return [prefix + alias.name for alias in node.names]
     if not isinstance(node, ast.Call) or not node.args:
         return []
-    if getattr(node.func, "attr", getattr(node.func, "id", "")) not in _IMPORT_FUNCTIONS:
+    if _get_function_name(node) not in _IMPORT_FUNCTIONS:
         return []
     name = _get_text(node.args[0])
     if name.startswith("."):
@@ -88,6 +92,19 @@ def _list_imported_modules(node: ast.AST) -> list[str]:
     # The name is computed, so it can be any module of the package that its constant start names.
     package, dot, _ = name.partition("*")[0].rpartition(".")
     return [f"{package}.*" if dot else ".*"]
+
+
+def _get_path(node: ast.AST) -> str:
+    """Return the path that `/`, `join` or `Path` builds, with `*` for each computed part."""
+    if isinstance(node, ast.BinOp) and isinstance(node.op, ast.Div):
+        return f"{_get_path(node.left)}/{_get_path(node.right)}"
+    if isinstance(node, ast.Call) and _get_function_name(node) in _PATH_FUNCTIONS:
+        return "/".join(map(_get_path, node.args))
+    return node.value if isinstance(node, ast.Constant) and isinstance(node.value, str) else "*"
+
+
+def _get_function_name(node: ast.Call) -> str:
+    return str(getattr(node.func, "attr", getattr(node.func, "id", "")))
 
 
 def _get_text(node: ast.AST) -> str:
