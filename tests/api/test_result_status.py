@@ -99,6 +99,21 @@ def test_a_result_of_an_earlier_release_stays_as_recorded(
     assert "An earlier release" in output and "Gain" not in output
 
 
+def test_a_result_of_an_earlier_release_keeps_its_failed_sites(
+    cluster, campaign, confirmed_study, client
+):
+    campaign.end_study(confirmed_study, missing_site_indices=(6, 7, 8, 9))
+    for replica in cluster.replicas:
+        replica.apply_entries()
+        study = replica.state.studies_by_name[confirmed_study]
+        trial = study.recommendation.trial
+        study.progress.failed_sites = {trial: [9], trial + 1: [8]}
+
+    study = client.get_study(confirmed_study)
+    assert study.recommendation.failed_sites == ["hospital-9"]
+    assert "The trainer failed at these settings at hospital-9." in study.result_summary
+
+
 def test_an_acceptance_is_logged_and_reaches_the_exports_and_the_sites(
     cluster, campaign, confirmed_study, client, run_command
 ):

@@ -20,10 +20,12 @@ from blindtune.schema.study import (
     MIN_REPEAT_COUNT,
     EndReason,
     Outcome,
+    ProvisionalReason,
     Recommendation,
     ResultStatus,
     StudyState,
 )
+from blindtune.search.budget import LAST_STEP_TIME_FRACTION
 
 _MAX_LISTED_COUNT = 5
 _LIMIT_REASONS = (
@@ -140,24 +142,26 @@ def _describe_enqueued(study: Study) -> Iterator[str]:
 
 def _describe_next_step(study: Study) -> Iterator[str]:
     progress, result, name = study.progress, study.recommendation, _quote_name(study)
-    may_continue = progress.state != StudyState.CANCELLED
     if result is None and progress.release_count:
         yield "No released trial can be recommended."
-        if may_continue:
-            count = study.spec.trial_count + 1
-            yield f"`blindtune study extend {name} --trial-count {count}` tries other settings."
     elif result and result.status == ResultStatus.PROVISIONAL and not progress.acceptance:
         yield f"The result is provisional. `blindtune study accept {name}` adopts it as it is."
-        if may_continue:
-            options = _suggest_repeats(study, result)
-            yield f"`blindtune study confirm {name} {options}` gathers more evidence."
+    else:
+        return
+    if progress.state == StudyState.CANCELLED:
+        return
+    if result is None or ProvisionalReason.LOW_SCORE in (result.reasons or ()):
+        count = study.spec.trial_count + 1
+        yield f"`blindtune study extend {name} --trial-count {count}` tries other settings."
+    else:
+        options = _suggest_repeats(study, result)
+        yield f"`blindtune study confirm {name} {options}` gathers more evidence."
 
 
 def _suggest_repeats(study: Study, result: Recommendation) -> str:
     """Return the options of `study confirm`, with limits that have room for its repeats."""
     progress, spec = study.progress, study.spec
-    requested_count = study.repeat_request.count if study.repeat_request else 0
-    count = max(result.confirmation_count + 1, requested_count, MIN_REPEAT_COUNT)
+    count = max(result.confirmation_count + 1, study.repeat_count, MIN_REPEAT_COUNT)
     options = f"--repeats {(count := min(count, MAX_REPEAT_COUNT))}"
     # The result, and the baseline or its rival, each need `count` + 1 confirmations.
     training_count = 2 * (count + 1)
@@ -166,6 +170,7 @@ def _suggest_repeats(study: Study, result: Recommendation) -> str:
         options += f" --max-epochs {epochs}"
     deadline_seconds = study.compute_deadline_seconds(np.array(spec.rung_epochs))[-1]
     seconds = progress.get_running_seconds(math.inf) + training_count * deadline_seconds
+    seconds /= LAST_STEP_TIME_FRACTION
     if spec.max_seconds and seconds > spec.max_seconds:
         options += f" --max-seconds {math.ceil(seconds)}"
     return options

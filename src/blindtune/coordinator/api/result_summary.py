@@ -68,6 +68,8 @@ def _describe_status(best: RecommendedTrial, has_ended: bool) -> Iterator[str]:
             yield f"{confirmed}, for the sites other than {offline}, which did not take part."
         elif best.reasons is None and best.missing_sites:
             yield f"{confirmed} without {join_names(best.missing_sites)}."
+            if best.failed_sites:
+                yield f"The trainer failed at these settings at {join_names(best.failed_sites)}."
         else:
             yield f"{confirmed}."
     else:

@@ -29,6 +29,16 @@ def capture_recommendations(
         acceptance = replace(acceptance, time=convert_time(acceptance.time))
     reported = estimate_metrics(study.spec, study.get_reported_results(), study.progress.reported)
 
+    # A result of formats 1 to 4 lacks these, but the log has them by confirmation.
+    failures = [
+        study.progress.failed_sites.get(row, []) for row in study.progress.winner_confirmation_rows
+    ]
+
+    def list_failed_sites(entry: Recommendation) -> Sequence[int]:
+        if entry.reasons is None and entry is current:
+            return sorted(set(entry.missing_site_indices) & set[int]().union(*failures))
+        return entry.missing_sites.failed
+
     def find_original_trial(trial: int | None) -> int | None:
         if trial is None:
             return None
@@ -65,7 +75,7 @@ def capture_recommendations(
             confirmation_count=entry.confirmation_count,
             rival_trial=find_original_trial(entry.rival_trial),
             missing_sites=list_names(entry.missing_site_indices),
-            failed_sites=list_names(entry.missing_sites.failed),
+            failed_sites=list_names(list_failed_sites(entry)),
             late_sites=list_names(entry.missing_sites.late),
             offline_sites=list_names(entry.missing_sites.offline),
             down_weighted_sites=list_names(entry.missing_sites.down_weighted),
