@@ -196,6 +196,7 @@ class Scheduler:
                 declines = progress.get_study_declines(study.index)
                 is_suspended = declines == messages.DeclineReason.TRAINER_SUSPENDED.value
                 study.suspended_sites = np.flatnonzero(is_suspended).tolist()
+                study.absent_sites = np.flatnonzero(~context.sites.is_responding | (declines > 0))
                 study.awaits_refunds = messages.DeclineReason.BUDGET_RESERVED in declines
                 shortage = find_site_shortage(study, declines, context.serving.can_serve, size)
                 driver.advance_study(demand, shortage, now)
