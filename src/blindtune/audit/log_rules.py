@@ -157,7 +157,7 @@ class LogRules:
             raise RecordError("P3", f"trial id {event.first_trial_id} starts again")
         self.trials.trial_limit = event.first_trial_id + len(event.study_indices)
         evaluation_ids = np.arange(event.first_trial_id, self.trials.trial_limit) * MAX_RUNG_COUNT
-        positions = np.flatnonzero(event.kinds == records.EvaluationKind.CONFIRMATION.value)
+        positions = np.flatnonzero(records.select_confirmations(event.kinds))
         evaluation_ids[positions] += self.catalog.rung_counts[event.study_indices[positions]] - 1
         self.trials.add_trials(
             evaluation_ids, event.study_indices, event.codes, self.catalog.setting_counts

@@ -5,6 +5,7 @@ import math
 from typing import Literal, TypeAlias
 
 import msgspec
+import numpy as np
 
 from blindtune.protocol.codec import StructDecoder, encode_struct
 from blindtune.protocol.messages import (
@@ -19,7 +20,7 @@ from blindtune.protocol.messages import (
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import DEFAULT_DATASET
 from blindtune.protocol.site_faults import SiteFault
-from blindtune.schema.arrays import FloatArray, IntArray, UInt8Array, UInt64Array
+from blindtune.schema.arrays import BoolArray, FloatArray, IntArray, UInt8Array, UInt64Array
 from blindtune.schema.errors import BlindtuneError
 from blindtune.schema.study import (
     EndReason,
@@ -36,11 +37,25 @@ class LogFormatError(BlindtuneError):
 
 
 class EvaluationKind(enum.IntEnum):
-    """Which groups an evaluation waits for. A confirmation is complete, and a trial of its own."""
+    """Which groups an evaluation waits for. A confirmation is a trial of its own."""
 
     PARTIAL = 0
     COMPLETE = 1
     CONFIRMATION = 2
+    PARTIAL_CONFIRMATION = 3
+
+
+def encode_kinds(is_complete: BoolArray, is_confirmation: BoolArray) -> UInt8Array:
+    """Return each evaluation's `EvaluationKind`."""
+    return np.where(is_confirmation, 3 - is_complete, is_complete).astype(np.uint8)
+
+
+def select_complete(kinds: UInt8Array) -> BoolArray:
+    return np.isin(kinds, (EvaluationKind.COMPLETE, EvaluationKind.CONFIRMATION))
+
+
+def select_confirmations(kinds: UInt8Array) -> BoolArray:
+    return np.asarray(kinds >= EvaluationKind.CONFIRMATION.value)
 
 
 class Event(msgspec.Struct, frozen=True, eq=False, tag=True):

@@ -36,7 +36,7 @@ class EvaluationFold:
     def start_trials(self, event: records.TrialsStarted, number_offset: int) -> None:
         evaluations, count = self.evaluations, len(event.study_indices)
         kinds = event.kinds if len(event.kinds) else np.zeros(count, np.uint8)
-        is_confirmation = kinds == records.EvaluationKind.CONFIRMATION.value
+        is_confirmation = records.select_confirmations(kinds)
         rungs = is_confirmation * (self.catalog.rung_counts[event.study_indices] - 1)
         trial_ids, rows = (
             event.first_trial_id + np.arange(count),
@@ -158,8 +158,8 @@ class EvaluationFold:
     def _open_evaluations(self, rows: IntArray, kinds: UInt8Array) -> None:
         evaluations = self.evaluations
         evaluations.opened_time[rows], evaluations.deadline_time[rows] = self.time, np.inf
-        evaluations.is_complete[rows] = kinds != records.EvaluationKind.PARTIAL.value
-        evaluations.is_confirmation[rows] = kinds == records.EvaluationKind.CONFIRMATION.value
+        evaluations.is_complete[rows] = records.select_complete(kinds)
+        evaluations.is_confirmation[rows] = records.select_confirmations(kinds)
         for study, positions, numbers, rungs in self._update_studies(evaluations, rows):
             study.open_evaluations(numbers, rungs, kinds[positions])
 

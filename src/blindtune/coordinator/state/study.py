@@ -16,11 +16,12 @@ from blindtune.protocol.bitmaps import count_bitmap_bytes, pack_rows
 from blindtune.protocol.messages import StudyEnd
 from blindtune.protocol.plan_values import compute_usual_weights
 from blindtune.protocol.records import (
-    EvaluationKind,
     EvaluationsClosed,
     LogFormatError,
     StudyCreated,
     StudyExtended,
+    select_complete,
+    select_confirmations,
 )
 from blindtune.protocol.roster import Roster
 from blindtune.protocol.roster_datasets import Dataset
@@ -423,10 +424,10 @@ class Study:
 
     def open_evaluations(self, numbers: IntArray, rungs: IntArray, kinds: UInt8Array) -> None:
         """Open and charge a rung of trials that are new or promoted."""
-        is_confirmation = kinds == EvaluationKind.CONFIRMATION.value
+        is_confirmation = select_confirmations(kinds)
         self.trials.is_confirmation[numbers] = is_confirmation
         self.trials.outcomes[numbers, rungs] = Outcome.OPEN.value
-        self.trials.is_complete[numbers, rungs] = kinds != EvaluationKind.PARTIAL.value
+        self.trials.is_complete[numbers, rungs] = select_complete(kinds)
         self.progress.open_count += len(numbers)
         self.progress.started_count += int(((rungs == 0) & ~is_confirmation).sum())
         self.progress.assigned_epochs += int(self.count_epochs(rungs, is_confirmation).sum())

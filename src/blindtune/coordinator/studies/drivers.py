@@ -12,9 +12,9 @@ from blindtune.coordinator.studies.decisions import Pruner
 from blindtune.coordinator.studies.failures import StudyFailures
 from blindtune.coordinator.studies.study_driver import StudyDriver
 from blindtune.protocol import records
-from blindtune.schema.arrays import BoolArray, IntArray, UInt8Array
+from blindtune.schema.arrays import BoolArray, IntArray
 from blindtune.schema.study import MAX_RUNG_COUNT, Outcome, StudyState
-from blindtune.search.advice import NEW_TRIAL, Steps
+from blindtune.search.advice import NEW_TRIAL
 
 _BASE_ACTIVE_STUDY_COUNT = 64
 _SITES_PER_ACTIVE_STUDY = 4
@@ -26,11 +26,6 @@ def compute_active_study_limit(site_count: int) -> int:
     Each costs the leader time at every admission, whose interval grows with the roster.
     """
     return max(_BASE_ACTIVE_STUDY_COUNT, site_count // _SITES_PER_ACTIVE_STUDY)
-
-
-def _get_kinds(steps: Steps) -> UInt8Array:
-    kinds = np.where(steps.is_confirmation, records.EvaluationKind.CONFIRMATION, steps.is_complete)
-    return kinds.astype(np.uint8)
 
 
 class StudyDrivers:
@@ -120,7 +115,8 @@ class StudyDrivers:
         opened_ids, promotions, starts = [], [], []
         for driver, indices in selections:
             steps, enqueued_indices = driver.take_steps(indices)
-            is_new, kinds = steps.trials == NEW_TRIAL, _get_kinds(steps)
+            is_new = steps.trials == NEW_TRIAL
+            kinds = records.encode_kinds(steps.is_complete, steps.is_confirmation)
             trial_ids = trial_limit + np.arange(np.count_nonzero(is_new))
             trial_limit += len(trial_ids)
             ids = driver.get_waiting_ids(steps) + 1
