@@ -18,6 +18,9 @@ The intervals covered the true share in 79 to 90% of those studies, so they are 
 **A wrong guess.** The first F-test passed 18% of studies of pure noise with 8 numeric settings. A second fit without the weights passed exactly as many. The cause was
 that 32 parameters on 100 trials correlate by chance, which inflates each term's variance; the test now divides by that factor.
 
+**Open.** In a converged search, the weights leave a small effective sample, so the test has little power. With 600 trials of the quickstart's 12 settings, only the
+learning rate passed. It got 100% until the shares were again taken of all terms; the table is from before that change. A test without the weights should detect more.
+
 **Rejected.** A bootstrap. The dashboard polls every 2 s, and each resample is a whole fit.
 
 **Test.** `test_a_small_noisy_study_rarely_gives_a_share_to_a_setting_without_an_effect`.

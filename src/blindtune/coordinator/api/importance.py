@@ -92,8 +92,8 @@ def compute_importances(
     ratios = fitted_variances / (inflations * chance_variances)
     p_values = fdtrc(parameter_counts, degrees_of_freedom, ratios)
     is_significant = p_values < SIGNIFICANCE / len(choice_counts)
-    variances = np.where(is_significant, fitted_variances - chance_variances, 0.0)
-    if residual_variance >= 1 or not variances.any():
+    variances = np.maximum(fitted_variances - chance_variances, 0.0)
+    if residual_variance >= 1 or not is_significant.any():
         return Importances(no_effects, 0.0, no_effects)
     shares = variances / variances.sum()
     # Each fitted variance is a scaled noncentral chi-square. The shares follow by the delta method.
@@ -101,7 +101,7 @@ def compute_importances(
     errors += (UNIFORM_KURTOSIS - 1) * fitted_variances**2 / sample_size
     share_errors = (1 - shares) ** 2 * errors + shares**2 * (errors.sum() - errors)
     margins = ndtri(0.95) * np.sqrt(share_errors) / variances.sum()
-    return Importances(shares, 1 - residual_variance, margins)
+    return Importances(shares * is_significant, 1 - residual_variance, margins)
 
 
 def _assign_bins(coordinates: FloatArray, choice_counts: IntArray, sample_size: float) -> IntArray:
