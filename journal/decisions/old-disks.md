@@ -71,4 +71,25 @@ etcd's *members* (a read-back of each claim, and the replacement of a diverged m
 
 ## Measurements
 
-MEASUREMENTS
+Before and after this change alone, alternately, on 4 cores of a machine whose disk other jobs shared. The campaigns are `small_cluster.toml` with half
+the trials and 600 ms round trips: 24 sites, three replicas, seeds 21 to 23.
+
+| | Before | After |
+|---|---|---|
+| Append of 20 to 150 kB, p50 of 7 runs | 7.7 to 30 ms, median 8.4 | 7.1 to 11.1 ms, median 10.1 |
+| Store failover (kill, pause, isolation), 18 each | median 0.69 s, worst 5.09 | median 0.69 s, worst 1.15 |
+| Campaign with all replicas | 41.7, 48.2, 51.0 s | 41.4, 41.7, 61.1 s |
+| Campaign whose leader is killed, and stays down | 41.9, 47.6, 50.2 s | 46.3, 46.8, 51.3 s |
+| Its failover, until sites have a decision | 2.43, 2.62, 2.40 s | 2.38, 2.48, 2.64 s |
+| The same after a power loss of all replicas (after: as a reboot) | 8.1, 8.4, 9.0 s | 10.5, 7.5, 7.7 s |
+| Campaign with that power loss | 52.1, 56.5, 61.0 s | 74.2, 47.4, 69.6 s |
+
+No run broke a promise. The slowest run with a power loss abandoned 21 evaluations, excused as `no_majority`; the others abandoned none. The append's difference
+is within the noise: without the marker's write, its p50 was 6.8 to 13.7 ms. Nothing was measured at 240 sites.
+
+`DISK_FAULT_SEEDS="11 12 13" DISK_FAULT_CYCLES=7` ran 42 cycles of old and empty disks on 3 and 5 replicas, and lost or changed nothing.
+
+## Next
+
+- A rebooted replica beside an absent one could start without the operator if sites witnessed the head (the first option above).
+- When most disks are old or empty and one is complete, the operator still restores. With the check of the sites, a new cluster could continue that archive without a new roster.

@@ -34,3 +34,8 @@ def test_the_status_and_each_study_name_the_sites_that_must_confirm_the_log(tmp_
     assert study.wait_reason == WaitReason.SITES
     assert expected in study.notice
     assert expected in " ".join(output.split())
+
+
+def test_the_status_asks_for_a_new_roster_after_a_rollback(cluster, run_cli):
+    cluster.append_event(records.LogRestored())
+    assert "reissue-roster" in run_cli("status", "--kit", cluster.kits["viewer"].directory)

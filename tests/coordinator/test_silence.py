@@ -42,6 +42,6 @@ def test_a_leader_without_sites_yields_only_to_a_replica_that_hears_some(
     status = mock.Mock(priority=2, is_priority_stale=is_stale)
     store = ThreadedEtcdStore(None)
     peer = mock.Mock(status=status, status_time=time.monotonic() + 1000)
-    store.store.election = Election("leader", None, None, [peer], None, None, None)
+    store.store.election = Election("leader", None, None, [peer], None, None)
     store.set_priority(priority, is_stale=True)
     assert store.is_outranked() == expected

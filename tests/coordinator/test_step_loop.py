@@ -68,6 +68,7 @@ async def test_steps_continue_during_an_append_and_nothing_leaves_before_it(
         await replica.store.resign_leadership()
         errors = await asyncio.gather(*tasks[:3], return_exceptions=True)
         assert list(map(type, errors)) == [NotLeaderError, NotLeaderError, UnavailableError]
+        may_append.set()  # The next term starts with a record of its own.
         await running.wait_for_leader()
         assert await count_studies() == 0 and tasks[3].cancel()
 

@@ -7,7 +7,7 @@ import numpy as np
 from blindtune.coordinator.api.context import ReplicaInterface
 from blindtune.coordinator.api.rollback_notice import describe_rollback_check
 from blindtune.coordinator.api.version_views import build_version_offers
-from blindtune.coordinator.api.waiting import describe_missing_group
+from blindtune.coordinator.api.waiting import RESTORED_LOG_NOTICE, describe_missing_group
 from blindtune.coordinator.state.campaign import CampaignState
 from blindtune.deployment.reports import map_group_ids
 from blindtune.protocol.messages import SiteProfile
@@ -21,7 +21,7 @@ def build_status(replica: ReplicaInterface, state: CampaignState) -> api.Replica
     is_connected = replica.get_connected_mask()
     warnings = [
         *(describe_missing_group(item.name) for item in roster.datasets if not item.has_groups),
-        describe_rollback_check(replica, state),
+        RESTORED_LOG_NOTICE if state.awaits_new_roster else describe_rollback_check(replica, state),
     ]
     return api.ReplicaStatus(
         consortium=roster.consortium,

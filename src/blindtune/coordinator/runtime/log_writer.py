@@ -5,7 +5,7 @@ from collections.abc import Callable
 
 from blindtune.coordinator.runtime.state_loader import StateLoader
 from blindtune.coordinator.state.archive import LocalStateError
-from blindtune.store.interface import LogStore
+from blindtune.store.interface import LeadershipLostError, LogStore
 
 
 class _Batch:
@@ -83,7 +83,9 @@ class LogWriter:
         expected_head = self._queued_index, self._state.get_entry_hash(self._queued_index)
         snapshot = self._loader.capture_due_snapshot(payloads)
         await self._store.append(self._term, self._next_index, payloads)
-        if self._store.get_head() != expected_head:
+        if (head := self._store.get_head())[0] > expected_head[0]:
+            raise LeadershipLostError(f"a later term has appended log entry {head[0]}")
+        if head != expected_head:
             raise LocalStateError(f"the log does not end with the state's entry {expected_head[0]}")
         self._next_index += len(payloads)
         self._loader.save_snapshot(snapshot)
