@@ -270,9 +270,9 @@ def test_failures_in_the_search_keep_a_region_from_its_first_confirmation():
 
 @pytest.mark.parametrize(("rival_score", "expected_x"), [(0.5, 1), (0.7, 15)])
 def test_settings_that_a_site_cannot_train_win_only_by_a_large_lead(rival_score, expected_x):
-    confirmations = [(1, 0.9, [11]), (15, rival_score), (1, 0.9, [11])]
+    confirmations = [(1, 0.9, [11]), (15, rival_score), (1, 0.9, [11]), (1, 0.9, [11])]
     results = build_results({1: 0.9, 15: rival_score}, confirmations)
-    for trial in (2, 4):
+    for trial in (2, 4, 5):
         report_sites(results, trial, failed=[11])
     result = compute_result(results)
     assert get_x(results, result.trial) == expected_x

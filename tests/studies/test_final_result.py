@@ -449,7 +449,8 @@ def test_a_noisy_result_pools_its_low_confirmations_too():
     campaign.execute_command(ConfirmStudy("study", 2))
     campaign.run_to_end()
     result = study.recommendation
-    assert result.confirmation_count == 3 and result.estimate < 0.09 < result.upper_bound < 0.2
+    assert result.confirmation_count == 3 and result.estimate < 0.09 < result.upper_bound
+    assert ProvisionalReason.LOW_SCORE in result.reasons
 
 
 def test_the_results_show_which_confirmations_were_concurrent():
@@ -505,3 +506,36 @@ def test_repeats_retry_the_best_candidate_after_all_confirmations_failed(
     assert study.recommendation.confirmation_count == 3
     assert study.progress.state == StudyState.COMPLETED
     assert (study.trials.has_failed.sum() == failure_count) == has_fault_passed
+
+
+@pytest.mark.parametrize("sampler", ["gaussian_process", "random"])
+@pytest.mark.parametrize("seed", range(3))
+def test_settings_at_which_a_quarter_of_the_sites_diverge_do_not_win(seed, sampler):
+    def compute_scores(x, rungs):
+        scores = 0.85 - 0.8 * (x - 0.75) ** 2 - 0.1 / 3**rungs
+        return scores * np.where((rungs == 2) & (x > 0.5), 0.75, 1)
+
+    campaign = create_campaign(compute_scores)
+    fields = {"baseline": {"x": 0.2}, "enqueued": ({"x": 0.48},), "total_noise": 0.02}
+    study = campaign.create_study(
+        search_space=LINE, trial_count=12, seed=seed, sampler=sampler, **fields
+    )
+    campaign.run_to_end()
+    assert 0.3 < get_recommended_x(study) <= 0.5
+
+
+def test_a_region_whose_confirmations_are_always_abandoned_stops_being_a_rival():
+    campaign = create_campaign(lambda x, rungs: 0.85 - 0.8 * (x - 0.75) ** 2)
+    study = campaign.create_study(
+        search_space=LINE, trial_count=12, enqueued=({"x": 0.48},), total_noise=0.02
+    )
+    for repeat_count in (0, 2, 3):
+        if repeat_count:
+            campaign.execute_command(ConfirmStudy("study", repeat_count))
+        while not study.progress.state.is_terminal:
+            campaign.open_evaluations()
+            evaluations = campaign.state.evaluations
+            is_last = get_rungs(evaluations.evaluation_ids) == 2
+            campaign.abandon_evaluations(is_last & (evaluations.codes[:, 0] > 0.5))
+            campaign.release_evaluations()
+    assert 0.4 < get_recommended_x(study) <= 0.5 and study.recommendation.reasons == ()

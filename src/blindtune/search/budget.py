@@ -27,6 +27,8 @@ LAST_STEP_TIME_FRACTION = 0.9
 # They need a free slot, so from this fraction on they start once so few mean durations of an
 # evaluation are left.
 EARLIEST_TIME_FRACTION, MIN_DURATION_COUNT = 0.75, 1.5
+# A duration counts as at least this, since an advice and an offer take time too.
+MIN_DURATION_SECONDS = 2.0
 # One training cannot show that its settings diverge sporadically, or that a rival is better.
 # In a smaller study, a second one would cost as much as its search.
 MIN_CANDIDATE_COUNT, MIN_TRIAL_COUNT = 2, 20
@@ -125,6 +127,7 @@ class Budget:
         self._is_late = limits.time_fraction >= LAST_STEP_TIME_FRACTION
         # Little's law gives the duration.
         duration = limits.time_fraction * retry_count / max(self.counts.sum(), 1)
+        duration = max(duration, MIN_DURATION_SECONDS / (spec.max_seconds or math.inf))
         due_fraction = max(1 - MIN_DURATION_COUNT * duration, EARLIEST_TIME_FRACTION)
         self.is_time_short = self._is_late or bool(limits.time_fraction >= due_fraction)
 

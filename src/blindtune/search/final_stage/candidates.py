@@ -5,7 +5,7 @@ from dataclasses import replace
 import numpy as np
 from scipy.spatial.distance import cdist
 
-from blindtune.schema.arrays import BoolArray, FloatArray, IntArray
+from blindtune.schema.arrays import FloatArray, IntArray
 from blindtune.schema.space import SearchSpace
 from blindtune.schema.study import Outcome, StudySpec
 from blindtune.search.advice import SearchLimits
@@ -130,7 +130,7 @@ def _forecast_trials(
         - 2 * cohort_sds
         - means
     )
-    means -= LOWER_BOUND_SDS * sds
+    means -= LOWER_BOUND_SDS * (sds - sds.min())
     return (
         means.clip(0, 1),
         np.hypot(np.maximum(sds, LOSS_SD_FACTOR * losses), excesses).clip(max=MAX_SD * unit),
@@ -249,6 +249,7 @@ def _tabulate_trainings(
         is_pending=append_queued(results.outcomes[trials, -1] == Outcome.OPEN, True),
         is_attempt=append_queued(is_confirmation & is_attempt, True),
         is_counted=append_queued(select_counted_confirmations(spec, results)[trials], False),
+        is_abandoned=append_queued(results.outcomes[trials, -1] == Outcome.ABANDONED, False),
         has_failed=append_queued(results.has_failed[trials, -1], False),
         scores=append_queued(scores / unit, np.nan),
         noise_sds=append_queued(history.noise_sds[trials, -1] / unit + 0 * scores, np.nan),
@@ -258,16 +259,12 @@ def _tabulate_trainings(
         periods=append_queued(_label_periods(history)[trials, -1], 0),
         period_shifts=append_queued(period_shifts[trials, -1] / unit, 0),
         site_shares=append_queued(convert_to_shares(results, factors), 0),
-        site_statuses=append_queued(
-            _tabulate_statuses(results, trials, is_released), SiteStatus.OFFLINE
-        ),
+        site_statuses=append_queued(_tabulate_statuses(results, trials), SiteStatus.OFFLINE),
         site_coverage=append_queued(np.maximum(factors, dropouts), 0),
     )
 
 
-def _tabulate_statuses(
-    results: StudyResults, trials: IntArray, is_released: BoolArray
-) -> np.ndarray:
+def _tabulate_statuses(results: StudyResults, trials: IntArray) -> np.ndarray:
     """Formats 1 to 3 lack the reports, so any site outside a confirmation may have been late."""
     is_reported = np.isin(trials, list(results.unfinished_sites))[:, None]
     is_current = ~np.isin(trials, list(results.outdated_trials))[:, None]
@@ -278,5 +275,6 @@ def _tabulate_statuses(
         SiteStatus.FAILED: results.mark_sites(results.failed_sites, trials),
         SiteStatus.LATE: is_late | results.mark_sites(results.late_sites, trials),
     }
-    masks = [mask & is_released[:, None] for mask in conditions.values()]
+    is_known = is_reported | ~np.isnan(results.means[trials, -1:])
+    masks = [mask & is_known for mask in conditions.values()]
     return np.select(masks, list(conditions), SiteStatus.OFFLINE).astype(np.uint8)

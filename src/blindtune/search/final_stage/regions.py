@@ -132,8 +132,9 @@ def sample_risks(
             FAULTY_SITE_COUNT / is_active.sum(), *evidence, early[..., site]
         )
 
-    is_abandoned = trainings.is_attempt & ~trainings.is_released & ~trainings.is_pending
-    is_abandoned &= table.sum_trainings(is_abandoned)[trainings.candidates] > 1
+    # One outage can abandon a candidate twice, so an earlier request's must be more to count.
+    counts = table.sum_trainings(trainings.is_abandoned * (1.0 + trainings.is_attempt))
+    is_abandoned = trainings.is_abandoned & (counts[trainings.candidates] > 2)
     failures = np.where(trainings.has_failed, 1, ABANDONMENT_WEIGHT * is_abandoned)
     # A later release of the same candidate shows that the cause was an outage.
     is_later = (trainings.trials[:, None] < trainings.trials) & trainings.is_released

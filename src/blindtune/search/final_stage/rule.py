@@ -13,14 +13,18 @@ from blindtune.search.final_stage.estimates import (
     has_diverged,
 )
 from blindtune.search.final_stage.regions import SAMPLE_COUNT, sample_regions, sample_risks
-from blindtune.search.final_stage.scores import ScorePosterior
+from blindtune.search.final_stage.scores import MIN_COLLAPSE, ScorePosterior
 from blindtune.search.final_stage.table import CandidateTable
 
 # A smaller expected improvement is negligible, as is one below this fraction of a release's noise.
 TOLERANCE, NOISE_TOLERANCE = 0.01, 0.4
 # A candidate with confirmations gets this part of the tolerance as a bonus.
 BONUS_FRACTION = 0.75
-# What a candidate loses if some site cannot train it, and if too many cannot for any release.
+# Only a dissimilar rival tells a collapse from common overfitting. So from this probability of a
+# collapse of the winner on, this part of the tolerance applies.
+MIN_SUSPECTED_PROBABILITY, SUSPECTED_TOLERANCE_FRACTION = 0.08, 0.35
+# What a candidate loses if some site cannot train it, and the fraction of its score that it loses
+# if too many cannot for any release.
 SITE_PENALTY, EVALUATION_PENALTY = 0.3, 0.8
 # A result can be confirmed without this share of the weight, unless its risk is above the limit.
 MAX_OFFLINE_WEIGHT, MAX_OFFLINE_RISK = 0.15, 0.05
@@ -28,6 +32,7 @@ MAX_OFFLINE_WEIGHT, MAX_OFFLINE_RISK = 0.15, 0.05
 PERSISTENT_RISK = 0.9
 ATTEMPTS_PER_RELEASE = 3
 RIVAL_BATCH_SIZE = 3
+NEGLIGIBLE_GAIN = TOLERANCE / 100
 
 
 class Request(NamedTuple):
@@ -69,9 +74,8 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     posterior = ScorePosterior(table, regions, rng)
     scores, means = posterior.sample_true_scores()
     risks = np.array(sample_risks(table, regions, rng))
-    draws = rng.random((2, SAMPLE_COUNT, 1)) < risks
-    utilities = _subtract_penalties(scores, *draws)
     is_measured = (table.trials >= 0) | (table.sum_trainings(trainings.is_released) > 0)
+    utilities = _subtract_penalties(scores, *(rng.random((2, SAMPLE_COUNT, 1)) < risks))
     utilities[:, ~is_measured] = -np.inf
     values = np.where(is_measured, _subtract_penalties(means, *risks.mean(axis=1)), -np.inf)
     lowest_noise = np.fmin.reduce(trainings.noise_sds, initial=np.inf)
@@ -82,59 +86,67 @@ def compute_decision(table: CandidateTable, request: Request) -> Decision:
     winner = int((values + BONUS_FRACTION * tolerance * is_started).argmax())
     others = np.flatnonzero(table.is_baseline != table.is_baseline[winner])
     pair = np.r_[winner, others[np.lexsort([values[others], is_started[others]])[-1:]]]
-    improvements = (utilities - utilities[:, [winner]]).clip(0).mean(axis=0)
+
+    is_own = (trainings.candidates == winner) & trainings.is_released
+    collapse_probability = posterior.collapse_probabilities[is_own].min(initial=is_own.any())
+    improvements, min_gain = (utilities - utilities[:, [winner]]).clip(0).mean(0), tolerance / 2
+    if collapse_probability > MIN_SUSPECTED_PROBABILITY:
+        # Any stable candidate would be better, so the likeliest to be one goes first.
+        utilities = utilities.clip(max=np.median(utilities[:, winner]) + MIN_COLLAPSE / 2)
+        tolerance, min_gain = SUSPECTED_TOLERANCE_FRACTION * tolerance, min_gain / 10
     rival = int(improvements.argmax()) if improvements.max() > tolerance else None
+    # Without a usable release, only another candidate shows whether the settings are the cause.
+    abandoned_count = table.sum_trainings(trainings.is_abandoned)[winner]
+    if collapse_probability > 0.5 or abandoned_count >= ATTEMPTS_PER_RELEASE:
+        min_gain = NEGLIGIBLE_GAIN
+    elif rival is None:
+        min_gain = np.inf
 
-    release_counts, risk = table.sum_trainings(trainings.is_counted), risks[0, :, winner].mean()
-    lacks_releases = release_counts[pair] < request.release_count
-    missing_sites = [find_missing_sites(table, candidate) for candidate in pair]
-    offline_weights = np.array(
-        [table.site_weights[[*item.offline]].sum() for item in missing_sites]
-    )
-    lacks_sites = offline_weights > MAX_OFFLINE_WEIGHT
-    lacks_sites[0] |= offline_weights[0] > 0 and risk > MAX_OFFLINE_RISK
-    has_collapsed = posterior.has_collapsed[
-        (trainings.candidates == winner) & trainings.is_released
-    ]
-    conditions = {
-        ProvisionalReason.TOO_FEW_RELEASES: lacks_releases[0],
-        ProvisionalReason.BASELINE_NOT_RELEASED: (lacks_releases | lacks_sites)[1:].any(),
-        ProvisionalReason.FAILED_SITES: missing_sites[0].failed,
-        ProvisionalReason.LATE_SITES: missing_sites[0].late,
-        ProvisionalReason.OFFLINE_SITES: lacks_sites[0],
-        ProvisionalReason.UNRESOLVED_RIVAL: rival is not None,
-        ProvisionalReason.LOW_SCORE: has_collapsed.any(),
-    }
-
-    # A repeat reaches returning sites, equalizes two cohorts, and shows whether a failure recurs.
-    is_repeated = lacks_sites & [
-        bool({*item.offline} - {*request.absent_sites}) for item in missing_sites
-    ]
-    is_repeated[0] |= is_repeated.any() or has_collapsed.sum() == 1
-    is_repeated[0] |= (
-        offline_weights[-1] > offline_weights[0] + MAX_OFFLINE_WEIGHT
-        and release_counts[winner] == 1
-    )
-    is_repeated[0] |= (
-        bool(missing_sites[0].failed + missing_sites[0].late) and risk < PERSISTENT_RISK
-    )
-    rival_gain = np.inf if rival is None else tolerance / 2
-    if has_collapsed.any() and has_collapsed.all():
-        # Any stable candidate would be better.
-        rival_gain = TOLERANCE / 100
-    batch = _select_batch(table, request, utilities, pair, is_repeated, rival_gain)
-    result = None
+    conditions, is_repeated = _check_sites(table, request, pair, risks[0, :, winner].mean())
+    lacks_releases = table.sum_trainings(trainings.is_counted)[pair] < request.release_count
+    collapse_count = posterior.has_collapsed[is_own].sum()
+    conditions[ProvisionalReason.TOO_FEW_RELEASES] = bool(lacks_releases[0])
+    conditions[ProvisionalReason.BASELINE_NOT_RELEASED] |= bool(lacks_releases[1:].any())
+    conditions[ProvisionalReason.UNRESOLVED_RIVAL] = rival is not None
+    conditions[ProvisionalReason.LOW_SCORE] = bool(collapse_count)
+    is_repeated[0] |= collapse_count == 1
+    batch, result = _select_batch(table, request, utilities, pair, is_repeated, min_gain), None
     if not has_diverged(table, winner, scores[:, winner]):
-        reasons = tuple(reason for reason, is_met in conditions.items() if is_met)
+        reasons = tuple(reason for reason in ProvisionalReason if conditions[reason])
         result = replace(estimate_result(table, posterior, pair, rival), reasons=reasons)
     return Decision(result, batch, ~np.isin(batch, pair))
 
 
 def _subtract_penalties(scores: FloatArray, site_risks: AnyArray, risks: AnyArray) -> FloatArray:
-    """A candidate that too many sites cannot train loses most of its score."""
-    return np.asarray(
-        scores - SITE_PENALTY * site_risks - EVALUATION_PENALTY * risks * scores.clip(0, 1)
+    losses = SITE_PENALTY * site_risks + EVALUATION_PENALTY * risks * scores.clip(0, 1)
+    return np.asarray(scores - losses)
+
+
+def _check_sites(
+    table: CandidateTable, request: Request, pair: IntArray, risk: float
+) -> tuple[dict[ProvisionalReason, bool], BoolArray]:
+    """Return the reasons that concern sites, and which of `pair` a repeat could help.
+
+    A repeat reaches returning sites, equalizes two cohorts, or shows whether a failure recurs.
+    """
+    missing = [find_missing_sites(table, candidate) for candidate in pair]
+    weights = np.array([table.site_weights[[*sites.offline]].sum() for sites in missing])
+    lacks_sites = weights > MAX_OFFLINE_WEIGHT
+    lacks_sites[0] |= weights[0] > 0 and risk > MAX_OFFLINE_RISK
+    has_returned = [bool({*sites.offline} - {*request.absent_sites}) for sites in missing]
+    is_repeated = lacks_sites & has_returned
+    is_first = table.sum_trainings(table.trainings.is_counted)[pair[0]] == 1
+    is_repeated[0] |= is_repeated.any() or (
+        is_first and weights[-1] > weights[0] + MAX_OFFLINE_WEIGHT
     )
+    is_repeated[0] |= bool(missing[0].failed + missing[0].late) and risk < PERSISTENT_RISK
+    conditions = {
+        ProvisionalReason.BASELINE_NOT_RELEASED: bool(lacks_sites[1:].any()),
+        ProvisionalReason.FAILED_SITES: bool(missing[0].failed),
+        ProvisionalReason.LATE_SITES: bool(missing[0].late),
+        ProvisionalReason.OFFLINE_SITES: bool(lacks_sites[0]),
+    }
+    return conditions, is_repeated
 
 
 def _select_batch(
@@ -143,37 +155,30 @@ def _select_batch(
     utilities: FloatArray,
     pair: IntArray,
     is_repeated: BoolArray,
-    rival_gain: float,
+    min_gain: float,
 ) -> IntArray:
     """Return the trainings that `pair` lacks, and those that raise the expected maximum most.
 
-    Once the planned ones have ended, a further one must raise it by `rival_gain`.
+    Once the planned ones have ended, a further one must raise it by `min_gain`.
     """
-    trainings = table.trainings
-    release_counts = table.sum_trainings(trainings.is_counted)
-    started_counts = release_counts + table.sum_trainings(trainings.is_pending)
+    trainings, winner = table.trainings, pair[0]
+    columns = np.column_stack([trainings.is_counted, trainings.is_pending, trainings.is_attempt])
+    release_counts, pending_counts, attempt_counts = table.sum_trainings(columns).T
     # A candidate without a release trains once before its repeats, since it may not stay the best.
     required_counts = np.where(release_counts, request.release_count, 1)
-    spare_counts = ATTEMPTS_PER_RELEASE * required_counts - table.sum_trainings(
-        trainings.is_attempt
-    )
-    counts = (required_counts - started_counts)[pair]
-    size, min_gain, is_eligible = (
-        request.planned_count,
-        TOLERANCE / 100,
-        (started_counts == 0) & (spare_counts > 0),
-    )
+    spare_counts = ATTEMPTS_PER_RELEASE * required_counts - attempt_counts
+    counts = (required_counts - release_counts - pending_counts)[pair]
     if request.is_idle and not request.planned_count:
         counts = np.maximum(counts, is_repeated)
-        size, min_gain, is_eligible = (
-            max(RIVAL_BATCH_SIZE, counts.sum() + 1),
-            rival_gain,
-            (spare_counts > 0) | (release_counts > 0),
-        )
+        size = max(RIVAL_BATCH_SIZE, counts.sum() + 1)
+        is_eligible = (spare_counts > 0) | (release_counts > 0)
+    else:
+        size, min_gain = request.planned_count, NEGLIGIBLE_GAIN
+        is_eligible = (spare_counts > 0) & (release_counts + pending_counts == 0)
     # The side with fewer releases goes first, so that an early end leaves equal counts.
     is_due = np.arange(request.release_count)[::-1, None] < np.minimum(counts, spare_counts[pair])
     batch = pair[np.nonzero(is_due)[1]]
-    selected = np.r_[pair[0], batch, trainings.candidates[trainings.is_pending]]
+    selected = np.r_[winner, batch, trainings.candidates[trainings.is_pending]]
     best_utilities = utilities[:, selected].max(axis=1, keepdims=True)
     rivals: list[int] = []
     while len(batch) + len(rivals) < size:
@@ -183,10 +188,7 @@ def _select_batch(
         rivals.append(int(gains.argmax()))
         best_utilities = np.maximum(best_utilities, utilities[:, rivals[-1:]])
     # Against a rival with as many releases, the winner's own uncertainty matters as much.
-    if (
-        rivals
-        and pair[0] not in batch
-        and release_counts[rivals[0]] >= max(release_counts[pair[0]], 1)
-    ):
-        rivals += [pair[0]] * bool(spare_counts[pair[0]] > 0)
+    is_level = rivals and release_counts[rivals[0]] >= max(release_counts[winner], 1)
+    if is_level and winner not in batch and spare_counts[winner] > 0:
+        rivals.append(winner)
     return np.insert(batch, min(len(pair), len(batch)), rivals)

@@ -4,8 +4,8 @@
     release = true score + cohort effect + seed effect + noise
 
 The search's releases have a further common bias, since they have selected the candidates. Each
-former roster has a shift. A release may instead have *collapsed* to a level that does not depend on
-the settings. The mixture weighs each variance of the grid, with each plausible set of collapses.
+former roster has a shift. A release may instead have *collapsed* far below its forecast.
+The mixture weighs each variance of the grid, with each plausible set of collapses.
 """
 
 import itertools
@@ -43,9 +43,11 @@ OWN_SHARES = 0.1, 0.4
 # The probabilities that some region always collapses, and that one does so sporadically.
 COLLAPSE_PROBABILITIES = 0.2, 0.15
 ISOLATED_COLLAPSE_RATE = 0.0002
-# A collapse loses at least this much. Its level is the worst score, or any other as given here.
-# The collapses are equal, or differ by the spread.
-MIN_COLLAPSE, LEVEL_DEPTH, LEVEL_SD, LEVEL_SPREAD = 0.1, 0.4, 0.3, 0.02
+# A collapse loses at least this much. It ends at the worst score, at another common level such as
+# chance, or a common loss below the forecast, as when only some sites diverge.
+MIN_COLLAPSE, LEVEL_SPREAD = 0.1, 0.02
+LEVEL_DEPTH, LEVEL_SD, LOSS_MEAN, LOSS_SD = 0.4, 0.3, 0.25, 0.15
+LOSS_SPREADS = 0.003, 0.015
 MAX_COLLAPSE_SET_COUNT = 3
 # The samples have this many hypotheses, at equal steps of their cumulative probability.
 STRATUM_COUNT = 125
@@ -76,7 +78,7 @@ class ScorePosterior:
     """Holds samples of the hypothesis, given which it samples any `Quantities`.
 
     Attributes:
-        has_collapsed: By training, whether its release has probably collapsed.
+        collapse_probabilities: By training, that of its release. `has_collapsed` rounds it.
     """
 
     def __init__(
@@ -119,7 +121,8 @@ class ScorePosterior:
         )
         self._is_collapsed = np.zeros((SAMPLE_COUNT, len(trainings.scores) + 1), np.bool_)
         self._is_collapsed[:, rows] = self._collapse_sets[self._set_indices]
-        self.has_collapsed: BoolArray = self._is_collapsed[:, :-1].mean(axis=0) > 0.5
+        self.collapse_probabilities: FloatArray = self._is_collapsed[:, :-1].mean(axis=0)
+        self.has_collapsed: BoolArray = self.collapse_probabilities > 0.5
 
     def _compute_terms(self, quantities: Quantities) -> tuple[FloatArray, FloatArray]:
         """Return the prior means, and a covariance matrix per scale. The last has no scale."""
@@ -184,21 +187,31 @@ class ScorePosterior:
             rng,
         )
         if not count:
-            return log_evidence, 0 * memberships, 0 * memberships, np.zeros(SAMPLE_COUNT)
+            return log_evidence, 0 * memberships, 0 * memberships, 0 * memberships
         alphas, betas = priors[indices, :1] + failures, priors[indices, 1:] + successes
         rates = (rng.random(memberships.shape) < memberships) * rng.beta(alphas, betas)
         scores, variances = self._scores[is_collapsed], table.trainings.noise_sds[rows] ** 2
         variances += (LEVEL_SPREAD / 10) ** 2
-        residuals, noise = scores - (np.median(table.forecasts) - LEVEL_DEPTH), np.diag(variances)
-        spreads = np.multiply.outer([0, LEVEL_SPREAD**2], np.eye(count))
+        depth, noise = np.median(table.forecasts) - LEVEL_DEPTH, np.diag(variances)
+        losses, spread = (
+            -self._residuals[is_collapsed],
+            np.multiply.outer(np.square(LOSS_SPREADS), np.eye(count)),
+        )
         densities = np.r_[
             _compute_log_densities(scores, noise),
-            _compute_log_densities(residuals, LEVEL_SD**2 + noise + spreads),
+            _compute_log_densities(scores - depth, LEVEL_SD**2 + noise),
+            _compute_log_densities(losses - LOSS_MEAN, LOSS_SD**2 + noise + spread),
         ]
-        level, level_sd = np.average(scores, weights=1 / variances), (1 / variances).sum() ** -0.5
-        levels = rng.normal(level, level_sd, SAMPLE_COUNT)
-        levels *= rng.random(SAMPLE_COUNT) > softmax(densities)[0]
-        log_evidence += logsumexp(densities) - np.log(3) + count * np.log(ISOLATED_COLLAPSE_RATE)
+        kinds = rng.choice(len(densities), SAMPLE_COUNT, p=softmax(densities)).clip(max=2)
+        level, loss = np.average([scores, losses], axis=1, weights=1 / variances)
+        levels = np.array(
+            [0 * table.forecasts, 0 * table.forecasts + level, table.forecasts - loss]
+        )
+        errors = rng.normal(0, (1 / variances).sum() ** -0.5, SAMPLE_COUNT) * (kinds > 0)
+        levels = levels[kinds] + errors[:, None]
+        log_evidence += (
+            logsumexp(densities) - np.log(len(densities)) + count * np.log(ISOLATED_COLLAPSE_RATE)
+        )
         return log_evidence, rates, memberships * alphas / (alphas + betas), levels
 
     def sample_true_scores(self) -> tuple[FloatArray, FloatArray]:
@@ -234,5 +247,5 @@ class ScorePosterior:
         )
         for values, rates in ((samples, self._rates), (means, self._mean_rates)):
             own_rates = np.where(has_seed, is_collapsed, rates[:, candidates])
-            values -= own_rates * (values - self._levels[:, None]).clip(0)
+            values -= own_rates * (values - self._levels[:, candidates]).clip(0)
         return samples.clip(0, self._table.max_score), means.mean(axis=0)

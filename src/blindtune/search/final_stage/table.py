@@ -27,13 +27,14 @@ class Trainings:
         is_pending: It is open, or has not opened yet.
         is_attempt: It is a confirmation that counts towards the limits of the latest request.
         is_counted: It is a confirmation with a release of the present sites and ordinary noise.
-        has_failed: It has no release because too many trainers failed.
+        is_abandoned: It has ended without a release.
+        has_failed: The cause is that too many trainers failed.
         scores: NaN without a release, or if that is pure noise, like `noise_sds`.
         cohort_sds: A further error, for a release of the search that lacks sites.
         periods: 0 for the present sites. Otherwise, equal for equal rosters.
         period_shifts: What the search expects that period to add to a score.
         site_shares: Shape (trainings, sites): each site's share of the release.
-        site_statuses: Shape (trainings, sites): `SiteStatus` values. `OFFLINE` without a release.
+        site_statuses: Shape (trainings, sites): `SiteStatus` values. `OFFLINE` without a plan.
         site_coverage: Shape (trainings, sites): 1 if the release has measured the site, or lacks
             it only through a dropout. Otherwise its weight, as a fraction of the usual one.
     """
@@ -45,6 +46,7 @@ class Trainings:
     is_pending: BoolArray
     is_attempt: BoolArray
     is_counted: BoolArray
+    is_abandoned: BoolArray
     has_failed: BoolArray
     scores: FloatArray
     noise_sds: FloatArray
