@@ -8,19 +8,17 @@ from blindtune.simulation.objectives import SmoothBowl
 from tests.privacy.test_planner import GROUP_INDICES, create_budget, create_spec
 from tests.search.driver import DrivenStudy, build_spec
 
-EXCEEDS_EPOCHS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="confirmations replace only last-rung promotions"
-)
 
-
-@pytest.mark.parametrize("trial_count", [300, pytest.param(25, marks=EXCEEDS_EPOCHS)])
-def test_a_study_uses_at_most_the_epochs_of_successive_halving(trial_count):
+@pytest.mark.parametrize("trial_count", [300, 25])
+def test_only_confirmations_exceed_the_epochs_of_successive_halving(trial_count):
     objective = SmoothBowl(4, 0)
     spec = build_spec(objective, trial_count=trial_count, sampler="random")
 
     study = DrivenStudy(objective, spec).run_study()
 
-    assert study.epochs <= compute_evaluation_counts(spec) @ np.diff(spec.rung_epochs, prepend=0)
+    epochs = compute_evaluation_counts(spec) * np.diff(spec.rung_epochs, prepend=0)
+    confirmation_epochs = 27 * study.get_results().is_confirmation.sum()
+    assert study.epochs <= epochs[:-1].sum() + max(epochs[-1], confirmation_epochs)
 
 
 def plan_noise(epsilon=3.0, records=2000, trial_count=100, budget_fraction=0.025):
