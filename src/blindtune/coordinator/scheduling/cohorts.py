@@ -74,7 +74,8 @@ def choose_cohorts(
     sites &= can_split | groups.select_whole(sites)
     reliable = sites & is_prompt & (statuses & MISSED == 0)
     reliable_counts, reliable_whole_counts = reliable.sum(axis=1), groups.count_whole(reliable)
-    omits_doubtful = (reliable_whole_counts >= safe_size) & ~evaluations.is_complete[rows]
+    is_partial = ~(evaluations.is_complete[rows] | evaluations.is_confirmation[rows])
+    omits_doubtful = (reliable_whole_counts >= safe_size) & is_partial
     needs_split = groups.count_whole(sites) < size
     omits_doubtful |= (reliable_counts >= safe_size) & (is_urgent | needs_split)
     sites[omits_doubtful] = reliable[omits_doubtful]
