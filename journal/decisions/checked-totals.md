@@ -76,8 +76,8 @@ At 240 sites and 1,000 evaluations, three alternating runs of `benchmarks.aggreg
 | A site's submission, ms | 3.12, 2.56, 3.14 | 3.43, 3.48, 3.22 |
 | The leader's receipt of all submissions, ms | 51, 37, 54 | 57, 59, 78 |
 
-No round trip is added. By itself, a mask's syndrome takes 8 to 16% of the time of its generation. In virtual time, together with the share threshold, the median latency
-of `short_deadline_cuts` went from 2.41 and 2.43 s to 2.44 and 2.41 s.
+No round trip is added. By itself, a mask's syndrome takes 8 to 16% of the time of its generation. Over the first 50 s of the reference campaign in virtual time, with two seeds, the median latency
+was 2.72 and 2.70 s before and 2.64 and 2.60 s after, and the p99 3.67 and 3.61 s against 3.63 and 3.58 s. The model counts the bytes, but not the CPU time.
 
 ## Wrong guesses
 

@@ -17,6 +17,14 @@ evaluations at 3,000 sites expired between two plans.
 The change affects only when the leader plans, which a lying coordinator always chose freely, so P0 and P1 are not involved. The checker's closing window is unchanged.
 The longer window lets the leader split groups earlier, so it can spend more exposure, within the sites' budgets.
 
-In virtual time, over 300 s, the abandoned evaluations went from 50 of 119 to 0 of 193 at 3,000 sites, and to 0 of 100 at 4,096 (one seed each).
+In virtual time, over 300 s without a fault, with three seeds:
+
+| | 0.4.0 | Now, with the other changes of 0.5.0 |
+|---|---|---|
+| 3,000 sites: released; abandoned | 59, 93, 80; 54, 39, 45 | 191, 194, 192; 0 |
+| 4,096 sites | 34, 30, 38; 37, 35, 30 | 100, 99, 99; 0 |
+| Median latency of the releases | 4.2 to 5.7 s | 11 to 14 s |
+
+The evaluations that now wait for a plan were formerly lost. By itself, on another seed, the change took 3,000 sites from 69 and 50 to 193 and 0.
 
 The model has no limit on the leader's link. Where that link cannot carry the extra rounds, the barriers are late and plans wait, as before; such a roster needs longer deadlines.

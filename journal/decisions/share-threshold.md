@@ -65,9 +65,12 @@ that now holds for all dealers, with [the same argument](derived-shares.md). The
 ## Measurements
 
 At 240 sites, `Escrow` and `Shares` each grow by 1,280 bytes, which is 5% of a round's fixed upload. With tags they would have grown by 7,680. CPU time is unchanged within the noise.
+Over the first 50 s of the reference campaign in virtual time, with two seeds, the median latency went from 2.64 and 2.60 s to 2.67 and 2.70 s, and the p99 from 3.63 and 3.58 s to 3.56 and 3.60 s.
 
 The gain shows only where a holder vanishes near K after a commit. The scripted cases now pass, including two lost disks, and the returning-site schedules pass with all three
 of the leader's former remedies removed. The scenarios do not show it: `near_k_with_dropouts` abandons 83, 106 and 103 evaluations in virtual time before, and 100, 135 and 101 after, none of them in a committed round.
 None of the six failing seeds that were traced on 0.4.0 had a committed round either. They all met leader faults within a deadline of 5 s, so the guess that this gap explains them was wrong.
+
+`_should_await_share_holders` and the planner's wait for restarted sites are now needed only where t = K, but still run elsewhere.
 
 An independent review found no counterexample, by reading and in 4,500 random walks of a site's core. It found that the rank test overlooked a share revealed from an altered ciphertext, which is fixed.
