@@ -130,13 +130,13 @@ def test_the_interval_covers_the_winner_without_a_selection_bias(count, spacing,
 def test_repeats_cover_the_score_and_gain_of_the_settings(repeat_count, seed_sd):
     rng, is_covered = np.random.default_rng(0), []
     values = np.repeat([1, 2], 1 + repeat_count)
-    for _ in range(100):
+    for _ in range(300):
         scores = rng.normal(0.3 * values, np.hypot(0.01, seed_sd))
         results = build_results({2: 0.58}, list(zip(values, scores, strict=True)), 0.01)
         result = compute_result(results, baseline={"x": 1})
         intervals = (result, 0.6), (result.gain, 0.3)
         is_covered.append([item.lower_bound <= x <= item.upper_bound for item, x in intervals])
-    assert np.mean(is_covered, axis=0) == pytest.approx([0.9, 0.9], abs=0.105)
+    assert np.mean(is_covered, axis=0) == pytest.approx([0.9, 0.9], abs=0.065)
 
 
 def test_the_exported_model_has_its_own_score_and_a_narrower_interval():

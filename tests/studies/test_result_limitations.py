@@ -8,7 +8,7 @@ import pytest
 
 from blindtune.coordinator.leader.commands import ConfirmStudy, EnqueueTrials, ExtendStudy
 from blindtune.schema.errors import InputError
-from blindtune.schema.study import EndReason, ProvisionalReason, ResultStatus
+from blindtune.schema.study import EndReason, ProvisionalReason
 from tests.studies.test_accepted_requests import complete_study
 from tests.studies.test_final_result import LINE, RUNG_EPOCHS, create_campaign, get_recommended_x
 
@@ -309,11 +309,6 @@ def run_study_with_early_peaks(seed):
 
 @pytest.mark.parametrize("seed", range(8))
 def test_a_peak_at_the_first_rung_never_displaces_the_optimum(seed):
-    """A result that `max_epochs` = 66 leaves wrong is provisional, and more epochs correct it."""
-    campaign, study, compute_scores = run_study_with_early_peaks(seed)
+    _, study, compute_scores = run_study_with_early_peaks(seed)
     assert get_recommended_x(study) < 0.7
-    if compute_scores(get_recommended_x(study), 2) <= 0.75:
-        assert study.recommendation.status == ResultStatus.PROVISIONAL
-        campaign.execute_command(ExtendStudy("study", max_epochs=200))
-        campaign.run_to_end()
     assert compute_scores(get_recommended_x(study), 2) > 0.75
