@@ -243,6 +243,7 @@ def test_a_group_that_both_confirmations_lack_causes_no_margin():
     study = InterruptedStudy(TwoLevels(0.02, -0.2, "maximize"), lambda x: x >= 0, 99).run_study()
     assert not study.advice.recommendation.is_baseline
     assert study.advice.recommendation.missing_sites.offline == (8, 9, 10, 11)
+    assert study.get_results().is_confirmation.sum() <= 7
 
 
 def test_settings_that_one_site_cannot_train_do_not_win_without_a_baseline():

@@ -8,7 +8,7 @@ import numpy as np
 from blindtune.coordinator.leader.commands import ConfirmStudy, EnqueueTrials, ExtendStudy
 from blindtune.protocol import records
 from blindtune.schema.errors import InputError
-from blindtune.schema.study import StudyState
+from blindtune.schema.study import ProvisionalReason, StudyState
 from tests.studies.support import SITE_COUNT, ScriptedCampaign
 from tests.studies.test_final_result import LINE, create_campaign, get_recommended_x
 
@@ -78,6 +78,13 @@ def test_a_retried_candidate_that_crashes_again_does_not_win():
     campaign.run_to_end(lambda trials: trials.is_confirmation)
     run_repeats(campaign, 6, fail_after_first_release(study, BEST_X))
     assert count_confirmations(study, BEST_X) == 1 and get_recommended_x(study) != BEST_X
+
+
+def test_settings_that_diverged_once_win_only_provisionally_after_a_replacement_has_failed():
+    campaign, study = create_study([2], crashing_x=STABLE_X)
+    run_repeats(campaign, 6)
+    assert get_recommended_x(study) == BEST_X
+    assert ProvisionalReason.LOW_SCORE in study.recommendation.reasons
 
 
 def test_stable_settings_win_after_a_replacement_has_failed():

@@ -1,6 +1,7 @@
 """Builds the candidate table from a study's results and the search's forecasts."""
 
 from dataclasses import replace
+from functools import partial
 
 import numpy as np
 from scipy.spatial.distance import cdist
@@ -60,11 +61,7 @@ def build_table(
     means += _bound_last_rung_leads(spec, history, trials, means, unit)
     codes = history.codes[trials]
     codes = np.vstack([codes, baseline[~match_codes(baseline, codes)]])
-
-    def append_baseline(values: np.ndarray, value: float) -> np.ndarray:
-        shape = len(codes) - len(trials), *values.shape[1:]
-        return np.concatenate([values, np.full(shape, value, values.dtype)])
-
+    append_baseline = partial(_append_rows, len(codes) - len(trials))
     first_scores = np.where(history.is_precise[trials, 0], history.scores[trials, 0], means)
     first_scores = append_baseline(first_scores, np.median(first_scores))
     cohorts, weights = results.unpack_cohorts(trials, rungs), results.population.weights
@@ -93,6 +90,10 @@ def build_table(
         group_sds=(np.hypot(model.group_sds, model.group_offsets) / unit).clip(max=MAX_SD),
         max_score=1 / unit,
     )
+
+
+def _append_rows(count: int, values: np.ndarray, value: float) -> np.ndarray:
+    return np.concatenate([values, np.full((count, *values.shape[1:]), value, values.dtype)])
 
 
 def _forecast_trials(
@@ -124,12 +125,8 @@ def _forecast_trials(
     )
     means = center + precisions * (means - center)
     # A forecast of a loss may rest on a few dissimilar trials that peaked early.
-    losses = (
-        history.scores[trials, rungs]
-        - 2 * history.noise_sds[trials, rungs]
-        - 2 * cohort_sds
-        - means
-    )
+    lower_bounds = history.scores[trials, rungs] - 2 * history.noise_sds[trials, rungs]
+    losses = lower_bounds - 2 * cohort_sds - means
     means -= LOWER_BOUND_SDS * (sds - sds.min())
     return (
         means.clip(0, 1),
@@ -236,11 +233,7 @@ def _tabulate_trainings(
     is_attempt = select_attempts(results.outcomes[trials]) & (trials >= limits.first_attempt_trial)
     factors = compute_weight_factors(results, trials) * is_released[:, None]
     dropouts = select_dropouts(results, trials) & is_released[:, None]
-
-    def append_queued(values: np.ndarray, value: float) -> np.ndarray:
-        shape = len(queued_codes), *values.shape[1:]
-        return np.concatenate([values, np.full(shape, value, values.dtype)])
-
+    append_queued = partial(_append_rows, len(queued_codes))
     return Trainings(
         candidates=np.array([indices[row.tobytes()] for row in trained_codes], np.int64),
         trials=append_queued(trials, -1),
