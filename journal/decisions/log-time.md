@@ -38,6 +38,12 @@ shows in the API's dates. With fewer than K sites after a restart of all replica
 | Show a deadline with the offset at its close | 11 of 200 seeds: it started before its offer | Use the offset at its start, which also shows the checker any lag |
 | Allow 1 s for the latency | Seed 91500258: delayed handshakes hid 4 s of an outage | Allow the median handshake if it is longer |
 | Shift only the leases at a jump | Seed 82013302 passed by mistake: the jump used up a new roster's wait for share holders | That wait moves too |
+| No release can precede the confirmation, because it needs K sites | Seed 910645: sites repeat the shares of an earlier term, and t < K of them suffice. The release was 2.3 s late. | A release waits for the confirmation |
+| Allow only for the delay of `Hello` | Seed 91500453: a pause delayed each site's only grant, and the time lost 2.8 s although the wall clock showed them | `Hello.grant_seconds` (1 byte) adds to the latency |
+| Take a follower's bound as it is, if the wall clock disagrees | Seed 52000198: it omits the 10 ms of an append, and a release was that late | Add 50 ms |
+| Sites' estimates of the leader's clock ignore a jump | By reading, then a test: after a restart, all sites revealed shares for a commit that arrived after the deadline | A grant raises older estimates, and `hello_times` move with the jump |
+
+Ignoring slow grants would have needed no field. But on slow links no site would have a bound while the first deadlines run, and a wrong wall clock would decide.
 
 The longer messages shift schedules on links of 25 to 50 kbit/s. Seed 7001775 now meets the known issue of several partly cut leaders, and 20179804 no longer does.
 Over 20 link rates within 5%, the first failed 1 time before and 4 times after, and the second 12 and 10 times.
@@ -60,5 +66,5 @@ The log's time, without its jumps, never runs faster than real time. So `restore
 ## A sweep of 500 new seeds, from 91500000
 
 Five failed. Seed 91500258 is fixed above. Seeds 91500043, 91500153 and 91500440 abandon an evaluation after two or more cuts of leaders, like the known issue; the first two
-pass without this change, and the third was not compared. In seed 91500453, skewed wall clocks move the time by 1.5 s before the sites have bounds, and by 2.8 s back in the next term.
-Only `check_log_time` reports that, and no promise fails. The sweep was not repeated after the fix, nor run on the earlier code.
+pass without this change, and the third was not compared. Seed 91500453 loses 2.8 s between two terms.
+That is fixed above too. The sweep was not repeated after the fix, nor run on the earlier code.

@@ -23,16 +23,16 @@ DAY = 86_400.0
     ("wall_estimate", "site_times", "expected"),
     [
         pytest.param(DAY, [DAY] * 4, None, id="fewer than K sites"),
-        pytest.param(155, [100] * 5, 100, id="the wall clock has stepped forward"),
+        pytest.param(155, [100] * 5, 100.05, id="the wall clock has stepped forward"),
         pytest.param(100, [155] * 5, 156, id="the wall clock has stepped back"),
         pytest.param(155.5, [155] * 5, 155.5, id="the wall clock adds only the latency"),
-        pytest.param(0, [90] * 5, 100, id="the time never decreases"),
+        pytest.param(0, [90] * 5, 100.05, id="the time never decreases"),
         pytest.param(0, [DAY] * 3 + [155] * 3, 156, id="half of the sites are too few"),
         pytest.param(0, [90] * 2 + [155] * 3, 156, id="slow sites hide no outage"),
         pytest.param(0, [DAY] * 2 + [155, None, None], 156, id="the colluders are too few"),
         pytest.param(155, [DAY] * 2 + [None] * 3, 155, id="only the colluders have bounds"),
         pytest.param(155, [None] * 5, 155, id="all sites have restarted"),
-        pytest.param(0, [None] * 5, 100, id="and the wall clock has stepped back"),
+        pytest.param(0, [None] * 5, 100.05, id="and the wall clock has stepped back"),
     ],
 )
 def test_the_time_between_terms(wall_estimate, site_times, expected):

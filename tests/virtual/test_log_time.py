@@ -3,6 +3,7 @@
 import math
 
 import pytest
+from msgspec.structs import replace
 
 from blindtune.protocol import records
 from blindtune.schema.study import Outcome
@@ -10,9 +11,15 @@ from blindtune.simulation import scenario_faults as faults
 from blindtune.simulation.virtual_loop import START_TIME
 from tests.deterministic.cluster import VirtualCluster
 from tests.deterministic.faults import FreezeLeader, StepClocks
+from tests.deterministic.generator import generate_scenario
 from tests.deterministic.scenario import build_scenario, build_study_spec
 from tests.deterministic.seeds import run_seed
 from tests.virtual.support import create_study, list_events, run_without_failures
+from tests.virtual.test_committed_rounds import (
+    call_after_events,
+    count_revealing_sites,
+    delay_messages,
+)
 
 FAULT_SECONDS, TRAINING_SECONDS, DEADLINE_SECONDS = 8.0, 20.0, 40.0
 STEPS = [0.0, 55.0, -55.0, 7200.0, -7200.0]
@@ -115,5 +122,26 @@ def test_a_restart_keeps_the_running_time_of_a_long_training():
     assert cluster.loop.now - START_TIME - progress.get_running_seconds(math.inf) < 40
 
 
-def test_delayed_handshakes_hide_no_outage():
-    assert run_seed(91500258).failures == []
+@pytest.mark.parametrize(
+    "seed",
+    [
+        pytest.param(91500258, id="delayed handshakes"),
+        pytest.param(91500453, id="a pause delays every site's only grant"),
+        pytest.param(910645, id="fewer than K sites repeat their shares"),
+    ],
+)
+def test_a_schedule_hides_no_outage(seed):
+    assert run_seed(seed).failures == []
+
+
+def test_a_follower_allows_for_the_latency_of_replication():
+    scenario = replace(generate_scenario(52000198), overcommits_budgets=True)
+    run_without_failures(VirtualCluster(scenario))
+
+
+def test_no_site_answers_a_late_commit_after_a_jump_of_the_time():
+    outage = faults.PowerLossReplicas(at_seconds=FAULT_SECONDS, duration_seconds=10.0)
+    cluster = build_cluster(outage, replica_count=1)
+    call_after_events(cluster, records.RoundCommitted, lambda: delay_messages(cluster, 1.0))
+    assert cluster.run_campaign()
+    assert count_revealing_sites(cluster) == 0

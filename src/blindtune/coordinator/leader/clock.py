@@ -2,10 +2,11 @@
 
 Within a term it advances with the leader's monotonic clock, and it never decreases. A term starts
 at the latest time that its replica can prove. Once K sites have reported, `compute_log_time` adds
-the rest of the time between the terms. No release can precede that, because it needs K sites too.
+the rest of the time between the terms. Releases wait for that.
 """
 
-from collections.abc import Sequence
+import statistics
+from collections.abc import Collection, Sequence
 
 import numpy as np
 
@@ -19,6 +20,8 @@ from blindtune.schema.arrays import FloatArray
 
 # Smaller differences between two clocks are attributed to the latency of messages.
 CLOCK_TOLERANCE_SECONDS = 1.0
+# A follower's bound omits the time in which a record is replicated.
+_REPLICATION_SECONDS = 0.05
 # A restarted replica cannot tell how long after the last record the studies kept running.
 _RECORD_INTERVAL_SECONDS = 30.0
 # Records of two terms never share a time, which keeps their wall times apart.
@@ -47,18 +50,19 @@ def compute_log_time(
     bounds = sorted((time for time in site_times if time is not None), reverse=True)
     index = max(len(bounds) // 2, roster.colluder_count, 1)
     if index >= len(bounds):
-        return max(local_time, wall_estimate)
+        return wall_estimate if wall_estimate >= local_time else local_time + _REPLICATION_SECONDS
     bound = max(local_time, bounds[index])
     if 0 <= wall_estimate - bound <= latency_seconds:
         return wall_estimate
     # An early deadline is safe, and a late one is not (P4).
-    return bound + latency_seconds if bound > local_time else local_time
+    return bound + (latency_seconds if bound > local_time else _REPLICATION_SECONDS)
 
 
-def _estimate_latency(handshake_seconds: FloatArray) -> float:
-    """Return the median of the completed handshakes, and at least the tolerance."""
+def _estimate_latency(handshake_seconds: FloatArray, grant_seconds: Collection[int]) -> float:
+    """Return the delay of the sites' reports, plus that of the grants behind their bounds."""
     completed = handshake_seconds[np.isfinite(handshake_seconds)]
-    return max(float(np.median(completed)) if len(completed) else 0.0, CLOCK_TOLERANCE_SECONDS)
+    seconds = max(float(np.median(completed)) if len(completed) else 0.0, CLOCK_TOLERANCE_SECONDS)
+    return seconds + statistics.median_low(grant_seconds or [0])
 
 
 class LogClock:
@@ -72,6 +76,7 @@ class LogClock:
         self._bound = LogTimeBound()
         self._start_time = self._monotonic_start = self._record_time = 0.0
         self._site_offsets: dict[int, float | None] = {}
+        self._grant_seconds: dict[int, int] = {}
         self.is_confirmed = self._has_site_ahead = False
 
     def record_state(self, state: CampaignState, monotonic_time: float) -> None:
@@ -88,7 +93,7 @@ class LogClock:
     ) -> ClockRead:
         """Return the event that must be logged at `get_time(monotonic_time)`."""
         time = max(self.estimate_time(state, monotonic_time), 0.0 if state.log_index else wall_time)
-        self._site_offsets, self.is_confirmed = {}, not state.log_index
+        self._site_offsets, self._grant_seconds, self.is_confirmed = {}, {}, not state.log_index
         self._start_time = self._record_time = time + _MIN_TERM_GAP_SECONDS
         self._monotonic_start = monotonic_time
         return ClockRead(wall_time - self._start_time, self.is_confirmed)
@@ -103,6 +108,8 @@ class LogClock:
         """Take the site's bound from a message that arrived at `monotonic_time`."""
         if isinstance(message, messages.Hello | messages.HeldRounds):
             self._site_offsets[site_index] = None
+        if isinstance(message, messages.Hello) and message.log_time:
+            self._grant_seconds[site_index] = message.grant_seconds
         if isinstance(message, messages.Hello | messages.BarrierAnswer) and message.log_time:
             self._site_offsets[site_index] = message.log_time - monotonic_time
             lag_seconds = message.log_time - self.get_time(monotonic_time)
@@ -120,7 +127,8 @@ class LogClock:
         if not was_confirmed:
             wall_estimate = wall_time - state.wall_clock.confirmed_offset
             site_times = self._list_site_times(monotonic_time)
-            latency = _estimate_latency(core.sites.barriers.handshake_seconds)
+            handshake_seconds = core.sites.barriers.handshake_seconds
+            latency = _estimate_latency(handshake_seconds, self._grant_seconds.values())
             if result := compute_log_time(time, wall_estimate, site_times, state.roster, latency):
                 time, self.is_confirmed = result, True
         elif self._has_site_ahead:

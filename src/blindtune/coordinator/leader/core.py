@@ -176,6 +176,7 @@ class LeaderCore:
             self._outbox.log_event(event, now)
             if isinstance(event, records.ClockRead):
                 self._leases.shift_times(event.skipped_seconds, now)
+                self.sites.hello_times += event.skipped_seconds
                 if self._adoption:
                     self._adoption.shift_times(event.skipped_seconds)
         if events:

@@ -29,7 +29,8 @@ class MaskRemovalPhase(PhaseHandler):
 
     def advance_phase(self, now: float) -> RoundEvent | None:
         context, data = self._context, self._data
-        if data.totals is None:
+        # Sites repeat the shares of an earlier term, so fewer than K sites can yield totals.
+        if data.totals is None or context.state.awaits_time_confirmation:
             return None
         is_open = context.state.evaluations.find_rows(data.plan.evaluation_ids) >= 0
         ids = data.plan.evaluation_ids[is_open]

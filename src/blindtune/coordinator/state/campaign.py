@@ -141,6 +141,11 @@ class CampaignState:
         return self.adopted_roster
 
     @property
+    def awaits_time_confirmation(self) -> bool:
+        """Whether `time` may lack the seconds between two terms, in which deadlines can expire."""
+        return bool(self.wall_clock.log_times) and not self.is_time_confirmed
+
+    @property
     def number_offset(self) -> int:
         """The `EvaluationTable.number_offset` of new trials."""
         return compute_number_offset(self.restored_version)

@@ -13,13 +13,18 @@ _CLOCK_SAMPLE_COUNT = 8
 
 
 class Lease:
-    """It runs from the site's own request, so no delay of the grant can extend it."""
+    """It runs from the site's own request, so no delay of the grant can extend it.
+
+    Attributes:
+        min_grant_seconds: The shortest time from a request to a grant with the log's time.
+    """
 
     def __init__(
         self, get_time: Callable[[], float], get_monotonic_time: Callable[[], float]
     ) -> None:
         self._get_time, self._get_monotonic_time = get_time, get_monotonic_time
         self._log_time = LogTimeBound()
+        self.min_grant_seconds = LEASE_SECONDS
         self._start_time = -math.inf
         self._request_times: dict[int, float] = {}
         self._clock_offsets: deque[float] = deque(maxlen=_CLOCK_SAMPLE_COUNT)
@@ -48,6 +53,11 @@ class Lease:
         self.record_arrival(grant.barrier_index, grant.request_time)
         if grant.log_time:
             self._log_time.record_time(grant.log_time, self._get_monotonic_time())
+            now = self._get_time()
+            self.min_grant_seconds = min(self.min_grant_seconds, now - request_time)
+            # An offset below this one is from before a jump of the log's time.
+            offsets = (max(offset, grant.log_time - now) for offset in self._clock_offsets)
+            self._clock_offsets = deque(offsets, _CLOCK_SAMPLE_COUNT)
 
     def get_log_time(self) -> float | None:
         """Return a lower bound on the log's time, from which a new leader learns of an outage."""

@@ -306,6 +306,7 @@ class SiteCore:
             study_name_checksums=np.array(checksums, np.int64),
             lost_roster_version=self.ledger.lost_roster_version,
             log_time=self._lease.get_log_time(),
+            grant_seconds=int(self._lease.min_grant_seconds),
         )
         if not is_same_roster:
             digests = self.ledger.catalog.digests
