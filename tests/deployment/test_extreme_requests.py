@@ -58,6 +58,7 @@ STRUCTURED_VALUES = {
     "warm_start": ["study", ["study"] * 16, ["study"] * 17, "unknown"],
     "name": ["", "x" * 100, "x" * 101, "\0/%?#{}", "\U0001f600" * 100],
     "trainer": ["", "x" * 101],
+    "trainer_version": ["", "any", "0" * 16, "0" * 17],
     "dataset": ["", "unknown"],
     "metric": ["", "unknown"],
     "reported_metrics": [["dice"] * 7],
@@ -150,7 +151,9 @@ async def test_each_extreme_request_is_refused_or_runs(consortium):
     queued = {"params": [[], [{}] * 1001, [{"x": 2**64}], [{"x": 5e-324}], [{"x": 1}]]}
     commands = {
         "extend": list_changes(list_numeric_values(ExtendRequest)),
-        "confirm": list_changes(list_numeric_values(ConfirmRequest)),
+        "confirm": [
+            {"repeats": 1} | body for body in list_changes(list_numeric_values(ConfirmRequest))
+        ],
         "queue": list_changes(queued),
     }
     async with AsyncClient("out/kits/users/researcher", timeout_seconds=120) as client:

@@ -66,12 +66,14 @@ def test_study_completes_although_some_settings_fail_at_every_site(tmp_path):
 def test_rehearsal_without_a_confirmation_leaves_a_model(tmp_path, run_cli):
     study_text = 'name = "study"\ntrainer = "model"\nrung_epochs = [1, 3, 9]\nmax_epochs = 10\n'
     study_text += f"[search_space]{SETTINGS_TEXT}"
+    # Both attempts of the only confirmation fail, and then the first training of the winner.
+    (tmp_path / "failures").mkdir()
     trainer_text = (
         "import os, time\n"
         "def train(params, epochs, **_):\n"
         "    time.sleep(2 * (epochs == 9))\n"
-        "    if epochs == 9 and not os.path.exists('failed'):\n"
-        "        os.mkdir('failed')\n"
+        "    if epochs == 9 and (failure_count := len(os.listdir('failures'))) < 3:\n"
+        "        os.mkdir(f'failures/{failure_count}')\n"
         "        raise ConnectionError\n"
         "    return params['x']"
     )
