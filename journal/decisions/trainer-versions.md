@@ -55,7 +55,13 @@ was rejected, because a diagnosis would probe the wrong code. Keys of checkpoint
 | 3 sites of three groups do (one run, not in the suite) | No group is whole, so the study waits, and names the three. That is the rule for three absent sites. |
 | All 12 do, and then add the previous version | The study waits, and then completes with the old code's scores, beside a new study with the new code's |
 
-## Open
+## A study that precedes every site
 
-A study that is created before any site has declared a version pins none. That needs `total_noise`, or profiles of format 4 alone.
-Refusing it would break creation before the sites start. Terms never change, so a late pin needs a record and a message of its own.
+With `total_noise`, or with profiles of format 4 alone, a study could be created when no version was known. At first it then pinned none, and mixed any code.
+
+| Option | Verdict |
+|---|---|
+| Pin later, when K sites have declared | Sites store terms by index, and plan digests cover them. Changing them needs a record, a message and a rule at the sites. |
+| **Answer that the coordinator is not ready** | Chosen. A study with planned noise already gets that answer, and clients retry it. An explicit `trainer_version` needs no site. |
+
+Simulated sites declare no trainers, and are exempt. So is a profile of format 1, until the first site of that dataset has reconnected.

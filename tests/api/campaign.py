@@ -36,7 +36,7 @@ VALIDATION_RECORDS = 2000
 
 def build_spec(name="chest", **overrides):
     defaults = {"trainer": "classifier", "search_space": SEARCH_SPACE, "total_noise": TOTAL_NOISE}
-    return StudySpec(name=name, **{**defaults, **overrides})
+    return StudySpec(name=name, **{**defaults, "trainer_version": "any", **overrides})
 
 
 class CampaignWriter:

@@ -21,6 +21,7 @@ def build_study_spec(name: str = "study", **fields: object) -> StudySpec:
     """Return a tiny study with the random sampler. `fields` replace its defaults."""
     defaults = {
         "trainer": "virtual",
+        "trainer_version": "any",
         "search_space": {
             "rate": {"type": "float", "low": 0.0, "high": 1.0},
             "depth": {"type": "int", "low": 1, "high": 4},

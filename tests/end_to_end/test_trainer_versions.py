@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from blindtune.client import AsyncClient
 from blindtune.deployment.provisioning import provision_consortium
+from blindtune.schema.api import UnavailableError
 from blindtune.schema.errors import InputError
 from blindtune.schema.study import StudySpec, StudyState
 from blindtune.simulation.cluster.replicas import reserve_addresses
@@ -189,12 +190,15 @@ async def test_a_new_version_is_rolled_out_while_an_older_study_finishes(running
     await finish_study(client, "second", 0.6)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a study's terms never change")
 async def test_a_study_that_precedes_every_site_pins_a_version(tmp_path):
     with contextlib.ExitStack() as stack:
         deployment = Deployment(tmp_path, stack)
         async with AsyncClient(deployment.user_kit) as client:
-            await client.create_study(SPEC)
+            await client.list_studies()
+            async with AsyncClient(deployment.user_kit, timeout_seconds=5) as early_client:
+                with pytest.raises(UnavailableError, match="no site has declared a version"):
+                    await early_client.create_study(SPEC)
             deployment.restart_site(SITE_NAMES[0], POLICY)
             (version,) = await wait_for_versions(client, [(1, 0)])
+            await client.create_study(SPEC)
             assert (await client.get_study(SPEC.name)).trainer_version == version

@@ -18,6 +18,7 @@ DEADLINE_SECONDS = 100.0
 STUDY = StudySpec(
     name="study",
     trainer="t",
+    trainer_version="any",
     search_space={
         "x": {"type": "float", "low": 0.001, "high": 1.0, "log": True},
         "y": {"type": "categorical", "choices": ["a", "b"]},

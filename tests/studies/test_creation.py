@@ -37,8 +37,8 @@ def test_creation_refuses_a_study_that_cannot_give_a_result(fields, message):
     profile = replace(PROFILE, named_datasets={"default": OFFER}, allowed_studies=("study*",))
     campaign = ScriptedCampaign(profile)
     with pytest.raises(InputError, match=message):
-        campaign.create_study(**fields)
-    assert campaign.create_study(budget_fraction=1e-6, allow_high_noise=True)
+        campaign.create_study(**fields, trainer_version="any")
+    assert campaign.create_study(budget_fraction=1e-6, allow_high_noise=True, trainer_version="any")
 
 
 @pytest.mark.parametrize(
@@ -56,7 +56,8 @@ def test_creation_names_what_exceeds_the_policies(fields, message):
     policy = SitePolicy(epsilon=3, validation_records=2000, trainers={"net": trainer})
     profile = replace(PROFILE, named_datasets=policy.describe_datasets())
     assert "secret" not in repr(profile)
-    campaign, valid_fields = ScriptedCampaign(profile), {"search_space": settings}
+    campaign = ScriptedCampaign(profile)
+    valid_fields = {"search_space": settings, "trainer_version": "any"}
     with pytest.raises(InputError, match=f"8 decline it because .*{message}"):
         campaign.create_study(**valid_fields | fields)
     assert campaign.create_study(**valid_fields)
@@ -67,6 +68,18 @@ def test_a_study_that_is_created_again_on_the_same_log_has_other_terms():
     restored.now += 1
     assert lost.create_study().terms.creation_id != restored.create_study().terms.creation_id
     assert lost.state.catalog.digests != restored.state.catalog.digests
+
+
+@pytest.mark.parametrize(
+    "profile", [None, replace(PROFILE, named_datasets={"default": OFFER})], ids=["absent", "0.4.0"]
+)
+def test_creation_waits_for_a_trainer_version_to_pin(profile):
+    campaign = ScriptedCampaign()
+    campaign.state.profiles[:] = [profile] * 8
+    with pytest.raises(UnavailableError, match="no site has declared a version of trainer 'net'"):
+        campaign.create_study(total_noise=0.5)
+    study = campaign.create_study(total_noise=0.5, trainer_version="0123456789abcdef")
+    assert study.terms.trainer_version == "0123456789abcdef"
 
 
 def test_record_cap_needs_the_record_counts_even_with_total_noise():

@@ -15,7 +15,7 @@ from blindtune.schema.arrays import FloatArray
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import convert_mapping
 from blindtune.schema.space import SearchSpace
-from blindtune.schema.study import StudySpec
+from blindtune.schema.study import ANY_TRAINER_VERSION, StudySpec
 from blindtune.simulation.objectives import Objective, load_objective
 from blindtune.simulation.scenario import Scenario, StudiesTable
 from blindtune.site.core.effects import SiteRules
@@ -69,6 +69,7 @@ def _build_spec(
     fields = {
         "name": table.name,
         "trainer": trainer,
+        "trainer_version": ANY_TRAINER_VERSION,
         "search_space": objective.search_space,
         "direction": objective.direction,
         "trial_count": table.trial_count,

@@ -67,6 +67,8 @@ def create_study(
             f"{count} sites have connected and declared their budgets; "
             f"planning a study's noise or weights needs at least K = {cohort_size}"
         )
+    if version is None and spec.trainer_version is None:
+        _require_simulated_trainers(state, dataset, spec.trainer)
     plan = plan_study(spec, budgets, dataset.group_indices, cohort_size)
     if spec.total_noise is None:
         _require_reported_charges(state, dataset, UnavailableError)
@@ -97,9 +99,24 @@ def _require_unreserved_cost(state: CampaignState, index: int, event: records.St
 def _pin_trainer_version(state: CampaignState, dataset: Dataset, spec: StudySpec) -> str | None:
     if spec.trainer_version:
         return None if spec.trainer_version == ANY_TRAINER_VERSION else spec.trainer_version
+    declared = _list_dataset_profiles(state, dataset)
+    return choose_version(declared, spec.trainer, state.roster.minimum_cohort_size)
+
+
+def _list_dataset_profiles(state: CampaignState, dataset: Dataset) -> list[DatasetProfile]:
     profiles = [state.profiles[index] for index in np.flatnonzero(dataset.active_mask)]
     declared = [profile.datasets.get(dataset.name) for profile in profiles if profile]
-    return choose_version(filter(None, declared), spec.trainer, state.roster.minimum_cohort_size)
+    return list(filter(None, declared))
+
+
+def _require_simulated_trainers(state: CampaignState, dataset: Dataset, trainer: str) -> None:
+    """Only simulated sites declare no trainers, and they have no code that a study could pin."""
+    declared = _list_dataset_profiles(state, dataset)
+    if not declared or any(profile.trainers is not None for profile in declared):
+        raise UnavailableError(
+            f"no site has declared a version of trainer {trainer!r} that the study could pin; "
+            "start or upgrade the sites first, or set trainer_version"
+        )
 
 
 def _find_declared_entry(declared: DatasetProfile, trainer: str, version: str | None) -> str | None:
