@@ -34,7 +34,8 @@ archive has, together with a lagging third replica. The order also ends after 10
 **No release repeats, however many disks are old.** A verified majority has every committed entry. Otherwise rule 2 applies. A lost release was
 confirmed by K sites, each of which had first synced a lock. Fewer than K are unchecked, so one of them is checked, and shows that lock or a later
 position. Either the log has that commit, and its total cannot change, or the leader logs a restore, after which trials have new numbers.
-This needs intact ledgers. An empty one counts only if the log has no release of its site.
+This needs intact ledgers. An empty one counts only if the log has no release of its site. It covers the roster versions that the log or the kit has, not one that only lost entries had.
+A leader with a new roster synchronizes sites before the check, but only to finish committed rounds, whose totals cannot change. It first aborts the planned ones, [which the review found missing](protocol-review.md).
 
 ## Options
 

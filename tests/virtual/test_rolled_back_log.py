@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from blindtune.coordinator.leader.core import LeaderCore
 from blindtune.protocol import messages, records
 from blindtune.protocol.roster_changes import change_roster
 from blindtune.schema.study import Outcome
@@ -182,6 +183,56 @@ def test_a_higher_k_does_not_shorten_the_check_of_the_former_roster():
     campaign.run_steps(10)
     assert campaign.state.roster.version == 2
     assert not campaign.leader.get_synchronized_mask().any()
+
+
+def list_released_ids(payloads):
+    events = (records.decode_record(payload).event for payload in payloads)
+    releases = (event for event in events if isinstance(event, records.RoundReleased))
+    return {index for release in releases for index in release.evaluation_ids.tolist()}
+
+
+@pytest.mark.parametrize("has_new_roster", [False, True])
+def test_a_suspected_log_commits_none_of_its_planned_rounds(has_new_roster, monkeypatch):
+    """Sites 4 to 7 release a planned evaluation. A committed round delays a new roster."""
+    handle_message, stalled_ids, held_types, held_messages = LeaderCore.handle_message, [], [], []
+
+    def hold_messages(core, site_index, message, now):
+        if isinstance(message, messages.SealedShares) and not stalled_ids:
+            stalled_ids.append(message.round_id)
+        if type(message) in held_types:
+            held_messages.append((site_index, message))
+        elif getattr(message, "round_id", None) not in stalled_ids:
+            handle_message(core, site_index, message, now)
+
+    def replace_sites(site_indices):
+        for index in range(8):
+            campaign.disconnect_site(index)
+        held_types[:] = held_messages[:] = []
+        campaign.agents = {index: campaign.sites[index] for index in site_indices}
+        campaign.elect_leader()
+
+    monkeypatch.setattr(LeaderCore, "handle_message", hold_messages)
+    campaign = SteppedCampaign(8, 4)
+    replace_sites(range(4))
+    campaign.create_study("committed", trial_count=1)
+    campaign.run_until(lambda: stalled_ids)
+    held_types.append(messages.Submit)
+    campaign.create_study("planned", trial_count=1)
+    campaign.run_until(lambda: held_messages)
+    backup = list(campaign.payloads)
+    replace_sites(range(4, 8))
+    campaign.run_until(lambda: campaign.state.studies[1].is_settled)
+    lost_ids = list_released_ids(campaign.payloads)
+
+    campaign.payloads = [*backup, records.encode_record(campaign.now, records.RollbackSuspected())]
+    campaign.roster = change_roster(campaign.roster) if has_new_roster else campaign.roster
+    replace_sites(range(4))
+    held_types.append(messages.Escrow)  # On a slow link, it arrives after the leader's `Sync`.
+    campaign.run_steps(2)
+    for site_index, message in held_messages:
+        handle_message(campaign.leader, site_index, message, campaign.now)
+    campaign.run_steps(30)
+    assert lost_ids and not lost_ids & list_released_ids(campaign.payloads)
 
 
 def test_deadlines_expire_and_a_restore_ends_the_wait_for_absent_sites():

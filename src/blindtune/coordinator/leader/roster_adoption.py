@@ -61,6 +61,9 @@ class RosterAdoption:
         state, outbox = self._state, self._outbox
         self._unmasked_round_ids |= {removal.round_id for removal in outbox.effects.mask_removals}
         if (is_committed := state.select_committed()).any() and self._may_finish_rounds(now):
+            # No site has confirmed the log yet, and its lost entries may have released these (P1).
+            if ids := [key for key, item in state.rounds.items() if item.plan and not item.commit]:
+                outbox.log_event(records.RoundsAborted(ids), now)
             return False
         abandon_evaluations(state, outbox, is_committed, now)
         if state.rounds:
