@@ -17,11 +17,24 @@ docs/explanation-search.md states the rule. It follows a 205-line prototype, wit
 | A grid of Gaussian models and explicit sets of collapsed releases, instead of 4,000 particles | A particle needed its own inverse over all releases, and 100 repeats are legal. A Gaussian also fits "0 in 30% of the trainings" badly | The first version: 5.1% wrong and confirmed, 20.2% wrong. The prototype reported 7.5% on its own mixtures |
 | Failures in the search are logged, and a fault starts at some rung | The first version counted early failures in a hypothesis that ignored early successes, so a flaky site looked like a region | With a penalty of 0.3 instead of 0.2, a lower prior of a large common shift and fewer global regions (not measured apart): wrong 20.2% to 17.2%, with a crash 47% to 32% |
 | A fault of all settings from some time on | A site that broke during an extension made its better result lose to the former one | Fixed `test_a_site_that_starts_to_fail_all_settings_leaves_the_optimum` |
-| Two candidates even below 100 trials | One training misses a sporadic divergence 70% of the time, so the goal of 5% needs two to three | 11% more epochs without faults, at the same duration. Not ablated |
+| Two candidates from 20 trials on, instead of 100 | One training misses a sporadic divergence 70% of the time, so the goal of 5% needs two to three | 11% more epochs without faults, at the same duration. Not ablated |
 | Up to 15% of the weight may be offline | The prototype's 2% would make nearly every result of 240 hospitals provisional, and a repeat costs hours | The result names the sites. One that failed similar settings still prevents a confirmation |
 | A search release that lacks sites has an error of 0.15 times their share | See the first wrong guess | The mean loss of a running study's recommendation against the search's incumbent: 0.0010 at 0, 0.0003 at 0.07, 0.0000 at 0.15 (27 studies of 5,000 trials) |
 | `confirm` is refused beyond `max_epochs` or `max_seconds`, and can raise them | Raising them silently would make every limit hold only by definition. `extend` cannot do it, since the search would spend the epochs | |
 | A cancelled evaluation is refunded only if every assigned site declined it | Refunding confirmations let healthy sites exceed `max_epochs`, and refunding nothing let an outage use it up | |
+
+## Results on new seeds
+
+docs/reference-performance.md has the table, from one run of each rule on seeds 1,000,000 to 1,001,999 (dc543a0f, and 24c7cdb through
+`experiments/result_rule/run_former_rule.py`). The runs are deterministic. Mean regret is lower in all 25 segments, but by less than one standard error with random failures
+(0.0429 against 0.0439) and with cancellations (0.222 against 0.234). The mean duration is 194 against 198 s. The costs and misses:
+
+- Studies use 20% more epochs, and 10% more without faults. With an always-late group they run 9.0 confirmations instead of 5.4 (11 instead of 2 in one scripted test),
+  and all end provisional.
+- With sporadic divergence, 20.8% of the studies confirm a wrong result, and the confirmed intervals cover in 37%. The goal of 5% holds only over all studies (4.4%).
+- With seed variance, confirmed intervals cover in 82.6%, because the prior puts 0.55 on almost none.
+- A second candidate lowers the useful share of scarce slots.
+- The rule and its notices have about 1,600 lines instead of 2,365. The goal was half.
 
 ## Wrong guesses
 
@@ -29,6 +42,8 @@ docs/explanation-search.md states the rule. It follows a 205-line prototype, wit
   gate's campaign the time to target of the slow-site objectives rose from 17 to 30 s, and from 29 to 45 s. The two-setting benchmark did not show it.
 - **A baseline's low score is never a collapse.** Three releases of exactly 0.5, one of them the baseline's, then looked like common overfitting, and were confirmed.
   A baseline now joins a collapse that other candidates show.
+- **A collapse ends at a common level.** A tester's trainer diverged at only some sites, which looked like mild overfitting and was confirmed. A collapse can now be a
+  common loss, and a suspected one lowers the tolerance for rivals.
 - **No result once the best candidate has probably diverged.** That discarded untested candidates with a 40% chance, at the full regret.
 - **A former roster adds an independent error to each candidate.** It fixed one test, and made former winners lose three others. A common shift and slope fit all.
 
