@@ -38,6 +38,21 @@ def test_saved_variants_give_the_same_list(tmp_path, file_name, text):
     assert site_list.get_groups() is None
 
 
+@pytest.mark.parametrize(
+    ("text", "expected"),
+    [
+        ("name,speed\na,2\nb,1\n", [2, 1]),
+        ("name,Training slots\na,1\nb,4\n", [1, 4]),
+        ("name,speed,slots\na,2,1\nb,1,8\nc,0.5,0\nd,1,\ne,1,2\n", [2, 8, 4, 2, 2]),
+        ("name,slots\na,0\nb,\n", [1, 1]),
+        ("name\na\nb\n", None),
+    ],
+)
+def test_sites_are_grouped_by_speed_times_slots(tmp_path, text, expected):
+    (path := tmp_path / "sites.csv").write_text(text)
+    assert load_site_list(path).get_roster_options()["relative_speeds"] == expected
+
+
 def test_groups_and_ignored_columns(tmp_path):
     path = tmp_path / "sites.csv"
     path.write_text("name,group,City\na,North,x\nb,south,y\nc,NORTH,z\nd,south,\n")
@@ -63,6 +78,8 @@ def test_groups_and_ignored_columns(tmp_path):
         (b"name,name\na,b\n", "occurs twice"),
         (b"name,speed\na,1\nb,\n", "line 3: relative_speed is missing"),
         (b"name,speed\na,1\n,2\n", "line 3: name '' has 0 characters"),
+        (b"name,slots\na,1\nb,-1\n", "line 3: training_slots is '-1'"),
+        (b"name,slots\na,1\nb,9999999999\n", "line 3: training_slots is 9999999999"),
         (b"name,speed\na,fast\nb,1\n", "line 2: relative_speed is 'fast'"),
         (b"name,speed\na,nan\nb,1\n", "finite number above 0"),
         (b"name;speed\na;1,500\nb;1\n", "ambiguous"),

@@ -20,7 +20,9 @@ from blindtune.schema.spelling import normalize_label
 from blindtune.schema.study import StudySpec
 from blindtune.site.policy import SitePolicy
 
-POLICY_COLUMNS = [key for key in NUMBER_COLUMNS + COUNT_COLUMNS if key != "relative_speed"]
+POLICY_COLUMNS = [
+    key for key in NUMBER_COLUMNS + COUNT_COLUMNS if key not in ("relative_speed", "training_slots")
+]
 
 
 def load_campaign(path: Path, study_paths: Sequence[Path], sizes: RosterOptions) -> Campaign:

@@ -14,6 +14,7 @@ import msgspec
 
 from blindtune.crypto.fixed_point import MAX_SITE_COUNT
 from blindtune.deployment.names import normalize_name
+from blindtune.protocol.roster_groups import compute_capacities
 from blindtune.schema.errors import InputError
 from blindtune.schema.files import load_toml_file, read_text_file
 from blindtune.schema.spelling import normalize_label
@@ -22,16 +23,18 @@ DELIMITERS = ",;\t|"
 # The header must be among the first rows; the rows above it are a title.
 MAX_HEADER_ROW = 20
 NUMBER_COLUMNS = ("relative_speed", "epsilon", "delta", "minimum_total_noise", "exposure_budget")
-COUNT_COLUMNS = ("validation_records", "positive_records", "negative_records")
+COUNT_COLUMNS = ("training_slots", "validation_records", "positive_records", "negative_records")
 # The other headings of a field of `ListedSite`, in order of preference.
 COLUMN_ALIASES = {
     "name": ("site_name", "hospital_name", "site", "hospital"),
     "relative_speed": ("speed",),
+    "training_slots": ("slots",),
     "datasets": ("dataset", "data_sets", "data_set"),
     "positive_records": ("positives",),
     "negative_records": ("negatives",),
 }
 
+_MAX_SLOT_COUNT = 10**9
 _DATASET_NAME = re.compile(r"[\w-]{1,100}")
 
 
@@ -43,6 +46,7 @@ class ListedSite(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
     name: str
     relative_speed: float | None = None
+    training_slots: int | None = None
     group: str | int | None = None
     fingerprint: str | None = None
     region: str | int | None = None
@@ -79,7 +83,7 @@ class SiteList(msgspec.Struct, frozen=True):
 
     def get_roster_options(self) -> RosterOptions:
         return RosterOptions(
-            relative_speeds=self.get_relative_speeds(),
+            relative_speeds=self.get_capacities(),
             record_counts=self.get_record_counts(),
             groups=self.get_groups(),
             regions=self.get_regions(),
@@ -88,6 +92,15 @@ class SiteList(msgspec.Struct, frozen=True):
 
     def get_relative_speeds(self) -> list[float] | None:
         return [site.relative_speed for site in self.sites if site.relative_speed] or None
+
+    def get_capacities(self) -> list[float] | None:
+        """Return each site's speed times its slots, with the median slots for a site with none."""
+        speeds, counts = self.get_relative_speeds(), [site.training_slots for site in self.sites]
+        if not (known := [count for count in counts if count is not None]):
+            return speeds
+        default_count = median_low(count or max(known) for count in known)
+        slot_counts = [default_count if count is None else count for count in counts]
+        return compute_capacities(speeds or [1.0] * len(counts), slot_counts)
 
     def get_record_counts(self) -> list[int] | None:
         """Return each site's `validation_records`, with their median for a site that has none."""
@@ -155,6 +168,11 @@ def _validate_sites(
             raise InputError(
                 f"{path}, {location}: relative_speed is {site.relative_speed}; "
                 "it must be a finite number above 0"
+            )
+        if not 0 <= (site.training_slots or 0) <= _MAX_SLOT_COUNT:
+            raise InputError(
+                f"{path}, {location}: training_slots is {site.training_slots}; "
+                f"it must be between 0 (no limit) and {_MAX_SLOT_COUNT:,}"
             )
         if site.region is not None:
             normalize_name(str(site.region), f"{path}, {location}: region")

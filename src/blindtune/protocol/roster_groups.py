@@ -26,6 +26,16 @@ NO_GROUP_NOTICE = (
 _Pools = dict[frozenset[str], list[int]]
 
 
+def compute_capacities(relative_speeds: Sequence[float], slot_counts: Sequence[int]) -> list[float]:
+    """Return each site's speed over all its training slots, by which it should be grouped.
+
+    A slot count of 0 means no limit, and counts as the highest of the others.
+    """
+    max_count = max(*slot_counts, 1)
+    pairs = zip(relative_speeds, slot_counts, strict=True)
+    return [float(speed * (count or max_count)) for speed, count in pairs]
+
+
 def form_groups(
     members: Sequence[int],
     group_size: int | None = None,
