@@ -224,6 +224,7 @@ def test_every_slot_second_has_one_cause_and_no_campaign_beats_its_rooflines(tmp
     )
     assert shares.needed + shares.beyond_k == pytest.approx(report.useful_slot_share, rel=0.1)
     assert shares.offline == pytest.approx(2 * 50 / total_seconds, rel=0.01)
+    assert 0 < rooflines.slowest_site < report.duration_seconds
     assert 0 < rooflines.pooled <= rooflines.distinct_sites < rooflines.whole_groups
     assert rooflines.whole_groups == rooflines.whole_groups_with_dropouts < report.duration_seconds
 

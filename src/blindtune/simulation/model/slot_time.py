@@ -77,11 +77,14 @@ def _merge_intervals(intervals: list[Interval]) -> list[Interval]:
 def _compute_rooflines(result: ModelResult, slot_counts: FloatArray) -> Rooflines:
     """A site's rate is the fraction of all released evaluations that it can train per second."""
     scenario, size = result.scenario, result.scenario.minimum_cohort_size
-    seconds = sum(
-        compute_release_seconds(study, columns, len(slot_counts)).sum(axis=0)
-        for study in result.studies
-        if (columns := result.evaluations.get(study.spec.name)) is not None
-    )
+    seconds, confirmation_seconds = np.zeros((2, len(slot_counts)))
+    for study in result.studies:
+        if (columns := result.evaluations.get(study.spec.name)) is not None:
+            seconds += compute_release_seconds(study, columns, len(slot_counts)).sum(axis=0)
+            rows = np.flatnonzero(columns.is_confirmation & np.isfinite(columns.means))
+            first = compute_release_seconds(study, columns.select_rows(rows[:1]), len(slot_counts))
+            confirmation_seconds += first.sum(axis=0)
+    is_online = slot_counts > 0
     rates = slot_counts / seconds
     groups = result.state.roster.datasets[0].group_indices
     group_rates = np.full(groups.max() + 1, np.inf)
@@ -97,6 +100,9 @@ def _compute_rooflines(result: ModelResult, slot_counts: FloatArray) -> Roofline
         whole_groups=_find_least_duration(group_rates[groups], np.ones(len(rates)), size),
         whole_groups_with_dropouts=_find_least_duration(
             group_rates[groups], whole_probabilities, size
+        ),
+        slowest_site=round(
+            float((confirmation_seconds[is_online] / slot_counts[is_online]).max()), 1
         ),
     )
 

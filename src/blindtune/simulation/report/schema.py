@@ -65,6 +65,7 @@ class Rooflines(msgspec.Struct, frozen=True, kw_only=True):
     distinct_sites: float | None
     whole_groups: float | None
     whole_groups_with_dropouts: float | None
+    slowest_site: float
 
 
 class SlotTime(msgspec.Struct, frozen=True):
